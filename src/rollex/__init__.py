@@ -1,0 +1,1 @@
+"""rollex: a rollout exchange between untrusted volunteers and one learner."""

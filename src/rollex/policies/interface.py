@@ -1,0 +1,60 @@
+"""The `Policy` plug-in interface, loaded from the `rollex.policies` entry-point group."""
+
+from collections.abc import Sequence
+from enum import StrEnum
+from typing import Protocol
+
+from msgspec import Struct
+
+from rollex.protocol.manifests import Weights
+from rollex.protocol.payloads import Generation
+from rollex.protocol.run import SamplingParameters
+
+
+class GenerationRequest(Struct, frozen=True):
+    prompt: str
+    seed: int
+    sampling: SamplingParameters
+
+
+class Agreement(StrEnum):
+    MATCH = "match"
+    # Within the reach of floating-point error: the sample is dropped and nobody is banned.
+    DOUBTFUL = "doubtful"
+    MISMATCH = "mismatch"
+
+
+class Comparison(Struct, frozen=True):
+    """The result of re-executing a generation. `detail` names the first difference."""
+
+    agreement: Agreement
+    detail: str = ""
+
+
+class Policy(Protocol):
+    """A seeded sampler. The constructor takes the options of the run's `PluginSpec`."""
+
+    # Requests per call at which generation and verification are efficient.
+    batch_size: int
+
+    def generate_tokens(
+        self, weights: Weights, requests: Sequence[GenerationRequest]
+    ) -> list[Generation]:
+        """Sample one completion per request, independently of the other requests."""
+
+    def verify_tokens(
+        self,
+        weights: Weights,
+        requests: Sequence[GenerationRequest],
+        generations: Sequence[Generation],
+    ) -> list[Comparison]:
+        """Compare untrusted generations with what `generate_tokens` yields.
+
+        Token IDs outside the vocabulary and impossible lengths are mismatches, not exceptions.
+        """
+
+    def decode_tokens(self, generation: Generation) -> str:
+        """Return the text that the environment scores. Accepts any token IDs."""
+
+    def compute_fingerprint(self) -> bytes:
+        """Hash a fixed computation. A machine whose result differs cannot join the run."""

@@ -1,0 +1,1 @@
+"""Messages, commitments, limits and errors. No I/O."""

@@ -1,0 +1,28 @@
+"""References to content-addressed blobs and the receipts that prove them durable."""
+
+from blake3 import blake3
+from msgspec import Struct
+
+from rollex.protocol.limits import Digest
+
+
+class Receipt(Struct, frozen=True, array_like=True, gc=False):
+    """A store's statement that it has fsynced some blobs and keeps them until `expires_at_ms`.
+
+    The ledger refuses a receipt after that ledger time, or once the store has restarted.
+    """
+
+    node_index: int
+    incarnation: int
+    expires_at_ms: int
+
+
+class Upload(Struct, frozen=True, array_like=True):
+    """Blobs as (digest, size) pairs, and receipts that each cover all of them."""
+
+    blobs: list[tuple[Digest, int]]
+    receipts: list[Receipt]
+
+
+def compute_digest(data: bytes | memoryview) -> bytes:
+    return blake3(data).digest()

@@ -1,0 +1,61 @@
+"""Typed refusals: every rejected request names one `Reason`."""
+
+from enum import StrEnum
+
+
+class Reason(StrEnum):
+    """Why a request was refused. The values are part of the wire format."""
+
+    # The request is invalid; repeating it gives the same refusal.
+    MALFORMED = "malformed"
+    OVERSIZED = "oversized"
+    NON_FINITE = "non_finite"
+    UNSUPPORTED_FORMAT = "unsupported_format"
+    UNAUTHENTICATED = "unauthenticated"
+    INVALID_INVITE = "invalid_invite"
+    SELF_TEST_FAILED = "self_test_failed"
+    BANNED = "banned"
+    NOT_FOUND = "not_found"
+    CONFLICT = "conflict"
+
+    # The sample cannot be used.
+    UNKNOWN_LEASE = "unknown_lease"
+    STALE = "stale"
+    FUTURE_VERSION = "future_version"
+    WRONG_WEIGHTS = "wrong_weights"
+    DUPLICATE = "duplicate"
+    COMMITMENT_MISMATCH = "commitment_mismatch"
+
+    # A newer learner has opened a session.
+    FENCED = "fenced"
+
+    # The same request can succeed later.
+    NOT_COMMITTED = "not_committed"
+    UNKNOWN_SESSION = "unknown_session"
+    INVALID_RECEIPT = "invalid_receipt"
+    RATE_LIMITED = "rate_limited"
+    UNAVAILABLE = "unavailable"
+
+
+class RollexError(Exception):
+    """Base class of errors whose message is meant for the user."""
+
+
+class RefusedError(RollexError):
+    """A request was refused and had no effect."""
+
+    def __init__(self, reason: Reason, detail: str) -> None:
+        super().__init__(reason, detail)
+        self.reason = reason
+        self.detail = detail
+
+    def __str__(self) -> str:
+        return f"{self.reason}: {self.detail}"
+
+
+class UnavailableError(RollexError):
+    """A call got no answer in time. It may or may not have taken effect."""
+
+
+class CorruptDataError(RollexError):
+    """Stored or downloaded bytes fail their checksum or do not parse."""

@@ -1,0 +1,26 @@
+"""Named limits of the worker protocol and of ledger commands."""
+
+from typing import Annotated
+
+from msgspec import Meta
+
+MAX_TOKENS_PER_SAMPLE = 131_072
+MAX_PAYLOAD_BYTES = 8 * MAX_TOKENS_PER_SAMPLE + 256
+MAX_MESSAGE_BYTES = MAX_PAYLOAD_BYTES + 256
+
+MAX_LEASES_PER_SESSION = 1024
+MAX_SESSIONS_PER_WORKER = 4
+# Bounds the time that one log entry holds the replica's event loop.
+MAX_SAMPLES_PER_COMMAND = 2048
+SAMPLES_PER_ARCHIVE_PAGE = 2048
+
+HEARTBEAT_INTERVAL_S = 8.0
+# The ledger reopens the tasks of a session that was silent for this long.
+SESSION_TIMEOUT_S = 30.0
+
+Digest = Annotated[bytes, Meta(min_length=32, max_length=32)]
+PublicKey = Annotated[bytes, Meta(min_length=32, max_length=32)]
+Signature = Annotated[bytes, Meta(min_length=64, max_length=64)]
+Salt = Annotated[bytes, Meta(min_length=16, max_length=16)]
+Natural = Annotated[int, Meta(ge=0, le=2**63 - 1)]
+Name = Annotated[str, Meta(max_length=100)]

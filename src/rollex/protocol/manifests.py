@@ -1,0 +1,46 @@
+"""Policy versions: the stored files that make them up and the manifest that lists them."""
+
+import mmap
+from pathlib import Path
+
+from msgspec import Struct
+
+from rollex.protocol.limits import Digest
+
+
+class StoredFile(Struct, frozen=True, array_like=True):
+    """A file of any size, stored as chunks that the blob named `index_digest` lists."""
+
+    index_digest: Digest
+    size: int
+
+
+class Artifact(Struct, frozen=True, array_like=True):
+    """A file that yields `version`: a snapshot if `base_version` is None, else a delta."""
+
+    version: int
+    base_version: int | None
+    weights_hash: Digest
+    file: StoredFile
+
+
+class Manifest(Struct, frozen=True):
+    """The newest version and every artifact that can be downloaded.
+
+    Samples generated on a version below `min_version` are stale.
+    """
+
+    run_id: bytes
+    version: int
+    min_version: int
+    weights_hash: Digest
+    artifacts: list[Artifact]
+
+
+class Weights(Struct, frozen=True, eq=False):
+    """One version on this machine: a safetensors file, in memory or mapped from `path`."""
+
+    version: int
+    weights_hash: bytes
+    buffer: bytes | mmap.mmap
+    path: Path | None = None
