@@ -1,0 +1,1 @@
+"""The ledger node (Raft replica and blob store) and its clients."""

@@ -1,0 +1,1 @@
+"""Durable files of a ledger node: write-ahead log, snapshots, marker and blob packs."""

@@ -1,0 +1,74 @@
+"""The single interface through which a ledger node changes its data directory.
+
+Reads bypass it. Every method blocks and raises `OSError` on failure. A subclass can model a slow,
+full or power-losing disk by overriding the primitives; the composite methods use only those.
+"""
+
+import os
+from pathlib import Path
+
+_TEMPORARY_SUFFIX = ".tmp"
+
+
+class Disk:
+    """The local file system."""
+
+    def open_file(self, path: Path) -> int:
+        """Open `path` for reading and writing, creating it if needed; return its descriptor."""
+        return os.open(path, os.O_RDWR | os.O_CREAT | os.O_CLOEXEC, 0o600)
+
+    def close_file(self, descriptor: int) -> None:
+        os.close(descriptor)
+
+    def write_at(self, descriptor: int, data: bytes | bytearray | memoryview, offset: int) -> None:
+        """Write all of `data` at `offset`. It is durable only after `sync_file`."""
+        remaining = memoryview(data)
+        while remaining:
+            written_bytes = os.pwrite(descriptor, remaining, offset)
+            remaining = remaining[written_bytes:]
+            offset += written_bytes
+
+    def truncate_file(self, descriptor: int, size: int) -> None:
+        os.ftruncate(descriptor, size)
+
+    def sync_file(self, descriptor: int) -> None:
+        """Make the file's content and size durable.
+
+        After a failure the kernel may have dropped the unsynced pages, and a second call would
+        report success. The caller must treat everything since the last success as lost.
+        """
+        getattr(os, "fdatasync", os.fsync)(descriptor)
+
+    def rename_file(self, source: Path, destination: Path) -> None:
+        source.replace(destination)
+
+    def delete_file(self, path: Path) -> None:
+        path.unlink(missing_ok=True)
+
+    def sync_directory(self, path: Path) -> None:
+        """Make the creations, renames and deletions in the directory `path` durable."""
+        descriptor = os.open(path, os.O_RDONLY | os.O_CLOEXEC)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+
+    def create_directory(self, path: Path) -> None:
+        """Durably create `path` and its missing parents."""
+        if not path.is_dir():
+            self.create_directory(path.parent)
+            path.mkdir(mode=0o700, exist_ok=True)
+            self.sync_directory(path.parent)
+
+    def replace_file(self, path: Path, data: bytes) -> None:
+        """Durably and atomically give `path` the content `data`."""
+        temporary_path = path.with_name(path.name + _TEMPORARY_SUFFIX)
+        descriptor = self.open_file(temporary_path)
+        try:
+            self.truncate_file(descriptor, 0)
+            self.write_at(descriptor, data, 0)
+            self.sync_file(descriptor)
+        finally:
+            self.close_file(descriptor)
+        self.rename_file(temporary_path, path)
+        self.sync_directory(path.parent)
