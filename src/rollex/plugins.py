@@ -1,0 +1,41 @@
+"""Construct a plug-in from its entry point and options."""
+
+import inspect
+from importlib.metadata import entry_points
+from typing import Any
+
+from rollex.protocol.errors import RollexError
+from rollex.protocol.run import PluginSpec
+
+
+class PluginError(RollexError):
+    """A plug-in is not installed, cannot be imported, or refuses its options."""
+
+
+def load_plugin(group: str, spec: PluginSpec) -> Any:
+    """Call the entry point `spec.name` of `group` with `spec.options` as keyword arguments."""
+    label = f"plug-in {spec.name!r} of {group}"
+    installed = entry_points(group=group)
+    if spec.name not in installed.names:
+        raise PluginError(f"{label} is not installed; installed: {_join_names(installed.names)}")
+    try:
+        factory = installed[spec.name].load()
+    except ImportError as error:
+        raise PluginError(f"{label} cannot be imported: {error}") from error
+
+    parameters = inspect.signature(factory).parameters
+    accepts_any = any(each.kind is each.VAR_KEYWORD for each in parameters.values())
+    unknown_names = set(spec.options) - set(parameters)
+    if unknown_names and not accepts_any:
+        raise PluginError(
+            f"{label} has no option {_join_names(unknown_names)}; "
+            f"its options: {_join_names(set(parameters))}"
+        )
+    try:
+        return factory(**spec.options)
+    except (TypeError, ValueError) as error:
+        raise PluginError(f"{label} refuses the options {spec.options}: {error}") from error
+
+
+def _join_names(names: set[str]) -> str:
+    return ", ".join(sorted(names)) or "none"

@@ -1,0 +1,143 @@
+"""A policy for benchmarks: pseudo-random payloads of real size that cost microseconds.
+
+Its task, which the `synthetic` environment scores, is to end with the BLAKE3 hash of the prompt.
+"""
+
+import functools
+import math
+import struct
+from collections.abc import Sequence
+from statistics import NormalDist
+from typing import NamedTuple
+
+import numpy as np
+from blake3 import blake3
+from numpy.typing import NDArray
+
+from rollex.policies.exact import compare_exactly
+from rollex.policies.interface import Comparison, GenerationRequest
+from rollex.protocol.limits import MAX_TOKENS_PER_SAMPLE
+from rollex.protocol.manifests import Weights
+from rollex.protocol.payloads import FinishReason, Generation
+from rollex.protocol.run import SamplingParameters
+
+ANSWER_TOKEN_COUNT = 8
+
+_POOL_OFFSET_COUNT = 1 << 16
+_MANTISSA_MASK = 0x007F_FFFF
+# Sign and exponent of the float32 values in (-1, -0.5].
+_NEGATIVE_HALF_BITS = 0xBF00_0000
+_STANDARD_NORMAL = NormalDist()
+
+
+class SamplePlan(NamedTuple):
+    """The length and outcome of an honest sample. Its reward is 1 if `is_correct`, else 0."""
+
+    token_count: int
+    is_correct: bool
+
+
+class SyntheticPolicy:
+    """Lengths are log-normal, clamped to [min_tokens, max_tokens]; `sigma` 0 makes them fixed.
+
+    The request's `sampling.max_tokens` clamps them too.
+    """
+
+    batch_size = 64
+
+    def __init__(
+        self,
+        median_tokens: float = 2000,
+        sigma: float = 0.0,
+        min_tokens: int = ANSWER_TOKEN_COUNT,
+        max_tokens: int = MAX_TOKENS_PER_SAMPLE,
+        correct_share: float = 0.5,
+    ) -> None:
+        if not 1 <= min_tokens <= max_tokens <= MAX_TOKENS_PER_SAMPLE:
+            raise ValueError(
+                f"min_tokens is {min_tokens} and max_tokens is {max_tokens}; "
+                f"expected 1 <= min_tokens <= max_tokens <= {MAX_TOKENS_PER_SAMPLE}"
+            )
+        if not (median_tokens > 0 and 0 <= sigma <= 10 and 0 <= correct_share <= 1):
+            raise ValueError("expected median_tokens > 0, sigma in 0..10, correct_share in 0..1")
+        self._median_tokens = median_tokens
+        self._sigma = sigma
+        self._min_tokens = min_tokens
+        self._max_tokens = max_tokens
+        self._correct_share = correct_share
+
+    def plan_sample(
+        self, request: GenerationRequest, version: int, length_factor: float = 1.0
+    ) -> SamplePlan:
+        """Return what `generate_tokens` yields, without generating.
+
+        `length_factor` multiplies the length before the clamps.
+        """
+        digest = blake3(f"{request.seed} {version} {request.prompt}".encode()).digest(8)
+        length_draw, outcome_draw = struct.unpack("<II", digest)
+        deviation = _STANDARD_NORMAL.inv_cdf((length_draw + 0.5) / 2**32)
+        length = round(self._median_tokens * length_factor * math.exp(self._sigma * deviation))
+        count = min(max(length, self._min_tokens), self._max_tokens, request.sampling.max_tokens)
+        is_correct = outcome_draw < self._correct_share * 2**32
+        return SamplePlan(count, is_correct and count >= ANSWER_TOKEN_COUNT)
+
+    def generate_tokens(
+        self, weights: Weights, requests: Sequence[GenerationRequest]
+    ) -> list[Generation]:
+        """Use only `weights.version` and `weights.weights_hash`, not the buffer."""
+        return [
+            build_generation(
+                weights.weights_hash, request, self.plan_sample(request, weights.version)
+            )
+            for request in requests
+        ]
+
+    def verify_tokens(
+        self,
+        weights: Weights,
+        requests: Sequence[GenerationRequest],
+        generations: Sequence[Generation],
+    ) -> list[Comparison]:
+        expected = self.generate_tokens(weights, requests)
+        return [compare_exactly(*pair) for pair in zip(generations, expected, strict=True)]
+
+    def decode_tokens(self, generation: Generation) -> str:
+        """Return the last `ANSWER_TOKEN_COUNT` tokens in hexadecimal."""
+        return generation.token_ids[-ANSWER_TOKEN_COUNT:].astype("<u4").tobytes().hex()
+
+    def compute_fingerprint(self) -> bytes:
+        request = GenerationRequest("fingerprint", 0, SamplingParameters(MAX_TOKENS_PER_SAMPLE))
+        generation = build_generation(bytes(32), request, self.plan_sample(request, 0))
+        return blake3(
+            generation.token_ids.tobytes() + generation.log_probabilities.tobytes()
+        ).digest()
+
+
+def compute_answer_tokens(prompt: str) -> NDArray[np.uint32]:
+    """Return the final tokens that earn reward 1."""
+    return np.frombuffer(blake3(prompt.encode()).digest(), "<u4")
+
+
+def build_generation(
+    weights_hash: bytes, request: GenerationRequest, plan: SamplePlan
+) -> Generation:
+    """Mask two windows of a random pool, which is cheaper than drawing every value.
+
+    Up to the answer, a shorter plan yields a prefix of a longer one.
+    """
+    digest = blake3(weights_hash + f"{request.seed} {request.prompt}".encode()).digest(12)
+    token_offset, value_offset, token_mask, value_mask = struct.unpack("<HHII", digest)
+    token_pool, value_pool = _build_pools()
+    token_ids = token_pool[token_offset : token_offset + plan.token_count] ^ token_mask
+    values = value_pool[value_offset : value_offset + plan.token_count]
+    log_probabilities = (values ^ (value_mask & _MANTISSA_MASK)).view(np.float32)
+    if plan.is_correct:
+        token_ids[-ANSWER_TOKEN_COUNT:] = compute_answer_tokens(request.prompt)
+    return Generation(token_ids, log_probabilities, FinishReason.STOP)
+
+
+@functools.cache
+def _build_pools() -> tuple[NDArray[np.uint32], NDArray[np.uint32]]:
+    word_count = _POOL_OFFSET_COUNT + MAX_TOKENS_PER_SAMPLE
+    words = np.frombuffer(blake3(b"rollex synthetic pool").digest(8 * word_count), "<u4")
+    return words[:word_count], words[word_count:] & _MANTISSA_MASK | _NEGATIVE_HALF_BITS
