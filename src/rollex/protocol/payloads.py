@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from rollex.protocol.decoding import decode_message
 from rollex.protocol.errors import Reason, RefusedError
 
 PAYLOAD_FORMAT = 1
@@ -60,10 +61,7 @@ def encode_payload(payload: Payload) -> bytes:
 
 def decode_payload(data: bytes) -> Payload:
     """Parse and validate untrusted bytes. The arrays are read-only views of `data`."""
-    try:
-        encoded = _decoder.decode(data)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise RefusedError(Reason.MALFORMED, f"payload does not parse: {error}") from error
+    encoded = decode_message(_decoder, data)
     if encoded.format != PAYLOAD_FORMAT:
         raise RefusedError(
             Reason.UNSUPPORTED_FORMAT, f"payload format is {encoded.format}, not {PAYLOAD_FORMAT}"

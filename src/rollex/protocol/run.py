@@ -1,10 +1,16 @@
 """What a run trains: its plug-ins, sampling parameters and problems."""
 
+from collections.abc import Sequence
 from typing import Annotated, Any
 
+import msgspec
 from msgspec import Meta, Struct, field
 
+from rollex.protocol.decoding import decode_message
+from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import MAX_TOKENS_PER_SAMPLE
+
+PROBLEMS_FORMAT = 1
 
 
 class PluginSpec(Struct, frozen=True, forbid_unknown_fields=True):
@@ -27,3 +33,20 @@ class Problem(Struct, frozen=True, array_like=True):
 
     prompt: str
     reference: Any = None
+
+
+def encode_problems(problems: Sequence[Problem]) -> bytes:
+    return msgspec.msgpack.encode((PROBLEMS_FORMAT, list(problems)), order="deterministic")
+
+
+def decode_problems(data: bytes) -> list[Problem]:
+    format_version, problems = decode_message(_problems_decoder, data)
+    if format_version != PROBLEMS_FORMAT:
+        raise RefusedError(
+            Reason.UNSUPPORTED_FORMAT,
+            f"problem set format is {format_version}, not {PROBLEMS_FORMAT}",
+        )
+    return problems
+
+
+_problems_decoder = msgspec.msgpack.Decoder(tuple[int, list[Problem]])

@@ -1,0 +1,254 @@
+"""Commands: the entries of the replicated log. Every one is safe to repeat."""
+
+from enum import StrEnum
+from typing import Annotated, Any, ClassVar, Generic, TypeVar, Union
+
+import msgspec
+from msgspec import Meta, Struct
+
+from rollex.protocol.blobs import Upload
+from rollex.protocol.decoding import decode_message
+from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND, Digest, Name, Natural
+from rollex.protocol.manifests import Artifact
+from rollex.protocol.operations import Operation, OperationResult
+from rollex.protocol.payloads import MAX_ABSOLUTE_SCORE
+from rollex.protocol.records import Ban, Checkpoint, Invite, Run
+from rollex.protocol.samples import Sample, SealedBatch
+from rollex.protocol.settings import RunSettings
+
+R = TypeVar("R")
+
+_BatchLimit = Meta(max_length=MAX_SAMPLES_PER_COMMAND)
+_BatchCount = Annotated[int, Meta(ge=0, le=MAX_SAMPLES_PER_COMMAND)]
+# "#" marks the accounts that open invites create.
+AccountName = Annotated[str, Meta(min_length=1, max_length=100, pattern="^[^#]*$")]
+
+
+class Command(Struct, Generic[R], tag=True, array_like=True):
+    """A command whose result has type `R`, which `result_type` repeats for the decoder."""
+
+    result_type: ClassVar[Any] = None
+
+
+# Ledger nodes.
+
+
+class Tick(Command[None]):
+    """Advances ledger time and runs a bounded amount of expiry."""
+
+
+class RegisterStore(Command[None]):
+    node_index: int
+    incarnation: int
+
+
+class ArchivePage(Command[None]):
+    """Replaces the terminal samples of page `page_index` by the one blob of `upload`."""
+
+    page_index: int
+    upload: Upload
+
+
+# Gateways.
+
+
+class Intake(Command[list[OperationResult]]):
+    result_type = list[OperationResult]
+
+    operations: Annotated[list[Operation], _BatchLimit]
+
+
+# Verifiers.
+
+
+class Checks(Struct):
+    rescores: list[Sample]
+    audits: list[Sample]
+
+
+class TakeChecks(Command[Checks]):
+    """Assigns up to `rescore_count` rescores and `audit_count` re-executions.
+
+    `verifier_id` is random per process. Repeating `sequence` repeats the assignment. The checks of
+    a verifier that sends nothing for a few seconds are assigned again. `capacity` is the number
+    of samples that it can check at once.
+    """
+
+    result_type = Checks
+
+    verifier_id: int
+    sequence: int
+    capacity: Natural
+    rescore_count: _BatchCount
+    audit_count: _BatchCount
+
+
+class Outcome(StrEnum):
+    PASS = "pass"
+    FAIL = "fail"
+    DOUBTFUL = "doubtful"
+    # The check did not finish: it is repeated, and never counts as a pass or a fail.
+    ERROR = "error"
+
+
+class Verdict(Struct, array_like=True, gc=False):
+    """`detail` is the `ScoreStatus` of a rescore that passed, and otherwise the cause."""
+
+    sample_id: int
+    is_audit: bool
+    outcome: Outcome
+    reward: Annotated[float, Meta(ge=-MAX_ABSOLUTE_SCORE, le=MAX_ABSOLUTE_SCORE)] = 0.0
+    detail: str = ""
+    # With a FAIL, the sample as it was assigned, so that the ban holds however late it comes.
+    evidence: Sample | None = None
+
+
+class ReportVerdicts(Command[None]):
+    verifier_id: int
+    verdicts: Annotated[list[Verdict], _BatchLimit]
+
+
+# The learner.
+
+
+class StoredArtifact(Struct):
+    artifact: Artifact
+    uploads: list[Upload]
+
+
+class Publication(Struct):
+    """A version: at least one artifact that yields it, and optionally a checkpoint of it."""
+
+    version: int
+    weights_hash: Digest
+    artifacts: list[StoredArtifact]
+    checkpoint: Checkpoint | None
+    checkpoint_uploads: list[Upload]
+    metrics: dict[str, float]
+
+
+class CreateRun(Command[None]):
+    """Publishes version 0. It has no effect once a run exists."""
+
+    run: Run
+    problem_uploads: list[Upload]
+    settings: RunSettings
+    secret: Digest
+    publication: Publication
+
+
+class Resumption(Struct):
+    """`seal_counts` and `weights_hashes` have one entry per step from the checkpoint's on."""
+
+    epoch: int
+    checkpoint: Checkpoint
+    seal_counts: list[int]
+    weights_hashes: list[bytes]
+
+
+class OpenSession(Command[Resumption]):
+    """Fences every earlier learner and releases its claims. `token` is random per learner."""
+
+    result_type = Resumption
+
+    token: int
+    settings: RunSettings
+
+
+class ClaimSamples(Command[list[Sample]]):
+    """Reserves up to `max_count` verified samples under a new, increasing `claim_index`.
+
+    It takes samples in their last fresh step, then whole groups, oldest first, and then, if
+    `allow_partial`, the rest. A long poll waits until `min_count` samples can be taken.
+    """
+
+    result_type = list[Sample]
+
+    epoch: int
+    claim_index: int
+    min_count: _BatchCount
+    max_count: _BatchCount
+    allow_partial: bool
+
+
+class SealBatch(Command[SealedBatch]):
+    """Consumes what is left of a claim after lag, bans and `withheld_sample_ids` are applied."""
+
+    result_type = SealedBatch
+
+    epoch: int
+    step: int
+    index: int
+    claim_index: int
+    withheld_sample_ids: list[int]
+
+
+class PublishVersion(Command[None]):
+    epoch: int
+    seal_count: int
+    publication: Publication
+
+
+class AddSnapshot(Command[None]):
+    """Adds a snapshot, written in the background, to a version that is already published."""
+
+    epoch: int
+    snapshot: StoredArtifact
+
+
+# The operator.
+
+
+class CreateInvite(Command[None]):
+    invite_id: Digest
+    label: Name
+    account: AccountName | None = None
+    max_uses: Natural | None = None
+
+
+class RevokeInvite(Command[Invite]):
+    """Stops new enrollments. Machines that have enrolled keep working."""
+
+    result_type = Invite
+
+    invite_id: Digest
+
+
+class ImportedAccount(Struct, array_like=True):
+    """`invite_id` admits `machine_count` machines, each with `reputation` passed checks."""
+
+    name: AccountName
+    machine_count: Natural
+    reputation: Natural
+    invite_id: Digest
+
+
+class ImportAccounts(Command[None]):
+    accounts: Annotated[list[ImportedAccount], _BatchLimit]
+
+
+class AddBan(Command[Ban]):
+    result_type = Ban
+
+    worker_id: int
+    detail: Annotated[str, Meta(max_length=1000)]
+
+
+class RemoveBan(Command[Ban]):
+    """Lets the worker return, on probation. Its excluded samples stay excluded."""
+
+    result_type = Ban
+
+    worker_id: int
+
+
+def build_union_decoder(base: type) -> "msgspec.msgpack.Decoder[Any]":
+    """Return a decoder for the tagged union of the direct subclasses of `base`."""
+    return msgspec.msgpack.Decoder(Union[tuple(base.__subclasses__())])  # noqa: UP007
+
+
+_decoder: "msgspec.msgpack.Decoder[Command[Any]]" = build_union_decoder(Command)
+
+
+def decode_command(data: bytes | memoryview) -> Command[Any]:
+    return decode_message(_decoder, data)

@@ -1,0 +1,187 @@
+"""Messages between a worker and a gateway: one MessagePack array per binary WebSocket frame."""
+
+from enum import StrEnum
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta, Struct
+
+from rollex.protocol.decoding import decode_message
+from rollex.protocol.errors import Reason
+from rollex.protocol.limits import (
+    MAX_LEASES_PER_SESSION,
+    Digest,
+    Name,
+    Natural,
+    PublicKey,
+    Salt,
+    Signature,
+)
+from rollex.protocol.samples import Lease
+from rollex.protocol.signing import SignedDocument
+from rollex.protocol.swarm import SwarmNotice, SwarmRequest
+
+PROTOCOL_VERSION = 1
+SESSION_PATH = f"/v{PROTOCOL_VERSION}/session"
+
+SampleIds = Annotated[list[Natural], Meta(max_length=MAX_LEASES_PER_SESSION)]
+
+
+class Message(Struct, tag=str.lower, array_like=True, forbid_unknown_fields=True, gc=False):
+    """The first element of the array is the class name in lower case."""
+
+
+# Worker to gateway.
+
+
+class Hello(Message):
+    """The answer to `Challenge`.
+
+    `session_id` is random and lasts for one worker process. `held_sample_ids` lists the leases
+    that it has not finished submitting; the session's other leases are reopened.
+    """
+
+    public_key: PublicKey
+    signature: Signature
+    session_id: Annotated[int, Meta(ge=1, le=2**63 - 1)]
+    invite_token: Annotated[bytes, Meta(max_length=64)]
+    name: Name
+    fingerprint: Annotated[bytes, Meta(max_length=64)]
+    slot_count: Annotated[int, Meta(ge=1, le=MAX_LEASES_PER_SESSION)]
+    held_sample_ids: SampleIds
+
+
+class Demand(Message):
+    """The heartbeat, and a standing request for `count` leases after `last_sample_id`.
+
+    It replaces the previous demand. `version` is the newest that the worker holds, if any.
+    Leases above `last_sample_id` that were granted before count toward `count` and are sent
+    again, so a lost `Grant` loses nothing.
+    """
+
+    version: Natural | None
+    count: Annotated[int, Meta(ge=0, le=MAX_LEASES_PER_SESSION)]
+    last_sample_id: Natural
+
+
+class Commit(Message):
+    """A signed commitment. It must precede `Reveal` on the same connection."""
+
+    sample_id: Natural
+    task_id: Natural
+    seed: Natural
+    version: Natural
+    weights_hash: Digest
+    commitment: Digest
+    signature: Signature
+
+
+class Reveal(Message):
+    sample_id: Natural
+    salt: Salt
+    payload: bytes
+
+
+class Release(Message):
+    """Returns leases. `is_failure` counts an attempt against each task. It has no reply."""
+
+    sample_ids: SampleIds
+    is_failure: bool
+
+
+class Goodbye(Message):
+    """Ends the session and returns its leases. The gateway then closes the connection."""
+
+
+class Ping(Message):
+    """Answered by the gateway alone, which tells a dead gateway from a ledger outage."""
+
+
+# Gateway to worker.
+
+
+class Challenge(Message):
+    """The first message. `run` holds a `RunDescription`."""
+
+    nonce: bytes
+    run: SignedDocument
+
+
+class Welcome(Message):
+    """`lost_sample_ids` are held leases that are no longer worth generating."""
+
+    worker_id: int
+    account: str
+    probation_remaining: int
+    lost_sample_ids: list[int]
+
+
+class Announcement(Message):
+    """Sent after `Welcome` and on each change. `manifest` holds a `Manifest`."""
+
+    manifest: SignedDocument
+
+
+class WaitReason(StrEnum):
+    """Why a demand was not met in full."""
+
+    LEARNER_BUSY = "learner_busy"
+    PROBATION_QUEUE = "probation_queue"
+    DISK_FULL = "disk_full"
+    OLD_VERSION = "old_version"
+    THROTTLED = "throttled"
+
+
+class Grant(Message):
+    """The reply to every `Demand`, and sent again when more of the demand can be met.
+
+    `cancelled_sample_ids` are leases whose task another worker has finished.
+    """
+
+    leases: list[Lease]
+    cancelled_sample_ids: list[int]
+    wait_reason: WaitReason | None
+
+
+class Committed(Message):
+    sample_id: int
+
+
+class Acknowledged(Message):
+    """The sample is durable on two of three ledger nodes."""
+
+    sample_id: int
+
+
+class Refusal(Message):
+    """Refuses a commit or reveal or, with no `sample_id`, the connection, which then closes."""
+
+    reason: Reason
+    detail: str
+    sample_id: int | None = None
+    retry_after_s: float | None = None
+
+
+class Pong(Message):
+    """`is_ledger_reachable` is false while the gateway's ledger calls go unanswered."""
+
+    is_ledger_reachable: bool
+
+
+WorkerMessage = Hello | Demand | Commit | Reveal | Release | Goodbye | Ping | SwarmRequest
+GatewayMessage = (
+    Challenge | Welcome | Announcement | Grant | Committed | Acknowledged | Refusal | Pong
+) | SwarmNotice
+
+_worker_decoder: "msgspec.msgpack.Decoder[WorkerMessage]" = msgspec.msgpack.Decoder(WorkerMessage)
+_gateway_decoder: "msgspec.msgpack.Decoder[GatewayMessage]" = msgspec.msgpack.Decoder(
+    GatewayMessage
+)
+
+
+def decode_worker_message(data: bytes) -> WorkerMessage:
+    return decode_message(_worker_decoder, data)
+
+
+def decode_gateway_message(data: bytes) -> GatewayMessage:
+    return decode_message(_gateway_decoder, data)

@@ -1,0 +1,68 @@
+"""The worker requests that a gateway batches into one `Intake` command, and their results."""
+
+from msgspec import Struct
+
+from rollex.protocol.blobs import Receipt
+from rollex.protocol.limits import Digest
+from rollex.protocol.messages import Commit, Demand, Grant, Refusal, Release, Welcome
+
+
+class _Operation(Struct, tag=True, array_like=True, gc=False):
+    pass
+
+
+class AttachSession(_Operation):
+    """Enrolls `public_key` if it is new, then opens or resumes the session. Gives `Welcome`."""
+
+    public_key: bytes
+    session_id: int
+    invite_id: Digest
+    name: str
+    slot_count: int
+    held_sample_ids: list[int]
+
+
+class RequestLeases(_Operation):
+    """Renews the session and meets its demand as far as possible. Gives `Grant`."""
+
+    worker_id: int
+    session_id: int
+    demand: Demand
+
+
+class CommitSample(_Operation):
+    """The gateway has verified the signature."""
+
+    worker_id: int
+    commit: Commit
+
+
+class RevealSample(_Operation):
+    """The gateway has checked that the payload and `salt` open `commitment`."""
+
+    worker_id: int
+    sample_id: int
+    commitment: Digest
+    salt: bytes
+    payload_digest: Digest
+    payload_size: int
+    token_count: int
+    receipts: list[Receipt]
+
+
+class ReleaseLeases(_Operation):
+    worker_id: int
+    session_id: int
+    release: Release
+
+
+class DetachSession(_Operation):
+    worker_id: int
+    session_id: int
+
+
+Operation = (
+    AttachSession | RequestLeases | CommitSample | RevealSample | ReleaseLeases | DetachSession
+)
+# None is success for an operation that gives no value.
+OperationResult = Welcome | Grant | Refusal | None

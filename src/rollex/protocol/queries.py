@@ -1,0 +1,169 @@
+"""Queries: linearizable reads of the ledger's state."""
+
+from typing import Annotated, Any, ClassVar, Generic, TypeVar
+
+import msgspec
+from msgspec import Meta, Struct
+
+from rollex.protocol.commands import build_union_decoder
+from rollex.protocol.decoding import decode_message
+from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND, Natural
+from rollex.protocol.manifests import Manifest
+from rollex.protocol.records import Account, Ban, Invite, Run, StepSummary, Totals
+from rollex.protocol.samples import Sample, SealedBatch
+from rollex.protocol.settings import RunSettings
+
+R = TypeVar("R")
+
+_PageLimit = Annotated[int, Meta(ge=1, le=MAX_SAMPLES_PER_COMMAND)]
+
+
+class Query(Struct, Generic[R], tag=True, array_like=True):
+    """A query whose result has type `R`, which `result_type` repeats for the decoder."""
+
+    result_type: ClassVar[Any]
+
+
+class RunView(Struct):
+    """`revision` increases whenever `manifest` or `settings` changes."""
+
+    revision: int
+    run: Run
+    settings: RunSettings
+    manifest: Manifest
+
+
+class GetRun(Query[RunView | None]):
+    """Gives None before the run is created. A long poll waits for a later revision."""
+
+    result_type = RunView | None
+
+    after_revision: int = 0
+
+
+class Status(Struct):
+    """`version` is None before the run is created. `sample_counts` is keyed by state name."""
+
+    time_ms: int
+    version: int | None
+    checkpoint_version: int | None
+    initial_metrics: dict[str, float]
+    latest_metrics: dict[str, float]
+    enrolled_worker_count: int
+    online_worker_count: int
+    banned_worker_count: int
+    # Sessions by the newest version that they hold.
+    version_spread: dict[int, int]
+    # Sample IDs run from 1 to `last_sample_id`.
+    last_sample_id: int
+    sample_counts: dict[str, int]
+    verifier_count: int
+    rescore_backlog: int
+    audit_backlog: int
+    pinned_bytes: int
+    retained_bytes: int
+    # The most recent (task_id, problem_index) pairs that were closed after `max_attempts`.
+    closed_tasks: list[tuple[int, int]]
+    totals: Totals
+
+
+class GetStatus(Query[Status]):
+    result_type = Status
+
+
+class ListSteps(Query[list[StepSummary]]):
+    """The most recent steps above `after_version`. A long poll waits for one."""
+
+    result_type = list[StepSummary]
+
+    after_version: int = -1
+
+
+class ReadSamples(Query[list[Sample | bytes | None]]):
+    """For each ID: the sample, the digest of the archive page that holds it, or None."""
+
+    result_type = list[Sample | bytes | None]
+
+    sample_ids: Annotated[list[int], Meta(max_length=MAX_SAMPLES_PER_COMMAND)]
+
+
+class UnarchivedPage(Struct):
+    page_index: int
+    samples: list[Sample]
+
+
+class GetFinishedPage(Query[UnarchivedPage | None]):
+    """The oldest page that is in memory, once nothing can change it. A long poll waits for it."""
+
+    result_type = UnarchivedPage | None
+
+
+class GetBatch(Query[SealedBatch]):
+    """A batch that the last checkpoint does not cover."""
+
+    result_type = SealedBatch
+
+    step: int
+    index: int
+
+
+class WorkerSummary(Struct):
+    worker_id: int
+    public_key: bytes
+    name: str
+    account: str
+    is_online: bool
+    is_banned: bool
+    is_throttled: bool
+    probation_remaining: int
+    passed_audit_count: int
+    consumed_count: int
+
+
+class ListWorkers(Query[list[WorkerSummary]]):
+    """Workers in order of ID, which starts at 0."""
+
+    result_type = list[WorkerSummary]
+
+    first_worker_id: Natural = 0
+    limit: _PageLimit = 1000
+
+
+class ListBans(Query[list[Ban]]):
+    """Bans, oldest first, including lifted ones."""
+
+    result_type = list[Ban]
+
+    offset: Natural = 0
+    limit: _PageLimit = 1000
+
+
+class ListInvites(Query[list[Invite]]):
+    result_type = list[Invite]
+
+    offset: Natural = 0
+    limit: _PageLimit = 1000
+
+
+class ListAccounts(Query[list[Account]]):
+    """Accounts in order of creation."""
+
+    result_type = list[Account]
+
+    offset: Natural = 0
+    limit: _PageLimit = 1000
+
+
+class GetLeaderboard(Query[list[Account]]):
+    """The accounts with the most consumed tokens."""
+
+    result_type = list[Account]
+
+    limit: _PageLimit = 100
+
+
+_decoder: "msgspec.msgpack.Decoder[Query[Any]]" = build_union_decoder(Query)
+
+
+def decode_query(data: bytes | memoryview) -> Query[Any]:
+    return decode_message(_decoder, data)

@@ -1,0 +1,127 @@
+"""Records that the ledger keeps about the run, its volunteers and its steps."""
+
+from enum import StrEnum
+
+from msgspec import Struct
+
+from rollex.protocol.limits import Digest
+from rollex.protocol.manifests import Artifact, StoredFile
+from rollex.protocol.run import PluginSpec, SamplingParameters
+from rollex.protocol.samples import Sample
+
+
+class RunDescription(Struct, frozen=True):
+    """What a worker needs to know about the run. It never changes.
+
+    `problems` is a file in the format of `encode_problems`.
+    """
+
+    run_id: bytes
+    policy: PluginSpec
+    environment: PluginSpec
+    sampling: SamplingParameters
+    fingerprint: bytes
+    problems: StoredFile
+
+
+class Run(Struct, frozen=True):
+    """The description, and the problems with their references, which only operators read."""
+
+    description: RunDescription
+    problems: StoredFile
+    problems_hash: Digest
+    problem_count: int
+
+
+class Checkpoint(Struct, frozen=True):
+    """The trainer's state at `version`: a file in the ledger, or a URI outside it."""
+
+    version: int
+    digest: Digest
+    location: StoredFile | str
+
+
+class Invite(Struct):
+    """`invite_id` is the digest of the token. With no `account`, each use opens a new one."""
+
+    invite_id: Digest
+    label: str
+    account: str | None = None
+    max_uses: int | None = None
+    use_count: int = 0
+    is_revoked: bool = False
+
+
+class Account(Struct, gc=False):
+    name: str
+    worker_ids: list[int]
+    # The first `trusted_machine_count` machines to enroll start with `prior_reputation`.
+    trusted_machine_count: int = 0
+    prior_reputation: int = 0
+    ban_count: int = 0
+    consumed_count: int = 0
+    consumed_token_count: int = 0
+
+
+class BanCause(StrEnum):
+    OVERCLAIMED_SCORE = "overclaimed_score"
+    GENERATION_MISMATCH = "generation_mismatch"
+    OPERATOR = "operator"
+
+
+class Evidence(Struct):
+    """The signed sample behind a ban, and the artifacts that rebuild its weights, in order.
+
+    `route` is emptied when the weights pass `evidence_limit_mb`.
+    """
+
+    sample: Sample
+    route: list[Artifact]
+
+
+class Ban(Struct):
+    worker_id: int
+    public_key: bytes
+    account: str
+    cause: BanCause
+    detail: str
+    evidence: Evidence | None
+    time_ms: int
+    version: int
+    excluded_count: int
+    consumed_count: int
+    is_lifted: bool = False
+
+
+class StepSummary(Struct):
+    """One published version. `lag_counts[n]` samples of its step had version lag n."""
+
+    version: int
+    weights_hash: bytes
+    time_ms: int
+    lag_counts: list[int]
+    token_count: int
+    reward_sum: float
+    # Samples whose group statistics had no variance, and so gave no gradient.
+    zero_signal_count: int
+    metrics: dict[str, float]
+
+
+class Totals(Struct):
+    """Counters over the whole run."""
+
+    acknowledged_count: int = 0
+    consumed_token_count: int = 0
+    # Tokens of acknowledged samples that ended in another state than CONSUMED, by state name.
+    lost_token_counts: dict[str, int] = {}
+    # Leases that ended with no acknowledgement, by `LeaseLoss` value.
+    lost_lease_counts: dict[str, int] = {}
+    # Slot time: offered by sessions, spent on committed samples, and spent on lost leases.
+    offered_slot_ms: int = 0
+    busy_slot_ms: int = 0
+    lost_slot_ms: int = 0
+    reexecuted_count: int = 0
+    # Rescores by `ScoreStatus` value, and "error".
+    score_status_counts: dict[str, int] = {}
+    closed_task_count: int = 0
+    max_observed_lag: int = 0

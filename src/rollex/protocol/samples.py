@@ -1,0 +1,83 @@
+"""The ledger's record of a sample, from its lease to its terminal state."""
+
+from enum import IntEnum
+
+from msgspec import Struct
+
+
+class SampleState(IntEnum):
+    """States in lifecycle order. A re-execution moves a sample back to ACKNOWLEDGED."""
+
+    LEASED = 0
+    COMMITTED = 1
+    ACKNOWLEDGED = 2
+    VERIFIED = 3
+    CLAIMED = 4
+    # Terminal states.
+    CONSUMED = 5  # sealed into a batch
+    ABANDONED = 6  # never acknowledged
+    DUPLICATE = 7  # a volunteer's check of another worker's sample
+    REJECTED = 8  # verification failed or was inconclusive
+    EXPIRED = 9  # its version lag exceeded max_lag
+    EXCLUDED = 10  # its worker was banned
+
+    @property
+    def is_terminal(self) -> bool:
+        return self >= SampleState.CONSUMED
+
+
+class Lease(Struct, frozen=True, array_like=True, gc=False):
+    """Everything that determines one sample. The worker chooses none of it."""
+
+    sample_id: int
+    task_id: int
+    problem_index: int
+    seed: int
+    version: int
+
+
+class Sample(Struct, array_like=True, gc=False):
+    """One lease of a task to a worker, and what became of it."""
+
+    sample_id: int
+    task_id: int
+    problem_index: int
+    seed: int
+    version: int
+    worker_id: int
+    leased_at_ms: int
+    # The session that holds the lease; 0 once the lease is lost or the sample is revealed.
+    session_id: int
+    # For a volunteer's check, the sample that this one repeats.
+    repeated_sample_id: int | None = None
+    state: SampleState = SampleState.LEASED
+    # Evidence for a ban; cleared when the sample becomes terminal.
+    commitment: bytes = b""
+    signature: bytes = b""
+    salt: bytes = b""
+    # Empty until the sample is acknowledged.
+    payload_digest: bytes = b""
+    payload_size: int = 0
+    token_count: int = 0
+    # The verifier's score, never the worker's claim.
+    reward: float | None = None
+    is_reexecuted: bool = False
+    # The base version of the step that consumed the sample.
+    step: int | None = None
+
+
+class GroupStatistics(Struct, array_like=True, gc=False):
+    """Reward statistics over the members of a group that are sealed so far."""
+
+    count: int = 0
+    mean: float = 0.0
+    squared_deviation_sum: float = 0.0
+
+
+class SealedBatch(Struct):
+    """The consumed samples of one seal. `statistics` is keyed by `task_id // group_size`."""
+
+    step: int
+    index: int
+    samples: list[Sample]
+    statistics: dict[int, GroupStatistics]

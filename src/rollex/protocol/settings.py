@@ -1,0 +1,74 @@
+"""The `[run]` table of the configuration, which the learner stores in the ledger."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from rollex.protocol.run import PluginSpec, SamplingParameters
+
+_Share = Annotated[float, Meta(ge=0, le=1)]
+_Positive = Annotated[int, Meta(ge=1, le=10**9)]
+_Quantity = Annotated[float, Meta(ge=0, le=1e12)]
+
+
+class VerificationSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    # The secret, uniform draw for re-execution.
+    min_audit_rate: _Share = 0.05
+    # Idle verifier slots re-execute more samples, riskiest first, up to this share in all.
+    max_audit_rate: _Share = 1.0
+    # How long a rescored sample waits for an idle verifier slot before it can be claimed.
+    audit_hold_s: _Quantity = 2.0
+    # Re-executions that a new identity must pass; until then all its samples are re-executed.
+    probation_count: Annotated[int, Meta(ge=0, le=10**6)] = 20
+    # Share of samples that a second volunteer repeats. A check finds forgeries that verifiers
+    # have no capacity for, but costs one sample of fleet output, so it is off. Set it when the
+    # policy is bit-exact and verifiers are the scarcer resource: journal/volunteer-checkers.md.
+    checker_rate: _Share = 0.0
+    # Give checks to slots that admission control leaves idle. The checks cost no goodput, but
+    # use the volunteers' power while the learner is slow, so it is off. Set it when the fleet
+    # offers more than the learner takes and volunteers agree: journal/volunteer-checkers.md.
+    check_with_idle_slots: bool = False
+
+    def __post_init__(self) -> None:
+        if self.max_audit_rate < self.min_audit_rate:
+            raise ValueError(
+                f"max_audit_rate {self.max_audit_rate} is below "
+                f"min_audit_rate {self.min_audit_rate}"
+            )
+
+
+class RetentionSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    # Limits on payloads that are kept only for export.
+    payload_limit_mb: _Quantity = 2000
+    payload_age_hours: _Quantity = 24
+    # Limit on old weights that are kept only to reproduce bans.
+    evidence_limit_mb: _Quantity = 8000
+    # Disk space of each ledger node. Near it, retention shrinks first and then leases stop.
+    disk_limit_mb: Annotated[float, Meta(gt=0, le=1e12)] | None = None
+
+
+class RunSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    """The fields up to `group_size` are fixed when the run is created."""
+
+    policy: PluginSpec = PluginSpec("transformer")
+    environment: PluginSpec = PluginSpec("arithmetic")
+    sampling: SamplingParameters = SamplingParameters()
+    keep_references_private: bool = False
+    group_size: Annotated[int, Meta(ge=1, le=1024)] = 8
+    max_lag: Annotated[int, Meta(ge=0, le=32)] = 4
+    min_batch_samples: _Positive = 256
+    max_batch_samples: _Positive = 256
+    # A task is closed after it has failed on this many leases.
+    max_attempts: _Positive = 3
+    verification: VerificationSettings = VerificationSettings()
+    retention: RetentionSettings = RetentionSettings()
+
+    def __post_init__(self) -> None:
+        if self.max_batch_samples < self.min_batch_samples:
+            raise ValueError(
+                f"max_batch_samples {self.max_batch_samples} is below "
+                f"min_batch_samples {self.min_batch_samples}"
+            )
+
+
+FIXED_SETTINGS = ("policy", "environment", "sampling", "keep_references_private", "group_size")

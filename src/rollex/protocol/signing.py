@@ -1,0 +1,93 @@
+"""Commitments and Ed25519 signatures. Each kind of signed bytes has its own prefix."""
+
+import struct
+from typing import Protocol, TypeVar
+
+import msgspec
+from blake3 import blake3
+from nacl.exceptions import BadSignatureError
+from nacl.signing import SigningKey, VerifyKey
+
+from rollex.protocol.decoding import decode_message
+from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.limits import Signature
+
+T = TypeVar("T")
+
+_COMMITMENT_PREFIX = b"rollex/1/commitment\0"
+_HELLO_PREFIX = b"rollex/1/hello\0"
+_LEASE_LAYOUT = struct.Struct("<4Q")
+
+
+class LeaseFields(Protocol):
+    """The fields that a commitment binds, as a `Lease`, `Sample` or `Commit` has them."""
+
+    @property
+    def sample_id(self) -> int: ...
+    @property
+    def task_id(self) -> int: ...
+    @property
+    def seed(self) -> int: ...
+    @property
+    def version(self) -> int: ...
+
+
+class SignedDocument(msgspec.Struct, frozen=True, array_like=True):
+    """A MessagePack map, signed with the operator's key."""
+
+    body: bytes
+    signature: Signature
+
+
+def compute_commitment(
+    run_id: bytes,
+    public_key: bytes,
+    lease: LeaseFields,
+    weights_hash: bytes,
+    payload_digest: bytes,
+    salt: bytes,
+) -> bytes:
+    numbers = _LEASE_LAYOUT.pack(lease.sample_id, lease.task_id, lease.seed, lease.version)
+    parts = (_COMMITMENT_PREFIX, run_id, public_key, numbers, weights_hash, payload_digest, salt)
+    return blake3(b"".join(parts)).digest()
+
+
+def sign_commitment(key: SigningKey, commitment: bytes) -> bytes:
+    return key.sign(_COMMITMENT_PREFIX + commitment).signature
+
+
+def verify_commitment(key: VerifyKey, commitment: bytes, signature: bytes) -> None:
+    _verify_signature(key, _COMMITMENT_PREFIX + commitment, signature, "commitment")
+
+
+def sign_challenge(key: SigningKey, run_id: bytes, nonce: bytes) -> bytes:
+    return key.sign(_HELLO_PREFIX + run_id + nonce).signature
+
+
+def verify_challenge(key: VerifyKey, run_id: bytes, nonce: bytes, signature: bytes) -> None:
+    _verify_signature(key, _HELLO_PREFIX + run_id + nonce, signature, "challenge")
+
+
+def sign_document(key: SigningKey, document: msgspec.Struct) -> SignedDocument:
+    body = msgspec.msgpack.encode(document)
+    return SignedDocument(body, key.sign(_get_document_prefix(type(document)) + body).signature)
+
+
+def open_document(key: VerifyKey, signed: SignedDocument, document_type: type[T]) -> T:
+    """Return the document if `key` signed it as a `document_type`."""
+    prefix = _get_document_prefix(document_type)
+    _verify_signature(key, prefix + signed.body, signed.signature, document_type.__name__)
+    return decode_message(msgspec.msgpack.Decoder(document_type), signed.body)
+
+
+def _get_document_prefix(document_type: type) -> bytes:
+    return f"rollex/1/{document_type.__name__}\0".encode()
+
+
+def _verify_signature(key: VerifyKey, data: bytes, signature: bytes, subject: str) -> None:
+    try:
+        key.verify(data, signature)
+    except BadSignatureError as error:
+        raise RefusedError(
+            Reason.UNAUTHENTICATED, f"the signature of the {subject} is invalid"
+        ) from error
