@@ -5,6 +5,9 @@ from msgspec import Struct
 
 from rollex.protocol.limits import Digest
 
+DIGEST_BYTES = 32
+REQUIRED_COPY_COUNT = 2
+
 
 class Receipt(Struct, frozen=True, array_like=True, gc=False):
     """A store's statement that it has fsynced some blobs and keeps them until `expires_at_ms`.

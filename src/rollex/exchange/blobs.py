@@ -1,0 +1,137 @@
+"""Which blobs the stores must hold, and which receipts prove that they do."""
+
+from collections.abc import Iterable
+from enum import IntEnum
+from itertools import islice
+
+from msgspec import Struct, field
+
+from rollex.protocol.blobs import REQUIRED_COPY_COUNT, Receipt
+from rollex.protocol.errors import Reason, RefusedError
+
+# Bounds the replica's memory and snapshot size when payloads are small.
+MAX_RETAINED_COUNT = 500_000
+# Bounds the time that one `enforce_retention` call holds the replica's event loop.
+MAX_EVICTIONS_PER_CALL = 8192
+# Bounds memory while the store that follows the table is paused.
+MAX_TRACKED_CHANGES = 250_000
+
+
+class BlobState(IntEnum):
+    DELETED = 0
+    # Retained or permanent: a store that lacks it repairs it in the background.
+    KEPT = 1
+    # Still needed for training: a recovering node waits for it before it rejoins.
+    PINNED = 2
+
+
+class BlobTable(Struct, dict=True):
+    """Replicated state. A blob is live while it is in `pinned`, `retained` or `permanent`.
+
+    The three are independent, because samples with identical payloads share one blob.
+    """
+
+    # Node index to the only incarnation whose receipts are valid.
+    incarnations: dict[int, int] = field(default_factory=dict)
+    # Digest to size.
+    pinned: dict[bytes, int] = field(default_factory=dict)
+    # Digest to the number of pins beyond the first.
+    extra_pin_counts: dict[bytes, int] = field(default_factory=dict)
+    # Digest to (size, time of retention in ms), oldest first.
+    retained: dict[bytes, tuple[int, int]] = field(default_factory=dict)
+    # Digest to size.
+    permanent: dict[bytes, int] = field(default_factory=dict)
+    pinned_bytes: int = 0
+    retained_bytes: int = 0
+    permanent_bytes: int = 0
+
+    def __post_init__(self) -> None:
+        # Not a field: it is local to one replica, and no snapshot contains it.
+        self._changed_digests: list[bytes] | None = None
+
+    def register_store(self, node_index: int, incarnation: int) -> None:
+        """Supersede the node's earlier receipts. A delayed older registration has no effect."""
+        self.incarnations[node_index] = max(incarnation, self.incarnations.get(node_index, 0))
+
+    def check_receipts(self, receipts: Iterable[Receipt], time_ms: int) -> None:
+        """Refuse unless two distinct stores, not restarted since, still guarantee the blobs."""
+        node_indexes = {
+            receipt.node_index
+            for receipt in receipts
+            if receipt.incarnation == self.incarnations.get(receipt.node_index)
+            and time_ms <= receipt.expires_at_ms
+        }
+        if len(node_indexes) < REQUIRED_COPY_COUNT:
+            raise RefusedError(
+                Reason.INVALID_RECEIPT,
+                f"{len(node_indexes)} stores have a current, unexpired receipt at ledger time "
+                f"{time_ms} ms; expected {REQUIRED_COPY_COUNT}",
+            )
+
+    def pin(self, digest: bytes, size: int) -> None:
+        """Keep the blob until `unpin` has been called once for every call of `pin`."""
+        if digest in self.pinned:
+            self.extra_pin_counts[digest] = self.extra_pin_counts.get(digest, 0) + 1
+            return
+        self.pinned[digest] = size
+        self.pinned_bytes += size
+        self._record_change(digest)
+
+    def unpin(self, digest: bytes, time_ms: int, *, retain: bool) -> None:
+        """Release one pin. With `retain`, the blob stays until `enforce_retention` evicts it."""
+        size = self.pinned[digest]
+        if retain:
+            if self.retained.pop(digest, None) is None:
+                self.retained_bytes += size
+            self.retained[digest] = (size, time_ms)
+        extra_pin_count = self.extra_pin_counts.pop(digest, 0)
+        if extra_pin_count > 1:
+            self.extra_pin_counts[digest] = extra_pin_count - 1
+        elif extra_pin_count == 0:
+            del self.pinned[digest]
+            self.pinned_bytes -= size
+            self._record_change(digest)
+
+    def keep_forever(self, digest: bytes, size: int) -> None:
+        if digest not in self.permanent:
+            self.permanent[digest] = size
+            self.permanent_bytes += size
+            self._record_change(digest)
+
+    def enforce_retention(self, time_ms: int, max_bytes: int, max_age_ms: int) -> None:
+        """Evict a bounded number of the oldest retained blobs that exceed a limit."""
+        evicted_digests: list[bytes] = []
+        excess_count = len(self.retained) - MAX_RETAINED_COUNT
+        for digest, (size, since_ms) in islice(self.retained.items(), MAX_EVICTIONS_PER_CALL):
+            if (
+                self.retained_bytes <= max_bytes
+                and time_ms - since_ms <= max_age_ms
+                and len(evicted_digests) >= excess_count
+            ):
+                break
+            self.retained_bytes -= size
+            evicted_digests.append(digest)
+        for digest in evicted_digests:
+            del self.retained[digest]
+            self._record_change(digest)
+
+    def get_state(self, digest: bytes) -> BlobState:
+        if digest in self.pinned:
+            return BlobState.PINNED
+        if digest in self.retained or digest in self.permanent:
+            return BlobState.KEPT
+        return BlobState.DELETED
+
+    def take_changes(self) -> list[bytes] | None:
+        """Return the digests whose state may have changed since the previous call.
+
+        None means that they are unknown: this is the first call, or there were too many.
+        """
+        changed_digests, self._changed_digests = self._changed_digests, []
+        return changed_digests
+
+    def _record_change(self, digest: bytes) -> None:
+        if self._changed_digests is not None:
+            self._changed_digests.append(digest)
+            if len(self._changed_digests) > MAX_TRACKED_CHANGES:
+                self._changed_digests = None

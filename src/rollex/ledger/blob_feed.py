@@ -1,0 +1,108 @@
+"""The replica's end of the feed through which the node's store follows the blob table. No I/O.
+
+The store polls. Each update holds the changes since the previous one, or the whole table if the
+store missed an update. The feed also carries the check that gates a recovering node's rejoin.
+"""
+
+from collections.abc import Iterable
+
+from msgspec import Struct
+
+from rollex.exchange.blobs import BlobState, BlobTable
+from rollex.protocol.blobs import DIGEST_BYTES
+
+# The RPC method on the replica's port: an encoded FeedRequest in, an encoded FeedUpdate out.
+FEED_METHOD = 64
+
+
+class RepairCheck(Struct, frozen=True, array_like=True):
+    """Asks the store to report when it holds a verified copy of every pinned blob."""
+
+    check_id: int
+    requires_registration: bool
+
+
+class FeedRequest(Struct, frozen=True, array_like=True):
+    # The position of the last update that the store applied.
+    position: int | None
+    completed_check_id: int | None
+
+
+class FeedUpdate(Struct, frozen=True, array_like=True):
+    """Concatenated digests by their new state. `pinned` overrides `kept`."""
+
+    position: int
+    time_ms: int
+    # The incarnation that the ledger has on record for this node's store; 0 if none.
+    incarnation: int
+    # If set, every blob that is not listed is deleted.
+    is_complete: bool
+    pinned: bytes
+    kept: bytes
+    deleted: bytes
+    check: RepairCheck | None
+
+
+def split_digests(data: bytes) -> list[bytes]:
+    return [data[offset : offset + DIGEST_BYTES] for offset in range(0, len(data), DIGEST_BYTES)]
+
+
+class BlobFeed:
+    """Serves one store. `first_position` is random, below 2**62, to tell replica runs apart."""
+
+    def __init__(self, node_index: int, first_position: int) -> None:
+        self._node_index = node_index
+        self._position = first_position
+        self._check: RepairCheck | None = None
+        self._is_repaired = False
+
+    @property
+    def is_repaired(self) -> bool:
+        """Whether the store has completed the latest `start_repair_check`."""
+        return self._is_repaired
+
+    def start_repair_check(self, *, requires_registration: bool) -> None:
+        """Have the store fetch and verify every blob that is pinned in the applied state.
+
+        With `requires_registration` the check also waits until the store's new incarnation is
+        applied, and so covers every receipt from the disk that was lost. That takes a quorum
+        without this node.
+        """
+        self._position += 1
+        self._check = RepairCheck(self._position, requires_registration)
+        self._is_repaired = False
+
+    def create_update(self, request: FeedRequest, table: BlobTable, time_ms: int) -> FeedUpdate:
+        """Answer a poll from the applied state, which must contain committed entries only."""
+        if self._check is not None and request.completed_check_id == self._check.check_id:
+            self._check = None
+            self._is_repaired = True
+        changed_digests = table.take_changes() if request.position == self._position else None
+        groups: dict[BlobState, Iterable[bytes]]
+        if changed_digests is None:
+            table.take_changes()
+            groups = {
+                BlobState.PINNED: table.pinned,
+                BlobState.KEPT: [*table.retained, *table.permanent],
+                BlobState.DELETED: [],
+            }
+        else:
+            groups = dict(_group_by_state(table, changed_digests))
+        self._position += 1
+        return FeedUpdate(
+            position=self._position,
+            time_ms=time_ms,
+            incarnation=table.incarnations.get(self._node_index, 0),
+            is_complete=changed_digests is None,
+            pinned=b"".join(groups[BlobState.PINNED]),
+            kept=b"".join(groups[BlobState.KEPT]),
+            deleted=b"".join(groups[BlobState.DELETED]),
+            check=self._check,
+        )
+
+
+def _group_by_state(table: BlobTable, digests: list[bytes]) -> dict[BlobState, list[bytes]]:
+    groups: dict[BlobState, list[bytes]] = {state: [] for state in BlobState}
+    for digest in digests:
+        groups[table.get_state(digest)].append(digest)
+    return groups

@@ -1,0 +1,1 @@
+"""Authenticated, multiplexed RPC between the operator's processes."""

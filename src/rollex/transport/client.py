@@ -1,0 +1,218 @@
+"""The RPC client: concurrent calls and one-way messages on one connection to one server."""
+
+import asyncio
+import itertools
+import ssl
+from collections.abc import Callable
+
+from rollex.protocol.errors import Reason, RefusedError, UnavailableError
+from rollex.transport.addresses import parse_address
+from rollex.transport.backoff import Backoff
+from rollex.transport.connection import Connection
+from rollex.transport.frames import Buffer, Frame, FrameKind, decode_refusal, encode_frame
+from rollex.transport.security import Security
+
+DEFAULT_SILENCE_TIMEOUT_S = 5.0
+DEFAULT_MAX_BACKLOG_BYTES = 64 * 2**20
+MAX_RECONNECT_DELAY_S = 0.25
+# Silence is counted in checks, not in seconds, so that a pause of this process is not taken for
+# silence of the server.
+CHECKS_PER_SILENCE_TIMEOUT = 5
+
+
+class _ClientConnection(Connection):
+    """One attempt to connect and, if it succeeds, the connection until it ends."""
+
+    def __init__(self, security: Security, on_close: Callable[[], None]) -> None:
+        super().__init__(security, "client")
+        self.calls: dict[int, asyncio.Future[memoryview]] = {}
+        self._on_close = on_close
+        # Frames wait here until the handshake completes.
+        self._queued_buffers: list[Buffer] = []
+        self._queued_bytes = 0
+
+    @property
+    def backlog_bytes(self) -> int:
+        if self.is_authenticated:
+            return self.transport.get_write_buffer_size()
+        return self._queued_bytes
+
+    def send_buffers(self, buffers: list[Buffer]) -> None:
+        if self.is_authenticated:
+            self.write_buffers(buffers)
+        else:
+            self._queued_buffers += buffers
+            self._queued_bytes += sum(map(len, buffers))
+
+    def handle_open(self) -> None:
+        buffers, self._queued_buffers = self._queued_buffers, []
+        if buffers:
+            self.write_buffers(buffers)
+
+    def handle_frame(self, frame: Frame) -> None:
+        if frame.kind == FrameKind.PONG:
+            return
+        if frame.kind not in (FrameKind.REPLY, FrameKind.REFUSAL):
+            raise RefusedError(Reason.MALFORMED, f"server sent frame kind {frame.kind}")
+        refusal = decode_refusal(frame.body) if frame.kind == FrameKind.REFUSAL else None
+        future = self.calls.pop(frame.request_id, None)
+        if future is None or future.done():
+            return
+        if refusal is None:
+            future.set_result(frame.body)
+        else:
+            future.set_exception(refusal)
+
+    def handle_close(self) -> None:
+        self._on_close()
+
+
+class RpcClient:
+    """Connects on demand, and again after any failure. It never resends a frame.
+
+    A call fails with RefusedError if the server refuses it or the credentials. It fails with
+    UnavailableError, and may have taken effect, if the connection cannot be made or ends, if more
+    than `max_backlog_bytes` are still unsent, or if the server answers no ping for
+    `silence_timeout_s`. A handler may take any time: the server answers pings meanwhile.
+
+    `on_disconnect` is called whenever a connection, or an attempt to make one, ends.
+    """
+
+    def __init__(
+        self,
+        address: str,
+        security: Security,
+        *,
+        silence_timeout_s: float = DEFAULT_SILENCE_TIMEOUT_S,
+        max_backlog_bytes: int = DEFAULT_MAX_BACKLOG_BYTES,
+        on_disconnect: Callable[[], None] | None = None,
+    ) -> None:
+        self.address = address
+        self._host, self._port = parse_address(address)
+        self._security = security
+        self._silence_timeout_s = silence_timeout_s
+        self._max_backlog_bytes = max_backlog_bytes
+        self._on_disconnect = on_disconnect
+        self._request_ids = itertools.count()
+        self._connection: _ClientConnection | None = None
+        self._connection_task: asyncio.Task[None] | None = None
+        self._backoff = Backoff(0.005, MAX_RECONNECT_DELAY_S)
+        self._reconnect_at = 0.0
+        self._last_failure: RefusedError | str = "not connected"
+
+    @property
+    def is_connected(self) -> bool:
+        return self._connection is not None and self._connection.is_authenticated
+
+    @property
+    def backlog_bytes(self) -> int:
+        """Bytes accepted for sending that the kernel has not yet taken."""
+        return 0 if self._connection is None else self._connection.backlog_bytes
+
+    async def call(self, method: int, *parts: Buffer, timeout_s: float | None = None) -> memoryview:
+        """Send the concatenation of `parts` and return the body of the reply."""
+        try:
+            async with asyncio.timeout(timeout_s):
+                return await self.start_call(method, *parts)
+        except TimeoutError:
+            raise UnavailableError(f"{self.address}: no reply within {timeout_s:g} s") from None
+
+    def start_call(self, method: int, *parts: Buffer) -> asyncio.Future[memoryview]:
+        """Like `call`, without a task. Every error is delivered through the returned future."""
+        future: asyncio.Future[memoryview] = asyncio.get_running_loop().create_future()
+        request_id = next(self._request_ids)
+        try:
+            buffers = encode_frame(FrameKind.REQUEST, method, request_id, parts)
+            connection = self._acquire_connection()
+        except (RefusedError, UnavailableError) as error:
+            future.set_exception(error)
+        else:
+            connection.calls[request_id] = future
+            connection.send_buffers(buffers)
+        return future
+
+    def send_message(self, method: int, *parts: Buffer) -> bool:
+        """Send a one-way message, in order with other frames. Return False if it was dropped."""
+        buffers = encode_frame(FrameKind.MESSAGE, method, 0, parts)
+        try:
+            self._acquire_connection().send_buffers(buffers)
+        except (RefusedError, UnavailableError):
+            return False
+        return True
+
+    def close(self) -> None:
+        """Drop the connection and fail the open calls. A later call connects again."""
+        if self._connection is not None:
+            self._end_connection(self._connection, "closed by the client")
+
+    def _acquire_connection(self) -> _ClientConnection:
+        if self._connection is None:
+            if asyncio.get_running_loop().time() < self._reconnect_at:
+                raise self._create_error()
+            connection: _ClientConnection = _ClientConnection(
+                self._security, lambda: self._end_connection(connection, "connection lost")
+            )
+            self._connection = connection
+            self._connection_task = asyncio.create_task(self._run_connection(connection))
+        elif self._connection.backlog_bytes > self._max_backlog_bytes:
+            raise UnavailableError(
+                f"{self.address}: more than {self._max_backlog_bytes} bytes are unsent"
+            )
+        return self._connection
+
+    async def _run_connection(self, connection: _ClientConnection) -> None:
+        context = self._security.client_context
+        try:
+            async with asyncio.timeout(self._silence_timeout_s):
+                transport, _ = await asyncio.get_running_loop().create_connection(
+                    lambda: connection, self._host, self._port, ssl=context
+                )
+        except ssl.SSLCertVerificationError as error:
+            connection.failure = RefusedError(Reason.UNAUTHENTICATED, str(error))
+            self._end_connection(connection, str(error))
+        except OSError as error:
+            self._end_connection(connection, f"cannot connect: {error!r}")
+        else:
+            try:
+                await self._wait_for_silence(connection)
+                self._end_connection(connection, f"silent for {self._silence_timeout_s:g} s")
+            finally:
+                transport.abort()
+
+    async def _wait_for_silence(self, connection: _ClientConnection) -> None:
+        silent_check_count = 0
+        while silent_check_count < CHECKS_PER_SILENCE_TIMEOUT:
+            received_bytes = connection.received_bytes
+            await asyncio.sleep(self._silence_timeout_s / CHECKS_PER_SILENCE_TIMEOUT)
+            if connection.received_bytes > received_bytes:
+                silent_check_count = 0
+                continue
+            silent_check_count += 1
+            if connection.is_authenticated:
+                connection.write_frame(FrameKind.PING)
+
+    def _end_connection(self, connection: _ClientConnection, cause: str) -> None:
+        if connection is not self._connection:
+            return
+        self._connection = None
+        if self._connection_task is not None:
+            self._connection_task.cancel()
+        if connection.is_authenticated:
+            self._backoff.reset()
+            # Open calls may have taken effect, so their error must not be a refusal.
+            self._last_failure = str(connection.failure or cause)
+        else:
+            self._reconnect_at = asyncio.get_running_loop().time() + self._backoff.draw_delay()
+            self._last_failure = connection.failure or cause
+        for future in connection.calls.values():
+            if not future.done():
+                future.set_exception(self._create_error())
+        connection.calls.clear()
+        if self._on_disconnect is not None:
+            self._on_disconnect()
+
+    def _create_error(self) -> RefusedError | UnavailableError:
+        failure = self._last_failure
+        if isinstance(failure, RefusedError):
+            return RefusedError(failure.reason, f"{self.address}: {failure.detail}")
+        return UnavailableError(f"{self.address}: {failure}")

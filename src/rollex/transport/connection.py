@@ -1,0 +1,148 @@
+"""What both ends of a connection share: framing and the handshake.
+
+Each end sends HELLO with its wire version and a nonce. The client then sends its PROOF over both
+nonces, and the server answers with its own only if the client's is valid.
+"""
+
+import asyncio
+import hmac
+import logging
+import secrets
+from abc import ABC, abstractmethod
+from collections.abc import Sequence
+from typing import Literal, cast
+
+from rollex.protocol.errors import Reason, RefusedError
+from rollex.transport.frames import (
+    MAX_FRAME_BYTES,
+    WIRE_VERSION,
+    Buffer,
+    Frame,
+    FrameKind,
+    FrameParser,
+    decode_refusal,
+    encode_frame,
+    encode_refusal,
+)
+from rollex.transport.security import Security
+
+NONCE_BYTES = 16
+HANDSHAKE_TIMEOUT_S = 10.0
+
+_logger = logging.getLogger(__name__)
+
+
+class Connection(asyncio.BufferedProtocol, ABC):
+    """One end of a connection. Subclasses see only frames from an authenticated peer."""
+
+    transport: asyncio.Transport
+
+    def __init__(self, security: Security, role: Literal["client", "server"]) -> None:
+        self.is_authenticated = False
+        self.is_closed = False
+        self.received_bytes = 0
+        # Why the handshake or the framing failed, if it did.
+        self.failure: RefusedError | None = None
+        self._security = security
+        self._role = role
+        self._parser = FrameParser()
+        self._nonce = secrets.token_bytes(NONCE_BYTES)
+        self._nonces: bytes | None = None
+
+    @abstractmethod
+    def handle_open(self) -> None:
+        """Called once the peer has authenticated."""
+
+    @abstractmethod
+    def handle_frame(self, frame: Frame) -> None:
+        """Called for each frame after the handshake. A RefusedError closes the connection."""
+
+    @abstractmethod
+    def handle_close(self) -> None:
+        """Called once when the connection ends, whether or not the handshake completed."""
+
+    def write_frame(
+        self, kind: int, method: int = 0, request_id: int = 0, parts: Sequence[Buffer] = ()
+    ) -> None:
+        self.write_buffers(encode_frame(kind, method, request_id, parts))
+
+    def write_buffers(self, buffers: list[Buffer]) -> None:
+        if not self.transport.is_closing():
+            self.transport.writelines(buffers)
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+        loop = asyncio.get_running_loop()
+        self._handshake_timer = loop.call_later(HANDSHAKE_TIMEOUT_S, self.transport.abort)
+        self.write_frame(FrameKind.HELLO, WIRE_VERSION, parts=[self._nonce])
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.is_closed = True
+        self._handshake_timer.cancel()
+        self.handle_close()
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return self._parser.get_buffer()
+
+    def buffer_updated(self, nbytes: int) -> None:
+        self.received_bytes += nbytes
+        if self.failure is not None:
+            return
+        try:
+            for frame in self._parser.parse_frames(nbytes):
+                if self.is_authenticated:
+                    self.handle_frame(frame)
+                else:
+                    self._continue_handshake(frame)
+        except RefusedError as error:
+            self._fail_connection(error)
+
+    def _fail_connection(self, error: RefusedError) -> None:
+        _logger.debug("closing %s: %s", self.transport.get_extra_info("peername"), error)
+        self.failure = error
+        if self._role == "server" and not self.is_authenticated:
+            self.write_frame(FrameKind.REFUSAL, parts=[encode_refusal(error)])
+            self.transport.close()
+        else:
+            self.transport.abort()
+
+    def _continue_handshake(self, frame: Frame) -> None:
+        if frame.kind == FrameKind.HELLO and self._nonces is None:
+            self._handle_hello(frame)
+        elif frame.kind == FrameKind.PROOF and self._nonces is not None:
+            self._handle_proof(frame, self._nonces)
+        elif frame.kind == FrameKind.REFUSAL and self._role == "client":
+            refusal = decode_refusal(frame.body)
+            raise RefusedError(Reason.UNAUTHENTICATED, f"handshake refused: {refusal.detail}")
+        else:
+            raise RefusedError(
+                Reason.UNAUTHENTICATED, f"frame kind {frame.kind} precedes authentication"
+            )
+
+    def _handle_hello(self, frame: Frame) -> None:
+        if frame.method != WIRE_VERSION or len(frame.body) != NONCE_BYTES:
+            raise RefusedError(
+                Reason.UNSUPPORTED_FORMAT,
+                f"peer has wire version {frame.method} and a nonce of {len(frame.body)} bytes; "
+                f"expected {WIRE_VERSION} and {NONCE_BYTES}",
+            )
+        if self._role == "server":
+            self._nonces = bytes(frame.body) + self._nonce
+        else:
+            self._nonces = self._nonce + bytes(frame.body)
+            self._send_proof(self._nonces)
+
+    def _handle_proof(self, frame: Frame, nonces: bytes) -> None:
+        is_server = self._role == "server"
+        expected_proof = self._security.compute_proof("client" if is_server else "server", nonces)
+        if not hmac.compare_digest(frame.body, expected_proof):
+            raise RefusedError(Reason.UNAUTHENTICATED, "the cluster ID or the secret differs")
+        if is_server:
+            self._send_proof(nonces)
+        self.is_authenticated = True
+        self._parser.max_body_bytes = MAX_FRAME_BYTES
+        self._handshake_timer.cancel()
+        self.handle_open()
+
+    def _send_proof(self, nonces: bytes) -> None:
+        self.write_frame(FrameKind.PROOF, parts=[self._security.compute_proof(self._role, nonces)])

@@ -1,0 +1,180 @@
+"""The RPC server: dispatches requests and one-way messages to handlers by method number."""
+
+import asyncio
+import logging
+import socket
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+
+import msgspec
+
+from rollex.protocol.errors import Reason, RefusedError, RollexError
+from rollex.transport.addresses import format_address, parse_address
+from rollex.transport.connection import HANDSHAKE_TIMEOUT_S, Connection
+from rollex.transport.frames import Buffer, Frame, FrameKind, encode_refusal
+from rollex.transport.security import Security
+
+MAX_REQUESTS_PER_CONNECTION = 65_536
+# A client that leaves this many reply bytes unread is not read from until it catches up.
+MAX_UNSENT_REPLY_BYTES = 32 * 2**20
+LISTEN_BACKLOG = 1024
+
+_logger = logging.getLogger(__name__)
+
+
+class Request:
+    """A call or a one-way message. Only the first answer to a call is sent."""
+
+    __slots__ = ("_request_id", "body", "connection")
+
+    def __init__(
+        self, connection: "ServerConnection", request_id: int | None, body: memoryview
+    ) -> None:
+        self.connection = connection
+        self.body = body
+        self._request_id = request_id
+
+    def reply(self, *parts: Buffer) -> None:
+        """Answer with the concatenation of `parts`, which must not be modified afterwards."""
+        try:
+            self._send_answer(FrameKind.REPLY, parts)
+        except RefusedError as error:
+            self.refuse(error)
+
+    def refuse(self, error: RefusedError) -> None:
+        self._send_answer(FrameKind.REFUSAL, [encode_refusal(error)])
+
+    def _send_answer(self, kind: int, parts: Sequence[Buffer]) -> None:
+        if self._request_id is not None:
+            self.connection.write_frame(kind, 0, self._request_id, parts)
+            self.connection.open_request_count -= 1
+            self._request_id = None
+
+
+Handler = Callable[[Request], Awaitable[None] | None]
+"""Answers a call with `reply` or `refuse`, at once or later, or by raising RefusedError.
+
+A coroutine handler runs as a task, which is cancelled if the connection ends. A msgspec decoding
+error becomes a MALFORMED refusal. Any other exception is logged and closes the connection.
+"""
+
+
+class ServerConnection(Connection):
+    """One client's connection. Handlers may use it as a key for per-connection state."""
+
+    def __init__(self, server: "RpcServer") -> None:
+        super().__init__(server.security, "server")
+        self.open_request_count = 0
+        self._server = server
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        self._server.connections.add(self)
+
+    def handle_open(self) -> None:
+        self.transport.set_write_buffer_limits(MAX_UNSENT_REPLY_BYTES)
+        # Keepalive frees the connections of clients that lost power.
+        client_socket = self.transport.get_extra_info("socket")
+        client_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+
+    def handle_close(self) -> None:
+        self._server.connections.discard(self)
+        for task in self._tasks:
+            task.cancel()
+        if self.is_authenticated and self._server.on_disconnect is not None:
+            self._server.on_disconnect(self)
+
+    def pause_writing(self) -> None:
+        self.transport.pause_reading()
+
+    def resume_writing(self) -> None:
+        self.transport.resume_reading()
+
+    def handle_frame(self, frame: Frame) -> None:
+        if frame.kind == FrameKind.REQUEST:
+            self.open_request_count += 1
+            self._dispatch_request(frame.method, Request(self, frame.request_id, frame.body))
+        elif frame.kind == FrameKind.MESSAGE:
+            self._dispatch_request(frame.method, Request(self, None, frame.body))
+        elif frame.kind == FrameKind.PING:
+            self.write_frame(FrameKind.PONG)
+        else:
+            raise RefusedError(Reason.MALFORMED, f"client sent frame kind {frame.kind}")
+
+    def _dispatch_request(self, method: int, request: Request) -> None:
+        try:
+            awaitable = self._get_handler(method)(request)
+        except Exception as error:
+            self._report_error(request, error)
+            return
+        if awaitable is not None:
+            task = asyncio.create_task(self._await_handler(awaitable, request))
+            self._tasks.add(task)
+            task.add_done_callback(self._tasks.discard)
+
+    def _get_handler(self, method: int) -> Handler:
+        if self.open_request_count > MAX_REQUESTS_PER_CONNECTION:
+            raise RefusedError(
+                Reason.RATE_LIMITED, f"more than {MAX_REQUESTS_PER_CONNECTION} open requests"
+            )
+        handler = self._server.handlers.get(method)
+        if handler is None:
+            raise RefusedError(Reason.UNSUPPORTED_FORMAT, f"method {method} is unknown")
+        return handler
+
+    async def _await_handler(self, awaitable: Awaitable[None], request: Request) -> None:
+        try:
+            await awaitable
+        except Exception as error:
+            self._report_error(request, error)
+
+    def _report_error(self, request: Request, error: Exception) -> None:
+        if isinstance(error, RefusedError):
+            request.refuse(error)
+        elif isinstance(error, msgspec.DecodeError | UnicodeDecodeError):
+            request.refuse(RefusedError(Reason.MALFORMED, f"request does not parse: {error}"))
+        else:
+            # A refusal would promise that the request had no effect, which is unknown here.
+            _logger.error("request handler failed", exc_info=error)
+            self.transport.abort()
+
+
+class RpcServer:
+    """Serves `handlers`, keyed by method numbers from 0 to 255, to authenticated clients."""
+
+    def __init__(
+        self,
+        security: Security,
+        handlers: Mapping[int, Handler],
+        *,
+        on_disconnect: Callable[[ServerConnection], None] | None = None,
+    ) -> None:
+        self.security = security
+        self.handlers = handlers
+        self.on_disconnect = on_disconnect
+        self.connections: set[ServerConnection] = set()
+        self._listener: asyncio.Server | None = None
+
+    async def listen(self, address: str) -> str:
+        """Start accepting connections. Return the address with the port that was bound."""
+        host, port = parse_address(address)
+        context = self.security.server_context
+        try:
+            self._listener = await asyncio.get_running_loop().create_server(
+                lambda: ServerConnection(self),
+                host,
+                port,
+                ssl=context,
+                ssl_handshake_timeout=None if context is None else HANDSHAKE_TIMEOUT_S,
+                backlog=LISTEN_BACKLOG,
+            )
+        except OSError as error:
+            raise RollexError(f"cannot listen on {address}: {error}") from error
+        return format_address(host, self._listener.sockets[0].getsockname()[1])
+
+    def close(self) -> None:
+        """Stop listening and drop every connection."""
+        if self._listener is not None:
+            self._listener.close()
+        for connection in list(self.connections):
+            connection.transport.abort()
