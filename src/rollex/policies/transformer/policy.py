@@ -1,0 +1,169 @@
+"""`TransformerPolicy`: decoding with a key-value cache, verification in one teacher-forced pass."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from blake3 import blake3
+
+from rollex.policies.exact import compare_exactly
+from rollex.policies.interface import Comparison, GenerationRequest
+from rollex.policies.transformer.network import (
+    CONTEXT_LENGTH,
+    UNITS_PER_NAT,
+    AttentionCache,
+    FloatArray,
+    IndexArray,
+    IntegerNetwork,
+)
+from rollex.policies.transformer.sampling import (
+    apply_temperature,
+    choose_tokens,
+    compute_log_probabilities,
+    draw_noise,
+)
+from rollex.policies.transformer.sequences import SequenceBatch
+from rollex.policies.transformer.tensors import build_fixed_weights, decode_tensors
+from rollex.policies.transformer.vocabulary import END_TOKEN, decode_text
+from rollex.protocol.manifests import Weights
+from rollex.protocol.payloads import FinishReason, Generation
+from rollex.protocol.run import SamplingParameters
+
+_MAX_CACHED_NETWORKS = 8
+# Rows per pass at which the activations stay in the processor's cache.
+_MAX_DECODED_ROWS = 128
+_MAX_FORCED_ROWS = 16
+
+
+class TokenDistributions(NamedTuple):
+    """Each step's log-probabilities and seeded noise, both [step, token] and in nats.
+
+    The sampled token maximizes their sum.
+    """
+
+    log_probabilities: FloatArray
+    noise: FloatArray
+
+
+class TransformerPolicy:
+    batch_size = 64
+
+    def __init__(self) -> None:
+        self._networks: dict[bytes, IntegerNetwork] = {}
+
+    def generate_tokens(
+        self, weights: Weights, requests: Sequence[GenerationRequest]
+    ) -> list[Generation]:
+        network = self._get_network(weights)
+        generations = []
+        for start in range(0, len(requests), _MAX_DECODED_ROWS):
+            generations += _decode_batch(network, requests[start : start + _MAX_DECODED_ROWS])
+        return generations
+
+    def verify_tokens(
+        self,
+        weights: Weights,
+        requests: Sequence[GenerationRequest],
+        generations: Sequence[Generation],
+    ) -> list[Comparison]:
+        # Up to the first mismatch the claimed prefix is the true one, so that position is exact.
+        if not requests:
+            return []
+        batch = SequenceBatch(requests, [generation.token_ids for generation in generations])
+        logits = _force_batch(self._get_network(weights), batch)
+        token_ids = choose_tokens(logits, draw_noise(batch.seeds, batch.step_count))
+        expected = _build_generations(batch, logits, token_ids)
+        return [compare_exactly(*pair) for pair in zip(generations, expected, strict=True)]
+
+    def compute_distributions(
+        self,
+        weights: Weights,
+        requests: Sequence[GenerationRequest],
+        generations: Sequence[Generation],
+    ) -> list[TokenDistributions]:
+        """Teacher-force `generations`. Steps beyond a request's limit are left out."""
+        if not requests:
+            return []
+        batch = SequenceBatch(requests, [generation.token_ids for generation in generations])
+        values = compute_log_probabilities(_force_batch(self._get_network(weights), batch))
+        noise = (draw_noise(batch.seeds, batch.step_count) / UNITS_PER_NAT).astype(np.float32)
+        return [
+            TokenDistributions(values[row, :length], noise[row, :length])
+            for row, length in enumerate(batch.completion_lengths)
+        ]
+
+    def decode_tokens(self, generation: Generation) -> str:
+        return decode_text(generation.token_ids.tolist())
+
+    def compute_fingerprint(self) -> bytes:
+        """Run both code paths, because they use different matrix kernels."""
+        weights = build_fixed_weights()
+        requests = [
+            GenerationRequest("1234+5678=", seed, SamplingParameters()) for seed in range(8)
+        ]
+        generations = self.generate_tokens(weights, requests)
+        hasher = blake3()
+        for generation in generations:
+            hasher.update(generation.token_ids.astype("<u4").tobytes())
+        for distributions in self.compute_distributions(weights, requests, generations):
+            hasher.update(distributions.log_probabilities.astype("<f4").tobytes())
+        return hasher.digest()
+
+    def _get_network(self, weights: Weights) -> IntegerNetwork:
+        network = self._networks.get(weights.weights_hash)
+        if network is None:
+            if len(self._networks) >= _MAX_CACHED_NETWORKS:
+                del self._networks[next(iter(self._networks))]
+            network = IntegerNetwork(decode_tensors(weights.buffer[:]))
+            self._networks[weights.weights_hash] = network
+        return network
+
+
+def _decode_batch(
+    network: IntegerNetwork, requests: Sequence[GenerationRequest]
+) -> list[Generation]:
+    batch = SequenceBatch(requests)
+    noise = draw_noise(batch.seeds, batch.step_count)
+    logits = np.zeros_like(noise)
+    cache = AttentionCache(len(requests))
+    is_finished = np.zeros(len(requests), bool)
+    for position in range(int(batch.prompt_lengths.min()), CONTEXT_LENGTH + 1):
+        outputs = network.compute_logits(batch.token_ids[:, cache.length : position], cache)
+        # A row with a longer prompt is still reading it.
+        rows = np.flatnonzero((batch.prompt_lengths <= position) & ~is_finished)
+        steps = position - batch.prompt_lengths[rows]
+        step_logits = apply_temperature(outputs[rows, -1:], batch.temperatures[rows])[:, 0]
+        chosen = choose_tokens(step_logits, noise[rows, steps])
+        logits[rows, steps] = step_logits
+        batch.token_ids[rows, position] = chosen
+        is_finished[rows] = (chosen == END_TOKEN) | (steps + 1 == batch.step_limits[rows])
+        if is_finished.all():
+            break
+    return _build_generations(batch, logits, batch.get_completions())
+
+
+def _force_batch(network: IntegerNetwork, batch: SequenceBatch) -> IndexArray:
+    """Return the logits [batch, step, token] that follow each prefix of the completions."""
+    inputs = batch.get_inputs()
+    chunks = np.split(inputs, range(_MAX_FORCED_ROWS, len(inputs), _MAX_FORCED_ROWS))
+    outputs = [network.compute_logits(chunk, AttentionCache(len(chunk))) for chunk in chunks]
+    return apply_temperature(batch.select_steps(np.concatenate(outputs)), batch.temperatures)
+
+
+def _build_generations(
+    batch: SequenceBatch, logits: IndexArray, token_ids: IndexArray
+) -> list[Generation]:
+    """Cut each row of `token_ids` after its first end token or at its step limit."""
+    values = np.take_along_axis(compute_log_probabilities(logits), token_ids[..., None], -1)[..., 0]
+    is_end = token_ids == END_TOKEN
+    end_lengths = np.where(is_end.any(axis=1), is_end.argmax(axis=1) + 1, CONTEXT_LENGTH + 1)
+    lengths = np.minimum(end_lengths, batch.step_limits)
+    narrow_ids = token_ids.astype(np.uint32)
+    return [
+        Generation(
+            narrow_ids[row, :length],
+            values[row, :length],
+            FinishReason.STOP if length == end_length else FinishReason.LENGTH,
+        )
+        for row, (length, end_length) in enumerate(zip(lengths, end_lengths, strict=True))
+    ]

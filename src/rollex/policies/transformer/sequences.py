@@ -1,0 +1,73 @@
+"""Prompts and completions of different lengths, laid out as one matrix."""
+
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from rollex.policies.interface import GenerationRequest
+from rollex.policies.transformer.network import CONTEXT_LENGTH, FloatArray, IndexArray
+from rollex.policies.transformer.vocabulary import END_TOKEN, VOCABULARY_SIZE, encode_text
+
+# The last token is never an input, so it needs no position in the context.
+MAX_SEQUENCE_LENGTH = CONTEXT_LENGTH + 1
+
+
+class SequenceBatch:
+    """Each row of `token_ids` is a prompt, its completion and then end tokens.
+
+    A position counts from the start of the prompt, a step from the start of the completion.
+    Completions are untrusted: they are cut at the step limit and clamped to the vocabulary.
+    """
+
+    def __init__(
+        self,
+        requests: Sequence[GenerationRequest],
+        completions: Sequence[NDArray[np.uint32]] = (),
+    ) -> None:
+        self.seeds = [request.seed for request in requests]
+        self.temperatures = np.array([request.sampling.temperature for request in requests])
+        self.token_ids: IndexArray = np.full((len(requests), MAX_SEQUENCE_LENGTH), END_TOKEN)
+        self.prompt_lengths: IndexArray = np.zeros(len(requests), np.int64)
+        for row, request in enumerate(requests):
+            prompt_ids = _encode_prompt(request.prompt)
+            self.token_ids[row, : len(prompt_ids)] = prompt_ids
+            self.prompt_lengths[row] = len(prompt_ids)
+        self.step_limits: IndexArray = np.minimum(
+            [request.sampling.max_tokens for request in requests],
+            MAX_SEQUENCE_LENGTH - self.prompt_lengths,
+        )
+        self.step_count = int(self.step_limits.max())
+
+        self.completion_lengths: IndexArray = np.zeros(len(requests), np.int64)
+        for row, completion in enumerate(completions):
+            start, length = self.prompt_lengths[row], min(len(completion), self.step_limits[row])
+            self.token_ids[row, start : start + length] = completion[:length]
+            self.completion_lengths[row] = length
+        np.minimum(self.token_ids, VOCABULARY_SIZE - 1, out=self.token_ids)
+
+    def get_inputs(self) -> IndexArray:
+        """Return enough positions to predict every completion and the step after it."""
+        length = int((self.prompt_lengths + self.completion_lengths).max())
+        return self.token_ids[:, : min(length, CONTEXT_LENGTH)]
+
+    def get_completions(self) -> IndexArray:
+        """Return token IDs [batch, step]."""
+        return self.token_ids[self._index_steps(0, MAX_SEQUENCE_LENGTH)]
+
+    def select_steps(self, outputs: FloatArray) -> FloatArray:
+        """Turn `outputs` [batch, position, ...] into the predictions [batch, step, ...]."""
+        return outputs[self._index_steps(-1, outputs.shape[1])]
+
+    def _index_steps(self, offset: int, length: int) -> tuple[IndexArray, IndexArray]:
+        positions = self.prompt_lengths[:, None] + np.arange(self.step_count) + offset
+        return np.arange(len(positions))[:, None], np.minimum(positions, length - 1)
+
+
+def _encode_prompt(prompt: str) -> list[int]:
+    token_ids = encode_text(prompt)
+    if not 1 <= len(token_ids) <= CONTEXT_LENGTH:
+        raise ValueError(
+            f"prompt {prompt!r} has {len(token_ids)} tokens; expected 1 to {CONTEXT_LENGTH}"
+        )
+    return token_ids
