@@ -1,0 +1,1 @@
+"""Benchmarks, fault injection and the history checker. No production code imports them."""

@@ -1,0 +1,1 @@
+"""The recorded history of a run: what clients sent and received."""

@@ -1,0 +1,221 @@
+"""The record types of a history.
+
+Times are `time.monotonic()` seconds, which all processes of one host share. `worker` is the
+`worker_id` that the gateway's `Welcome` gave, and a sample's ID is that of its lease.
+
+A call that gets no reply is recorded with `Result.TIMEOUT`, and may take effect at any later time.
+A process that can be killed records each call twice: as a timeout before it sends the request, and
+with the same `invoked_at` and the real result after the reply.
+"""
+
+from enum import IntEnum
+
+from msgspec import Struct
+
+HISTORY_FORMAT = 1
+
+
+class Result(IntEnum):
+    OK = 0
+    REFUSED = 1
+    TIMEOUT = 2
+
+
+class Record(Struct, array_like=True, gc=False):
+    """One call. For an event with no request, both times are the moment of its observation."""
+
+    invoked_at: float
+    returned_at: float
+
+
+# Workers.
+
+
+class Lease(Record, tag=1):
+    worker: int
+    sample_id: int
+    task_id: int
+    seed: int
+    version: int
+
+
+class Commit(Record, tag=2):
+    """One attempt. `payload_digest` is the hash of the payload that the commitment binds."""
+
+    worker: int
+    sample_id: int
+    payload_digest: bytes
+    result: Result
+    reason: str = ""
+
+
+class Reveal(Record, tag=3):
+    """One attempt; `Result.OK` is the acknowledgement.
+
+    `version` is the worker's tag. `is_forged` is the driver's ground truth: the tokens,
+    log-probabilities, score or version differ from the seeded generation.
+    """
+
+    worker: int
+    sample_id: int
+    version: int
+    payload_digest: bytes
+    is_forged: bool
+    result: Result
+    reason: str = ""
+
+
+class Observe(Record, tag=4):
+    """An announcement of the latest version or, if `is_installed`, weights that came into use.
+
+    `machine` identifies one disk, so a clone or a reinstalled worker has another value.
+    """
+
+    machine: int
+    version: int
+    weights_hash: bytes
+    is_installed: bool = False
+
+
+class Ban(Record, tag=5):
+    """An interface showed `worker` as banned or, if not `is_banned`, as not banned."""
+
+    worker: int
+    is_banned: bool = True
+
+
+class OperatorBan(Record, tag=6):
+    """The operator's call that bans `worker` or, if `is_lifted`, lifts its ban."""
+
+    worker: int
+    is_lifted: bool
+
+
+# Verifiers.
+
+
+class Method(IntEnum):
+    RESCORED = 0
+    REEXECUTED = 1
+
+
+class Judgement(IntEnum):
+    PASS = 0
+    FAIL = 1
+    # The check failed to finish, or its result is within floating-point error.
+    INCONCLUSIVE = 2
+
+
+class Verdict(Struct, array_like=True, gc=False):
+    sample_id: int
+    method: Method
+    judgement: Judgement
+
+
+class Assignment(Record, tag=7):
+    """The samples that the ledger gave a trusted verifier to re-execute."""
+
+    sample_ids: list[int]
+
+
+class Report(Record, tag=8):
+    """A trusted verifier's call that reports `verdicts`."""
+
+    verdicts: list[Verdict]
+    result: Result
+
+
+# The learner. `incarnation` is unique to one process.
+
+
+class Restore(Record, tag=9):
+    """The call that opened a learner's session, and the checkpoint that it loaded."""
+
+    incarnation: int
+    version: int
+    weights_hash: bytes
+    max_lag: int
+
+
+class Seal(Record, tag=10):
+    """The call that fixes batch `index` of the step whose base version is `step`.
+
+    With `is_recovered`, the batch was sealed earlier and is read again after a restart.
+    """
+
+    incarnation: int
+    step: int
+    index: int
+    sample_ids: list[int]
+    result: Result
+    is_recovered: bool = False
+
+
+class Train(Record, tag=11):
+    """One optimizer step from version `step`. `payload_digests` hash the bytes that it read."""
+
+    incarnation: int
+    step: int
+    base_weights_hash: bytes
+    sample_ids: list[int]
+    payload_digests: list[bytes]
+    weights_hash: bytes
+
+
+class Publish(Record, tag=12):
+    """The call that publishes `version` and, if `has_checkpoint`, commits its checkpoint."""
+
+    incarnation: int
+    version: int
+    weights_hash: bytes
+    has_checkpoint: bool
+    result: Result
+
+
+class Starvation(Record, tag=13):
+    """An interval in which the learner could not go on for lack of samples."""
+
+    incarnation: int
+    step: int
+
+
+class Replay(Record, tag=14):
+    """The weights that a fault-free replay of the lineage's batches yields for `version`."""
+
+    version: int
+    weights_hash: bytes
+
+
+# The driver.
+
+
+class Read(Record, tag=15):
+    """`state` is the lower-case name of the sample's state, or "unknown".
+
+    `payload_digest` hashes the payload that was read back, and is empty if none was. The payload
+    is requested unless the state is terminal and the last checkpoint covers it.
+    """
+
+    sample_id: int
+    state: str
+    payload_digest: bytes = b""
+
+
+class Fault(Record, tag=16):
+    """A fault that was in force from `invoked_at` until `returned_at`.
+
+    `disabled_nodes` are the ledger nodes that could make no write durable during all that time.
+    """
+
+    kind: str
+    target: str
+    disabled_nodes: list[int]
+    safety_only: bool = False
+
+
+AnyRecord = (
+    (Lease | Commit | Reveal | Observe | Ban | OperatorBan)
+    | (Assignment | Report)
+    | (Restore | Seal | Train | Publish | Starvation | Replay)
+    | (Read | Fault)
+)
