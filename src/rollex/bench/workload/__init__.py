@@ -1,0 +1,1 @@
+"""Workload files: a fleet and its environment, described in TOML."""
