@@ -26,6 +26,9 @@ class Reason(StrEnum):
     DUPLICATE = "duplicate"
     COMMITMENT_MISMATCH = "commitment_mismatch"
 
+    # Internal: the gateway answers from the archive.
+    ARCHIVED = "archived"
+
     # A newer learner has opened a session.
     FENCED = "fenced"
 

@@ -4,6 +4,8 @@ from enum import IntEnum
 
 from msgspec import Struct
 
+from rollex.protocol.limits import SAMPLES_PER_ARCHIVE_PAGE
+
 
 class SampleState(IntEnum):
     """States in lifecycle order. A re-execution moves a sample back to ACKNOWLEDGED."""
@@ -51,7 +53,7 @@ class Sample(Struct, array_like=True, gc=False):
     # For a volunteer's check, the sample that this one repeats.
     repeated_sample_id: int | None = None
     state: SampleState = SampleState.LEASED
-    # Evidence for a ban; cleared when the sample becomes terminal.
+    # Evidence for a ban. A terminal sample keeps only the commitment, until it is archived.
     commitment: bytes = b""
     signature: bytes = b""
     salt: bytes = b""
@@ -81,3 +83,13 @@ class SealedBatch(Struct):
     index: int
     samples: list[Sample]
     statistics: dict[int, GroupStatistics]
+
+
+def get_page_index(sample_id: int) -> int:
+    """Return the archive page of a sample. IDs start at 1."""
+    return (sample_id - 1) // SAMPLES_PER_ARCHIVE_PAGE
+
+
+def get_page_sample_ids(page_index: int) -> range:
+    first_id = page_index * SAMPLES_PER_ARCHIVE_PAGE + 1
+    return range(first_id, first_id + SAMPLES_PER_ARCHIVE_PAGE)

@@ -1,0 +1,1 @@
+"""The replicated state machine. It does no I/O and reads no clock or random source."""

@@ -1,0 +1,77 @@
+"""Invites, accounts and enrollment."""
+
+from rollex.exchange.state import State, Worker
+from rollex.protocol.commands import CreateInvite, ImportAccounts, RevokeInvite
+from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.operations import AttachSession
+from rollex.protocol.records import Account, Invite
+
+
+def create_invite(state: State, command: CreateInvite) -> None:
+    invite = Invite(command.invite_id, command.label, command.account, command.max_uses)
+    state.invites.setdefault(command.invite_id, invite)
+
+
+def revoke_invite(state: State, command: RevokeInvite) -> Invite:
+    invite = state.invites.get(command.invite_id)
+    if invite is None:
+        raise RefusedError(Reason.NOT_FOUND, f"there is no invite {command.invite_id.hex()}")
+    invite.is_revoked = True
+    return invite
+
+
+def import_accounts(state: State, command: ImportAccounts) -> None:
+    """Create or update accounts. Credit, bans and enrolled machines are left as they are."""
+    for imported in command.accounts:
+        account = _ensure_account(state, imported.name)
+        account.trusted_machine_count = imported.machine_count
+        account.prior_reputation = imported.reputation
+        invite = Invite(imported.invite_id, "import", imported.name)
+        state.invites.setdefault(imported.invite_id, invite).max_uses = imported.machine_count
+
+
+def enroll_worker(state: State, operation: AttachSession) -> Worker:
+    invite = state.invites.get(operation.invite_id)
+    if invite is None:
+        raise RefusedError(Reason.INVALID_INVITE, "this cluster did not issue the invite")
+    if invite.is_revoked:
+        raise RefusedError(Reason.INVALID_INVITE, "the operator has revoked the invite")
+    if invite.max_uses is not None and invite.use_count >= invite.max_uses:
+        raise RefusedError(
+            Reason.INVALID_INVITE, f"the invite has enrolled its {invite.max_uses} machines"
+        )
+    invite.use_count += 1
+    worker_id = len(state.workers)
+    account = _ensure_account(state, invite.account or f"{operation.name}#{worker_id}")
+    is_trusted = account.ban_count == 0 and len(account.worker_ids) < account.trusted_machine_count
+    reputation = account.prior_reputation if is_trusted else 0
+    worker = Worker(
+        worker_id,
+        operation.public_key,
+        operation.name,
+        account.name,
+        probation_remaining=max(0, state.settings.verification.probation_count - reputation),
+        passed_audit_count=reputation,
+    )
+    account.worker_ids.append(worker_id)
+    state.workers.append(worker)
+    state.worker_ids_by_key[operation.public_key] = worker_id
+    return worker
+
+
+def get_worker(state: State, worker_id: int) -> Worker:
+    if not 0 <= worker_id < len(state.workers):
+        raise RefusedError(Reason.NOT_FOUND, f"there is no worker {worker_id}")
+    return state.workers[worker_id]
+
+
+def check_not_banned(state: State, worker: Worker) -> None:
+    if worker.ban_index is not None:
+        ban = state.bans[worker.ban_index]
+        raise RefusedError(
+            Reason.BANNED, f"worker {worker.worker_id} is banned ({ban.cause}): {ban.detail}"
+        )
+
+
+def _ensure_account(state: State, name: str) -> Account:
+    return state.accounts.setdefault(name, Account(name, []))

@@ -1,0 +1,72 @@
+"""Admission control: issue only the work that can be verified, stored and trained on in time."""
+
+from rollex.exchange.state import AuditKind, State
+from rollex.protocol.messages import WaitReason
+
+# The rest of `disk_limit_mb` is for the log, snapshots and garbage that awaits collection.
+_BLOB_SHARE_OF_DISK = 0.8
+# Payloads that are kept only for export give way well before leases have to stop.
+_RETAINED_SHARE_OF_BLOBS = 0.75
+_MIN_VERIFICATION_DELAY_MS = 5_000
+
+
+def find_admission_block(state: State) -> WaitReason | None:
+    """Return why no new group may be opened now, if there is a reason."""
+    settings = state.settings
+    # By Little's law, n steps' worth of unfinished tasks gives a mean lag of n. Half the window
+    # leaves the other half for long samples.
+    step_count = max(1.0, (settings.max_lag + 1) / 2)
+    if len(state.tasks) >= step_count * state.samples_per_step:
+        return WaitReason.LEARNER_BUSY
+    if state.is_verification_behind:
+        return WaitReason.VERIFIERS_BUSY
+    if state.blobs.pinned_bytes >= get_blob_limit_bytes(state):
+        return WaitReason.DISK_FULL
+    return None
+
+
+def count_probation_vacancies(state: State) -> int:
+    """Return how many more leases workers on probation may take, all together.
+
+    Every such sample needs a re-execution. With a budget of their own, a flood of new accounts
+    waits for verifiers and delays nobody else.
+    """
+    capacity = sum(verifier.capacity for verifier in state.verifiers.values())
+    budget = max(4 * capacity, 2 * state.audits_per_step, 4 * state.settings.group_size)
+    backlog = len(state.audit_queues[AuditKind.PROBATION]) + state.probation_lease_count
+    return max(0, budget - backlog)
+
+
+def get_blob_limit_bytes(state: State) -> float:
+    disk_limit_mb = state.settings.retention.disk_limit_mb
+    return float("inf") if disk_limit_mb is None else disk_limit_mb * 1e6 * _BLOB_SHARE_OF_DISK
+
+
+def enforce_retention(state: State) -> None:
+    retention = state.settings.retention
+    free_bytes = get_blob_limit_bytes(state) * _RETAINED_SHARE_OF_BLOBS - state.blobs.pinned_bytes
+    max_bytes = int(max(0, min(retention.payload_limit_mb * 1e6, free_bytes)))
+    max_age_ms = int(retention.payload_age_hours * 3_600_000)
+    state.blobs.enforce_retention(state.time_ms, max_bytes, max_age_ms)
+
+
+def update_verification_delay(state: State) -> None:
+    cutoff_ms = state.time_ms - max(state.step_duration_ms, _MIN_VERIFICATION_DELAY_MS)
+    state.is_verification_behind = any(
+        next(iter(queue.values()), state.time_ms) < cutoff_ms
+        for queue in (state.rescore_queue, state.audit_queues[AuditKind.FLOOR])
+    )
+
+
+def update_pace(state: State) -> None:
+    """Follow what the learner took in the step that has just ended."""
+    step, settings = state.step, state.settings
+    consumed_count = sum(step.lag_counts)
+    # If supply limited the step, the learner might take more: probe upward.
+    probe_count = state.samples_per_step * 5 // 4 + 1 if step.is_drained else 0
+    target = max(consumed_count, probe_count, settings.min_batch_samples)
+    state.samples_per_step = min(target, settings.max_batch_samples)
+    state.audits_per_step = step.audit_count
+    # One long outage of the learner must not stretch every timeout that follows the pace.
+    elapsed_ms = min(state.time_ms - step.started_at_ms, 4 * state.step_duration_ms)
+    state.step_duration_ms = max(100, (state.step_duration_ms + elapsed_ms) // 2)

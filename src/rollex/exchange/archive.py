@@ -1,0 +1,53 @@
+"""Moves terminal samples out of memory, a page of consecutive IDs at a time."""
+
+from rollex.exchange.state import State
+from rollex.protocol.commands import ArchivePage
+from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.limits import SAMPLES_PER_ARCHIVE_PAGE
+from rollex.protocol.queries import GetFinishedPage, ReadSamples, UnarchivedPage
+from rollex.protocol.samples import Sample, SampleState, get_page_index, get_page_sample_ids
+
+
+def register_sample(state: State, sample_id: int) -> None:
+    state.page_reference_counts.setdefault(get_page_index(sample_id), SAMPLES_PER_ARCHIVE_PAGE)
+
+
+def release_sample(state: State, sample: Sample) -> None:
+    """Record that neither `sample` nor its payload is needed for training any more."""
+    if sample.payload_digest:
+        is_exportable = sample.state is SampleState.CONSUMED
+        state.blobs.unpin(sample.payload_digest, state.time_ms, retain=is_exportable)
+    page_index = get_page_index(sample.sample_id)
+    state.page_reference_counts[page_index] -= 1
+    if state.page_reference_counts[page_index] == 0:
+        del state.page_reference_counts[page_index]
+        state.finished_page_indexes.append(page_index)
+
+
+def get_finished_page(state: State, _query: GetFinishedPage) -> UnarchivedPage | None:
+    if not state.finished_page_indexes:
+        return None
+    page_index = state.finished_page_indexes[0]
+    samples = [state.samples[sample_id] for sample_id in get_page_sample_ids(page_index)]
+    return UnarchivedPage(page_index, samples)
+
+
+def archive_page(state: State, command: ArchivePage) -> None:
+    if command.page_index not in state.finished_page_indexes:
+        return
+    if len(command.upload.blobs) != 1:
+        raise RefusedError(Reason.MALFORMED, f"a page is one blob, not {len(command.upload.blobs)}")
+    state.blobs.check_receipts(command.upload.receipts, state.time_ms)
+    digest, size = command.upload.blobs[0]
+    state.blobs.keep_forever(digest, size)
+    state.archived_pages[command.page_index] = digest
+    state.finished_page_indexes.remove(command.page_index)
+    for sample_id in get_page_sample_ids(command.page_index):
+        del state.samples[sample_id]
+
+
+def read_samples(state: State, query: ReadSamples) -> list[Sample | bytes | None]:
+    return [
+        state.samples.get(sample_id) or state.archived_pages.get(get_page_index(sample_id))
+        for sample_id in query.sample_ids
+    ]

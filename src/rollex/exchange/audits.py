@@ -1,0 +1,144 @@
+"""Decides which samples are re-executed, and when a sample counts as verified.
+
+A sample is verified once it is rescored and no check is pending for it or for a sample that its
+worker had acknowledged before it. The second condition stops a burst of forgeries at the first
+one that is drawn.
+"""
+
+import copy
+import heapq
+import math
+from itertools import islice, takewhile
+
+from rollex.exchange.lifecycle import ACKNOWLEDGED, CLAIMED, VERIFIED, set_sample_state
+from rollex.exchange.state import Audit, AuditKind, State, Worker
+from rollex.protocol.samples import Sample
+
+# Bounds the burst of optional checks after a period in which none could run.
+_MAX_CREDIT = 256.0
+# A forgery pays only if it earns a reward.
+_REWARDED_RISK_FACTOR = 8.0
+# The fixed cost of one re-execution, in tokens.
+_AUDIT_OVERHEAD_TOKENS = 200
+
+
+def start_verification(state: State, worker: Worker, sample: Sample) -> None:
+    """Queue the rescore of a newly acknowledged sample and make its audit draw."""
+    settings = state.settings.verification
+    state.audit_credit = min(state.audit_credit + settings.max_audit_rate, _MAX_CREDIT)
+    state.checker_credit = min(state.checker_credit + settings.checker_rate, _MAX_CREDIT)
+    state.rescore_queue[sample.sample_id] = state.time_ms
+    worker.unverified_ids.append(sample.sample_id)
+    worker.samples_since_audit += 1
+    if state.draw_uniform(b"audit", sample.task_id, worker.worker_id) < settings.min_audit_rate:
+        start_audit(state, sample, AuditKind.FLOOR)
+    elif worker.probation_remaining > 0:
+        start_audit(state, sample, AuditKind.PROBATION)
+
+
+def start_audit(state: State, sample: Sample, kind: AuditKind, accuser: str | None = None) -> None:
+    """Queue a re-execution of an unconsumed sample, unless one is pending or has passed."""
+    if sample.is_reexecuted or sample.sample_id in state.audits:
+        return
+    worker = state.workers[sample.worker_id]
+    if sample.state is VERIFIED or sample.state is CLAIMED:
+        set_sample_state(state, sample, ACKNOWLEDGED)
+        worker.unverified_ids.insert(0, sample.sample_id)
+    remove_hold(state, sample.sample_id)
+    state.blobs.pin(sample.payload_digest, sample.payload_size)
+    state.audits[sample.sample_id] = Audit(copy.copy(sample), kind, accuser)
+    state.audit_queues[kind][sample.sample_id] = state.time_ms
+    worker.samples_since_audit = 0
+    if accuser is not None:
+        state.accusation_counts[accuser] = state.accusation_counts.get(accuser, 0) + 1
+    if kind is not AuditKind.PROBATION:
+        state.audit_credit = max(state.audit_credit - 1, -_MAX_CREDIT)
+
+
+def end_audit(state: State, sample_id: int) -> None:
+    """Remove the audit. The caller decides the sample's fate, then calls `advance_worker`."""
+    audit = state.audits.pop(sample_id)
+    state.audit_queues[audit.kind].pop(sample_id, None)
+    state.check_error_counts.pop(sample_id, None)
+    state.blobs.unpin(audit.sample.payload_digest, state.time_ms, retain=False)
+    if audit.accuser is not None:
+        state.accusation_counts[audit.accuser] -= 1
+        if state.accusation_counts[audit.accuser] == 0:
+            del state.accusation_counts[audit.accuser]
+
+
+def start_probation(state: State, worker: Worker, count: int) -> None:
+    """Re-execute everything of the worker's that is unconsumed, and then until `count` pass."""
+    worker.probation_remaining = max(worker.probation_remaining, count)
+    if worker.probation_remaining == 0:
+        return
+    for sample_id in worker.sample_ids:
+        sample = state.samples[sample_id]
+        if sample.state >= ACKNOWLEDGED and sample.version >= state.min_version:
+            start_audit(state, sample, AuditKind.PROBATION)
+
+
+def advance_worker(state: State, worker: Worker) -> None:
+    """Mark the worker's samples verified, in order, up to the first with a pending check."""
+    released_count = 0
+    for sample_id in worker.unverified_ids:
+        if (
+            sample_id in state.audits
+            or sample_id in state.hold_deadlines
+            or sample_id in state.volunteer_checks
+        ):
+            break
+        if sample_id in worker.sample_ids:
+            sample = state.samples[sample_id]
+            if sample.reward is None:
+                break
+            set_sample_state(state, sample, VERIFIED)
+        released_count += 1
+    del worker.unverified_ids[:released_count]
+
+
+def hold_for_spare_capacity(state: State, worker: Worker, sample: Sample) -> None:
+    """Give idle verifiers and volunteer checkers a chance at a rescored sample."""
+    settings = state.settings.verification
+    has_optional_checks = (
+        settings.max_audit_rate > settings.min_audit_rate
+        or settings.checker_rate > 0
+        or settings.check_with_idle_slots
+    )
+    if has_optional_checks and not sample.is_reexecuted and sample.sample_id not in state.audits:
+        state.hold_deadlines[sample.sample_id] = state.time_ms + int(settings.audit_hold_s * 1000)
+        state.hold_risks[sample.sample_id] = _estimate_risk(state, worker, sample)
+
+
+def remove_hold(state: State, sample_id: int) -> None:
+    if state.hold_deadlines.pop(sample_id, None) is not None:
+        del state.hold_risks[sample_id]
+
+
+def expire_holds(state: State, limit: int) -> None:
+    oldest = islice(state.hold_deadlines.items(), limit)
+    for sample_id, _ in list(takewhile(lambda item: item[1] <= state.time_ms, oldest)):
+        remove_hold(state, sample_id)
+        advance_worker(state, state.workers[state.samples[sample_id].worker_id])
+
+
+def count_spare_audits(state: State) -> int:
+    return max(0, min(len(state.hold_risks), int(state.audit_credit)))
+
+
+def start_spare_audits(state: State, count: int) -> None:
+    count = min(count, count_spare_audits(state))
+    for sample_id in heapq.nlargest(count, state.hold_risks, key=state.hold_risks.__getitem__):
+        start_audit(state, state.samples[sample_id], AuditKind.SPARE)
+
+
+def _estimate_risk(state: State, worker: Worker, sample: Sample) -> float:
+    """Rank a sample by forgeries found per unit of verifier time.
+
+    The secret random factor keeps a worker from predicting its rank.
+    """
+    risk = (1 + worker.samples_since_audit) / math.sqrt(20 + min(worker.passed_audit_count, 200))
+    if sample.reward is not None and sample.reward > 0:
+        risk *= _REWARDED_RISK_FACTOR
+    cost = sample.token_count + _AUDIT_OVERHEAD_TOKENS
+    return risk / cost / (0.05 + state.draw_uniform(b"risk", sample.sample_id))

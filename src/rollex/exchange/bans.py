@@ -1,0 +1,82 @@
+"""Bans. The entry that records a ban also excludes every unconsumed sample of the worker."""
+
+from rollex.exchange.accounts import get_worker
+from rollex.exchange.artifacts import keep_evidence_weights
+from rollex.exchange.audits import end_audit, start_probation
+from rollex.exchange.leases import LeaseLoss, abandon_sample, discard_sample
+from rollex.exchange.lifecycle import ACKNOWLEDGED, EXCLUDED
+from rollex.exchange.sessions import end_session
+from rollex.exchange.state import State, Worker
+from rollex.protocol.commands import AddBan, RemoveBan
+from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.records import Ban, BanCause, Evidence
+from rollex.protocol.samples import Sample
+
+
+def ban_worker(
+    state: State, worker: Worker, cause: BanCause, detail: str, sample: Sample | None
+) -> Ban:
+    """Ban `worker`, with `sample` as evidence, and put its account's machines on probation."""
+    if worker.ban_index is not None:
+        return state.bans[worker.ban_index]
+    worker.ban_index = len(state.bans)
+    ban = Ban(
+        worker.worker_id,
+        worker.public_key,
+        worker.account,
+        cause,
+        detail,
+        None if sample is None else Evidence(sample, []),
+        state.time_ms,
+        state.version,
+        excluded_count=0,
+        consumed_count=worker.consumed_count,
+    )
+    state.bans.append(ban)
+    if sample is not None:
+        # Before the exclusion unpins the payload.
+        state.blobs.keep_forever(sample.payload_digest, sample.payload_size)
+        keep_evidence_weights(state, worker.ban_index)
+    ban.excluded_count = _exclude_samples(state, worker)
+
+    account = state.accounts[worker.account]
+    account.ban_count += 1
+    for worker_id in account.worker_ids:
+        start_probation(
+            state, state.workers[worker_id], state.settings.verification.probation_count
+        )
+    return ban
+
+
+def add_ban(state: State, command: AddBan) -> Ban:
+    worker = get_worker(state, command.worker_id)
+    return ban_worker(state, worker, BanCause.OPERATOR, command.detail, None)
+
+
+def remove_ban(state: State, command: RemoveBan) -> Ban:
+    worker = get_worker(state, command.worker_id)
+    ban = next((ban for ban in reversed(state.bans) if ban.worker_id == worker.worker_id), None)
+    if ban is None:
+        raise RefusedError(Reason.NOT_FOUND, f"worker {worker.worker_id} was never banned")
+    ban.is_lifted = True
+    worker.ban_index = None
+    return ban
+
+
+def _exclude_samples(state: State, worker: Worker) -> int:
+    for session_id in list(worker.session_ids):
+        end_session(state, state.sessions[session_id], LeaseLoss.BANNED)
+    excluded_count = 0
+    for sample_id in list(worker.sample_ids):
+        sample = state.samples[sample_id]
+        if sample.state < ACKNOWLEDGED:
+            abandon_sample(state, sample, LeaseLoss.BANNED)
+        else:
+            discard_sample(state, sample, EXCLUDED)
+            excluded_count += 1
+    for sample_id in [
+        key for key in state.audits if state.audits[key].sample.worker_id == worker.worker_id
+    ]:
+        end_audit(state, sample_id)
+    worker.unverified_ids.clear()
+    return excluded_count

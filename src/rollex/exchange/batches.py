@@ -1,0 +1,168 @@
+"""Claims and seals. A claim only reserves; the seal is the moment of consumption."""
+
+import copy
+from collections.abc import Iterator
+
+from rollex.exchange.archive import release_sample
+from rollex.exchange.audits import start_audit
+from rollex.exchange.lifecycle import CLAIMED, CONSUMED, VERIFIED, set_sample_state
+from rollex.exchange.state import AuditKind, Batch, Group, State
+from rollex.exchange.tasks import finish_task
+from rollex.protocol.commands import ClaimSamples, SealBatch
+from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.queries import GetBatch
+from rollex.protocol.samples import GroupStatistics, Sample, SealedBatch
+
+_MAX_OPEN_CLAIMS = 256
+
+
+def check_epoch(state: State, epoch: int) -> None:
+    if epoch != state.epoch or not state.learner_tokens:
+        raise RefusedError(
+            Reason.FENCED, f"epoch is {epoch}, but the current learner has epoch {state.epoch}"
+        )
+
+
+def can_claim(state: State, command: ClaimSamples) -> bool:
+    is_settled = command.epoch != state.epoch or command.claim_index <= state.last_claim_index
+    available_count = (
+        state.state_counts[VERIFIED] if command.allow_partial else state.complete_sample_count
+    )
+    return is_settled or available_count >= command.min_count
+
+
+def claim_samples(state: State, command: ClaimSamples) -> list[Sample]:
+    check_epoch(state, command.epoch)
+    if command.claim_index > state.last_claim_index:
+        if len(state.claims) >= _MAX_OPEN_CLAIMS:
+            raise RefusedError(Reason.OVERSIZED, f"{_MAX_OPEN_CLAIMS} claims are not sealed yet")
+        state.last_claim_index = command.claim_index
+        if samples := _select_samples(state, command):
+            state.claims[command.claim_index] = [sample.sample_id for sample in samples]
+        for sample in samples:
+            set_sample_state(state, sample, CLAIMED)
+        state.step.is_drained |= not state.complete_groups
+    return _list_claimed_samples(state, state.claims.get(command.claim_index, []))
+
+
+def release_claims(state: State) -> None:
+    for sample_ids in state.claims.values():
+        for sample in _list_claimed_samples(state, sample_ids):
+            set_sample_state(state, sample, VERIFIED)
+    state.claims = {}
+    state.last_claim_index = -1
+
+
+def seal_batch(state: State, command: SealBatch) -> SealedBatch:
+    check_epoch(state, command.epoch)
+    batches = state.batches[state.version]
+    if (command.step, command.index) == (state.version, len(batches)):
+        claimed = _list_claimed_samples(state, state.claims.pop(command.claim_index, []))
+        withheld_ids = set(command.withheld_sample_ids)
+        for sample in claimed:
+            if sample.sample_id in withheld_ids:
+                start_audit(state, sample, AuditKind.SUSPICION)
+        # A ban has already moved its worker's samples out of CLAIMED. Expiry is incremental,
+        # so the version is tested here.
+        samples = [s for s in claimed if s.state is CLAIMED and s.version >= state.min_version]
+        batches.append(_consume_samples(state, samples))
+    return get_batch(state, GetBatch(command.step, command.index))
+
+
+def get_batch(state: State, query: GetBatch) -> SealedBatch:
+    batches = state.batches.get(query.step, [])
+    if not 0 <= query.index < len(batches):
+        raise RefusedError(
+            Reason.CONFLICT,
+            f"step {query.step} has no batch {query.index}; the open step is {state.version}",
+        )
+    batch = batches[query.index]
+    samples = [state.samples[sample_id] for sample_id in batch.sample_ids]
+    return SealedBatch(query.step, query.index, samples, batch.statistics)
+
+
+def release_covered_batches(state: State, limit: int) -> None:
+    """Unpin about `limit` payloads that no restart of the learner can need again."""
+    while state.covered_batches and limit > 0:
+        batch = state.covered_batches.pop(0)
+        limit -= len(batch.sample_ids)
+        for sample_id in batch.sample_ids:
+            release_sample(state, state.samples[sample_id])
+
+
+def _list_claimed_samples(state: State, sample_ids: list[int]) -> list[Sample]:
+    samples = map(state.samples.get, sample_ids)
+    return [sample for sample in samples if sample is not None and sample.state is CLAIMED]
+
+
+def _select_samples(state: State, command: ClaimSamples) -> list[Sample]:
+    selected: list[Sample] = []
+    seen_group_ids = set()
+    for group, is_optional in _iterate_candidate_groups(state, command.allow_partial):
+        if group.group_id in seen_group_ids:
+            continue
+        seen_group_ids.add(group.group_id)
+        members = [state.samples[sample_id] for sample_id in group.verified_ids]
+        members = [sample for sample in members if sample.version >= state.min_version]
+        vacancy_count = command.max_count - len(selected)
+        # A group is split only to reach `min_count`.
+        would_split = is_optional or len(members) > vacancy_count
+        if vacancy_count == 0 or (would_split and len(selected) >= command.min_count):
+            break
+        selected += members[:vacancy_count]
+    return selected
+
+
+def _iterate_candidate_groups(state: State, allow_partial: bool) -> Iterator[tuple[Group, bool]]:
+    """Yield groups in claim order, each with whether it is incomplete and can still wait."""
+    # With max_lag 0 every sample is in its last fresh step, so that says nothing about order.
+    if state.settings.max_lag > 0:
+        for sample_id in state.live_ids_by_version.get(state.version - state.settings.max_lag, ()):
+            sample = state.samples[sample_id]
+            if sample.state is VERIFIED:
+                yield state.get_group(sample.task_id), False
+    for group_id in state.complete_groups:
+        yield state.groups[group_id], False
+    if allow_partial:
+        yield from ((group, True) for group in state.groups.values() if group.verified_ids)
+
+
+def _consume_samples(state: State, samples: list[Sample]) -> Batch:
+    step, totals, group_size = state.step, state.totals, state.settings.group_size
+    statistics: dict[int, GroupStatistics] = {}
+    for sample in samples:
+        reward = sample.reward or 0.0
+        group = state.get_group(sample.task_id)
+        _add_reward(group.statistics, reward)
+        statistics[group.group_id] = group.statistics
+        sample.step = state.version
+        set_sample_state(state, sample, CONSUMED)
+        finish_task(state, sample.task_id)
+
+        lag = state.version - sample.version
+        if lag >= len(step.lag_counts):
+            step.lag_counts += [0] * (lag + 1 - len(step.lag_counts))
+            totals.max_observed_lag = max(totals.max_observed_lag, lag)
+        step.lag_counts[lag] += 1
+        step.token_count += sample.token_count
+        step.reward_sum += reward
+        totals.consumed_token_count += sample.token_count
+        worker = state.workers[sample.worker_id]
+        worker.consumed_count += 1
+        account = state.accounts[worker.account]
+        account.consumed_count += 1
+        account.consumed_token_count += sample.token_count
+    step.zero_signal_count += sum(
+        statistics[sample.task_id // group_size].squared_deviation_sum == 0 for sample in samples
+    )
+    # Later seals change a group's statistics; this batch must replay with the values at its seal.
+    frozen = {group_id: copy.copy(value) for group_id, value in statistics.items()}
+    return Batch([sample.sample_id for sample in samples], frozen)
+
+
+def _add_reward(statistics: GroupStatistics, reward: float) -> None:
+    """Welford's update."""
+    statistics.count += 1
+    deviation = reward - statistics.mean
+    statistics.mean += deviation / statistics.count
+    statistics.squared_deviation_sum += deviation * (reward - statistics.mean)

@@ -1,0 +1,141 @@
+"""Who holds a lease, and the ways in which a sample ends without being consumed."""
+
+from enum import StrEnum
+from itertools import islice
+
+from rollex.exchange.audits import advance_worker, remove_hold
+from rollex.exchange.lifecycle import ABANDONED, ACKNOWLEDGED, EXPIRED, set_sample_state
+from rollex.exchange.state import Session, State, increment_count
+from rollex.exchange.tasks import remove_open_task, reopen_task
+from rollex.exchange.throttling import record_lease_outcome
+from rollex.protocol.limits import MAX_LEASES_PER_SESSION
+from rollex.protocol.samples import Sample, SampleState
+
+_MIN_OVERDUE_MS = 120_000
+
+
+class LeaseLoss(StrEnum):
+    RELEASED = "released"
+    FAILED = "failed"
+    TIMED_OUT = "timed_out"
+    AGED_OUT = "aged_out"
+    OVERDUE = "overdue"
+    CANCELLED = "cancelled"
+    BANNED = "banned"
+
+
+# Losses that the task may have caused, and so count toward `max_attempts`.
+_TASK_FAILURES = {LeaseLoss.FAILED, LeaseLoss.TIMED_OUT, LeaseLoss.AGED_OUT}
+
+
+def hold_lease(state: State, session: Session, sample: Sample) -> None:
+    """Give `session` the lease. Unless it is a volunteer's check, its task must be open."""
+    if sample.repeated_sample_id is None:
+        remove_open_task(state, sample.task_id)
+        state.tasks[sample.task_id].holder_id = sample.sample_id
+    is_on_probation = state.workers[session.worker_id].probation_remaining > 0
+    session.leases[sample.sample_id] = is_on_probation
+    state.probation_lease_count += is_on_probation
+    sample.session_id = session.session_id
+
+
+def detach_lease(state: State, sample: Sample) -> Session:
+    session = state.sessions[sample.session_id]
+    state.probation_lease_count -= session.leases.pop(sample.sample_id)
+    sample.session_id = 0
+    return session
+
+
+def lose_lease(state: State, sample: Sample, loss: LeaseLoss) -> None:
+    """Take a held lease from its session and reopen the task.
+
+    The sample stays valid while its version is fresh, because the first reveal of a task wins.
+    """
+    session = detach_lease(state, sample)
+    elapsed_ms = state.time_ms - sample.leased_at_ms
+    increment_count(state.totals.lost_lease_counts, loss.value)
+    state.totals.lost_slot_ms += elapsed_ms
+    if loss is LeaseLoss.CANCELLED:
+        session.cancelled_ids.append(sample.sample_id)
+        del session.cancelled_ids[:-MAX_LEASES_PER_SESSION]
+    else:
+        record_lease_outcome(state, state.workers[sample.worker_id], session, is_lost=True)
+    if sample.repeated_sample_id is not None:
+        end_volunteer_check(state, sample.repeated_sample_id)
+        set_sample_state(state, sample, ABANDONED)
+        return
+    if loss is LeaseLoss.AGED_OUT:
+        group = state.get_group(sample.task_id)
+        generated_count = int(session.tokens_per_ms * elapsed_ms)
+        group.expected_token_count = max(group.expected_token_count, generated_count)
+    reopen_task(state, sample.task_id, sample.worker_id, is_failure=loss in _TASK_FAILURES)
+
+
+def abandon_sample(state: State, sample: Sample, loss: LeaseLoss) -> None:
+    """End a sample that is not acknowledged."""
+    if sample.session_id:
+        lose_lease(state, sample, loss)
+    if sample.state is not ABANDONED:
+        set_sample_state(state, sample, ABANDONED)
+
+
+def discard_sample(
+    state: State, sample: Sample, target: SampleState, *, is_failure: bool = False
+) -> None:
+    """End an acknowledged sample and reopen its task. A pending audit of it goes on."""
+    set_sample_state(state, sample, target)
+    state.rescore_queue.pop(sample.sample_id, None)
+    state.check_error_counts.pop(sample.sample_id, None)
+    remove_hold(state, sample.sample_id)
+    cancel_volunteer_check(state, sample.sample_id)
+    increment_count(state.totals.lost_token_counts, target.name.lower(), sample.token_count)
+    reopen_task(state, sample.task_id, sample.worker_id, is_failure=is_failure)
+
+
+def end_volunteer_check(state: State, repeated_sample_id: int) -> None:
+    del state.volunteer_checks[repeated_sample_id]
+    advance_worker(state, state.workers[state.samples[repeated_sample_id].worker_id])
+
+
+def cancel_volunteer_check(state: State, repeated_sample_id: int) -> None:
+    check_id = state.volunteer_checks.get(repeated_sample_id)
+    if check_id is not None:
+        lose_lease(state, state.samples[check_id], LeaseLoss.CANCELLED)
+
+
+def expire_stale_samples(state: State, limit: int) -> None:
+    """End up to `limit` samples whose version is below `min_version`."""
+    for version in [
+        version for version in state.live_ids_by_version if version < state.min_version
+    ]:
+        sample_ids = state.live_ids_by_version[version]
+        for sample_id in list(islice(sample_ids, limit)):
+            limit -= 1
+            sample = state.samples[sample_id]
+            if sample.state < ACKNOWLEDGED:
+                abandon_sample(state, sample, LeaseLoss.AGED_OUT)
+            elif not sample.state.is_terminal:
+                discard_sample(state, sample, EXPIRED)
+                advance_worker(state, state.workers[sample.worker_id])
+        if sample_ids:
+            return
+        del state.live_ids_by_version[version]
+
+
+def expire_overdue_leases(state: State, limit: int) -> None:
+    """Reopen the tasks of leases that are held for twice the usual length of the version window.
+
+    Versions do not advance while the learner waits, so without this, workers that send heartbeats
+    and no samples could hold every admitted task for ever.
+    """
+    window_ms = (state.settings.max_lag + 1) * state.step_duration_ms
+    cutoff_ms = state.time_ms - max(2 * window_ms, _MIN_OVERDUE_MS)
+    last_id = min(state.overdue_cursor + limit, state.last_sample_id)
+    for sample_id in range(state.overdue_cursor + 1, last_id + 1):
+        sample = state.samples.get(sample_id)
+        if sample is not None and sample.state < ACKNOWLEDGED:
+            if sample.leased_at_ms > cutoff_ms:
+                return
+            if sample.session_id:
+                lose_lease(state, sample, LeaseLoss.OVERDUE)
+        state.overdue_cursor = sample_id

@@ -1,0 +1,80 @@
+"""The sample state table. Every change of a sample's state goes through this module."""
+
+from rollex.exchange.archive import register_sample, release_sample
+from rollex.exchange.state import Session, State
+from rollex.exchange.tasks import update_completeness
+from rollex.protocol.samples import Sample, SampleState
+
+LEASED = SampleState.LEASED
+COMMITTED = SampleState.COMMITTED
+ACKNOWLEDGED = SampleState.ACKNOWLEDGED
+VERIFIED = SampleState.VERIFIED
+CLAIMED = SampleState.CLAIMED
+CONSUMED = SampleState.CONSUMED
+ABANDONED = SampleState.ABANDONED
+DUPLICATE = SampleState.DUPLICATE
+REJECTED = SampleState.REJECTED
+EXPIRED = SampleState.EXPIRED
+EXCLUDED = SampleState.EXCLUDED
+
+_DISCARDED = {REJECTED, EXPIRED, EXCLUDED}
+_TRANSITIONS = {
+    LEASED: {COMMITTED, ABANDONED},
+    COMMITTED: {ACKNOWLEDGED, ABANDONED},
+    ACKNOWLEDGED: {VERIFIED, DUPLICATE, *_DISCARDED},
+    VERIFIED: {CLAIMED, ACKNOWLEDGED, *_DISCARDED},
+    CLAIMED: {CONSUMED, VERIFIED, ACKNOWLEDGED, *_DISCARDED},
+}
+
+
+def create_sample(
+    state: State,
+    session: Session,
+    task_id: int,
+    version: int,
+    repeated_sample_id: int | None = None,
+) -> Sample:
+    state.last_sample_id = sample_id = state.last_sample_id + 1
+    sample = state.samples[sample_id] = Sample(
+        sample_id,
+        task_id,
+        state.get_group(task_id).problem_index,
+        state.draw_integer(b"seed", task_id),
+        version,
+        session.worker_id,
+        state.time_ms,
+        0,
+        repeated_sample_id,
+    )
+    state.state_counts[LEASED] += 1
+    state.workers[session.worker_id].sample_ids[sample_id] = None
+    state.live_ids_by_version.setdefault(version, {})[sample_id] = None
+    register_sample(state, sample_id)
+    return sample
+
+
+def set_sample_state(state: State, sample: Sample, target: SampleState) -> None:
+    """Move `sample` to `target`, and keep the counts and indexes that depend on its state."""
+    source = sample.state
+    if target not in _TRANSITIONS.get(source, ()):
+        raise AssertionError(f"sample {sample.sample_id}: {source.name} -> {target.name}")
+    sample.state = target
+    state.state_counts[source] -= 1
+    state.state_counts[target] += 1
+
+    if source is VERIFIED or source is CLAIMED or target is VERIFIED:
+        group = state.get_group(sample.task_id)
+        if source is VERIFIED:
+            group.verified_ids.remove(sample.sample_id)
+        elif target is VERIFIED:
+            group.verified_ids.append(sample.sample_id)
+        group.claimed_count += (target is CLAIMED) - (source is CLAIMED)
+        update_completeness(state, group)
+
+    if target >= CONSUMED:
+        sample.signature = sample.salt = b""
+        del state.workers[sample.worker_id].sample_ids[sample.sample_id]
+        del state.live_ids_by_version[sample.version][sample.sample_id]
+        # A consumed sample is released later, when a checkpoint covers its step.
+        if target is not CONSUMED:
+            release_sample(state, sample)

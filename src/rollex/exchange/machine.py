@@ -1,0 +1,165 @@
+"""`Exchange`: routes commands and queries to their handlers.
+
+A handler validates before it changes anything, so a `RefusedError` has no effect. Any other
+exception is a bug, after which the state must not be used.
+"""
+
+from collections.abc import Callable
+from typing import Any, Self, TypeVar
+
+import msgspec
+
+from rollex.exchange import (
+    accounts,
+    admission,
+    archive,
+    audits,
+    bans,
+    batches,
+    leases,
+    reports,
+    scheduling,
+    sessions,
+    submissions,
+    verifiers,
+    versions,
+)
+from rollex.exchange.blobs import BlobTable
+from rollex.exchange.state import State
+from rollex.protocol import commands, operations, queries
+from rollex.protocol.commands import Command
+from rollex.protocol.errors import CorruptDataError, RefusedError
+from rollex.protocol.messages import Refusal
+from rollex.protocol.queries import Query
+
+R = TypeVar("R")
+_Handlers = dict[type, Callable[[State, Any], Any]]
+
+SNAPSHOT_FORMAT = 1
+# Records of each kind that one command may expire or release.
+_MAINTENANCE_LIMIT = 4096
+
+
+class Exchange:
+    """The ledger's state machine. Results alias its state: encode each before the next `apply`."""
+
+    def __init__(self, state: State | None = None) -> None:
+        self.state = State() if state is None else state
+
+    @property
+    def blobs(self) -> BlobTable:
+        return self.state.blobs
+
+    @property
+    def time_ms(self) -> int:
+        return self.state.time_ms
+
+    def apply(self, command: Command[R], time_ms: int) -> R:
+        state = self.state
+        if time_ms > state.time_ms:
+            state.totals.offered_slot_ms += state.slot_count * (time_ms - state.time_ms)
+            state.time_ms = time_ms
+        result: R = _COMMAND_HANDLERS[type(command)](state, command)
+        return result
+
+    def query(self, query: Query[R]) -> R:
+        result: R = _QUERY_HANDLERS[type(query)](self.state, query)
+        return result
+
+    def is_ready(self, request: Command[Any] | Query[Any]) -> bool:
+        """Return whether a long poll for `request` should end now."""
+        match request:
+            case commands.TakeChecks():
+                return verifiers.has_checks(self.state, request)
+            case commands.ClaimSamples():
+                return batches.can_claim(self.state, request)
+            case queries.GetRun():
+                return self.state.revision > request.after_revision
+            case queries.ListSteps():
+                return self.state.version > request.after_version
+            case queries.GetFinishedPage():
+                return bool(self.state.finished_page_indexes)
+        return True
+
+    def encode_snapshot(self) -> bytes:
+        return msgspec.msgpack.encode((SNAPSHOT_FORMAT, self.state))
+
+    @classmethod
+    def decode_snapshot(cls, data: bytes | memoryview) -> Self:
+        try:
+            format_version, body = msgspec.msgpack.decode(data, type=tuple[int, msgspec.Raw])
+            if format_version != SNAPSHOT_FORMAT:
+                raise CorruptDataError(
+                    f"snapshot format is {format_version}; this release reads {SNAPSHOT_FORMAT}"
+                )
+            return cls(msgspec.msgpack.decode(body, type=State))
+        except (msgspec.DecodeError, ValueError, RecursionError) as error:
+            raise CorruptDataError(f"the snapshot does not parse: {error}") from error
+
+
+def _apply_intake(state: State, command: commands.Intake) -> list[operations.OperationResult]:
+    versions.get_run(state)
+    results: list[operations.OperationResult] = []
+    for operation in command.operations:
+        try:
+            results.append(_OPERATION_HANDLERS[type(operation)](state, operation))
+        except RefusedError as error:
+            results.append(Refusal(error.reason, error.detail))
+    return results
+
+
+def _apply_tick(state: State, _command: commands.Tick) -> None:
+    sessions.expire_sessions(state, _MAINTENANCE_LIMIT // 16)
+    leases.expire_stale_samples(state, _MAINTENANCE_LIMIT)
+    leases.expire_overdue_leases(state, 2 * _MAINTENANCE_LIMIT)
+    audits.expire_holds(state, _MAINTENANCE_LIMIT)
+    verifiers.expire_verifiers(state)
+    admission.update_verification_delay(state)
+    batches.release_covered_batches(state, _MAINTENANCE_LIMIT)
+    admission.enforce_retention(state)
+
+
+_OPERATION_HANDLERS: _Handlers = {
+    operations.AttachSession: sessions.attach_session,
+    operations.RequestLeases: scheduling.request_leases,
+    operations.CommitSample: submissions.commit_sample,
+    operations.RevealSample: submissions.reveal_sample,
+    operations.ReleaseLeases: sessions.release_leases,
+    operations.DetachSession: sessions.detach_session,
+}
+
+_COMMAND_HANDLERS: _Handlers = {
+    commands.Tick: _apply_tick,
+    commands.RegisterStore: lambda state, command: state.blobs.register_store(
+        command.node_index, command.incarnation
+    ),
+    commands.ArchivePage: archive.archive_page,
+    commands.Intake: _apply_intake,
+    commands.TakeChecks: verifiers.take_checks,
+    commands.ReportVerdicts: verifiers.report_verdicts,
+    commands.CreateRun: versions.create_run,
+    commands.OpenSession: versions.open_session,
+    commands.ClaimSamples: batches.claim_samples,
+    commands.SealBatch: batches.seal_batch,
+    commands.PublishVersion: versions.publish_version,
+    commands.AddSnapshot: versions.add_snapshot,
+    commands.CreateInvite: accounts.create_invite,
+    commands.RevokeInvite: accounts.revoke_invite,
+    commands.ImportAccounts: accounts.import_accounts,
+    commands.AddBan: bans.add_ban,
+    commands.RemoveBan: bans.remove_ban,
+}
+
+_QUERY_HANDLERS: _Handlers = {
+    queries.GetRun: reports.get_run_view,
+    queries.GetStatus: reports.get_status,
+    queries.ListSteps: reports.list_steps,
+    queries.ReadSamples: archive.read_samples,
+    queries.GetFinishedPage: archive.get_finished_page,
+    queries.GetBatch: batches.get_batch,
+    queries.ListWorkers: reports.list_workers,
+    queries.ListBans: reports.list_bans,
+    queries.ListInvites: reports.list_invites,
+    queries.ListAccounts: reports.list_accounts,
+    queries.GetLeaderboard: reports.get_leaderboard,
+}

@@ -1,0 +1,99 @@
+"""Read-only views of the state, for operators and roles."""
+
+import heapq
+from collections import Counter
+from itertools import islice
+
+from rollex.exchange.state import State
+from rollex.protocol.manifests import Manifest
+from rollex.protocol.queries import (
+    GetLeaderboard,
+    GetRun,
+    GetStatus,
+    ListAccounts,
+    ListBans,
+    ListInvites,
+    ListSteps,
+    ListWorkers,
+    RunView,
+    Status,
+    WorkerSummary,
+)
+from rollex.protocol.records import Account, Ban, Invite, StepSummary
+from rollex.protocol.samples import SampleState
+
+
+def get_run_view(state: State, _query: GetRun) -> RunView | None:
+    if state.run is None:
+        return None
+    manifest = Manifest(
+        state.run.description.run_id,
+        state.version,
+        state.min_version,
+        state.weights_hashes[state.version],
+        [pinned.artifact for pinned in state.artifacts],
+    )
+    return RunView(state.revision, state.run, state.settings, manifest)
+
+
+def get_status(state: State, _query: GetStatus) -> Status:
+    sessions = state.sessions.values()
+    return Status(
+        time_ms=state.time_ms,
+        version=None if state.run is None else state.version,
+        checkpoint_version=None if state.checkpoint is None else state.checkpoint.version,
+        initial_metrics=state.initial_metrics,
+        latest_metrics=state.latest_metrics,
+        enrolled_worker_count=len(state.workers),
+        online_worker_count=len({session.worker_id for session in sessions}),
+        banned_worker_count=sum(not ban.is_lifted for ban in state.bans),
+        version_spread=Counter(s.version for s in sessions if s.version is not None),
+        last_sample_id=state.last_sample_id,
+        sample_counts={value.name.lower(): state.state_counts[value] for value in SampleState},
+        verifier_count=len(state.verifiers),
+        rescore_backlog=len(state.rescore_queue),
+        audit_backlog=len(state.audits),
+        pinned_bytes=state.blobs.pinned_bytes,
+        retained_bytes=state.blobs.retained_bytes,
+        closed_tasks=state.closed_tasks,
+        totals=state.totals,
+    )
+
+
+def list_steps(state: State, query: ListSteps) -> list[StepSummary]:
+    return [summary for summary in state.step_summaries if summary.version > query.after_version]
+
+
+def list_workers(state: State, query: ListWorkers) -> list[WorkerSummary]:
+    return [
+        WorkerSummary(
+            worker.worker_id,
+            worker.public_key,
+            worker.name,
+            worker.account,
+            is_online=bool(worker.session_ids),
+            is_banned=worker.ban_index is not None,
+            is_throttled=worker.throttle_level > 0,
+            probation_remaining=worker.probation_remaining,
+            passed_audit_count=worker.passed_audit_count,
+            consumed_count=worker.consumed_count,
+        )
+        for worker in state.workers[query.first_worker_id :][: query.limit]
+    ]
+
+
+def list_bans(state: State, query: ListBans) -> list[Ban]:
+    return state.bans[query.offset :][: query.limit]
+
+
+def list_invites(state: State, query: ListInvites) -> list[Invite]:
+    return list(islice(islice(state.invites.values(), query.offset, None), query.limit))
+
+
+def list_accounts(state: State, query: ListAccounts) -> list[Account]:
+    return list(islice(islice(state.accounts.values(), query.offset, None), query.limit))
+
+
+def get_leaderboard(state: State, query: GetLeaderboard) -> list[Account]:
+    credited = (account for account in state.accounts.values() if account.consumed_count)
+    return heapq.nlargest(query.limit, credited, key=lambda account: account.consumed_token_count)

@@ -1,0 +1,117 @@
+"""Chooses the tasks that a session gets."""
+
+from itertools import islice
+
+from rollex.exchange.admission import count_probation_vacancies, find_admission_block
+from rollex.exchange.leases import hold_lease
+from rollex.exchange.lifecycle import LEASED, create_sample
+from rollex.exchange.sessions import get_session, renew_session
+from rollex.exchange.state import Group, Session, State
+from rollex.exchange.tasks import open_group
+from rollex.exchange.throttling import count_allowed_leases
+from rollex.exchange.versions import get_run
+from rollex.exchange.volunteer_checks import lease_volunteer_checks
+from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.messages import Grant, WaitReason
+from rollex.protocol.operations import RequestLeases
+from rollex.protocol.samples import Lease
+
+# Groups that one request may pass over as unsuitable.
+_MAX_SKIPPED_GROUPS = 16
+# After this long with no suitable worker, any worker gets a group.
+_MAX_MATCHING_WAIT_MS = 5_000
+
+
+def request_leases(state: State, operation: RequestLeases) -> Grant:
+    session = get_session(state, operation.worker_id, operation.session_id)
+    demand = operation.demand
+    if demand.version is not None and demand.version > state.version:
+        raise RefusedError(
+            Reason.FUTURE_VERSION, f"version {demand.version} is above the latest, {state.version}"
+        )
+    renew_session(state, session)
+    session.version = demand.version
+
+    missing_count = demand.count - len(_list_new_leases(state, session, demand.last_sample_id))
+    wait_reason = _grant_leases(state, session, missing_count) if missing_count > 0 else None
+    cancelled_ids, session.cancelled_ids = session.cancelled_ids, []
+    leases = _list_new_leases(state, session, demand.last_sample_id)
+    return Grant(leases, cancelled_ids, wait_reason)
+
+
+def _list_new_leases(state: State, session: Session, last_sample_id: int) -> list[Lease]:
+    samples = [state.samples[key] for key in session.leases if key > last_sample_id]
+    return [
+        Lease(sample.sample_id, sample.task_id, sample.problem_index, sample.seed, sample.version)
+        for sample in samples
+        if sample.state is LEASED
+    ]
+
+
+def _grant_leases(state: State, session: Session, count: int) -> WaitReason | None:
+    """Lease up to `count` tasks, and return the reason if there were fewer."""
+    version = session.version
+    # A lease on the oldest fresh version would go stale at the next publication.
+    oldest_version = max(state.min_version, state.version - max(0, state.settings.max_lag - 1))
+    if version is None or version < oldest_version:
+        return WaitReason.OLD_VERSION
+    worker = state.workers[session.worker_id]
+    wait_reason = None
+    if (allowed_count := count_allowed_leases(state, worker, session)) < count:
+        count, wait_reason = allowed_count, WaitReason.THROTTLED
+    if worker.probation_remaining and (vacancy_count := count_probation_vacancies(state)) < count:
+        count, wait_reason = vacancy_count, WaitReason.PROBATION_QUEUE
+
+    if state.checker_credit >= 1:
+        limit = min(count, int(state.checker_credit))
+        check_count = lease_volunteer_checks(state, session, version, limit)
+        state.checker_credit -= check_count
+        count -= check_count
+    count -= _lease_open_tasks(state, session, version, count)
+    count -= _lease_new_tasks(state, session, version, count)
+    if count and state.settings.verification.check_with_idle_slots:
+        count -= lease_volunteer_checks(state, session, version, count)
+    return (find_admission_block(state) or WaitReason.LEARNER_BUSY) if count else wait_reason
+
+
+def _lease_open_tasks(state: State, session: Session, version: int, count: int) -> int:
+    """Lease from reopened groups first: the rest of each is already waiting, and aging."""
+    leased_count = 0
+    for group_ids in (state.reopened_group_ids, state.open_group_ids):
+        for group_id in list(islice(group_ids, count + _MAX_SKIPPED_GROUPS)):
+            if leased_count == count:
+                return leased_count
+            group = state.groups[group_id]
+            if _is_suitable(state, session, group):
+                leased_count += _lease_from(state, session, version, group, count - leased_count)
+    return leased_count
+
+
+def _lease_new_tasks(state: State, session: Session, version: int, count: int) -> int:
+    leased_count = 0
+    while leased_count < count and find_admission_block(state) is None:
+        group = open_group(state, get_run(state).problem_count)
+        # A slow machine leaves a long problem to others, until enough of them are waiting.
+        if _is_suitable(state, session, group) or len(state.open_group_ids) > _MAX_SKIPPED_GROUPS:
+            leased_count += _lease_from(state, session, version, group, count - leased_count)
+    return leased_count
+
+
+def _lease_from(state: State, session: Session, version: int, group: Group, limit: int) -> int:
+    """Lease the session's even share of the group, so that no group waits on one machine."""
+    share = -(-state.settings.group_size // len(state.sessions))
+    task_ids = group.open_task_ids[: min(share, limit)]
+    for task_id in task_ids:
+        hold_lease(state, session, create_sample(state, session, task_id, version))
+    return len(task_ids)
+
+
+def _is_suitable(state: State, session: Session, group: Group) -> bool:
+    """Return whether the session is likely to finish a task of `group` well inside the window."""
+    if state.time_ms - group.opened_at_ms >= min(_MAX_MATCHING_WAIT_MS, state.step_duration_ms):
+        return True
+    if group.avoided_worker_id == session.worker_id:
+        return False
+    available_ms = (state.settings.max_lag + 1) * state.step_duration_ms / 2
+    token_budget = session.tokens_per_ms * available_ms
+    return token_budget == 0 or group.expected_token_count <= token_budget

@@ -1,0 +1,104 @@
+"""Worker sessions: a session holds its leases for as long as heartbeats arrive."""
+
+from itertools import islice, takewhile
+
+from rollex.exchange.accounts import check_not_banned, enroll_worker, get_worker
+from rollex.exchange.leases import LeaseLoss, abandon_sample, hold_lease, lose_lease
+from rollex.exchange.lifecycle import ACKNOWLEDGED
+from rollex.exchange.state import Session, State, Worker
+from rollex.exchange.tasks import is_task_open
+from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.limits import MAX_SESSIONS_PER_WORKER, SESSION_TIMEOUT_S
+from rollex.protocol.messages import Welcome
+from rollex.protocol.operations import AttachSession, DetachSession, ReleaseLeases
+
+
+def attach_session(state: State, operation: AttachSession) -> Welcome:
+    """Open or resume a session, and make the ledger and the worker agree on its leases."""
+    worker_id = state.worker_ids_by_key.get(operation.public_key)
+    session = state.sessions.get(operation.session_id)
+    if session is not None and session.worker_id != worker_id:
+        raise RefusedError(Reason.CONFLICT, f"session_id {operation.session_id} is in use")
+    worker = enroll_worker(state, operation) if worker_id is None else state.workers[worker_id]
+    check_not_banned(state, worker)
+    if session is None:
+        session = _open_session(state, worker, operation)
+    renew_session(state, session)
+
+    held_ids = dict.fromkeys(operation.held_sample_ids)
+    for sample_id in [sample_id for sample_id in session.leases if sample_id not in held_ids]:
+        lose_lease(state, state.samples[sample_id], LeaseLoss.RELEASED)
+    lost_ids = [sample_id for sample_id in held_ids if not _resume_lease(state, session, sample_id)]
+    return Welcome(worker.worker_id, worker.account, worker.probation_remaining, lost_ids)
+
+
+def get_session(state: State, worker_id: int, session_id: int) -> Session:
+    check_not_banned(state, get_worker(state, worker_id))
+    session = state.sessions.get(session_id)
+    if session is None or session.worker_id != worker_id:
+        raise RefusedError(Reason.UNKNOWN_SESSION, f"session {session_id} has ended; reconnect")
+    return session
+
+
+def renew_session(state: State, session: Session) -> None:
+    session.last_seen_ms = state.time_ms
+    state.sessions[session.session_id] = state.sessions.pop(session.session_id)
+
+
+def release_leases(state: State, operation: ReleaseLeases) -> None:
+    session = get_session(state, operation.worker_id, operation.session_id)
+    loss = LeaseLoss.FAILED if operation.release.is_failure else LeaseLoss.RELEASED
+    for sample_id in operation.release.sample_ids:
+        if sample_id in session.leases:
+            abandon_sample(state, state.samples[sample_id], loss)
+
+
+def detach_session(state: State, operation: DetachSession) -> None:
+    session = get_session(state, operation.worker_id, operation.session_id)
+    end_session(state, session, LeaseLoss.RELEASED)
+
+
+def end_session(state: State, session: Session, loss: LeaseLoss) -> None:
+    for sample_id in list(session.leases):
+        lose_lease(state, state.samples[sample_id], loss)
+    del state.sessions[session.session_id]
+    state.workers[session.worker_id].session_ids.remove(session.session_id)
+    state.slot_count -= session.slot_count
+
+
+def expire_sessions(state: State, limit: int) -> None:
+    cutoff_ms = state.time_ms - SESSION_TIMEOUT_S * 1000
+    oldest = islice(state.sessions.values(), limit)
+    for session in list(takewhile(lambda session: session.last_seen_ms < cutoff_ms, oldest)):
+        end_session(state, session, LeaseLoss.TIMED_OUT)
+
+
+def _open_session(state: State, worker: Worker, operation: AttachSession) -> Session:
+    if len(worker.session_ids) >= MAX_SESSIONS_PER_WORKER:
+        sessions = [state.sessions[session_id] for session_id in worker.session_ids]
+        idlest = min(sessions, key=lambda session: session.last_seen_ms)
+        end_session(state, idlest, LeaseLoss.RELEASED)
+    session = Session(operation.session_id, worker.worker_id, operation.slot_count, state.time_ms)
+    state.sessions[session.session_id] = session
+    worker.session_ids.append(session.session_id)
+    state.slot_count += session.slot_count
+    return session
+
+
+def _resume_lease(state: State, session: Session, sample_id: int) -> bool:
+    """Return whether the sample is still worth finishing, and hold it again if it was lost."""
+    sample = state.samples.get(sample_id)
+    if sample is None or sample.worker_id != session.worker_id:
+        return False
+    if sample.session_id or sample.payload_digest:
+        return True
+    can_resume = (
+        sample.state < ACKNOWLEDGED
+        and sample.version >= state.min_version
+        # The overdue scan visits each lease once.
+        and sample_id > state.overdue_cursor
+        and is_task_open(state, sample.task_id)
+    )
+    if can_resume:
+        hold_lease(state, session, sample)
+    return can_resume

@@ -1,0 +1,244 @@
+"""All replicated state, as plain data that one call encodes.
+
+Replicas must agree after a snapshot, so nothing here is derived lazily, records refer to each
+other by ID, and sets are dicts with None values, whose order is defined.
+"""
+
+from enum import IntEnum
+
+from blake3 import blake3
+from msgspec import Struct, field
+
+from rollex.exchange.blobs import BlobTable
+from rollex.protocol.manifests import Artifact
+from rollex.protocol.records import Account, Ban, Checkpoint, Invite, Run, StepSummary, Totals
+from rollex.protocol.samples import GroupStatistics, Sample, SampleState
+from rollex.protocol.settings import RunSettings
+
+IdSet = dict[int, None]
+BlobList = list[tuple[bytes, int]]
+
+
+class Worker(Struct, array_like=True, gc=False):
+    worker_id: int
+    public_key: bytes
+    name: str
+    account: str
+    probation_remaining: int
+    passed_audit_count: int
+    # Index of the active ban in `State.bans`.
+    ban_index: int | None = None
+    session_ids: list[int] = []
+    # Every sample that is not terminal.
+    sample_ids: IdSet = {}
+    # In order of acknowledgement; a sample is verified only when it reaches the front.
+    unverified_ids: list[int] = []
+    acknowledged_count: int = 0
+    consumed_count: int = 0
+    samples_since_audit: int = 0
+    # Moving average of the share of leases that ended with no sample.
+    loss_rate: float = 0.0
+    throttle_level: int = 0
+    throttled_until_ms: int = 0
+
+
+class Session(Struct, array_like=True, gc=False):
+    """One worker process. A cloned identity has several."""
+
+    session_id: int
+    worker_id: int
+    slot_count: int
+    last_seen_ms: int
+    version: int | None = None
+    # Held leases, each mapped to whether it counts against the probation budget.
+    leases: dict[int, bool] = {}
+    cancelled_ids: list[int] = []
+    # Moving average for one slot; 0 until the first sample.
+    tokens_per_ms: float = 0.0
+
+
+class Task(Struct, array_like=True, gc=False):
+    """A task that is neither consumed nor closed. With no holder and no winner it is open."""
+
+    holder_id: int | None = None
+    winner_id: int | None = None
+    failure_count: int = 0
+
+
+class Group(Struct, array_like=True, gc=False):
+    group_id: int
+    problem_index: int
+    open_task_ids: list[int]
+    opened_at_ms: int
+    expected_token_count: int
+    unfinished_count: int
+    statistics: GroupStatistics
+    verified_ids: list[int] = []
+    claimed_count: int = 0
+    # The worker that last lost one of the group's leases.
+    avoided_worker_id: int | None = None
+
+
+class AuditKind(IntEnum):
+    """Why a sample is re-executed, in order of priority."""
+
+    FLOOR = 0
+    SUSPICION = 1
+    PROBATION = 2
+    SPARE = 3
+
+
+class Audit(Struct, array_like=True, gc=False):
+    """A pending re-execution.
+
+    It holds a copy of the sample and outlives the sample's expiry. Otherwise a forger could reveal
+    so late that every drawn sample expires unchecked.
+    """
+
+    sample: Sample
+    kind: AuditKind
+    # The account of the volunteer checker whose accusation caused the audit.
+    accuser: str | None = None
+
+
+class Verifier(Struct):
+    capacity: int
+    last_seen_ms: int
+    sequence: int = -1
+    rescore_ids: IdSet = {}
+    audit_ids: IdSet = {}
+    # The assignment that a repeat of `sequence` gets again.
+    last_rescore_ids: list[int] = []
+    last_audit_ids: list[int] = []
+
+
+class Batch(Struct, array_like=True):
+    sample_ids: list[int]
+    statistics: dict[int, GroupStatistics]
+
+
+class PinnedArtifact(Struct, array_like=True):
+    artifact: Artifact
+    blobs: BlobList
+
+
+class OpenStep(Struct):
+    """The totals of the step in progress."""
+
+    started_at_ms: int = 0
+    lag_counts: list[int] = []
+    token_count: int = 0
+    reward_sum: float = 0.0
+    zero_signal_count: int = 0
+    audit_count: int = 0
+    # Whether a claim took every complete group, which means that supply limited the learner.
+    is_drained: bool = False
+
+
+class State(Struct):
+    time_ms: int = 0
+    blobs: BlobTable = field(default_factory=BlobTable)
+    totals: Totals = field(default_factory=Totals)
+
+    # The run.
+    run: Run | None = None
+    settings: RunSettings = RunSettings()
+    secret: bytes = b""
+    revision: int = 0
+
+    # Volunteers.
+    invites: dict[bytes, Invite] = {}
+    accounts: dict[str, Account] = {}
+    workers: list[Worker] = []
+    worker_ids_by_key: dict[bytes, int] = {}
+    bans: list[Ban] = []
+    # Least recently seen first.
+    sessions: dict[int, Session] = {}
+    slot_count: int = 0
+
+    # Tasks.
+    groups: dict[int, Group] = {}
+    tasks: dict[int, Task] = {}
+    next_group_id: int = 0
+    open_group_ids: IdSet = {}
+    reopened_group_ids: IdSet = {}
+    # Groups whose unclaimed tasks are all verified, mapped to their verified count.
+    complete_groups: dict[int, int] = {}
+    complete_sample_count: int = 0
+    problem_token_counts: dict[int, int] = {}
+    closed_tasks: list[tuple[int, int]] = []
+
+    # Admission control.
+    samples_per_step: int = 0
+    step_duration_ms: int = 30_000
+    audits_per_step: int = 0
+    probation_lease_count: int = 0
+    is_verification_behind: bool = False
+
+    # Samples. `samples` also holds terminal ones until their page is archived.
+    samples: dict[int, Sample] = {}
+    last_sample_id: int = 0
+    state_counts: list[int] = field(default_factory=lambda: [0] * len(SampleState))
+    live_ids_by_version: dict[int, IdSet] = {}
+    # Leases up to this ID have been tested for being overdue.
+    overdue_cursor: int = 0
+    # Per page, the IDs that are unissued, not terminal, or consumed after the checkpoint.
+    page_reference_counts: dict[int, int] = {}
+    finished_page_indexes: list[int] = []
+    archived_pages: dict[int, bytes] = {}
+
+    # Verification. Queues map a sample ID to the time at which it was added.
+    verifiers: dict[int, Verifier] = {}
+    rescore_queue: dict[int, int] = {}
+    audits: dict[int, Audit] = {}
+    audit_queues: list[dict[int, int]] = field(default_factory=lambda: [{} for _ in AuditKind])
+    check_error_counts: dict[int, int] = {}
+    # Rescored samples that wait for spare capacity: their deadlines and their risks.
+    hold_deadlines: dict[int, int] = {}
+    hold_risks: dict[int, float] = {}
+    audit_credit: float = 0.0
+    checker_credit: float = 0.0
+    # A sample that a volunteer is repeating, mapped to that volunteer's sample.
+    volunteer_checks: dict[int, int] = {}
+    accusation_counts: dict[str, int] = {}
+
+    # The learner.
+    epoch: int = 0
+    learner_tokens: list[int] = []
+    last_claim_index: int = -1
+    claims: dict[int, list[int]] = {}
+    # The batches of each step that the checkpoint does not cover.
+    batches: dict[int, list[Batch]] = {}
+    # Batches that it does cover, whose payloads are still pinned.
+    covered_batches: list[Batch] = []
+    step: OpenStep = field(default_factory=OpenStep)
+    step_summaries: list[StepSummary] = []
+    initial_metrics: dict[str, float] = {}
+    latest_metrics: dict[str, float] = {}
+
+    # Versions. Samples below `min_version` are stale; it never decreases.
+    version: int = -1
+    min_version: int = 0
+    weights_hashes: dict[int, bytes] = {}
+    artifacts: list[PinnedArtifact] = []
+    checkpoint: Checkpoint | None = None
+    checkpoint_blobs: BlobList = []
+    # Artifacts that reproduce bans, by index digest, and those bans' indexes.
+    evidence_artifacts: dict[bytes, PinnedArtifact] = {}
+    evidence_ban_indexes: list[int] = []
+
+    def draw_integer(self, purpose: bytes, first: int, second: int = 0) -> int:
+        """Return 63 bits that are fixed by the arguments and unpredictable without the secret."""
+        digest = blake3(b"%b/%d/%d" % (purpose, first, second), key=self.secret).digest(8)
+        return int.from_bytes(digest, "little") >> 1
+
+    def draw_uniform(self, purpose: bytes, first: int, second: int = 0) -> float:
+        """Like `draw_integer`, in [0, 1)."""
+        return (self.draw_integer(purpose, first, second) >> 10) / 2**53
+
+    def get_group(self, task_id: int) -> Group:
+        return self.groups[task_id // self.settings.group_size]
+
+
+def increment_count(counts: dict[str, int], key: str, amount: int = 1) -> None:
+    counts[key] = counts.get(key, 0) + amount

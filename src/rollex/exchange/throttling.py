@@ -1,0 +1,44 @@
+"""Slows down workers that take leases and do not deliver.
+
+Withholding, seed grinding and lease hoarding re-execute correctly, so they leave no evidence for
+a ban. They all show as a high share of lost leases, which an honest machine has only briefly.
+"""
+
+from rollex.exchange.state import Session, State, Worker
+
+# Losing every lease at once, as in a sleep, stays below this; withholding failures exceeds it.
+_THROTTLE_LOSS_RATE = 0.25
+_RECOVERED_LOSS_RATE = 0.1
+_MAX_THROTTLE_LEVEL = 10
+_MAX_PAUSE_MS = 600_000
+# A worker cannot slow its detection further by declaring more slots than this.
+_MAX_AVERAGED_SLOTS = 64
+# Leases that a worker can hold before its first sample; each sample adds one.
+_INITIAL_LEASE_LIMIT = 64
+
+
+def record_lease_outcome(state: State, worker: Worker, session: Session, *, is_lost: bool) -> None:
+    weight = 1 / (4 + 4 * min(session.slot_count, _MAX_AVERAGED_SLOTS))
+    worker.loss_rate += weight * (is_lost - worker.loss_rate)
+    if worker.loss_rate < _RECOVERED_LOSS_RATE:
+        worker.throttle_level = 0
+    elif is_lost and worker.loss_rate > _THROTTLE_LOSS_RATE and not is_paused(state, worker):
+        pause_ms = min(state.step_duration_ms << worker.throttle_level, _MAX_PAUSE_MS)
+        worker.throttled_until_ms = state.time_ms + pause_ms
+        worker.throttle_level = min(worker.throttle_level + 1, _MAX_THROTTLE_LEVEL)
+
+
+def is_paused(state: State, worker: Worker) -> bool:
+    return state.time_ms < worker.throttled_until_ms
+
+
+def count_allowed_leases(state: State, worker: Worker, session: Session) -> int:
+    """Return how many more leases the session may hold."""
+    if is_paused(state, worker):
+        return 0
+    if worker.throttle_level:
+        limit = max(1, min(session.slot_count, _MAX_AVERAGED_SLOTS) >> worker.throttle_level)
+    else:
+        # Per slot: one generating, one prefetched and one being submitted.
+        limit = min(3 * session.slot_count + 8, _INITIAL_LEASE_LIMIT + worker.acknowledged_count)
+    return max(0, limit - len(session.leases))

@@ -1,0 +1,186 @@
+"""Assigns checks to verifiers and applies their verdicts."""
+
+from itertools import islice
+
+from rollex.exchange.accounts import get_worker
+from rollex.exchange.audits import (
+    advance_worker,
+    count_spare_audits,
+    end_audit,
+    hold_for_spare_capacity,
+    start_probation,
+    start_spare_audits,
+)
+from rollex.exchange.bans import ban_worker
+from rollex.exchange.leases import discard_sample
+from rollex.exchange.lifecycle import ACKNOWLEDGED, EXPIRED, REJECTED
+from rollex.exchange.state import AuditKind, State, Verifier, increment_count
+from rollex.protocol.commands import Checks, Outcome, ReportVerdicts, TakeChecks, Verdict
+from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.records import BanCause
+from rollex.protocol.samples import Sample
+
+_VERIFIER_TIMEOUT_MS = 5_000
+_MAX_CHECK_ERRORS = 3
+
+
+def has_checks(state: State, command: TakeChecks) -> bool:
+    verifier = state.verifiers.get(command.verifier_id)
+    return (
+        verifier is None
+        or command.sequence <= verifier.sequence
+        or (command.rescore_count > 0 and bool(state.rescore_queue))
+        or (command.audit_count > 0 and (any(state.audit_queues) or count_spare_audits(state) > 0))
+    )
+
+
+def take_checks(state: State, command: TakeChecks) -> Checks:
+    verifier = state.verifiers.setdefault(command.verifier_id, Verifier(command.capacity, 0))
+    verifier.last_seen_ms = state.time_ms
+    if command.sequence > verifier.sequence:
+        verifier.sequence = command.sequence
+        verifier.last_rescore_ids = _pop_oldest(state.rescore_queue, command.rescore_count)
+        verifier.last_audit_ids = _pop_audits(state, command.audit_count)
+        verifier.rescore_ids.update(dict.fromkeys(verifier.last_rescore_ids))
+        verifier.audit_ids.update(dict.fromkeys(verifier.last_audit_ids))
+    rescores = [_find_unscored_sample(state, key) for key in verifier.last_rescore_ids]
+    return Checks(
+        [sample for sample in rescores if sample is not None],
+        [state.audits[key].sample for key in verifier.last_audit_ids if key in state.audits],
+    )
+
+
+def report_verdicts(state: State, command: ReportVerdicts) -> None:
+    for verdict in command.verdicts:
+        if verdict.outcome is Outcome.FAIL:
+            get_worker(state, _get_evidence(verdict).worker_id)
+    # A verifier that has timed out holds no assignment, but its conclusive verdicts still count.
+    verifier = state.verifiers.get(command.verifier_id) or Verifier(0, 0)
+    verifier.last_seen_ms = state.time_ms
+    for verdict in command.verdicts:
+        assigned_ids = verifier.audit_ids if verdict.is_audit else verifier.rescore_ids
+        is_assigned = verdict.sample_id in assigned_ids
+        assigned_ids.pop(verdict.sample_id, None)
+        if verdict.outcome is Outcome.FAIL:
+            _apply_failure(state, verdict)
+        elif verdict.outcome is Outcome.ERROR and not is_assigned:
+            continue
+        elif verdict.is_audit:
+            _apply_audit_verdict(state, verdict)
+        else:
+            _apply_rescore_verdict(state, verdict)
+
+
+def expire_verifiers(state: State) -> None:
+    for verifier_id, verifier in list(state.verifiers.items()):
+        if state.time_ms - verifier.last_seen_ms <= _VERIFIER_TIMEOUT_MS:
+            continue
+        del state.verifiers[verifier_id]
+        for sample_id in verifier.rescore_ids:
+            if _find_unscored_sample(state, sample_id) is not None:
+                state.rescore_queue[sample_id] = state.time_ms
+        for sample_id in verifier.audit_ids:
+            if sample_id in state.audits:
+                state.audit_queues[state.audits[sample_id].kind][sample_id] = state.time_ms
+
+
+def drop_audits_below(state: State, version: int) -> None:
+    """Give up the audits of samples older than `version`, whose weights are no longer kept."""
+    for sample_id in [key for key, audit in state.audits.items() if audit.sample.version < version]:
+        _drop_audit(state, sample_id)
+
+
+def _pop_oldest(queue: dict[int, int], count: int) -> list[int]:
+    sample_ids = list(islice(queue, count))
+    for sample_id in sample_ids:
+        del queue[sample_id]
+    return sample_ids
+
+
+def _pop_audits(state: State, count: int) -> list[int]:
+    sample_ids: list[int] = []
+    for kind in AuditKind:
+        if kind is AuditKind.SPARE:
+            start_spare_audits(state, count - len(sample_ids) - len(state.audit_queues[kind]))
+        sample_ids += _pop_oldest(state.audit_queues[kind], count - len(sample_ids))
+    return sample_ids
+
+
+def _find_unverified_sample(state: State, sample_id: int) -> Sample | None:
+    sample = state.samples.get(sample_id)
+    return sample if sample is not None and sample.state is ACKNOWLEDGED else None
+
+
+def _find_unscored_sample(state: State, sample_id: int) -> Sample | None:
+    sample = _find_unverified_sample(state, sample_id)
+    return sample if sample is not None and sample.reward is None else None
+
+
+def _get_evidence(verdict: Verdict) -> Sample:
+    if verdict.evidence is None:
+        raise RefusedError(Reason.MALFORMED, f"sample {verdict.sample_id} fails without evidence")
+    return verdict.evidence
+
+
+def _apply_failure(state: State, verdict: Verdict) -> None:
+    evidence = _get_evidence(verdict)
+    cause = BanCause.GENERATION_MISMATCH if verdict.is_audit else BanCause.OVERCLAIMED_SCORE
+    ban_worker(state, state.workers[evidence.worker_id], cause, verdict.detail, evidence)
+
+
+def _apply_rescore_verdict(state: State, verdict: Verdict) -> None:
+    sample = _find_unscored_sample(state, verdict.sample_id)
+    if sample is None:
+        return
+    worker = state.workers[sample.worker_id]
+    is_pass = verdict.outcome is Outcome.PASS
+    increment_count(state.totals.score_status_counts, verdict.detail if is_pass else "error")
+    if is_pass:
+        sample.reward = verdict.reward
+        state.rescore_queue.pop(sample.sample_id, None)
+        state.check_error_counts.pop(sample.sample_id, None)
+        hold_for_spare_capacity(state, worker, sample)
+    elif _can_retry(state, verdict):
+        state.rescore_queue[sample.sample_id] = state.time_ms
+    else:
+        discard_sample(state, sample, REJECTED, is_failure=True)
+    advance_worker(state, worker)
+
+
+def _apply_audit_verdict(state: State, verdict: Verdict) -> None:
+    audit = state.audits.get(verdict.sample_id)
+    if audit is None:
+        return
+    if verdict.outcome is Outcome.PASS:
+        worker = state.workers[audit.sample.worker_id]
+        worker.passed_audit_count += 1
+        worker.probation_remaining = max(0, worker.probation_remaining - 1)
+        state.step.audit_count += 1
+        state.totals.reexecuted_count += 1
+        if sample := _find_unverified_sample(state, verdict.sample_id):
+            sample.is_reexecuted = True
+        end_audit(state, verdict.sample_id)
+        advance_worker(state, worker)
+    elif _can_retry(state, verdict):
+        state.audit_queues[audit.kind][verdict.sample_id] = state.time_ms
+    else:
+        _drop_audit(state, verdict.sample_id)
+
+
+def _can_retry(state: State, verdict: Verdict) -> bool:
+    error_count = state.check_error_counts.get(verdict.sample_id, 0) + 1
+    state.check_error_counts[verdict.sample_id] = error_count
+    return verdict.outcome is Outcome.ERROR and error_count < _MAX_CHECK_ERRORS
+
+
+def _drop_audit(state: State, sample_id: int) -> None:
+    """End an inconclusive audit. It is no pass, so the worker's next samples take over the draw."""
+    worker = state.workers[state.audits[sample_id].sample.worker_id]
+    end_audit(state, sample_id)
+    sample = _find_unverified_sample(state, sample_id)
+    if sample is not None and sample.version >= state.min_version:
+        discard_sample(state, sample, REJECTED, is_failure=True)
+    elif sample is not None:
+        discard_sample(state, sample, EXPIRED)
+    start_probation(state, worker, 1)
+    advance_worker(state, worker)
