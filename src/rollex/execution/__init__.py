@@ -1,0 +1,1 @@
+"""Runners: they execute a policy and an environment for workers and verifiers."""

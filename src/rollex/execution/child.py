@@ -1,0 +1,147 @@
+"""The program of a `ProcessRunner`'s child: it answers requests until its parent exits."""
+
+import ctypes
+import mmap
+import os
+import signal
+import sys
+import threading
+import time
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import BinaryIO
+
+import msgspec
+import psutil
+
+from rollex.environments import load_environment
+from rollex.execution import calls
+from rollex.execution.engine import Engine, build_failure
+from rollex.execution.interface import Failure
+from rollex.policies import load_policy
+from rollex.protocol.errors import RollexError
+from rollex.protocol.manifests import Weights
+from rollex.protocol.payloads import Payload, decode_payload, encode_payload
+
+PARENT_POLL_INTERVAL_S = 0.5
+_PR_SET_PDEATHSIG = 1
+
+
+class _Server:
+    def __init__(self, engine: Engine) -> None:
+        self._engine = engine
+        self._buffers: dict[bytes, bytes] = {}
+
+    def answer_request(self, request: calls.AnyRequest) -> Iterator[object]:
+        """Yield each result as soon as it is known, so that the parent can time each job."""
+        engine = self._engine
+        match request:
+            case calls.ComputeFingerprint():
+                yield engine.policy.compute_fingerprint()
+            case calls.GenerateTokens(reference, jobs):
+                for result in engine.generate_tokens(self._open_weights(reference), jobs):
+                    if isinstance(result, Failure):
+                        yield result
+                    else:
+                        yield encode_payload(Payload(result, None))
+            case calls.ClaimScores(jobs, payloads):
+                for job, payload in zip(jobs, payloads, strict=True):
+                    try:
+                        yield engine.build_payload(job, decode_payload(payload).generation)
+                    except RollexError as error:
+                        yield build_failure(error)
+            case calls.ScorePayloads(jobs, payloads):
+                yield from map(engine.score_payload, jobs, payloads)
+            case calls.VerifyPayloads(reference, jobs, payloads):
+                yield from engine.verify_payloads(self._open_weights(reference), jobs, payloads)
+
+    def _open_weights(self, reference: calls.WeightsReference) -> Weights:
+        if reference.path is not None:
+            # The mapping is not cached: it would keep the disk space of a deleted version.
+            path = Path(reference.path)
+            with path.open("rb") as file:
+                mapping = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+            return Weights(reference.version, reference.weights_hash, mapping, path)
+        if reference.buffer is not None:
+            self._buffers[reference.weights_hash] = reference.buffer
+            self._buffers = {key: self._buffers[key] for key in reference.cached_hashes}
+        buffer = self._buffers[reference.weights_hash]
+        return Weights(reference.version, reference.weights_hash, buffer)
+
+
+def _exit_with_parent(parent_pid: int) -> None:
+    if sys.platform == "linux":
+        # Unlike a thread, this also ends a plug-in that hangs while it holds the GIL.
+        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+        return
+
+    def watch_parent(parent: psutil.Process) -> None:
+        while parent.is_running():
+            time.sleep(PARENT_POLL_INTERVAL_S)
+        os._exit(1)
+
+    threading.Thread(target=watch_parent, args=[psutil.Process(parent_pid)], daemon=True).start()
+
+
+def _take_standard_streams() -> tuple[BinaryIO, BinaryIO]:
+    """Move the pipes to private descriptors, so that a plug-in's `print` cannot corrupt them."""
+    requests, replies = os.fdopen(os.dup(0), "rb"), os.fdopen(os.dup(1), "wb")
+    with Path(os.devnull).open("rb") as null_device:
+        os.dup2(null_device.fileno(), 0)
+    os.dup2(2, 1)
+    return requests, replies
+
+
+def _read_frames(requests: BinaryIO) -> Iterator[bytes]:
+    while len(header := requests.read(calls.FRAME_HEADER.size)) == calls.FRAME_HEADER.size:
+        (size,) = calls.FRAME_HEADER.unpack(header)
+        if len(body := requests.read(size)) < size:
+            return
+        yield body
+
+
+def _write_replies(replies: BinaryIO, results: Iterable[object]) -> None:
+    for result in results:
+        reply = (
+            calls.Reply[object](None, result)
+            if isinstance(result, Failure)
+            else calls.Reply(result, None)
+        )
+        replies.write(calls.encode_frame(reply))
+        replies.flush()
+
+
+def serve_requests(frames: Iterator[bytes], replies: BinaryIO) -> None:
+    setup = msgspec.msgpack.decode(next(frames), type=calls.Setup)
+    try:
+        policy = load_policy(setup.policy)
+        environment = load_environment(setup.environment) if setup.environment else None
+    except RollexError as error:
+        _write_replies(replies, [Failure(str(error))])
+        return
+    capabilities = calls.Capabilities(
+        policy.batch_size,
+        is_scoring_deterministic=environment is not None and environment.is_deterministic,
+        runs_code=environment is not None and environment.runs_code,
+    )
+    _write_replies(replies, [capabilities])
+    server = _Server(Engine(policy, environment, setup.sampling))
+    decoder = msgspec.msgpack.Decoder(calls.AnyRequest)
+    for frame in frames:
+        _write_replies(replies, server.answer_request(decoder.decode(frame)))
+
+
+def main() -> None:
+    # A terminal sends Ctrl-C to the whole process group; the parent decides what it means.
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    _exit_with_parent(int(sys.argv[1]))
+    requests, replies = _take_standard_streams()
+    try:
+        serve_requests(_read_frames(requests), replies)
+    except (BrokenPipeError, StopIteration):
+        # The parent has exited. A normal exit would flush the broken pipe again.
+        os._exit(1)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,107 @@
+"""The synchronous core of every `Runner`. It turns a plug-in's exceptions into `Failure`s."""
+
+import logging
+from collections.abc import Callable, Sequence
+from typing import TypeVar
+
+from rollex.environments.interface import Environment, Score
+from rollex.execution.interface import Failure, Job
+from rollex.policies.interface import Comparison, GenerationRequest, Policy
+from rollex.protocol.manifests import Weights
+from rollex.protocol.payloads import (
+    MAX_ABSOLUTE_SCORE,
+    Generation,
+    Payload,
+    decode_payload,
+    encode_payload,
+)
+from rollex.protocol.run import SamplingParameters
+
+T = TypeVar("T")
+
+MAX_FAILURE_DETAIL_LENGTH = 500
+
+logger = logging.getLogger(__name__)
+
+
+class Engine:
+    """Without an `environment`, it generates and verifies but does not score."""
+
+    def __init__(
+        self, policy: Policy, environment: Environment | None, sampling: SamplingParameters
+    ) -> None:
+        self.policy = policy
+        self.environment = environment
+        self._sampling = sampling
+
+    def generate_tokens(self, weights: Weights, jobs: Sequence[Job]) -> list[Generation | Failure]:
+        requests = self._build_requests(jobs)
+        return _run_batch(
+            lambda start, stop: self.policy.generate_tokens(weights, requests[start:stop]),
+            0,
+            len(jobs),
+        )
+
+    def verify_payloads(
+        self, weights: Weights, jobs: Sequence[Job], payloads: Sequence[bytes]
+    ) -> list[Comparison | Failure]:
+        requests = self._build_requests(jobs)
+
+        def verify_range(start: int, stop: int) -> list[Comparison]:
+            generations = [decode_payload(each).generation for each in payloads[start:stop]]
+            return self.policy.verify_tokens(weights, requests[start:stop], generations)
+
+        return _run_batch(verify_range, 0, len(jobs))
+
+    def score_payload(self, job: Job, payload: bytes) -> Score | Failure:
+        try:
+            return self._score_generation(job, decode_payload(payload).generation)
+        except Exception as error:
+            return build_failure(error)
+
+    def build_payload(self, job: Job, generation: Generation) -> bytes | Failure:
+        """Encode `generation` with the score that a worker claims, if it can compute one."""
+        try:
+            can_score = self.environment is not None and job.problem.reference is not None
+            score = self._score_generation(job, generation).value if can_score else None
+            return encode_payload(Payload(generation, score))
+        except Exception as error:
+            return build_failure(error)
+
+    def _score_generation(self, job: Job, generation: Generation) -> Score:
+        if self.environment is None:
+            raise ValueError("the runner was started without an environment")
+        completion = self.policy.decode_tokens(generation)
+        score = self.environment.score_completion(job.problem, completion)
+        # NaN fails this comparison too.
+        if not abs(score.value) <= MAX_ABSOLUTE_SCORE:
+            raise ValueError(
+                f"the score is {score.value}; expected ±{MAX_ABSOLUTE_SCORE:g} at most"
+            )
+        return score if type(score.value) is float else Score(float(score.value), score.status)
+
+    def _build_requests(self, jobs: Sequence[Job]) -> list[GenerationRequest]:
+        return [GenerationRequest(job.problem.prompt, job.seed, self._sampling) for job in jobs]
+
+
+def build_failure(error: Exception) -> Failure:
+    logger.debug("a job failed", exc_info=error)
+    return Failure(f"{type(error).__name__}: {error}"[:MAX_FAILURE_DETAIL_LENGTH])
+
+
+def _run_batch(
+    run_range: Callable[[int, int], Sequence[T]], start: int, stop: int
+) -> list[T | Failure]:
+    """Run the jobs from `start` to `stop`, bisecting on an exception to isolate its cause."""
+    if start == stop:
+        return []
+    try:
+        results = run_range(start, stop)
+        if len(results) != stop - start:
+            raise ValueError(f"the policy gave {len(results)} results for {stop - start} requests")
+        return list(results)
+    except Exception as error:
+        if stop - start == 1:
+            return [build_failure(error)]
+    middle = (start + stop) // 2
+    return _run_batch(run_range, start, middle) + _run_batch(run_range, middle, stop)

@@ -1,0 +1,234 @@
+"""A `Runner` whose policy and environment run in child processes that can be killed."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import AsyncIterator, Callable, Sequence
+from typing import Self, TypeVar
+
+import msgspec
+
+from rollex.environments.interface import Score
+from rollex.execution import calls
+from rollex.execution.interface import Failure, Job
+from rollex.execution.process import STARTUP_TIMEOUT_S, ChildError, ChildProcess
+from rollex.plugins import PluginError
+from rollex.policies.interface import Comparison
+from rollex.protocol.manifests import Weights
+from rollex.protocol.run import PluginSpec, SamplingParameters
+
+T = TypeVar("T")
+
+# Builds the request for a range of a call's jobs.
+_RequestBuilder = Callable[[slice], calls.Request]
+
+_bytes_decoder = msgspec.msgpack.Decoder(calls.Reply[bytes])
+_score_decoder = msgspec.msgpack.Decoder(calls.Reply[Score])
+_comparison_decoder = msgspec.msgpack.Decoder(calls.Reply[Comparison])
+
+logger = logging.getLogger(__name__)
+
+
+class PoolOptions(msgspec.Struct, frozen=True):
+    slot_count: int = 1
+    # Jobs per call; None takes the policy's own figure.
+    batch_size: int | None = None
+    # BLAS and OpenMP threads of each child.
+    thread_count: int = 1
+    # For generating or verifying one batch.
+    policy_timeout_s: float = 3600.0
+    # For scoring one job.
+    score_timeout_s: float = 60.0
+
+
+class ProcessRunner:
+    """One child process per slot. Construct it with `start`."""
+
+    def __init__(
+        self, children: list[ChildProcess], capabilities: calls.Capabilities, options: PoolOptions
+    ) -> None:
+        self.slot_count = len(children)
+        self.batch_size = options.batch_size or capabilities.batch_size
+        self.is_scoring_deterministic = capabilities.is_scoring_deterministic
+        self.runs_code = capabilities.runs_code
+        self._options = options
+        self._children = children
+        # Last in, first out: the child that ran last has the newest weights loaded.
+        self._idle_children: asyncio.LifoQueue[ChildProcess] = asyncio.LifoQueue()
+        for child in children:
+            self._idle_children.put_nowait(child)
+        self._recoveries: set[asyncio.Task[None]] = set()
+        self._is_closed = False
+
+    @classmethod
+    async def start(
+        cls,
+        policy: PluginSpec,
+        environment: PluginSpec | None,
+        sampling: SamplingParameters,
+        options: PoolOptions,
+    ) -> Self:
+        """Start the children, or raise `PluginError`. With no `environment`, nothing is scored."""
+        setup = calls.Setup(policy, environment, sampling)
+        children = [ChildProcess(setup, options.thread_count) for _ in range(options.slot_count)]
+        starts = [asyncio.create_task(child.start()) for child in children]
+        try:
+            capabilities = await asyncio.gather(*starts)
+        except BaseException:
+            await _cancel_and_kill(starts, children)
+            raise
+        return cls(children, capabilities[0], options)
+
+    async def compute_fingerprint(self) -> bytes:
+        async with self._reserve_child() as child:
+            (result,) = await _run_jobs(
+                child, lambda _: calls.ComputeFingerprint(), 1, _bytes_decoder, STARTUP_TIMEOUT_S
+            )
+        if isinstance(result, Failure):
+            raise PluginError(f"the policy's self-test failed: {result.detail}")
+        return result
+
+    async def generate_payloads(
+        self, weights: Weights, jobs: Sequence[Job]
+    ) -> Sequence[bytes | Failure]:
+        async with self._reserve_child() as child:
+            generated = await _run_batch(
+                child,
+                lambda part: calls.GenerateTokens(child.refer_to_weights(weights), [*jobs[part]]),
+                range(len(jobs)),
+                _bytes_decoder,
+                self._options.policy_timeout_s,
+            )
+            payloads = [each for each in generated if isinstance(each, bytes)]
+            finished_jobs = [
+                job for job, each in zip(jobs, generated, strict=True) if isinstance(each, bytes)
+            ]
+            scored = await _run_jobs(
+                child,
+                lambda part: calls.ClaimScores(finished_jobs[part], payloads[part]),
+                len(payloads),
+                _bytes_decoder,
+                self._options.score_timeout_s,
+            )
+        scored_results = iter(scored)
+        return [next(scored_results) if isinstance(each, bytes) else each for each in generated]
+
+    async def score_payloads(
+        self, jobs: Sequence[Job], payloads: Sequence[bytes]
+    ) -> Sequence[Score | Failure]:
+        async with self._reserve_child() as child:
+            return await _run_jobs(
+                child,
+                lambda part: calls.ScorePayloads([*jobs[part]], [*payloads[part]]),
+                len(jobs),
+                _score_decoder,
+                self._options.score_timeout_s,
+            )
+
+    async def verify_payloads(
+        self, weights: Weights, jobs: Sequence[Job], payloads: Sequence[bytes]
+    ) -> Sequence[Comparison | Failure]:
+        async with self._reserve_child() as child:
+            return await _run_batch(
+                child,
+                lambda part: calls.VerifyPayloads(
+                    child.refer_to_weights(weights), [*jobs[part]], [*payloads[part]]
+                ),
+                range(len(jobs)),
+                _comparison_decoder,
+                self._options.policy_timeout_s,
+            )
+
+    async def close(self) -> None:
+        """Kill the children. Cancel the running calls first."""
+        self._is_closed = True
+        await _cancel_and_kill([*self._recoveries], self._children)
+
+    @contextlib.asynccontextmanager
+    async def _reserve_child(self) -> AsyncIterator[ChildProcess]:
+        child = await self._idle_children.get()
+        try:
+            yield child
+        finally:
+            if child.is_ready:
+                self._idle_children.put_nowait(child)
+            elif not self._is_closed:
+                recovery = asyncio.create_task(self._recover_child(child))
+                self._recoveries.add(recovery)
+                recovery.add_done_callback(self._recoveries.discard)
+
+    async def _recover_child(self, child: ChildProcess) -> None:
+        try:
+            await child.recover()
+        except PluginError as error:
+            logger.warning("a child process did not restart: %s", error)
+        self._idle_children.put_nowait(child)
+
+
+async def _collect_replies(
+    child: ChildProcess,
+    build_request: _RequestBuilder,
+    indices: range,
+    decoder: "msgspec.msgpack.Decoder[calls.Reply[T]]",
+    timeout_s: float,
+) -> tuple[list[T | Failure], Failure | None]:
+    """Return the replies to one request and, if some are missing, the cause."""
+    results: list[T | Failure] = []
+    try:
+        if not child.is_ready:
+            await child.start()
+        child.send_request(build_request(slice(indices.start, indices.stop)), len(indices))
+        for _ in indices:
+            results.append(await child.read_reply(decoder, timeout_s))
+    except ChildError as error:
+        return results, Failure(str(error))
+    except PluginError as error:
+        return [Failure(str(error))] * len(indices), None
+    return results, None
+
+
+async def _run_jobs(
+    child: ChildProcess,
+    build_request: _RequestBuilder,
+    job_count: int,
+    decoder: "msgspec.msgpack.Decoder[calls.Reply[T]]",
+    timeout_s: float,
+) -> list[T | Failure]:
+    """Run jobs that the child takes one by one: the first without a reply is at fault."""
+    results: list[T | Failure] = []
+    while len(results) < job_count:
+        remaining = range(len(results), job_count)
+        replies, failure = await _collect_replies(
+            child, build_request, remaining, decoder, timeout_s
+        )
+        results += replies if failure is None else [*replies, failure]
+    return results
+
+
+async def _run_batch(
+    child: ChildProcess,
+    build_request: _RequestBuilder,
+    indices: range,
+    decoder: "msgspec.msgpack.Decoder[calls.Reply[T]]",
+    timeout_s: float,
+) -> list[T | Failure]:
+    """Run jobs that the child takes together: bisection finds the one at fault."""
+    if not indices:
+        return []
+    results, failure = await _collect_replies(child, build_request, indices, decoder, timeout_s)
+    if failure is None:
+        return results
+    if len(indices) == 1:
+        return [failure]
+    middle = len(indices) // 2
+    first = await _run_batch(child, build_request, indices[:middle], decoder, timeout_s)
+    return first + await _run_batch(child, build_request, indices[middle:], decoder, timeout_s)
+
+
+async def _cancel_and_kill(
+    tasks: Sequence["asyncio.Task[object]"], children: Sequence[ChildProcess]
+) -> None:
+    for task in tasks:
+        task.cancel()
+    await asyncio.gather(*tasks, return_exceptions=True)
+    await asyncio.gather(*(child.kill() for child in children))

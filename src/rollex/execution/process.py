@@ -1,0 +1,159 @@
+"""The parent's handle on one child process of a `ProcessRunner`."""
+
+import asyncio
+import contextlib
+import os
+import subprocess
+import sys
+import time
+from typing import TypeVar
+
+import msgspec
+import psutil
+
+from rollex.execution import calls
+from rollex.execution.interface import Failure
+from rollex.plugins import PluginError
+from rollex.protocol.manifests import Weights
+
+T = TypeVar("T")
+
+# Covers importing a large framework and loading a model from a slow disk.
+STARTUP_TIMEOUT_S = 300.0
+# In-memory versions that a child keeps, so that each crosses the pipe once.
+MAX_CACHED_VERSIONS = 6
+
+_THREAD_VARIABLES = (
+    "OMP_NUM_THREADS",
+    "OPENBLAS_NUM_THREADS",
+    "MKL_NUM_THREADS",
+    "VECLIB_MAXIMUM_THREADS",
+)
+_capabilities_decoder = msgspec.msgpack.Decoder(calls.Reply[calls.Capabilities])
+
+
+class ChildError(Exception):
+    """The child crashed or timed out, and has been killed."""
+
+
+class ChildProcess:
+    """Runs one request at a time. After a `ChildError`, `start` makes a new process."""
+
+    def __init__(self, setup: calls.Setup, thread_count: int) -> None:
+        self._setup = setup
+        self._thread_count = thread_count
+        self._process: asyncio.subprocess.Process | None = None
+        self._cached_hashes: list[bytes] = []
+        self._unread_reply_count = 0
+        self._frame_size: int | None = None
+        self._startup_duration_s = 0.0
+
+    @property
+    def is_ready(self) -> bool:
+        """Whether the process is running and owes no reply."""
+        is_running = self._process is not None and self._process.returncode is None
+        return is_running and self._unread_reply_count == 0
+
+    async def start(self) -> calls.Capabilities:
+        """Replace the process by a new one, or raise `PluginError`."""
+        await self.kill()
+        started_at = time.monotonic()
+        self._process = await asyncio.create_subprocess_exec(
+            *(sys.executable, "-P", "-m", "rollex.execution.child", str(os.getpid())),
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            env=os.environ | dict.fromkeys(_THREAD_VARIABLES, str(self._thread_count)),
+        )
+        self.send_request(self._setup, reply_count=1)
+        try:
+            result = await self.read_reply(_capabilities_decoder, STARTUP_TIMEOUT_S)
+        except ChildError as error:
+            raise PluginError(f"the plug-ins did not load: {error}") from error
+        if isinstance(result, Failure):
+            await self.kill()
+            raise PluginError(result.detail)
+        self._startup_duration_s = time.monotonic() - started_at
+        return result
+
+    async def recover(self) -> None:
+        """Make the child ready after a crash or a cancelled call, or raise `PluginError`.
+
+        A cancelled call may finish for as long as a restart would take.
+        """
+        with contextlib.suppress(TimeoutError, asyncio.IncompleteReadError):
+            async with asyncio.timeout(self._startup_duration_s):
+                while self._unread_reply_count:
+                    await self._read_frame()
+        if not self.is_ready:
+            await self.start()
+
+    def refer_to_weights(self, weights: Weights) -> calls.WeightsReference:
+        """Return the reference for the next request, which must be sent."""
+        path = None if weights.path is None else str(weights.path)
+        buffer = None
+        if path is None and weights.weights_hash not in self._cached_hashes:
+            buffer = bytes(weights.buffer)
+            self._cached_hashes = [*self._cached_hashes, weights.weights_hash]
+            del self._cached_hashes[:-MAX_CACHED_VERSIONS]
+        return calls.WeightsReference(
+            weights.version, weights.weights_hash, path, buffer, self._cached_hashes
+        )
+
+    def send_request(self, request: calls.Request | calls.Setup, reply_count: int) -> None:
+        assert self._process is not None and self._process.stdin is not None
+        self._unread_reply_count = reply_count
+        # If the child has exited, `read_reply` reports it.
+        if not self._process.stdin.is_closing():
+            self._process.stdin.write(calls.encode_frame(request))
+
+    async def read_reply(
+        self, decoder: "msgspec.msgpack.Decoder[calls.Reply[T]]", timeout_s: float
+    ) -> T | Failure:
+        try:
+            async with asyncio.timeout(timeout_s):
+                reply = decoder.decode(await self._read_frame())
+        except TimeoutError:
+            await self.kill()
+            raise ChildError(f"timed out after {timeout_s:g} s") from None
+        except asyncio.IncompleteReadError:
+            exit_code = await self.kill()
+            raise ChildError(f"the process crashed with exit code {exit_code}") from None
+        except msgspec.DecodeError as error:
+            return Failure(f"the plug-in returned a value of the wrong type: {error}")
+        if reply.value is None:
+            return reply.failure or Failure("the plug-in returned None")
+        return reply.value
+
+    async def kill(self) -> int | None:
+        """Kill the process and its descendants; return its exit code."""
+        process, self._process = self._process, None
+        self._cached_hashes = []
+        self._unread_reply_count = 0
+        self._frame_size = None
+        if process is None:
+            return None
+        if process.returncode is None:
+            _kill_process_tree(process.pid)
+        if process.stdin is not None:
+            process.stdin.close()
+        return await process.wait()
+
+    async def _read_frame(self) -> bytes:
+        """Safe to cancel: the next call continues the same frame."""
+        assert self._process is not None and self._process.stdout is not None
+        reader = self._process.stdout
+        if self._frame_size is None:
+            header = await reader.readexactly(calls.FRAME_HEADER.size)
+            self._frame_size = int(calls.FRAME_HEADER.unpack(header)[0])
+        body = await reader.readexactly(self._frame_size)
+        self._frame_size = None
+        self._unread_reply_count -= 1
+        return body
+
+
+def _kill_process_tree(pid: int) -> None:
+    with contextlib.suppress(psutil.Error):
+        root = psutil.Process(pid)
+        for process in [root, *root.children(recursive=True)]:
+            with contextlib.suppress(psutil.Error):
+                process.kill()
