@@ -7,6 +7,9 @@ from rollex.protocol.limits import Digest
 
 DIGEST_BYTES = 32
 REQUIRED_COPY_COUNT = 2
+# How long, in ledger time, a store keeps an uploaded blob that nothing pins.
+SAMPLE_RECEIPT_LIFETIME_MS = 10_000
+BULK_RECEIPT_LIFETIME_MS = 300_000
 
 
 class Receipt(Struct, frozen=True, array_like=True, gc=False):
@@ -27,5 +30,9 @@ class Upload(Struct, frozen=True, array_like=True):
     receipts: list[Receipt]
 
 
-def compute_digest(data: bytes | memoryview) -> bytes:
+def get_receipt_lifetime_ms(*, is_bulk: bool) -> int:
+    return BULK_RECEIPT_LIFETIME_MS if is_bulk else SAMPLE_RECEIPT_LIFETIME_MS
+
+
+def compute_digest(data: bytes | bytearray | memoryview) -> bytes:
     return blake3(data).digest()

@@ -1,0 +1,194 @@
+"""The blob store process: serves puts and gets, and follows its node's replica."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from random import SystemRandom
+
+import msgspec
+from prometheus_client import Counter, Gauge
+
+from rollex.ledger.blob_feed import FEED_METHOD, FeedUpdate, split_digests
+from rollex.ledger.client import LedgerClient
+from rollex.ledger.store_connection import MAX_DIGESTS_PER_GET, StoreConnection, StoreMethod
+from rollex.ledger.store_inventory import Inventory
+from rollex.ledger.store_maintenance import Maintenance
+from rollex.protocol.commands import RegisterStore
+from rollex.protocol.errors import Reason, RefusedError, UnavailableError
+from rollex.storage.blob_batch import BULK_FLAG, COUNT, Blob, decode_batch, encode_batch
+from rollex.storage.disk import Disk
+from rollex.storage.pack_directory import PackDirectory
+from rollex.storage.pack_reader import PackReader
+from rollex.storage.pack_writer import PackWriter
+from rollex.transport.backoff import Backoff
+from rollex.transport.client import RpcClient
+from rollex.transport.security import Security
+from rollex.transport.server import Request, RpcServer
+
+FEED_INTERVAL_S = 0.05
+REGISTRATION_TIMEOUT_S = 2.0
+CONCURRENT_REPAIR_COUNT = 3
+MAX_START_RETRY_DELAY_S = 1.0
+
+_logger = logging.getLogger(__name__)
+_update_decoder = msgspec.msgpack.Decoder(FeedUpdate)
+_READ_BYTES = Counter("rollex_store_read_bytes", "Bytes of blobs sent to clients and peers.")
+_CORRUPT_BLOBS = Counter("rollex_store_corrupt_blobs", "Local copies that failed verification.")
+_REGISTERED = Gauge("rollex_store_registered", "1 while the store can give receipts.")
+_BLOBS = Gauge("rollex_store_blobs", "Blobs in the index.")
+_MISSING_BLOBS = Gauge("rollex_store_missing_blobs", "Live blobs without a verified local copy.")
+_BLOB_BYTES = Gauge("rollex_store_blob_bytes", "Size of the blobs in the index.")
+_DISK_BYTES = Gauge("rollex_store_disk_bytes", "Size of the pack files, spares included.")
+
+
+@dataclass(frozen=True)
+class StoreOptions:
+    """The address lists have one entry per ledger node, in the order of the node indexes."""
+
+    node_index: int
+    directory: Path
+    listen_address: str
+    store_addresses: list[str]
+    replica_addresses: list[str]
+    security: Security
+
+
+async def run_store(options: StoreOptions, disk: Disk | None = None) -> None:
+    """Run the store until cancelled. No other process may use `options.directory`."""
+    directory = await _open_directory(disk or Disk(), options.directory)
+    with contextlib.closing(directory):
+        await _Store(options, directory).run()
+
+
+async def _open_directory(disk: Disk, path: Path) -> PackDirectory:
+    backoff = Backoff(max_s=MAX_START_RETRY_DELAY_S)
+    while True:
+        try:
+            return await asyncio.to_thread(PackDirectory, disk, path)
+        except OSError as error:
+            _logger.error("cannot open %s, retrying: %s", path, error)
+            await backoff.sleep()
+
+
+class _Store:
+    def __init__(self, options: StoreOptions, directory: PackDirectory) -> None:
+        self._options = options
+        self._directory = directory
+        self._inventory = Inventory(options.node_index, directory.index, SystemRandom())
+        self._reader = PackReader(directory, self._record_corruption)
+        # On a filling disk samples stop first, so that the checkpoint which frees them still fits.
+        self._sample_writer = PackWriter(directory, "sample", reserve_share=1.0)
+        self._bulk_writer = PackWriter(directory, "bulk", reserve_share=0.5)
+        self._maintenance_writer = PackWriter(directory, "maintenance", reserve_share=0.5)
+
+    async def run(self) -> None:
+        options = self._options
+        peers = [
+            StoreConnection(address, options.security)
+            for node_index, address in enumerate(options.store_addresses)
+            if node_index != options.node_index
+        ]
+        maintenance = Maintenance(
+            self._inventory, self._directory, self._reader, self._maintenance_writer, peers
+        )
+        server = RpcServer(
+            options.security, {StoreMethod.PUT: self._handle_put, StoreMethod.GET: self._handle_get}
+        )
+        await server.listen(options.listen_address)
+        _logger.info("serving %d blobs on %s", len(self._directory.index), options.listen_address)
+        self._export_gauges()
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                for writer in (self._sample_writer, self._bulk_writer, self._maintenance_writer):
+                    tasks.create_task(writer.run_commits())
+                for _ in range(CONCURRENT_REPAIR_COUNT):
+                    tasks.create_task(maintenance.run_repairs())
+                tasks.create_task(maintenance.run_scrubs())
+                tasks.create_task(maintenance.run_compactions())
+                tasks.create_task(self._follow_feed())
+                tasks.create_task(self._maintain_registration())
+        finally:
+            server.close()
+            for peer in peers:
+                peer.close()
+
+    async def _handle_put(self, request: Request) -> None:
+        blobs = decode_batch(request.body)
+        is_bulk = any(blob.flags & BULK_FLAG for blob in blobs)
+        if not self._inventory.is_registered:
+            raise RefusedError(Reason.UNAVAILABLE, "the store has not registered with the ledger")
+        if is_bulk:
+            await asyncio.to_thread(_verify_blobs, blobs)
+        else:
+            _verify_blobs(blobs)
+
+        def finish_write(error: RefusedError | None) -> None:
+            if error is None:
+                digests = [blob.digest for blob in blobs]
+                receipt = self._inventory.issue_receipt(digests, is_bulk=is_bulk)
+                request.reply(msgspec.msgpack.encode(receipt))
+            else:
+                request.refuse(error)
+
+        (self._bulk_writer if is_bulk else self._sample_writer).queue_blobs(blobs, finish_write)
+
+    async def _handle_get(self, request: Request) -> None:
+        if not request.body:
+            raise RefusedError(Reason.MALFORMED, "request has no flags byte")
+        digests = split_digests(bytes(request.body[1:]))[:MAX_DIGESTS_PER_GET]
+        result = await self._reader.read_blobs(digests, request.body[0])
+        request.reply(COUNT.pack(result.answered_count), *encode_batch(result.blobs))
+        _READ_BYTES.inc(sum(len(blob.data) for blob in result.blobs))
+
+    async def _follow_feed(self) -> None:
+        options = self._options
+        replica = RpcClient(options.replica_addresses[options.node_index], options.security)
+        with contextlib.closing(replica):
+            while True:
+                request = msgspec.msgpack.encode(self._inventory.create_feed_request())
+                try:
+                    reply = await replica.call(FEED_METHOD, request)
+                except (RefusedError, UnavailableError) as error:
+                    _logger.debug("no feed update: %s", error)
+                else:
+                    self._inventory.apply_update(_update_decoder.decode(reply), time.monotonic())
+                    self._directory.remove_blobs(self._inventory.collect_garbage())
+                await asyncio.sleep(FEED_INTERVAL_S)
+
+    async def _maintain_registration(self) -> None:
+        inventory = self._inventory
+        ledger = LedgerClient(self._options.replica_addresses, self._options.security)
+        try:
+            while True:
+                if inventory.needs_registration:
+                    command = RegisterStore(inventory.node_index, inventory.incarnation)
+                    try:
+                        await ledger.submit(command, timeout_s=REGISTRATION_TIMEOUT_S)
+                    except (RefusedError, UnavailableError) as error:
+                        _logger.debug("registration failed: %s", error)
+                await asyncio.sleep(FEED_INTERVAL_S)
+        finally:
+            await ledger.close()
+
+    def _record_corruption(self, digest: bytes) -> None:
+        _CORRUPT_BLOBS.inc()
+        _logger.warning("dropped the corrupt local copy of blob %s", digest.hex())
+        self._inventory.record_corruption(digest, time.monotonic())
+
+    def _export_gauges(self) -> None:
+        # These run on the metrics server's thread, and so copy each collection before iterating.
+        directory = self._directory
+        _REGISTERED.set_function(lambda: self._inventory.is_registered)
+        _MISSING_BLOBS.set_function(lambda: self._inventory.missing_count)
+        _BLOBS.set_function(lambda: len(directory.index))
+        _BLOB_BYTES.set_function(lambda: sum(p.indexed_bytes for p in list(directory.packs)))
+        _DISK_BYTES.set_function(lambda: sum(p.file_bytes for p in directory.list_open_packs()))
+
+
+def _verify_blobs(blobs: list[Blob]) -> None:
+    for blob in blobs:
+        if not blob.is_intact():
+            raise RefusedError(Reason.MALFORMED, f"blob does not match digest {blob.digest.hex()}")

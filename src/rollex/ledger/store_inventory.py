@@ -1,0 +1,211 @@
+"""Every decision of a blob store: which receipts to give, what to delete and what to repair.
+
+No I/O and no clock: feed updates, completed writes and the local time go in.
+
+The invariant behind "two copies": a blob is deleted only if it is not live in a state whose
+ledger time is past every receipt given for it, and which has superseded the receipts of all
+earlier runs of this store. No later log entry can then pin it with a receipt of this store.
+"""
+
+import heapq
+import itertools
+from collections.abc import Collection, Iterable
+from random import Random
+
+from rollex.ledger.blob_feed import FeedRequest, FeedUpdate, split_digests
+from rollex.protocol.blobs import Receipt, get_receipt_lifetime_ms
+
+# A blob is often pinned before its third copy has arrived from the writer.
+REPAIR_DELAY_S = 1.0
+REPAIR_RETRY_DELAY_S = 0.5
+# The delay before peers that lacked a blob are asked for it again.
+ABSENT_RETRY_DELAY_S = 10.0
+DIGESTS_PER_BATCH = 256
+# Bounds the time that one `collect_garbage` call holds the event loop.
+MAX_GARBAGE_CHECKS_PER_CALL = 8192
+# Random low bits keep incarnations distinct when a store sees an old ledger state.
+INCARNATION_RANDOM_BITS = 30
+
+
+class _Schedule:
+    """Batches of digests, each due at some time."""
+
+    def __init__(self) -> None:
+        self._heap: list[tuple[float, int, list[bytes]]] = []
+        self._order = itertools.count()
+
+    def add_digests(self, due_at: float, digests: list[bytes]) -> None:
+        for offset in range(0, len(digests), DIGESTS_PER_BATCH):
+            batch = digests[offset : offset + DIGESTS_PER_BATCH]
+            heapq.heappush(self._heap, (due_at, next(self._order), batch))
+
+    def pop_batch(self, now: float) -> list[bytes]:
+        """Return a batch that was due before `now`, or an empty list."""
+        return heapq.heappop(self._heap)[2] if self._heap and self._heap[0][0] < now else []
+
+
+class Inventory:
+    """The state of one run of one store.
+
+    `stored_digests` are the blobs found on disk at the start. They count as missing until a
+    repair, which reads the local disk before it asks a peer, has verified them.
+    """
+
+    def __init__(self, node_index: int, stored_digests: Iterable[bytes], random: Random) -> None:
+        self.node_index = node_index
+        self.incarnation = 0
+        # True from the first state that has `incarnation` on record. Receipts need it.
+        self.is_registered = False
+        self._random = random
+        self._position: int | None = None
+        self._time_ms = 0
+        self._may_delete = False
+        # Digest of each live blob to whether it is pinned.
+        self._live: dict[bytes, bool] = {}
+        # Digest of each verified copy to the expiry of its latest receipt, or 0.
+        self._held: dict[bytes, int] = {}
+        self._missing: set[bytes] = set()
+        # Due in ledger ms. Every stored blob that is not live is in here.
+        self._garbage_checks = _Schedule()
+        self._garbage_checks.add_digests(0, list(stored_digests))
+        # Due in local seconds, by whether the blobs are pinned.
+        self._repairs = {True: _Schedule(), False: _Schedule()}
+        self._check_id: int | None = None
+        self._check_blockers: set[bytes] = set()
+
+    @property
+    def missing_count(self) -> int:
+        return len(self._missing)
+
+    @property
+    def needs_registration(self) -> bool:
+        """Whether `RegisterStore(node_index, incarnation)` must be submitted, again if need be."""
+        return self.incarnation > 0 and not self.is_registered
+
+    def create_feed_request(self) -> FeedRequest:
+        return FeedRequest(self._position, None if self._check_blockers else self._check_id)
+
+    def apply_update(self, update: FeedUpdate, now_s: float) -> None:
+        """Apply the answer to the latest `create_feed_request`."""
+        self._position = update.position
+        self._update_incarnation(update)
+        # A restarted replica replays states that lack blobs which were already seen to be live.
+        self._may_delete = update.time_ms > self._time_ms and update.incarnation == self.incarnation
+        self._time_ms = max(self._time_ms, update.time_ms)
+
+        changes = dict.fromkeys(split_digests(update.kept), False)
+        changes.update(dict.fromkeys(split_digests(update.pinned), True))
+        if update.is_complete:
+            self._remove_live([digest for digest in self._live if digest not in changes])
+        else:
+            self._remove_live(split_digests(update.deleted))
+        self._add_live(changes, now_s + (0 if update.is_complete else REPAIR_DELAY_S))
+
+        check = update.check
+        if check is None or check.check_id == self._check_id:
+            return
+        if update.incarnation == self.incarnation or not check.requires_registration:
+            self._check_id = check.check_id
+            self._check_blockers = {digest for digest in self._missing if self._live[digest]}
+
+    def issue_receipt(self, digests: list[bytes], *, is_bulk: bool) -> Receipt:
+        """Guarantee blobs that have just been fsynced. Requires `is_registered`."""
+        expires_at_ms = self._time_ms + get_receipt_lifetime_ms(is_bulk=is_bulk)
+        self._hold_blobs(digests, expires_at_ms)
+        return Receipt(self.node_index, self.incarnation, expires_at_ms)
+
+    def record_copies(self, digests: list[bytes]) -> None:
+        """Note durable, verified copies that no receipt was asked for."""
+        self._hold_blobs(digests, 0)
+
+    def record_corruption(self, digest: bytes, now_s: float) -> None:
+        """Note that the local copy failed its checksum and has been dropped."""
+        self._held.pop(digest, None)
+        if digest in self._live:
+            self._add_live({digest: self._live[digest]}, now_s)
+
+    def collect_garbage(self) -> list[bytes]:
+        """Return blobs that the caller must delete before it records another write."""
+        garbage = []
+        check_count = 0
+        while self._may_delete and check_count < MAX_GARBAGE_CHECKS_PER_CALL:
+            batch = self._garbage_checks.pop_batch(self._time_ms)
+            if not batch:
+                break
+            check_count += len(batch)
+            for digest in batch:
+                if digest not in self._live and self._held.get(digest, 0) < self._time_ms:
+                    self._held.pop(digest, None)
+                    garbage.append(digest)
+        return garbage
+
+    def take_repairs(self, now_s: float) -> list[bytes]:
+        """Return missing blobs to fetch, pinned ones first. Report back with `finish_repairs`."""
+        digests: list[bytes] = []
+        for is_pinned in (True, False):
+            schedule = self._repairs[is_pinned]
+            while len(digests) < DIGESTS_PER_BATCH and (batch := schedule.pop_batch(now_s)):
+                digests += [digest for digest in batch if digest in self._missing]
+        return list(dict.fromkeys(digests))
+
+    def finish_repairs(
+        self, digests: list[bytes], absent_digests: Collection[bytes], now_s: float
+    ) -> None:
+        """Reschedule those of `digests` that are still missing.
+
+        `absent_digests` are those that every peer said it lacks. Waiting for them cannot help,
+        and usually the peers have applied a deletion that this node has not.
+        """
+        self._check_blockers.difference_update(absent_digests)
+        missing = [digest for digest in digests if digest in self._missing]
+        absent = [digest for digest in missing if digest in absent_digests]
+        unfetched = [digest for digest in missing if digest not in absent_digests]
+        self._schedule_repairs(absent, now_s + ABSENT_RETRY_DELAY_S)
+        self._schedule_repairs(unfetched, now_s + REPAIR_RETRY_DELAY_S)
+
+    def _update_incarnation(self, update: FeedUpdate) -> None:
+        if self.incarnation == 0 or update.incarnation > self.incarnation:
+            generation = (update.incarnation >> INCARNATION_RANDOM_BITS) + 1
+            random_bits = self._random.getrandbits(INCARNATION_RANDOM_BITS)
+            self.incarnation = generation << INCARNATION_RANDOM_BITS | random_bits
+            self.is_registered = False
+        elif update.incarnation == self.incarnation:
+            self.is_registered = True
+        elif update.time_ms > self._time_ms:
+            # The operator has restored the ledger to a state from before the registration.
+            self.is_registered = False
+
+    def _remove_live(self, digests: list[bytes]) -> None:
+        for digest in digests:
+            self._live.pop(digest, None)
+        self._clear_missing(digests)
+        self._garbage_checks.add_digests(0, digests)
+
+    def _add_live(self, changes: dict[bytes, bool], due_at_s: float) -> None:
+        # A missing blob is already scheduled, and is scheduled again only to raise its priority.
+        unscheduled = [
+            digest
+            for digest, is_pinned in changes.items()
+            if digest not in self._held
+            and (digest not in self._missing or is_pinned > self._live[digest])
+        ]
+        self._live.update(changes)
+        self._missing.update(unscheduled)
+        self._schedule_repairs(unscheduled, due_at_s)
+
+    def _schedule_repairs(self, digests: list[bytes], due_at_s: float) -> None:
+        for is_pinned, schedule in self._repairs.items():
+            schedule.add_digests(due_at_s, [d for d in digests if self._live[d] == is_pinned])
+
+    def _hold_blobs(self, digests: list[bytes], expires_at_ms: int) -> None:
+        held = self._held
+        for digest in digests:
+            if held.get(digest, -1) < expires_at_ms:
+                held[digest] = expires_at_ms
+        self._clear_missing(digests)
+        self._garbage_checks.add_digests(expires_at_ms, digests)
+
+    def _clear_missing(self, digests: list[bytes]) -> None:
+        if self._missing:
+            self._missing.difference_update(digests)
+            self._check_blockers.difference_update(digests)

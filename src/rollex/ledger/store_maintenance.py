@@ -1,0 +1,142 @@
+"""The background work of a store: repair, scrubbing and compaction."""
+
+import asyncio
+import logging
+import random
+import time
+from collections.abc import AsyncIterator, Sequence
+
+from prometheus_client import Counter
+
+from rollex.ledger.store_connection import StoreConnection
+from rollex.ledger.store_inventory import Inventory
+from rollex.protocol.errors import RefusedError, UnavailableError
+from rollex.storage.blob_batch import Blob
+from rollex.storage.pack_directory import PackDirectory
+from rollex.storage.pack_file import Pack
+from rollex.storage.pack_reader import PackReader
+from rollex.storage.pack_writer import PackWriter
+
+IDLE_INTERVAL_S = 0.1
+SCRUB_BYTES_PER_S = 8 * 2**20
+SCRUB_PAUSE_S = 60.0
+# Compaction runs only while garbage exceeds both limits. Payloads that arrive together mostly
+# die together, so waiting frees most packs without copying (journal/blob-disk-layout.md).
+MIN_GARBAGE_BYTES = 128 * 2**20
+MAX_GARBAGE_SHARE = 0.2
+
+_logger = logging.getLogger(__name__)
+_REPAIRED_BLOBS = Counter("rollex_store_repaired_blobs", "Blobs fetched from another store.")
+_COMPACTED_BYTES = Counter("rollex_store_compacted_bytes", "Bytes copied by compaction.")
+
+
+class Maintenance:
+    """Each `run_` method loops until cancelled. All write through one lane, apart from clients."""
+
+    def __init__(
+        self,
+        inventory: Inventory,
+        directory: PackDirectory,
+        reader: PackReader,
+        writer: PackWriter,
+        peers: Sequence[StoreConnection],
+    ) -> None:
+        self._inventory = inventory
+        self._directory = directory
+        self._reader = reader
+        self._writer = writer
+        self._peers = peers
+
+    async def run_repairs(self) -> None:
+        while True:
+            digests = self._inventory.take_repairs(time.monotonic())
+            if digests:
+                absent_digests = await self._repair_blobs(digests)
+                self._inventory.finish_repairs(digests, absent_digests, time.monotonic())
+            else:
+                await asyncio.sleep(IDLE_INTERVAL_S)
+
+    async def run_scrubs(self) -> None:
+        """Read every blob in turn. The reader reports corrupt ones, which are then repaired."""
+        while True:
+            await asyncio.sleep(SCRUB_PAUSE_S)
+            for pack in list(self._directory.packs):
+                async for blobs in self._read_local(self._directory.list_digests(pack)):
+                    await asyncio.sleep(sum(len(blob.data) for blob in blobs) / SCRUB_BYTES_PER_S)
+
+    async def run_compactions(self) -> None:
+        while True:
+            await self._directory.release_packs()
+            pack = select_pack_to_compact(list(self._directory.packs))
+            if pack is None or not await self._compact_pack(pack):
+                await asyncio.sleep(IDLE_INTERVAL_S)
+
+    async def _repair_blobs(self, digests: list[bytes]) -> set[bytes]:
+        """Verify local copies and fetch the rest. Return the digests that every peer lacks."""
+        missing = set(digests)
+        async for blobs in self._read_local(digests):
+            # Garbage collection may have dropped a blob while it was being read.
+            verified = [blob.digest for blob in blobs if blob.digest in self._directory.index]
+            self._inventory.record_copies(verified)
+            missing.difference_update(verified)
+        is_conclusive = True
+        # The random factor spreads repair over peers whose latency is alike.
+        for peer in sorted(self._peers, key=lambda p: p.estimate_latency() * random.random()):
+            try:
+                await self._fetch_from_peer(peer, [d for d in digests if d in missing], missing)
+            except (RefusedError, UnavailableError) as error:
+                _logger.debug("repair failed: %s", error)
+                is_conclusive = False
+        return missing if is_conclusive else set()
+
+    async def _fetch_from_peer(
+        self, peer: StoreConnection, digests: list[bytes], missing: set[bytes]
+    ) -> None:
+        while digests:
+            answered_count, blobs = await peer.fetch_blobs(digests)
+            digests = digests[answered_count:]
+            await self._write_copies(blobs)
+            missing.difference_update(blob.digest for blob in blobs)
+            _REPAIRED_BLOBS.inc(len(blobs))
+
+    async def _compact_pack(self, pack: Pack) -> bool:
+        """Copy the blobs of `pack` to the open pack. Return False if the disk refuses."""
+        try:
+            async for blobs in self._read_local(self._directory.list_digests(pack)):
+                await self._write_copies(blobs)
+                _COMPACTED_BYTES.inc(sum(len(blob.data) for blob in blobs))
+        except RefusedError:
+            return False
+        return True
+
+    async def _read_local(self, digests: list[bytes]) -> AsyncIterator[list[Blob]]:
+        while digests:
+            result = await self._reader.read_blobs(digests)
+            digests = digests[result.answered_count :]
+            yield result.blobs
+            # Cached reads do not suspend, and would otherwise starve clients.
+            await asyncio.sleep(0)
+
+    async def _write_copies(self, blobs: list[Blob]) -> None:
+        if not blobs:
+            return
+        written: asyncio.Future[RefusedError | None] = asyncio.get_running_loop().create_future()
+
+        def finish_write(error: RefusedError | None) -> None:
+            if error is None:
+                self._inventory.record_copies([blob.digest for blob in blobs])
+            written.set_result(error)
+
+        self._writer.queue_blobs(blobs, finish_write)
+        if error := await asyncio.shield(written):
+            raise error
+
+
+def select_pack_to_compact(packs: Sequence[Pack]) -> Pack | None:
+    """Return the idle pack with the most garbage per copied byte, if there is too much garbage."""
+    idle_packs = [pack for pack in packs if pack.user_count == 0 and pack.indexed_count > 0]
+    file_bytes = sum(pack.file_bytes for pack in idle_packs)
+    garbage_bytes = file_bytes - sum(pack.count_needed_bytes() for pack in idle_packs)
+    if garbage_bytes <= max(MIN_GARBAGE_BYTES, MAX_GARBAGE_SHARE * file_bytes):
+        return None
+    return min(idle_packs, key=lambda pack: pack.count_needed_bytes() / pack.file_bytes)

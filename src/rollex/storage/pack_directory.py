@@ -1,0 +1,146 @@
+"""The pack files of one store: their creation, recycling and deletion, and the blob index."""
+
+import asyncio
+import errno
+import itertools
+import logging
+import shutil
+import time
+from collections import deque
+from collections.abc import Iterable
+from pathlib import Path
+
+from rollex.storage.disk import Disk
+from rollex.storage.pack_file import Location, Pack, create_pack_name, find_pack_paths
+
+# A pack that holds no blob is kept this long for reuse. Overwriting a file is up to four times
+# faster than growing one, and does not raise peak disk use (journal/blob-disk-layout.md).
+SPARE_LIFETIME_S = 60.0
+# Space that packs leave to the Raft log, which must be able to commit deletions on a full disk.
+MAX_RESERVED_BYTES = 512 * 2**20
+MAX_RESERVED_SHARE = 0.04
+
+_logger = logging.getLogger(__name__)
+
+
+class PackDirectory:
+    """Belongs to one event loop, except for the constructor, which blocks while it scans."""
+
+    def __init__(self, disk: Disk, path: Path) -> None:
+        self.index: dict[bytes, Location] = {}
+        # A dict for its insertion order, oldest pack first.
+        self.packs: dict[Pack, None] = {}
+        self._disk = disk
+        self._path = path
+        # (Time of release, pack), oldest first.
+        self._spares: deque[tuple[float, Pack]] = deque()
+        disk.create_directory(path)
+        pack_paths = find_pack_paths(path)
+        self._sequence_numbers = itertools.count(pack_paths[-1][0] + 1 if pack_paths else 0)
+        try:
+            for _, pack_path in pack_paths:
+                self._load_pack(Pack(disk, pack_path))
+            disk.sync_directory(path)
+        except OSError:
+            self.close()
+            raise
+
+    def list_open_packs(self) -> list[Pack]:
+        return [*self.packs, *[pack for _, pack in list(self._spares)]]
+
+    def add_blob(self, digest: bytes, location: Location) -> None:
+        """Index a durable copy in place of any earlier one, whose flags it inherits."""
+        previous = self.index.get(digest)
+        if previous is not None:
+            location.flags |= previous.flags
+            self.remove_blobs([digest])
+        self.index[digest] = location
+        pack = location.pack
+        pack.digests.append(digest)
+        pack.indexed_count += 1
+        pack.indexed_bytes += location.size
+
+    def remove_blobs(self, digests: Iterable[bytes]) -> None:
+        for digest in digests:
+            location = self.index.pop(digest, None)
+            if location is not None:
+                location.pack.indexed_count -= 1
+                location.pack.indexed_bytes -= location.size
+
+    def list_digests(self, pack: Pack) -> list[bytes]:
+        """Return the digests of the blobs whose indexed copy is in `pack`."""
+        return [
+            digest
+            for digest in dict.fromkeys(pack.digests)
+            if (location := self.index.get(digest)) is not None and location.pack is pack
+        ]
+
+    async def open_pack(self, reserve_share: float) -> Pack:
+        """Return a pack without records that has one user, the caller. Raises OSError.
+
+        A new file is created only while `reserve_share` of the reserved space is free.
+        """
+        path = self._path / create_pack_name(next(self._sequence_numbers))
+        if self._spares:
+            spare = self._spares.pop()[1]
+            try:
+                await asyncio.to_thread(self._disk.rename_file, spare.path, path)
+            except OSError:
+                self._spares.appendleft((0.0, spare))
+                raise
+            self._disk.close_file(spare.descriptor)
+        else:
+            self._check_free_space(reserve_share)
+        pack = await asyncio.to_thread(Pack, self._disk, path)
+        self.packs[pack] = None
+        pack.user_count += 1
+        try:
+            await asyncio.to_thread(self._disk.sync_directory, self._path)
+        except OSError:
+            pack.user_count -= 1
+            raise
+        return pack
+
+    async def release_packs(self) -> None:
+        """Turn packs without blobs into spares, and delete the spares that are not needed."""
+        now = time.monotonic()
+        for pack in [p for p in self.packs if p.indexed_count == 0 and p.user_count == 0]:
+            del self.packs[pack]
+            pack.digests.clear()
+            self._spares.append((now, pack))
+        while self._spares and (
+            now - self._spares[0][0] > SPARE_LIFETIME_S or self._count_missing_bytes(0.5) > 0
+        ):
+            await asyncio.to_thread(self._delete_pack, self._spares.popleft()[1])
+
+    def close(self) -> None:
+        for pack in self.list_open_packs():
+            self._disk.close_file(pack.descriptor)
+
+    def _load_pack(self, pack: Pack) -> None:
+        self.packs[pack] = None
+        # A killed process leaves unsynced records in the page cache, where the scan sees them.
+        self._disk.sync_file(pack.descriptor)
+        for digest, location in pack.scan_records():
+            # The later of two copies may be torn, and must not hide the earlier one.
+            if digest not in self.index or location.read_blob(digest) is not None:
+                self.add_blob(digest, location)
+
+    def _delete_pack(self, pack: Pack) -> None:
+        try:
+            self._disk.close_file(pack.descriptor)
+            self._disk.delete_file(pack.path)
+        except OSError as error:
+            _logger.warning("cannot delete %s: %s", pack.path, error)
+
+    def _count_missing_bytes(self, reserve_share: float) -> int:
+        usage = shutil.disk_usage(self._path)
+        reserved_bytes = min(MAX_RESERVED_BYTES, MAX_RESERVED_SHARE * usage.total)
+        return int(reserve_share * reserved_bytes) - usage.free
+
+    def _check_free_space(self, reserve_share: float) -> None:
+        missing_bytes = self._count_missing_bytes(reserve_share)
+        if missing_bytes > 0:
+            raise OSError(
+                errno.ENOSPC, f"free space is {missing_bytes} bytes below the log's reserve"
+            )

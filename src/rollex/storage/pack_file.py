@@ -1,0 +1,156 @@
+"""One pack file: a sequence of records, each a batch of blobs written with one fsync.
+
+A record is a magic number with the format version, a checksum of the batch's entries, and the
+batch. It starts on a block boundary, so a torn write cannot damage an earlier record and a scan
+can find the next record after a damaged one. Each blob's digest is its checksum.
+
+The entries' checksum is keyed by the file's name, which is random. So neither the leftover
+content of a recycled file nor a payload that imitates a record is taken for one.
+"""
+
+import contextlib
+import os
+import re
+import secrets
+from collections.abc import Sequence
+from pathlib import Path
+
+from blake3 import blake3
+from msgspec import Struct
+
+from rollex.protocol.errors import RollexError
+from rollex.storage.blob_batch import COUNT, ENTRY, Blob, encode_entries
+from rollex.storage.disk import Disk
+
+PACK_FORMAT = 1
+BLOCK_BYTES = 4096
+
+_MAGIC = b"RXP" + bytes([PACK_FORMAT])
+_CHECKSUM_BYTES = 16
+_PREFIX_BYTES = len(_MAGIC) + _CHECKSUM_BYTES
+_NAME_PATTERN = re.compile(r"(\d{12})-[0-9a-f]{32}\.pack(\d+)")
+# Only Linux can read on the condition that the data is in the page cache.
+_NO_WAIT_FLAG: int | None = getattr(os, "RWF_NOWAIT", None)
+
+
+class Location(Struct, gc=False):
+    pack: "Pack"
+    offset: int
+    size: int
+    flags: int
+
+    def read_blob(self, digest: bytes) -> Blob | None:
+        """Return the blob, or None if it is unreadable or corrupt. Blocks on the disk."""
+        try:
+            blob = Blob(digest, self.flags, os.pread(self.pack.descriptor, self.size, self.offset))
+        except OSError:
+            return None
+        return blob if blob.is_intact() else None
+
+    def read_cached_blob(self, digest: bytes) -> Blob | None:
+        """Like `read_blob`, but also return None rather than wait for the disk."""
+        if _NO_WAIT_FLAG is None:
+            return None
+        data = bytearray(self.size)
+        try:
+            byte_count = os.preadv(self.pack.descriptor, [data], self.offset, _NO_WAIT_FLAG)
+        except OSError:
+            return None
+        blob = Blob(digest, self.flags, data)
+        return blob if byte_count == self.size and blob.is_intact() else None
+
+
+def create_pack_name(sequence_number: int) -> str:
+    return f"{sequence_number:012}-{secrets.token_hex(16)}.pack{PACK_FORMAT}"
+
+
+def find_pack_paths(directory: Path) -> list[tuple[int, Path]]:
+    """Return the sequence number and path of each pack in `directory`, oldest first."""
+    packs = []
+    for path in directory.iterdir():
+        if match := _NAME_PATTERN.fullmatch(path.name):
+            if int(match[2]) != PACK_FORMAT:
+                raise RollexError(f"{path} has pack format {match[2]}; expected {PACK_FORMAT}")
+            packs.append((int(match[1]), path))
+    return sorted(packs)
+
+
+class Pack:
+    """An open pack file. Its methods block; the counters belong to the event loop."""
+
+    def __init__(self, disk: Disk, path: Path) -> None:
+        self.path = path
+        self.descriptor = disk.open_file(path)
+        # A recycled file is larger than its records.
+        self.file_bytes = os.fstat(self.descriptor).st_size
+        self.end_offset = 0
+        # Every digest ever indexed in this pack, and the count and size of those that still are.
+        self.digests: list[bytes] = []
+        self.indexed_count = 0
+        self.indexed_bytes = 0
+        # Reads and the writing lane. A pack is neither deleted nor recycled while it has users.
+        self.user_count = 0
+        self._disk = disk
+        self._checksum_key = blake3(path.name.encode()).digest()
+
+    def count_needed_bytes(self) -> int:
+        """Return the size that the indexed blobs would have after compaction."""
+        return self.indexed_bytes + self.indexed_count * ENTRY.size
+
+    def append_record(self, blobs: Sequence[Blob]) -> list[Location]:
+        """Durably append `blobs`. After an OSError nothing more may be appended."""
+        entries = encode_entries(blobs)
+        offset = self.end_offset + _PREFIX_BYTES + len(entries)
+        locations = []
+        for blob in blobs:
+            locations.append(Location(self, offset, len(blob.data), blob.flags))
+            offset += len(blob.data)
+        padding = bytes(-offset % BLOCK_BYTES)
+        record = b"".join(
+            [_MAGIC, self._compute_checksum(entries), entries, *[b.data for b in blobs], padding]
+        )
+        try:
+            self._disk.write_at(self.descriptor, record, self.end_offset)
+            self._disk.sync_file(self.descriptor)
+        except OSError:
+            # The page cache may hold bytes that the disk does not. A restart must not find them.
+            with contextlib.suppress(OSError):
+                self._disk.truncate_file(self.descriptor, self.end_offset)
+                self.file_bytes = self.end_offset
+            raise
+        self.end_offset += len(record)
+        self.file_bytes = max(self.file_bytes, self.end_offset)
+        return locations
+
+    def scan_records(self) -> list[tuple[bytes, Location]]:
+        """List the blobs of every record with intact entries. The blobs are not verified."""
+        found = []
+        offset = 0
+        while offset < self.file_bytes:
+            entries = self._read_entries(offset)
+            if entries is None:
+                offset += BLOCK_BYTES
+                continue
+            offset += _PREFIX_BYTES + len(entries)
+            for digest, size, flags in ENTRY.iter_unpack(entries[COUNT.size :]):
+                found.append((digest, Location(self, offset, size, flags)))
+                offset += size
+            offset += -offset % BLOCK_BYTES
+        return found
+
+    def _read_entries(self, offset: int) -> bytes | None:
+        try:
+            header = os.pread(self.descriptor, _PREFIX_BYTES + COUNT.size, offset)
+            if len(header) < _PREFIX_BYTES + COUNT.size or not header.startswith(_MAGIC):
+                return None
+            size = COUNT.size + COUNT.unpack_from(header, _PREFIX_BYTES)[0] * ENTRY.size
+            if offset + size > self.file_bytes:
+                return None
+            entries = os.pread(self.descriptor, size, offset + _PREFIX_BYTES)
+        except OSError:
+            return None
+        is_intact = self._compute_checksum(entries) == header[len(_MAGIC) : _PREFIX_BYTES]
+        return entries if is_intact else None
+
+    def _compute_checksum(self, entries: bytes) -> bytes:
+        return blake3(entries, key=self._checksum_key).digest(_CHECKSUM_BYTES)

@@ -1,0 +1,72 @@
+"""Verified reads of indexed blobs."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+
+from msgspec import Struct
+
+from rollex.storage.blob_batch import Blob
+from rollex.storage.pack_directory import PackDirectory
+from rollex.storage.pack_file import Location
+
+# Bounds the size of a reply, and the time that one read holds the event loop.
+MAX_READ_BYTES = 2 * 2**20
+# A cached blob up to this size is read on the event loop, which costs less than a thread switch.
+MAX_INLINE_BLOB_BYTES = 128 * 2**10
+
+
+class ReadResult(Struct):
+    """The intact blobs among the first `answered_count` requested digests."""
+
+    answered_count: int
+    blobs: list[Blob]
+
+
+class PackReader:
+    """Removes every corrupt copy that it finds from the index, and reports it to `on_corrupt`."""
+
+    def __init__(self, directory: PackDirectory, on_corrupt: Callable[[bytes], None]) -> None:
+        self._directory = directory
+        self._on_corrupt = on_corrupt
+
+    async def read_blobs(self, digests: Sequence[bytes], required_flags: int = 0) -> ReadResult:
+        """Read a prefix of `digests`: at least one, and about MAX_READ_BYTES at most."""
+        index = self._directory.index
+        result = ReadResult(0, [])
+        uncached: list[tuple[bytes, Location]] = []
+        byte_count = 0
+        for digest in digests:
+            result.answered_count += 1
+            location = index.get(digest)
+            if location is None or location.flags & required_flags != required_flags:
+                continue
+            is_small = location.size <= MAX_INLINE_BLOB_BYTES
+            blob = location.read_cached_blob(digest) if is_small else None
+            if blob is None:
+                uncached.append((digest, location))
+            else:
+                result.blobs.append(blob)
+            byte_count += location.size
+            if byte_count >= MAX_READ_BYTES:
+                break
+        if uncached:
+            result.blobs += await self._read_from_disk(uncached)
+        return result
+
+    async def _read_from_disk(self, requests: list[tuple[bytes, Location]]) -> list[Blob]:
+        packs = {location.pack for _, location in requests}
+        for pack in packs:
+            pack.user_count += 1
+        try:
+            blobs = await asyncio.to_thread(
+                lambda: [location.read_blob(digest) for digest, location in requests]
+            )
+        finally:
+            # After a cancellation the thread may read a recycled file; its result is discarded.
+            for pack in packs:
+                pack.user_count -= 1
+        for (digest, location), blob in zip(requests, blobs, strict=True):
+            if blob is None and self._directory.index.get(digest) is location:
+                self._directory.remove_blobs([digest])
+                self._on_corrupt(digest)
+        return [blob for blob in blobs if blob is not None]

@@ -1,0 +1,133 @@
+"""Group commit: one lane of writes, with its own queue, thread and pack file."""
+
+import asyncio
+import logging
+from collections import deque
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+
+from msgspec import Struct
+from prometheus_client import Counter, Histogram
+
+from rollex.protocol.errors import Reason, RefusedError
+from rollex.storage.blob_batch import ENTRY, Blob
+from rollex.storage.pack_directory import PackDirectory
+from rollex.storage.pack_file import Pack
+
+PACK_BYTES = 32 * 2**20
+# Bounds the time for which one lane's write can occupy the disk ahead of another's.
+MAX_GROUP_BYTES = 4 * 2**20
+MAX_QUEUED_BYTES = 64 * 2**20
+WRITE_RETRY_DELAY_S = 0.1
+
+_logger = logging.getLogger(__name__)
+_WRITTEN_BYTES = Counter("rollex_store_written_bytes", "Bytes of blobs made durable.", ["lane"])
+_WRITE_ERRORS = Counter("rollex_store_write_errors", "Failed writes and fsyncs.", ["lane"])
+_COMMIT_SECONDS = Histogram(
+    "rollex_store_commit_seconds",
+    "Time to write and fsync one group of blobs.",
+    ["lane"],
+    buckets=(0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.25, 1, 5),
+)
+
+WriteCallback = Callable[[RefusedError | None], None]
+
+
+class _Write(Struct):
+    blobs: Sequence[Blob]
+    byte_count: int
+    on_done: WriteCallback
+
+
+class PackWriter:
+    """Writes whatever was queued during the previous fsync as one record."""
+
+    def __init__(self, directory: PackDirectory, lane: str, reserve_share: float) -> None:
+        self._directory = directory
+        self._lane = lane
+        self._reserve_share = reserve_share
+        self._queue: deque[_Write] = deque()
+        self._queued_bytes = 0
+        self._has_writes = asyncio.Event()
+        self._pack: Pack | None = None
+        self._is_failing = False
+        self._written_bytes = _WRITTEN_BYTES.labels(lane)
+        self._commit_seconds = _COMMIT_SECONDS.labels(lane)
+
+    def queue_blobs(self, blobs: Sequence[Blob], on_done: WriteCallback) -> None:
+        """Call `on_done` with a refusal, or with None once `blobs` are durable.
+
+        The call is made in the same event-loop step that indexes the blobs, so garbage
+        collection cannot run in between.
+        """
+        if self._queued_bytes > MAX_QUEUED_BYTES:
+            detail = f"lane {self._lane} has more than {MAX_QUEUED_BYTES} bytes queued"
+            on_done(RefusedError(Reason.RATE_LIMITED, detail))
+            return
+        index = self._directory.index
+        byte_count = ENTRY.size * len(blobs)
+        for blob in blobs:
+            byte_count += len(blob.data)
+            if blob.digest in index:
+                blob.flags |= index[blob.digest].flags
+        self._queue.append(_Write(blobs, byte_count, on_done))
+        self._queued_bytes += byte_count
+        self._has_writes.set()
+
+    async def run_commits(self) -> None:
+        """Commit queued writes until cancelled."""
+        with ThreadPoolExecutor(1, f"pack-{self._lane}") as executor:
+            while True:
+                await self._has_writes.wait()
+                group = self._take_group()
+                try:
+                    await self._commit_group(group, executor)
+                except OSError as error:
+                    self._fail_writes(group, error)
+                    await asyncio.sleep(WRITE_RETRY_DELAY_S)
+
+    def _take_group(self) -> list[_Write]:
+        group = []
+        group_bytes = 0
+        while self._queue and group_bytes < MAX_GROUP_BYTES:
+            group.append(self._queue.popleft())
+            group_bytes += group[-1].byte_count
+        self._queued_bytes -= group_bytes
+        if not self._queue:
+            self._has_writes.clear()
+        return group
+
+    async def _commit_group(self, group: list[_Write], executor: ThreadPoolExecutor) -> None:
+        if self._pack is None:
+            self._pack = await self._directory.open_pack(self._reserve_share)
+        blobs = [blob for write in group for blob in write.blobs]
+        loop = asyncio.get_running_loop()
+        with self._commit_seconds.time():
+            locations = await loop.run_in_executor(executor, self._pack.append_record, blobs)
+        for blob, location in zip(blobs, locations, strict=True):
+            self._directory.add_blob(blob.digest, location)
+        for write in group:
+            write.on_done(None)
+        self._written_bytes.inc(sum(write.byte_count for write in group))
+        if self._is_failing:
+            self._is_failing = False
+            _logger.info("lane %s writes again", self._lane)
+        if self._pack.end_offset >= PACK_BYTES:
+            self._release_pack()
+
+    def _fail_writes(self, group: list[_Write], error: OSError) -> None:
+        _WRITE_ERRORS.labels(self._lane).inc()
+        if not self._is_failing:
+            self._is_failing = True
+            _logger.error("lane %s refuses blobs until the disk works: %s", self._lane, error)
+        self._release_pack()
+        refusal = RefusedError(Reason.UNAVAILABLE, f"the store cannot write: {error}")
+        while group:
+            for write in group:
+                write.on_done(refusal)
+            group = self._take_group()
+
+    def _release_pack(self) -> None:
+        if self._pack is not None:
+            self._pack.user_count -= 1
+            self._pack = None
