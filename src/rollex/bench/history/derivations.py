@@ -3,7 +3,7 @@
 from collections import Counter
 
 from rollex.bench.history.files import History
-from rollex.bench.history.records import Fault, Publish, Result, Train
+from rollex.bench.history.records import Fault, Observe, Publish, Result, Train
 
 _MIN_DISABLED_NODES_WITHOUT_QUORUM = 2
 
@@ -13,7 +13,13 @@ def find_lineage(history: History) -> list[Train]:
 
     If a link is missing, the first step's base version is above 0.
     """
-    published = [call for call in history.get_records(Publish) if call.result is Result.OK]
+    observed = {(seen.version, seen.weights_hash) for seen in history.get_records(Observe)}
+    published = [
+        call
+        for call in history.get_records(Publish)
+        if call.result is Result.OK
+        or (call.result is Result.TIMEOUT and (call.version, call.weights_hash) in observed)
+    ]
     if not published:
         return []
     steps = {(step.step + 1, step.weights_hash): step for step in history.get_records(Train)}

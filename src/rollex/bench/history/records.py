@@ -199,6 +199,7 @@ class Read(Record, tag=15):
     sample_id: int
     state: str
     payload_digest: bytes = b""
+    is_reexecuted: bool = False
 
 
 class Fault(Record, tag=16):

@@ -1,0 +1,80 @@
+"""P4: caught means excluded."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+from rollex.bench.checker.index import HistoryIndex, Violation, group_records
+from rollex.bench.history.records import (
+    Ban,
+    Judgement,
+    Method,
+    OperatorBan,
+    Read,
+    Record,
+    Report,
+    Result,
+    Reveal,
+)
+
+
+def find_catches(index: HistoryIndex, *, include_timeouts: bool) -> dict[int, list[Record]]:
+    """Map each caught worker to the calls that show or cause its ban."""
+    catches: dict[int, list[Record]] = defaultdict(list)
+    for ban in index.history.get_records(Ban):
+        if ban.is_banned:
+            catches[ban.worker].append(ban)
+    for call in index.history.get_records(OperatorBan):
+        if not call.is_lifted:
+            catches[call.worker].append(call)
+    for report in index.history.get_records(Report):
+        if report.result is Result.OK or (include_timeouts and report.result is Result.TIMEOUT):
+            for verdict in report.verdicts:
+                if verdict.judgement is Judgement.FAIL and verdict.sample_id in index.leases:
+                    catches[index.leases[verdict.sample_id].worker].append(report)
+    return dict(catches)
+
+
+def check_bans(index: HistoryIndex) -> Iterator[Violation]:
+    catches = find_catches(index, include_timeouts=False)
+    lifts = group_records(
+        (call for call in index.history.get_records(OperatorBan) if call.is_lifted),
+        lambda call: call.worker,
+    )
+
+    def find_catch_in_force(worker: int, call: Record) -> Record | None:
+        for catch in catches.get(worker, ()):
+            if index.is_before(catch, call) and all(
+                index.is_before(lift, catch) or index.is_before(call, lift)
+                for lift in lifts.get(worker, ())
+            ):
+                return catch
+        return None
+
+    for sample_id, seal in index.seals.items():
+        lease = index.leases.get(sample_id)
+        if lease is not None and (catch := find_catch_in_force(lease.worker, seal)):
+            yield Violation(
+                "P4c" if isinstance(catch, Report) else "P4a",
+                f"sample {sample_id} was sealed in step {seal.step} "
+                f"after its worker {lease.worker} was caught",
+            )
+    for shown in index.history.get_records(Ban):
+        if not shown.is_banned and find_catch_in_force(shown.worker, shown):
+            yield Violation("P4b", f"worker {shown.worker} was caught and later is not banned")
+    yield from _check_honest_workers(index, catches)
+
+
+def _check_honest_workers(
+    index: HistoryIndex, catches: dict[int, list[Record]]
+) -> Iterator[Violation]:
+    suspects = {call.worker for call in index.history.get_records(Reveal) if call.is_forged}
+    suspects |= {call.worker for call in index.history.get_records(OperatorBan)}
+    for worker in sorted(catches.keys() - suspects):
+        yield Violation("P4d", f"worker {worker} was caught but revealed no forged sample")
+    for read in index.history.get_records(Read):
+        if read.is_reexecuted and not index.has_verdict(
+            read.sample_id, Method.REEXECUTED, Judgement.PASS, read
+        ):
+            yield Violation(
+                "P4d", f"sample {read.sample_id} counts as re-executed with no trusted pass"
+            )
