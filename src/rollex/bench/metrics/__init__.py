@@ -1,0 +1,1 @@
+"""Metrics of a workload run, computed from the history and the driver's ground truth."""

@@ -1,0 +1,193 @@
+"""Latencies: acknowledgement, recovery, starvation, start lag, reissue and weight delivery."""
+
+import math
+from collections import defaultdict
+
+import numpy as np
+from numpy.typing import NDArray
+
+from rollex.bench.history.records import Fault, Starvation
+from rollex.bench.metrics.observations import Observations, compute_percentile
+from rollex.bench.metrics.truth import Progress, SampleTruth
+from rollex.bench.workload.faults import FaultKind
+from rollex.bench.workload.machines import Interval, merge_intervals
+
+# A fault is recovered from once this share of reveals is acknowledged within this time, in each
+# of this many consecutive seconds.
+RECOVERED_SHARE = 0.9
+RECOVERED_LATENCY_S = 1.0
+RECOVERED_SECOND_COUNT = 5
+_RECOVERY_RESOLUTION_S = 0.1
+
+_STOPPING_KINDS = (FaultKind.KILL, FaultKind.PAUSE, FaultKind.POWER_LOSS)
+
+
+def list_ack_latencies_ms(run: Observations) -> list[float]:
+    """Return the time from each honest sample's first reveal to its acknowledgement.
+
+    A reveal that is never answered counts until the end of the run.
+    """
+    recovery_limit_s = run.workload.criteria.max_recovery_s or 0.0
+    exemptions = _list_service_outages(run)
+    for fault in run.history.get_records(Fault):
+        start_s = _get_recovery_start_s(run, fault)
+        exemptions.append(Interval(start_s, start_s + recovery_limit_s))
+    exemptions = merge_intervals(exemptions)
+    return [
+        1000 * ((sample.acknowledged_at_s or run.workload.duration_s) - sample.revealed_at_s)
+        for sample in run.honest_samples
+        if sample.revealed_at_s is not None
+        and _expects_acknowledgement(run, sample)
+        and not any(interval.contains_time(sample.revealed_at_s) for interval in exemptions)
+    ]
+
+
+def compute_recovery_times_s(run: Observations) -> dict[str, float]:
+    """Return the recovery time of each fault that precedes the first `safety_only` one."""
+    ready_times_s, prompt_counts = _tabulate_submissions(run)
+    times_s = {}
+    for fault in run.history.get_records(Fault):
+        if fault.safety_only:
+            break
+        start_s = _get_recovery_start_s(run, fault)
+        label = f"{fault.kind} {fault.target} at {run.get_interval(fault).start_s:.1f} s"
+        offsets_s = np.arange(0, run.workload.duration_s - start_s, _RECOVERY_RESOLUTION_S)
+        edges_s = start_s + offsets_s[:, None] + np.arange(RECOVERED_SECOND_COUNT + 1)
+        positions = np.searchsorted(ready_times_s, edges_s)
+        totals = np.diff(positions)
+        is_met = (np.diff(prompt_counts[positions]) >= RECOVERED_SHARE * totals).all(axis=1)
+        # An idle fleet proves nothing, so the first second must contain a sample.
+        recovered_offsets_s = offsets_s[is_met & (totals[:, 0] > 0)]
+        never_s = max(0.0, run.workload.duration_s - start_s)
+        times_s[label] = float(recovered_offsets_s[0]) if len(recovered_offsets_s) else never_s
+    return times_s
+
+
+def compute_starved_s(run: Observations, span: Interval) -> float:
+    """Return how long, within `span`, the learner waited for samples while a quorum existed."""
+    starved_s = 0.0
+    waits = [run.get_interval(wait) for wait in run.history.get_records(Starvation)]
+    for wait in merge_intervals(waits):
+        start_s, end_s = max(wait.start_s, span.start_s), min(wait.end_s, span.end_s)
+        if start_s < end_s:
+            outage_s = sum(outage.compute_overlap(start_s, end_s) for outage in run.quorum_outages)
+            starved_s += end_s - start_s - outage_s
+    return starved_s
+
+
+def count_starved_steps(run: Observations) -> int:
+    return math.floor(compute_starved_s(run, run.window) / run.workload.learner.step_interval_s)
+
+
+def compute_start_lag_p95(run: Observations) -> float | None:
+    lags = [
+        max(0, run.get_latest_version(sample.started_at_s or 0.0) - sample.version)
+        for sample in run.honest_samples
+    ]
+    return compute_percentile(lags, 95)
+
+
+def list_reissue_times_s(run: Observations) -> list[float]:
+    """Return how long each task waited whose honest machine departed with it in the window."""
+    orphans = [
+        sample
+        for sample in run.truth.samples
+        if run.window.contains_time(run.machines[sample.machine_index].departs_at_s)
+        and run.machines[sample.machine_index].is_honest
+        and run.is_abandoned(sample)
+        # An acknowledgement can be lost with the machine, and a check is never reissued.
+        and run.final_states.get(sample.sample_id, "abandoned") in ("abandoned", "leased")
+    ]
+    task_ids = {sample.task_id for sample in orphans}
+    leases: dict[int, list[SampleTruth]] = defaultdict(list)
+    for sample in run.truth.samples:
+        if sample.task_id in task_ids:
+            leases[sample.task_id].append(sample)
+    times_s = []
+    for orphan in orphans:
+        ends_s = [run.task_close_times_s.get(orphan.task_id, run.workload.duration_s)]
+        for other in leases[orphan.task_id]:
+            if other.sample_id > orphan.sample_id:
+                ends_s.append(other.leased_at_s)
+            elif run.is_trained(other):
+                ends_s.append(other.acknowledged_at_s or other.leased_at_s)
+        times_s.append(max(0.0, min(ends_s) - run.machines[orphan.machine_index].departs_at_s))
+    return times_s
+
+
+def list_delivery_times_s(run: Observations) -> list[float]:
+    """Return the time from each publication in the window until a machine holds it or a newer one.
+
+    Machines that had no weights at the publication, or went offline before the delivery, are
+    left out.
+    """
+    publications = [
+        item for item in run.publish_times_s.items() if run.window.contains_time(item[1])
+    ]
+    times_s = []
+    for truth in run.truth.machines:
+        machine = run.machines[truth.machine_index]
+        if not (machine.is_honest and truth.installations):
+            continue
+        outages = [*machine.list_outages(), Interval(machine.departs_at_s, math.inf)]
+        for version, published_at_s in publications:
+            delivered_at_s = next(
+                (time_s for time_s, held in truth.installations if held >= version),
+                run.workload.duration_s,
+            )
+            is_offline = any(o.compute_overlap(published_at_s, delivered_at_s) for o in outages)
+            if truth.installations[0][0] < published_at_s and not is_offline:
+                times_s.append(max(0.0, delivered_at_s - published_at_s))
+    return times_s
+
+
+def _expects_acknowledgement(run: Observations, sample: SampleTruth) -> bool:
+    if sample.acknowledged_at_s is not None:
+        return True
+    return not (sample.refusal or run.is_abandoned(sample))
+
+
+def _tabulate_submissions(run: Observations) -> tuple[NDArray[np.float64], NDArray[np.int64]]:
+    """Return when each valid honest sample was ready, and a running count of the prompt ones.
+
+    The clock starts when generation ends, not at the reveal, which a worker delays while it has
+    no gateway or no reply to its commit.
+    """
+    outages = [machine.list_outages() for machine in run.machines]
+    is_honest = [machine.is_honest for machine in run.machines]
+    rows = []
+    for sample in run.truth.samples:
+        ready_at_s = sample.ended_at_s
+        if ready_at_s is None or sample.progress is not Progress.FINISHED:
+            continue
+        deadline_s = ready_at_s + sample.link_delay_s + RECOVERED_LATENCY_S
+        if (
+            is_honest[sample.machine_index]
+            and _expects_acknowledgement(run, sample)
+            and not any(
+                o.compute_overlap(ready_at_s, deadline_s) for o in outages[sample.machine_index]
+            )
+        ):
+            rows.append((ready_at_s, (sample.acknowledged_at_s or math.inf) <= deadline_s))
+    rows.sort()
+    prompt_counts = np.cumsum([False, *(is_prompt for _, is_prompt in rows)], dtype=np.int64)
+    return np.array([ready_at_s for ready_at_s, _ in rows]), prompt_counts
+
+
+def _list_service_outages(run: Observations) -> list[Interval]:
+    """Return the intervals in which no worker can reach a quorum: it or every gateway is down."""
+    is_single = run.workload.environment.gateway_count == 1
+    targets = ("gateway:all", "gateway:0") if is_single else ("gateway:all",)
+    gateway_outages = [
+        run.get_interval(fault)
+        for fault in run.history.get_records(Fault)
+        if fault.target in targets and fault.kind in _STOPPING_KINDS
+    ]
+    return merge_intervals(run.quorum_outages + gateway_outages)
+
+
+def _get_recovery_start_s(run: Observations, fault: Fault) -> float:
+    """Return the fault's start or, if it removes the quorum, the end of that outage."""
+    start_s = run.get_interval(fault).start_s
+    outages = _list_service_outages(run)
+    return next((outage.end_s for outage in outages if outage.contains_time(start_s)), start_s)
