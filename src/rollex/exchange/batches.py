@@ -5,7 +5,8 @@ from collections.abc import Iterator
 
 from rollex.exchange.archive import release_sample
 from rollex.exchange.audits import start_audit
-from rollex.exchange.lifecycle import CLAIMED, CONSUMED, VERIFIED, set_sample_state
+from rollex.exchange.leases import discard_sample
+from rollex.exchange.lifecycle import CLAIMED, CONSUMED, REJECTED, VERIFIED, set_sample_state
 from rollex.exchange.state import AuditKind, Batch, Group, State
 from rollex.exchange.tasks import finish_task
 from rollex.protocol.commands import ClaimSamples, SealBatch
@@ -58,10 +59,7 @@ def seal_batch(state: State, command: SealBatch) -> SealedBatch:
     batches = state.batches[state.version]
     if (command.step, command.index) == (state.version, len(batches)):
         claimed = _list_claimed_samples(state, state.claims.pop(command.claim_index, []))
-        withheld_ids = set(command.withheld_sample_ids)
-        for sample in claimed:
-            if sample.sample_id in withheld_ids:
-                start_audit(state, sample, AuditKind.SUSPICION)
+        _set_samples_aside(state, claimed, command)
         # A ban has already moved its worker's samples out of CLAIMED. Expiry is incremental,
         # so the version is tested here.
         samples = [s for s in claimed if s.state is CLAIMED and s.version >= state.min_version]
@@ -93,6 +91,18 @@ def release_covered_batches(state: State, limit: int) -> None:
 def _list_claimed_samples(state: State, sample_ids: list[int]) -> list[Sample]:
     samples = map(state.samples.get, sample_ids)
     return [sample for sample in samples if sample is not None and sample.state is CLAIMED]
+
+
+def _set_samples_aside(state: State, claimed: list[Sample], command: SealBatch) -> None:
+    withheld_ids = set(command.withheld_sample_ids)
+    unreadable_ids = set(command.unreadable_sample_ids)
+    for sample in claimed:
+        if sample.version < state.min_version:
+            continue
+        if sample.sample_id in unreadable_ids:
+            discard_sample(state, sample, REJECTED)
+        elif sample.sample_id in withheld_ids:
+            start_audit(state, sample, AuditKind.SUSPICION)
 
 
 def _select_samples(state: State, command: ClaimSamples) -> list[Sample]:

@@ -172,7 +172,10 @@ class ClaimSamples(Command[list[Sample]]):
 
 
 class SealBatch(Command[SealedBatch]):
-    """Consumes what is left of a claim after lag, bans and `withheld_sample_ids` are applied."""
+    """Consumes the samples of a claim that are still fresh and whose workers are not banned.
+
+    A withheld sample is re-executed first, unless it already was. An unreadable one is rejected.
+    """
 
     result_type = SealedBatch
 
@@ -181,6 +184,7 @@ class SealBatch(Command[SealedBatch]):
     index: int
     claim_index: int
     withheld_sample_ids: list[int]
+    unreadable_sample_ids: list[int] = []
 
 
 class PublishVersion(Command[None]):

@@ -1,0 +1,1 @@
+"""The stateless front door: turns worker messages into batched ledger commands."""

@@ -1,0 +1,42 @@
+"""What all connections of one gateway process share."""
+
+import asyncio
+from dataclasses import dataclass
+
+from rollex.gateway import metrics
+from rollex.gateway.channel import Channel
+from rollex.gateway.demands import WaitingLists
+from rollex.gateway.intake import IntakeQueue
+from rollex.gateway.weights import WeightService
+from rollex.ledger.blob_client import BlobClient
+from rollex.ledger.client import LedgerClient
+from rollex.protocol.errors import Reason
+from rollex.protocol.messages import Refusal
+from rollex.protocol.records import RunDescription
+from rollex.protocol.signing import SignedDocument
+
+_RETRY_AFTER_S = 1.0
+
+
+@dataclass(slots=True)
+class GatewayContext:
+    ledger: LedgerClient
+    blobs: BlobClient
+    intake: IntakeQueue
+    waiting_lists: WaitingLists
+    weights: WeightService
+    tasks: asyncio.TaskGroup
+    run: RunDescription
+    signed_run: SignedDocument
+    # The encoded `Announcement` of the newest manifest.
+    announcement: bytes = b""
+
+
+def send_refusal(channel: Channel, refusal: Refusal) -> None:
+    """Send `refusal`. One that names no sample refuses the connection, and closes it."""
+    metrics.REFUSALS.labels(refusal.reason.value).inc()
+    if refusal.reason in (Reason.UNAVAILABLE, Reason.RATE_LIMITED):
+        refusal.retry_after_s = _RETRY_AFTER_S
+    channel.send_message(refusal)
+    if refusal.sample_id is None:
+        channel.close()

@@ -1,0 +1,161 @@
+"""Turns each worker's standing demand into lease requests.
+
+A demand that the ledger cannot meet waits here, not in the log. Waiting demands are tried again in
+order of arrival, a few at a time, so an idle fleet costs the ledger a constant rate of requests.
+"""
+
+import asyncio
+from collections.abc import Callable
+from itertools import islice
+
+from rollex.gateway.channel import Channel
+from rollex.gateway.intake import IntakeQueue
+from rollex.protocol.messages import Demand, Grant, Refusal, WaitReason
+from rollex.protocol.operations import OperationResult, RequestLeases
+
+_PROBE_INTERVAL_S = 0.05
+_MAX_PROBES = 512
+# A commit, a reveal, a new demand and their retries.
+_CREDITS_PER_LEASE = 6
+# Reasons that end for many workers at once. The others end with an event of the worker's own.
+_SHARED_REASONS = (
+    WaitReason.LEARNER_BUSY,
+    WaitReason.VERIFIERS_BUSY,
+    WaitReason.DISK_FULL,
+    WaitReason.PROBATION_QUEUE,
+)
+
+
+class WaitingList:
+    """Demands that wait for the same resource."""
+
+    def __init__(self) -> None:
+        self.reason = WaitReason.LEARNER_BUSY
+        self.trackers: dict[DemandTracker, None] = {}
+
+    async def run(self) -> None:
+        """Probe the front of the list, doubling the number of probes while all are served."""
+        probe_count = 1
+        while True:
+            front = list(islice(self.trackers, probe_count))
+            served_count = sum(await asyncio.gather(*[tracker.probe() for tracker in front]))
+            if front and served_count == len(front):
+                probe_count = min(2 * probe_count, _MAX_PROBES)
+            else:
+                probe_count = max(1, served_count)
+                await asyncio.sleep(_PROBE_INTERVAL_S)
+
+
+class WaitingLists:
+    def __init__(self) -> None:
+        self.admission = WaitingList()
+        self.probation = WaitingList()
+
+    def find_list(self, reason: WaitReason | None) -> WaitingList | None:
+        if reason not in _SHARED_REASONS:
+            return None
+        return self.probation if reason is WaitReason.PROBATION_QUEUE else self.admission
+
+
+class DemandTracker:
+    """One session's latest demand. Demands that arrive during a request are merged into one."""
+
+    def __init__(
+        self,
+        worker_id: int,
+        session_id: int,
+        channel: Channel,
+        intake: IntakeQueue,
+        waiting_lists: WaitingLists,
+        on_refusal: Callable[[Refusal], None],
+    ) -> None:
+        self._worker_id = worker_id
+        self._session_id = session_id
+        self._channel = channel
+        self._intake = intake
+        self._waiting_lists = waiting_lists
+        self._on_refusal = on_refusal
+        self._demand = Demand(None, 0, 0)
+        self._wait_reason: WaitReason | None = None
+        self._waiting_list: WaitingList | None = None
+        self._request_count = 0
+        self._has_new_demand = False
+
+    def update_demand(self, demand: Demand) -> None:
+        self._demand = demand
+        self._has_new_demand = True
+        self._request_for_new_demand()
+
+    def retry_if_throttled(self) -> None:
+        """Call after an acknowledgement, which frees a lease under the worker's limit."""
+        if self._wait_reason is WaitReason.THROTTLED:
+            self.update_demand(self._demand)
+
+    async def probe(self) -> bool:
+        """Try the demand in its turn, and return whether it got any lease."""
+        if self._waiting_list is None or self._intake.is_shedding_leases:
+            return False
+        # A renewal in progress does not delay the turn: the ledger applies the two in order.
+        is_served: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
+        self._submit_request(self._demand, is_served)
+        return await is_served
+
+    def close(self) -> None:
+        self._join_list(None)
+
+    def _request_for_new_demand(self) -> None:
+        if self._request_count or not self._has_new_demand or self._channel.is_closed:
+            return
+        self._has_new_demand = False
+        demand, admission = self._demand, self._waiting_lists.admission
+        if demand.count == 0:
+            self._join_list(None)
+        elif self._waiting_list is None and (admission.trackers or self._intake.is_shedding_leases):
+            self._join_list(admission)
+        # Out of turn, the request only renews the session.
+        count = demand.count if self._waiting_list is None else 0
+        self._submit_request(Demand(demand.version, count, demand.last_sample_id), None)
+
+    def _submit_request(self, demand: Demand, is_served: asyncio.Future[bool] | None) -> None:
+        def handle_result(result: OperationResult) -> None:
+            self._request_count -= 1
+            if isinstance(result, Grant):
+                self._handle_grant(demand, result, is_reply=is_served is None)
+            elif isinstance(result, Refusal):
+                self._on_refusal(result)
+            if is_served is not None and not is_served.done():
+                is_served.set_result(isinstance(result, Grant) and bool(result.leases))
+            self._request_for_new_demand()
+
+        self._request_count += 1
+        operation = RequestLeases(self._worker_id, self._session_id, demand)
+        self._intake.submit_operation(operation, handle_result)
+
+    def _handle_grant(self, requested: Demand, grant: Grant, *, is_reply: bool) -> None:
+        demand = self._demand
+        new_ids = [x.sample_id for x in grant.leases if x.sample_id > demand.last_sample_id]
+        if new_ids:
+            self._demand = Demand(demand.version, max(0, demand.count - len(new_ids)), max(new_ids))
+            self._channel.add_credits(_CREDITS_PER_LEASE * len(new_ids))
+        if requested.count > 0:
+            self._join_list(self._waiting_lists.find_list(grant.wait_reason))
+            if self._waiting_list is not None and grant.wait_reason is not None:
+                self._waiting_list.reason = grant.wait_reason
+        elif self._waiting_list is not None:
+            grant.wait_reason = self._waiting_list.reason
+        is_news = (
+            grant.leases or grant.cancelled_sample_ids or grant.wait_reason != self._wait_reason
+        )
+        if is_reply or is_news:
+            self._channel.send_message(grant)
+        self._wait_reason = grant.wait_reason
+
+    def _join_list(self, waiting_list: WaitingList | None) -> None:
+        """Leave the current list and go to the back of `waiting_list`."""
+        if self._channel.is_closed:
+            waiting_list = None
+        if self._waiting_list is not None:
+            del self._waiting_list.trackers[self]
+        self._waiting_list = waiting_list
+        if waiting_list is not None:
+            waiting_list.trackers[self] = None

@@ -1,0 +1,102 @@
+"""The gateway's path to the ledger: payloads go to the stores, then operations to the log."""
+
+import asyncio
+import time
+from collections.abc import Callable
+from functools import partial
+from typing import TypeAlias
+
+from rollex.ledger.blob_client import BlobClient
+from rollex.ledger.client import LedgerClient
+from rollex.protocol.commands import Intake
+from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
+from rollex.protocol.messages import Refusal
+from rollex.protocol.operations import Operation, OperationResult, RevealSample
+from rollex.transport.batcher import Batcher
+
+OnResult: TypeAlias = Callable[[OperationResult], None]
+_PendingReveal: TypeAlias = tuple[RevealSample, bytes, OnResult]
+
+_COMMAND_INTERVAL_S = 0.004
+_WRITE_INTERVAL_S = 0.004
+_CONCURRENT_WRITES = 2
+_MAX_PAYLOADS_PER_WRITE = 256
+_MAX_QUEUED_OPERATIONS = 100_000
+_MAX_QUEUED_PAYLOAD_BYTES = 256 * 1024 * 1024
+# Leases are shed at this share of either limit, so that finished work is refused last.
+_SHEDDING_SHARE = 0.25
+_UNREACHABLE_AFTER_S = 2.0
+
+
+class IntakeQueue:
+    """Submits operations in order, one command at a time, and retries until the ledger answers."""
+
+    def __init__(self, ledger: LedgerClient, blobs: BlobClient) -> None:
+        self._ledger = ledger
+        self._blobs = blobs
+        self._operations = Batcher(
+            self._submit_operations, MAX_SAMPLES_PER_COMMAND, _COMMAND_INTERVAL_S
+        )
+        self._reveals = Batcher(self._store_payloads, _MAX_PAYLOADS_PER_WRITE, _WRITE_INTERVAL_S)
+        self._payload_bytes = 0
+        self._waiting_since: float | None = None
+
+    @property
+    def is_ledger_reachable(self) -> bool:
+        since = self._waiting_since
+        return since is None or time.monotonic() - since < _UNREACHABLE_AFTER_S
+
+    @property
+    def is_shedding_leases(self) -> bool:
+        return self._get_load() >= _SHEDDING_SHARE
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._operations.run())
+            for _ in range(_CONCURRENT_WRITES):
+                tasks.create_task(self._reveals.run())
+
+    def check_capacity(self) -> None:
+        if self._get_load() >= 1:
+            raise RefusedError(Reason.UNAVAILABLE, "the gateway's queue to the ledger is full")
+
+    def submit_operation(self, operation: Operation, on_result: OnResult) -> None:
+        self._operations.add_item((operation, on_result))
+
+    def submit_reveal(self, operation: RevealSample, payload: bytes, on_result: OnResult) -> None:
+        """Make `payload` durable on two stores, then submit `operation` with their receipts."""
+        self._payload_bytes += len(payload)
+        self._reveals.add_item((operation, payload, on_result))
+
+    def _get_load(self) -> float:
+        return max(
+            len(self._operations) / _MAX_QUEUED_OPERATIONS,
+            self._payload_bytes / _MAX_QUEUED_PAYLOAD_BYTES,
+        )
+
+    async def _store_payloads(self, reveals: list[_PendingReveal]) -> None:
+        upload = await self._blobs.put_blobs(
+            [payload for _, payload, _ in reveals],
+            digests=[operation.payload_digest for operation, _, _ in reveals],
+        )
+        for reveal in reveals:
+            operation = reveal[0]
+            operation.receipts = upload.receipts
+            self.submit_operation(operation, partial(self._finish_reveal, reveal))
+
+    def _finish_reveal(self, reveal: _PendingReveal, result: OperationResult) -> None:
+        if isinstance(result, Refusal) and result.reason is Reason.INVALID_RECEIPT:
+            # A store restarted, or the receipt expired during an outage.
+            self._reveals.add_item(reveal)
+            return
+        _, payload, on_result = reveal
+        self._payload_bytes -= len(payload)
+        on_result(result)
+
+    async def _submit_operations(self, batch: list[tuple[Operation, OnResult]]) -> None:
+        self._waiting_since = time.monotonic()
+        results = await self._ledger.submit(Intake([operation for operation, _ in batch]))
+        self._waiting_since = None
+        for (_, on_result), result in zip(batch, results, strict=True):
+            on_result(result)

@@ -1,0 +1,9 @@
+"""The gateway's Prometheus metrics."""
+
+from prometheus_client import Counter, Gauge, Histogram
+
+ACKNOWLEDGEMENT_SECONDS = Histogram(
+    "rollex_acknowledgement_seconds", "Time from receiving a reveal to acknowledging it"
+)
+REFUSALS = Counter("rollex_refusals", "Worker requests that were refused", ["reason"])
+CONNECTED_WORKERS = Gauge("rollex_connected_workers", "Authenticated worker connections")

@@ -1,0 +1,180 @@
+"""The gateway process: accepts connections, bounds them, and announces versions."""
+
+import asyncio
+import logging
+import ssl
+import time
+from dataclasses import dataclass, field
+from functools import partial
+
+import msgspec
+from aiohttp import web
+from nacl.signing import SigningKey
+
+from rollex.gateway import metrics
+from rollex.gateway.channel import Channel, create_frame_writer
+from rollex.gateway.context import GatewayContext, send_refusal
+from rollex.gateway.demands import WaitingLists
+from rollex.gateway.intake import IntakeQueue
+from rollex.gateway.session import attach_worker, authenticate_worker, serve_worker
+from rollex.gateway.weights import WeightService, WeightServiceOptions
+from rollex.ledger.blob_client import BlobClient
+from rollex.ledger.client import LedgerClient
+from rollex.ledger.run_watcher import watch_run
+from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.limits import MAX_SESSIONS_PER_WORKER
+from rollex.protocol.messages import PROTOCOL_VERSION, SESSION_PATH, Announcement, Hello, Refusal
+from rollex.protocol.queries import RunView
+from rollex.protocol.signing import sign_document
+
+logger = logging.getLogger(__name__)
+
+# A connection that completes no message for this long is closed, which also ends slow uploads.
+_IDLE_TIMEOUT_S = 60.0
+_MAX_UNAUTHENTICATED_CONNECTIONS = 8192
+_MAX_CONNECTIONS_PER_WORKER = 2 * MAX_SESSIONS_PER_WORKER
+_LISTEN_BACKLOG = 4096
+# Announcements are sent this many at a time, with acknowledgements in between.
+_ANNOUNCEMENTS_PER_BURST = 32
+_CHUNK_READ_TIMEOUT_S = 30.0
+
+
+@dataclass(frozen=True)
+class GatewayOptions:
+    host: str
+    port: int
+    # The operator's key, which signs the run description and manifests.
+    signing_key: SigningKey
+    ssl_context: ssl.SSLContext | None = None
+    reuse_port: bool = False
+    weights: WeightServiceOptions = field(default_factory=WeightServiceOptions)
+
+
+async def run_gateway(options: GatewayOptions, ledger: LedgerClient, blobs: BlobClient) -> None:
+    """Serve workers until cancelled."""
+    await _Gateway(options, ledger, blobs).run()
+
+
+class _Gateway:
+    def __init__(self, options: GatewayOptions, ledger: LedgerClient, blobs: BlobClient) -> None:
+        self._options = options
+        self._ledger = ledger
+        self._blobs = blobs
+        self._intake = IntakeQueue(ledger, blobs)
+        self._waiting_lists = WaitingLists()
+        self._frame_writer = create_frame_writer()
+        get_chunks = partial(
+            blobs.get_blobs, is_bulk=True, public_only=True, timeout_s=_CHUNK_READ_TIMEOUT_S
+        )
+        self._weights = WeightService(get_chunks, options.weights)
+        self._context: GatewayContext | None = None
+        # Each oldest first.
+        self._unauthenticated: dict[Channel, None] = {}
+        self._attached: dict[Channel, None] = {}
+        self._channels_by_key: dict[bytes, list[Channel]] = {}
+
+    async def run(self) -> None:
+        app = web.Application()
+        app.router.add_get(SESSION_PATH, self._handle_connection)
+        app.router.add_get(r"/v{version:\d+}/session", _refuse_protocol_version)
+        app.add_routes(self._weights.create_routes())
+        runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)
+        await runner.setup()
+        options = self._options
+        try:
+            await web.TCPSite(
+                runner,
+                options.host,
+                options.port,
+                ssl_context=options.ssl_context,
+                backlog=_LISTEN_BACKLOG,
+                reuse_port=options.reuse_port,
+            ).start()
+            logger.info("gateway listens on %s:%d", options.host, options.port)
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._intake.run())
+                tasks.create_task(self._frame_writer.run())
+                tasks.create_task(self._waiting_lists.admission.run())
+                tasks.create_task(self._waiting_lists.probation.run())
+                tasks.create_task(self._close_idle_connections())
+                async for view in watch_run(self._ledger):
+                    await self._announce_manifest(view, tasks)
+        finally:
+            await self._weights.close()
+            await runner.cleanup()
+
+    async def _announce_manifest(self, view: RunView, tasks: asyncio.TaskGroup) -> None:
+        key, run = self._options.signing_key, view.run.description
+        context = self._context = self._context or GatewayContext(
+            self._ledger,
+            self._blobs,
+            self._intake,
+            self._waiting_lists,
+            self._weights,
+            tasks,
+            run,
+            sign_document(key, run),
+        )
+        announcement = Announcement(sign_document(key, view.manifest))
+        context.announcement = msgspec.msgpack.encode(announcement)
+        self._weights.announce_manifest(view.manifest)
+        for count, channel in enumerate(list(self._attached), start=1):
+            channel.send_frame(context.announcement)
+            if count % _ANNOUNCEMENTS_PER_BURST == 0:
+                await asyncio.sleep(0.001)
+
+    async def _handle_connection(self, request: web.Request) -> web.WebSocketResponse:
+        channel = Channel(request, self._frame_writer)
+        await channel.socket.prepare(request)
+        try:
+            if self._context is None:
+                raise RefusedError(Reason.UNAVAILABLE, "the learner has not published version 0")
+            if hello := await self._authenticate(self._context, channel):
+                await self._serve(self._context, channel, hello, request.remote)
+        except RefusedError as error:
+            send_refusal(channel, Refusal(error.reason, error.detail))
+        await channel.wait_closed()
+        return channel.socket
+
+    async def _authenticate(self, context: GatewayContext, channel: Channel) -> Hello | None:
+        if len(self._unauthenticated) >= _MAX_UNAUTHENTICATED_CONNECTIONS:
+            oldest = next(iter(self._unauthenticated))
+            del self._unauthenticated[oldest]
+            oldest.close()
+        self._unauthenticated[channel] = None
+        try:
+            return await authenticate_worker(context, channel)
+        finally:
+            self._unauthenticated.pop(channel, None)
+
+    async def _serve(
+        self, context: GatewayContext, channel: Channel, hello: Hello, address: str | None
+    ) -> None:
+        channels = self._channels_by_key.setdefault(hello.public_key, [])
+        channels.append(channel)
+        for superseded in channels[:-_MAX_CONNECTIONS_PER_WORKER]:
+            superseded.close()
+        try:
+            welcome = await attach_worker(context, channel, hello)
+            self._attached[channel] = None
+            with metrics.CONNECTED_WORKERS.track_inprogress():
+                await serve_worker(context, channel, hello, welcome.worker_id, address)
+        finally:
+            self._attached.pop(channel, None)
+            channels.remove(channel)
+            if not channels:
+                del self._channels_by_key[hello.public_key]
+
+    async def _close_idle_connections(self) -> None:
+        while True:
+            await asyncio.sleep(_IDLE_TIMEOUT_S / 10)
+            cutoff = time.monotonic() - _IDLE_TIMEOUT_S
+            for channel in (*self._unauthenticated, *self._attached):
+                if channel.last_received_at < cutoff:
+                    channel.close()
+
+
+async def _refuse_protocol_version(request: web.Request) -> web.Response:
+    detail = f"this gateway speaks protocol {PROTOCOL_VERSION}, not {request.match_info['version']}"
+    body = {"reason": Reason.UNSUPPORTED_FORMAT, "detail": detail}
+    return web.json_response(body, status=web.HTTPUpgradeRequired.status_code)

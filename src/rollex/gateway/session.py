@@ -1,0 +1,123 @@
+"""The worker protocol on one connection: the handshake, then the dispatch of messages."""
+
+import asyncio
+import secrets
+from functools import partial
+
+from nacl.signing import VerifyKey
+
+from rollex.gateway.channel import Channel
+from rollex.gateway.context import GatewayContext, send_refusal
+from rollex.gateway.demands import DemandTracker
+from rollex.gateway.submissions import SubmissionHandler
+from rollex.protocol.blobs import compute_digest
+from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.messages import (
+    Challenge,
+    Commit,
+    Demand,
+    Goodbye,
+    Hello,
+    Ping,
+    Pong,
+    Refusal,
+    Release,
+    Reveal,
+    Welcome,
+)
+from rollex.protocol.operations import (
+    AttachSession,
+    DetachSession,
+    Operation,
+    OperationResult,
+    ReleaseLeases,
+)
+from rollex.protocol.signing import verify_challenge
+
+# A commit, a reveal and their retries, for each lease that a reconnecting worker holds.
+_CREDITS_PER_HELD_LEASE = 4
+
+
+async def authenticate_worker(context: GatewayContext, channel: Channel) -> Hello | None:
+    """Return the worker's proven `Hello`, or None if it disconnects."""
+    nonce = secrets.token_bytes(16)
+    channel.send_message(Challenge(nonce, context.signed_run))
+    while isinstance(hello := await channel.receive_message(), Ping):
+        channel.send_message(Pong(context.intake.is_ledger_reachable))
+    if hello is None:
+        return None
+    if not isinstance(hello, Hello):
+        raise RefusedError(Reason.UNAUTHENTICATED, "the first message must be hello")
+    verify_challenge(VerifyKey(hello.public_key), context.run.run_id, nonce, hello.signature)
+    if hello.fingerprint != context.run.fingerprint:
+        raise RefusedError(
+            Reason.SELF_TEST_FAILED,
+            f"this machine computes fingerprint {hello.fingerprint.hex()}, not "
+            f"{context.run.fingerprint.hex()}, so its samples would not verify; it is not banned",
+        )
+    return hello
+
+
+async def attach_worker(context: GatewayContext, channel: Channel, hello: Hello) -> Welcome:
+    operation = AttachSession(
+        hello.public_key,
+        hello.session_id,
+        compute_digest(hello.invite_token),
+        hello.name,
+        hello.slot_count,
+        hello.held_sample_ids,
+    )
+    welcome = await _apply_operation(context, operation)
+    if not isinstance(welcome, Welcome):
+        raise TypeError(f"the ledger answered AttachSession with {welcome}")
+    channel.add_credits(_CREDITS_PER_HELD_LEASE * len(hello.held_sample_ids))
+    channel.send_message(welcome)
+    return welcome
+
+
+async def serve_worker(
+    context: GatewayContext, channel: Channel, hello: Hello, worker_id: int, address: str | None
+) -> None:
+    """Handle messages until the connection closes. The session outlives the connection."""
+    intake, session_id = context.intake, hello.session_id
+    refuse = partial(send_refusal, channel)
+    demands = DemandTracker(worker_id, session_id, channel, intake, context.waiting_lists, refuse)
+    submissions = SubmissionHandler(
+        context, channel, worker_id, VerifyKey(hello.public_key), demands.retry_if_throttled
+    )
+    channel.send_frame(context.announcement)
+    member = context.weights.add_worker(address, channel.send_message)
+    try:
+        while (message := await channel.receive_message()) is not None:
+            match message:
+                case Commit() | Reveal():
+                    submissions.handle_request(message)
+                case Demand():
+                    demands.update_demand(message)
+                case Ping():
+                    channel.send_message(Pong(intake.is_ledger_reachable))
+                case Release():
+                    intake.check_capacity()
+                    release = ReleaseLeases(worker_id, session_id, message)
+                    intake.submit_operation(release, lambda _: demands.retry_if_throttled())
+                case Goodbye():
+                    await _apply_operation(context, DetachSession(worker_id, session_id))
+                    return
+                case Hello():
+                    raise RefusedError(Reason.MALFORMED, "hello was sent twice")
+                case _:
+                    context.weights.handle_request(member, message)
+    finally:
+        demands.close()
+        context.weights.remove_worker(member)
+
+
+async def _apply_operation(context: GatewayContext, operation: Operation) -> OperationResult:
+    context.intake.check_capacity()
+    future: asyncio.Future[OperationResult] = asyncio.get_running_loop().create_future()
+    context.intake.submit_operation(operation, future.set_result)
+    # The callback must still find the future pending if this connection is cancelled.
+    result = await asyncio.shield(future)
+    if isinstance(result, Refusal):
+        raise RefusedError(result.reason, result.detail)
+    return result

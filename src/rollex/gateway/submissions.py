@@ -1,0 +1,168 @@
+"""Checks one worker's commits and reveals before they cost the ledger anything."""
+
+import asyncio
+import time
+from collections.abc import Callable
+from functools import partial
+
+from nacl.signing import VerifyKey
+
+from rollex.gateway import metrics
+from rollex.gateway.channel import Channel
+from rollex.gateway.context import GatewayContext, send_refusal
+from rollex.ledger.samples import read_samples
+from rollex.protocol.blobs import compute_digest
+from rollex.protocol.errors import Reason, RefusedError, RollexError
+from rollex.protocol.limits import MAX_LEASES_PER_SESSION
+from rollex.protocol.messages import Acknowledged, Commit, Committed, Refusal, Reveal
+from rollex.protocol.operations import CommitSample, OperationResult, RevealSample
+from rollex.protocol.payloads import decode_payload
+from rollex.protocol.signing import compute_commitment, verify_commitment
+
+_MAX_PENDING_REQUESTS = 2 * MAX_LEASES_PER_SESSION
+_ARCHIVE_TIMEOUT_S = 10.0
+
+
+class SubmissionHandler:
+    def __init__(
+        self,
+        context: GatewayContext,
+        channel: Channel,
+        worker_id: int,
+        key: VerifyKey,
+        on_acknowledged: Callable[[], None],
+    ) -> None:
+        self._context = context
+        self._channel = channel
+        self._worker_id = worker_id
+        self._key = key
+        self._on_acknowledged = on_acknowledged
+        # Durable commits that await their reveal, oldest first.
+        self._commits: dict[int, Commit] = {}
+        # (sample ID, is a reveal) of requests in progress. A retry of one shares its reply.
+        self._pending: set[tuple[int, bool]] = set()
+
+    def handle_request(self, request: Commit | Reveal) -> None:
+        key = (request.sample_id, isinstance(request, Reveal))
+        if key in self._pending:
+            return
+        try:
+            if len(self._pending) >= _MAX_PENDING_REQUESTS:
+                raise RefusedError(
+                    Reason.RATE_LIMITED, f"{len(self._pending)} requests are pending"
+                )
+            self._context.intake.check_capacity()
+            if isinstance(request, Reveal):
+                self._submit_reveal(request)
+            else:
+                self._submit_commit(request)
+        except RefusedError as error:
+            self._refuse(request.sample_id, Refusal(error.reason, error.detail))
+        else:
+            self._pending.add(key)
+
+    def _submit_commit(self, commit: Commit) -> None:
+        verify_commitment(self._key, commit.commitment, commit.signature)
+        finish = partial(self._finish_commit, commit)
+        self._context.intake.submit_operation(
+            CommitSample(self._worker_id, commit),
+            partial(self._resolve_result, commit.sample_id, None, finish),
+        )
+
+    def _submit_reveal(self, reveal: Reveal) -> None:
+        commit = self._commits.get(reveal.sample_id)
+        if commit is None:
+            raise RefusedError(
+                Reason.NOT_COMMITTED, "this connection has no accepted commit for it"
+            )
+        run = self._context.run
+        digest = compute_digest(reveal.payload)
+        commitment = compute_commitment(
+            run.run_id, bytes(self._key), commit, commit.weights_hash, digest, reveal.salt
+        )
+        if commitment != commit.commitment:
+            raise RefusedError(
+                Reason.COMMITMENT_MISMATCH, "payload and salt do not open the commit"
+            )
+        token_count = len(decode_payload(reveal.payload).generation.token_ids)
+        if token_count > run.sampling.max_tokens:
+            raise RefusedError(
+                Reason.OVERSIZED,
+                f"{token_count} tokens exceed max_tokens {run.sampling.max_tokens}",
+            )
+        operation = RevealSample(
+            self._worker_id,
+            reveal.sample_id,
+            commitment,
+            reveal.salt,
+            digest,
+            len(reveal.payload),
+            token_count,
+            receipts=[],
+        )
+        finish = partial(self._finish_reveal, reveal.sample_id, time.monotonic())
+        self._context.intake.submit_reveal(
+            operation,
+            reveal.payload,
+            partial(self._resolve_result, reveal.sample_id, digest, finish),
+        )
+
+    def _resolve_result(
+        self,
+        sample_id: int,
+        digest: bytes | None,
+        finish: Callable[[Refusal | None], None],
+        result: OperationResult,
+    ) -> None:
+        """Pass the outcome to `finish`, from the archive if the ledger no longer has the sample."""
+
+        async def finish_from_archive() -> None:
+            finish(await self._judge_archived(sample_id, digest))
+
+        if not isinstance(result, Refusal):
+            finish(None)
+        elif result.reason is Reason.ARCHIVED:
+            self._context.tasks.create_task(finish_from_archive())
+        else:
+            finish(result)
+
+    async def _judge_archived(self, sample_id: int, digest: bytes | None) -> Refusal | None:
+        """Give the retry of an acknowledged sample its original outcome, however late it is."""
+        try:
+            async with asyncio.timeout(_ARCHIVE_TIMEOUT_S):
+                [sample] = await read_samples(
+                    self._context.ledger, self._context.blobs, [sample_id]
+                )
+        except (TimeoutError, RollexError):
+            return Refusal(Reason.UNAVAILABLE, "the archive cannot be read now")
+        if sample is None or sample.worker_id != self._worker_id:
+            return Refusal(Reason.UNKNOWN_LEASE, f"this worker has no lease {sample_id}")
+        if not sample.payload_digest:
+            return Refusal(Reason.STALE, f"the lease of sample {sample_id} has ended")
+        if digest not in (None, sample.payload_digest):
+            return Refusal(Reason.COMMITMENT_MISMATCH, f"sample {sample_id} has another payload")
+        return None
+
+    def _finish_commit(self, commit: Commit, refusal: Refusal | None) -> None:
+        self._pending.remove((commit.sample_id, False))
+        if refusal is not None:
+            self._refuse(commit.sample_id, refusal)
+            return
+        self._commits[commit.sample_id] = commit
+        if len(self._commits) > MAX_LEASES_PER_SESSION:
+            del self._commits[next(iter(self._commits))]
+        self._channel.send_message(Committed(commit.sample_id))
+
+    def _finish_reveal(self, sample_id: int, started_at: float, refusal: Refusal | None) -> None:
+        self._pending.remove((sample_id, True))
+        self._commits.pop(sample_id, None)
+        if refusal is not None:
+            self._refuse(sample_id, refusal)
+            return
+        self._channel.send_message(Acknowledged(sample_id))
+        metrics.ACKNOWLEDGEMENT_SECONDS.observe(time.monotonic() - started_at)
+        self._on_acknowledged()
+
+    def _refuse(self, sample_id: int, refusal: Refusal) -> None:
+        refusal.sample_id = sample_id
+        send_refusal(self._channel, refusal)

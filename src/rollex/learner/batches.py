@@ -1,0 +1,74 @@
+"""What a trainer receives from `LearnerClient`, and what it hands back."""
+
+import math
+from pathlib import Path
+
+from msgspec import Struct, field
+
+from rollex.protocol.payloads import Generation
+from rollex.protocol.run import Problem
+from rollex.protocol.samples import GroupStatistics, Sample
+
+# Keeps an advantage bounded when a group's rewards barely differ.
+_DEVIATION_EPSILON = 1e-6
+
+
+class TrainingSample(Struct, gc=False):
+    """A verified sample. `record` has its seed, version, worker and the verifier's reward.
+
+    `advantage` is the reward standardized within its group; it is set by the seal.
+    """
+
+    record: Sample
+    problem: Problem
+    generation: Generation
+    payload: bytes
+    advantage: float = 0.0
+
+
+class Claim(Struct, frozen=True):
+    """Reserved samples. They may be screened, but only a `Batch` may be trained on."""
+
+    index: int
+    samples: list[TrainingSample]
+    unreadable_sample_ids: list[int]
+
+
+class Batch(Struct, frozen=True):
+    """Consumed samples. A restarted learner gets the same batch again, in the same order.
+
+    `statistics` is keyed by `task_id // group_size`.
+    """
+
+    step: int
+    index: int
+    samples: list[TrainingSample]
+    statistics: dict[int, GroupStatistics]
+
+
+class ExternalCheckpoint(Struct, frozen=True):
+    """A checkpoint that the trainer has made durable itself. `digest` is its 32-byte hash."""
+
+    uri: str
+    digest: bytes
+
+
+class TrainerState(Struct, frozen=True):
+    """A version to publish: safetensors weights, and optionally all that a restart needs."""
+
+    weights: bytes | Path
+    checkpoint: bytes | ExternalCheckpoint | None = None
+    metrics: dict[str, float] = field(default_factory=dict)
+
+
+class ResumePoint(Struct, frozen=True):
+    """The last checkpoint, of `version`. Steps up to `latest_version` are replayed."""
+
+    version: int
+    latest_version: int
+    checkpoint: bytes | ExternalCheckpoint
+
+
+def compute_advantage(reward: float, statistics: GroupStatistics) -> float:
+    deviation = math.sqrt(statistics.squared_deviation_sum / statistics.count)
+    return (reward - statistics.mean) / (deviation + _DEVIATION_EPSILON)

@@ -1,0 +1,313 @@
+"""`LearnerClient`: the whole interface between a trainer and rollex.
+
+    resume = await client.open_session(create_initial_state)
+    trainer.load(resume.checkpoint)
+    while True:
+        async for batch in client.stream_batches():
+            trainer.accumulate(batch)
+        trainer.step()
+        await client.publish_version(TrainerState(trainer.weights, trainer.checkpoint))
+
+Recovery needs no other code. After a restart the same loop receives the batches that were sealed
+since the checkpoint, and `publish_version` checks each recomputed version instead of publishing it.
+"""
+
+import asyncio
+import logging
+import secrets
+import time
+from collections.abc import AsyncIterator, Callable, Iterable
+from functools import partial
+from pathlib import Path
+
+from rollex.learner.batches import (
+    Batch,
+    Claim,
+    ExternalCheckpoint,
+    ResumePoint,
+    TrainerState,
+    TrainingSample,
+    compute_advantage,
+)
+from rollex.learner.publishing import Publisher, load_problems
+from rollex.ledger.blob_client import BlobClient
+from rollex.ledger.client import LedgerClient
+from rollex.protocol.blobs import compute_digest
+from rollex.protocol.commands import ClaimSamples, OpenSession, SealBatch
+from rollex.protocol.errors import CorruptDataError, Reason, RefusedError, RollexError
+from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
+from rollex.protocol.manifests import Weights
+from rollex.protocol.payloads import decode_payload
+from rollex.protocol.queries import GetBatch, GetRun, RunView
+from rollex.protocol.run import Problem, encode_problems
+from rollex.protocol.samples import Sample, SealedBatch
+from rollex.protocol.settings import RunSettings
+from rollex.weights.files import fetch_file
+from rollex.weights.publisher import load_weights
+from rollex.weights.sources import BlobSource
+from rollex.weights.storage import MemoryStorage
+from rollex.weights.store import WeightStore
+
+logger = logging.getLogger(__name__)
+
+# Returns the IDs of the claimed samples that should be re-executed before they are trained on.
+Screen = Callable[[list[TrainingSample]], Iterable[int]]
+
+_CLAIM_POLL_S = 5.0
+
+
+class LearnerClient:
+    """One learner's session. Calls retry through any outage of the ledger.
+
+    Once a newer learner has opened a session, calls raise `RefusedError` with reason FENCED.
+    `byte_scale` shrinks weight chunks for a scaled-down model.
+    """
+
+    def __init__(
+        self,
+        settings: RunSettings,
+        ledger: LedgerClient,
+        blobs: BlobClient,
+        *,
+        snapshot_every_versions: int = 16,
+        byte_scale: float = 1.0,
+    ) -> None:
+        self.settings = settings
+        self.problems: list[Problem] = []
+        # The base version of the step in progress.
+        self.step = 0
+        self.epoch = 0
+        self._ledger = ledger
+        self._blobs = blobs
+        self._source = BlobSource(partial(blobs.get_blobs, is_bulk=True))
+        self._publisher = Publisher(ledger, blobs, byte_scale)
+        self._snapshot_every_versions = snapshot_every_versions
+        self._snapshot_version = 0
+        self._snapshot_task: asyncio.Task[None] | None = None
+        self._next_claim_index = 0
+        # For `step` and each published version after it.
+        self._seal_counts: dict[int, int] = {}
+        self._weights_hashes: dict[int, bytes] = {}
+        self._base_weights: Weights | None = None
+
+    @property
+    def is_replaying(self) -> bool:
+        """Whether the step in progress was published before, and so takes no new samples."""
+        return self.step + 1 in self._weights_hashes
+
+    async def open_session(self, create_initial_state: Callable[[], TrainerState]) -> ResumePoint:
+        """Fence earlier learners and return the last checkpoint.
+
+        `create_initial_state` runs, in a thread, only if the run is new. Its result is version 0
+        and must have a checkpoint.
+        """
+        self.problems = await asyncio.to_thread(load_problems, self.settings)
+        initial_weights = None
+        if await self._ledger.query(GetRun()) is None:
+            initial = await asyncio.to_thread(create_initial_state)
+            initial_weights = await self._publisher.create_run(
+                self.settings, self.problems, initial
+            )
+        view = await self._get_run()
+        if compute_digest(encode_problems(self.problems)) != view.run.problems_hash:
+            raise RefusedError(
+                Reason.CONFLICT,
+                f"the problems of run.environment differ from the {view.run.problem_count} that "
+                "this run was created with; restore them, or start a new run",
+            )
+        resumption = await self._ledger.submit(OpenSession(secrets.randbits(63), self.settings))
+        checkpoint = resumption.checkpoint
+        self.epoch, self.step = resumption.epoch, checkpoint.version
+        self._seal_counts = dict(enumerate(resumption.seal_counts, self.step))
+        self._weights_hashes = dict(enumerate(resumption.weights_hashes, self.step))
+        self._snapshot_version = max(
+            artifact.version
+            for artifact in view.manifest.artifacts
+            if artifact.base_version is None
+        )
+        self._base_weights = initial_weights
+        content = (
+            ExternalCheckpoint(checkpoint.location, checkpoint.digest)
+            if isinstance(checkpoint.location, str)
+            else await fetch_file(self._source, checkpoint.location)
+        )
+        return ResumePoint(self.step, max(self._weights_hashes), content)
+
+    async def confirm_weights(self, weights: bytes | Path) -> None:
+        """Check restored weights against the ledger. Optional; it saves downloading them."""
+        self._base_weights = self._check_weights(await load_weights(self.step, weights))
+
+    async def stream_batches(
+        self,
+        screen: Screen | None = None,
+        *,
+        seal_size: int = MAX_SAMPLES_PER_COMMAND,
+        group_timeout_s: float = 30.0,
+    ) -> AsyncIterator[Batch]:
+        """Yield the batches of one step, each of up to `seal_size` samples.
+
+        It waits for `min_batch_samples`, then takes what is ready up to `max_batch_samples`.
+        After `group_timeout_s` it also takes incomplete groups. `screen` runs in a thread.
+        """
+        settings, sample_count = self.settings, 0
+        async for batch in self.read_sealed_batches():
+            sample_count += len(batch.samples)
+            yield batch
+        partial_at = time.monotonic() + group_timeout_s
+        is_drained = False
+        while not self.is_replaying and sample_count < settings.max_batch_samples:
+            missing_count = max(0, settings.min_batch_samples - sample_count)
+            if is_drained and missing_count == 0:
+                return
+            max_count = min(settings.max_batch_samples - sample_count, seal_size)
+            claim = await self.claim_samples(
+                max_count,
+                min_count=min(missing_count, max_count),
+                wait_s=min(_CLAIM_POLL_S, group_timeout_s),
+                allow_partial=time.monotonic() >= partial_at,
+            )
+            is_drained = not claim.samples or len(claim.samples) + settings.group_size <= max_count
+            if claim.samples or claim.unreadable_sample_ids:
+                withheld_ids = await asyncio.to_thread(screen, claim.samples) if screen else ()
+                batch = await self.seal_batch(claim, withheld_ids)
+                sample_count += len(batch.samples)
+                if batch.samples:
+                    yield batch
+
+    async def read_sealed_batches(self) -> AsyncIterator[Batch]:
+        """Yield the batches that are already sealed for the step in progress."""
+        for index in range(self._seal_counts[self.step]):
+            sealed = await self._ledger.query(GetBatch(self.step, index))
+            samples = await self._read_samples(sealed.samples)
+            if len(samples) < len(sealed.samples):
+                raise CorruptDataError(
+                    f"no store holds a payload of batch {index}, step {self.step}"
+                )
+            if samples:
+                yield self._create_batch(sealed, samples)
+
+    async def claim_samples(
+        self, max_count: int, *, min_count: int = 0, wait_s: float = 0, allow_partial: bool = False
+    ) -> Claim:
+        """Reserve verified samples, waiting up to `wait_s` for `min_count` of them.
+
+        Whole groups come first; `allow_partial` lets incomplete ones make up `min_count`. A claim
+        has at most 2,048 samples. Several may be open at once; each nonempty one must be sealed.
+        """
+        index = self._next_claim_index
+        self._next_claim_index += 1
+        max_count = min(max_count, MAX_SAMPLES_PER_COMMAND)
+        command = ClaimSamples(
+            self.epoch, index, min(min_count, max_count), max_count, allow_partial
+        )
+        records = await self._ledger.submit(command, wait_s=wait_s)
+        samples = await self._read_samples(records)
+        read_ids = {sample.record.sample_id for sample in samples}
+        return Claim(index, samples, [r.sample_id for r in records if r.sample_id not in read_ids])
+
+    async def seal_batch(self, claim: Claim, withheld_sample_ids: Iterable[int] = ()) -> Batch:
+        """Consume the claimed samples that are still fresh, from unbanned workers, and not withheld.
+
+        Seals must not overlap each other or `publish_version`.
+        """
+        if self.is_replaying:
+            raise RefusedError(Reason.CONFLICT, f"step {self.step} is published; replay it instead")
+        sealed = await self._ledger.submit(
+            SealBatch(
+                self.epoch,
+                self.step,
+                self._seal_counts[self.step],
+                claim.index,
+                [int(sample_id) for sample_id in withheld_sample_ids],
+                claim.unreadable_sample_ids,
+            )
+        )
+        self._seal_counts[self.step] += 1
+        return self._create_batch(sealed, claim.samples)
+
+    async def publish_version(self, state: TrainerState) -> int:
+        """End the step with `state` as the next version, and return that version's number.
+
+        A checkpoint commits together with its version. Without one, a restart replays the step,
+        so the trainer must then be deterministic.
+        """
+        weights = await load_weights(self.step + 1, state.weights)
+        if self.is_replaying:
+            self._check_weights(weights)
+        else:
+            base, seal_count = await self._get_base_weights(), self._seal_counts[self.step]
+            await self._publisher.publish_version(self.epoch, seal_count, base, weights, state)
+            self._seal_counts[weights.version] = 0
+            self._weights_hashes[weights.version] = weights.weights_hash
+            self._start_snapshot_if_due(weights)
+        del self._seal_counts[self.step], self._weights_hashes[self.step]
+        self.step, self._base_weights = weights.version, weights
+        return self.step
+
+    async def close(self) -> None:
+        """Stop a snapshot that is still being written. The next learner writes another."""
+        if self._snapshot_task is not None:
+            self._snapshot_task.cancel()
+            await asyncio.wait([self._snapshot_task])
+
+    async def _get_run(self) -> RunView:
+        view = await self._ledger.query(GetRun())
+        if view is None:
+            raise RefusedError(Reason.NOT_FOUND, "the ledger has no run")
+        return view
+
+    async def _get_base_weights(self) -> Weights:
+        held = self._base_weights
+        if held is not None and held.weights_hash == self._weights_hashes[self.step]:
+            return held
+        store = WeightStore(self._source, MemoryStorage(), retained_version_count=1)
+        async with store.use_version((await self._get_run()).manifest, self.step) as weights:
+            return weights
+
+    def _check_weights(self, weights: Weights) -> Weights:
+        expected = self._weights_hashes[weights.version]
+        if weights.weights_hash != expected:
+            raise RefusedError(
+                Reason.CONFLICT,
+                f"version {weights.version} was recomputed as {weights.weights_hash.hex()} but "
+                f"published as {expected.hex()}; a trainer that is not deterministic must "
+                "checkpoint with every version",
+            )
+        return weights
+
+    async def _read_samples(self, records: list[Sample]) -> list[TrainingSample]:
+        """Return the samples whose payloads the stores hold, each checked against its digest."""
+        payloads = await self._blobs.get_blobs([record.payload_digest for record in records])
+        return [
+            TrainingSample(
+                record,
+                self.problems[record.problem_index],
+                decode_payload(payload).generation,
+                payload,
+            )
+            for record, payload in zip(records, payloads, strict=True)
+            if payload is not None
+        ]
+
+    def _create_batch(self, sealed: SealedBatch, available: list[TrainingSample]) -> Batch:
+        by_id = {sample.record.sample_id: sample for sample in available}
+        samples = []
+        for record in sealed.samples:
+            sample = by_id[record.sample_id]
+            statistics = sealed.statistics[record.task_id // self.settings.group_size]
+            sample.record = record
+            sample.advantage = compute_advantage(record.reward or 0.0, statistics)
+            samples.append(sample)
+        return Batch(sealed.step, sealed.index, samples, sealed.statistics)
+
+    def _start_snapshot_if_due(self, weights: Weights) -> None:
+        is_due = weights.version - self._snapshot_version >= self._snapshot_every_versions
+        if is_due and (self._snapshot_task is None or self._snapshot_task.done()):
+            self._snapshot_task = asyncio.create_task(self._write_snapshot(weights))
+
+    async def _write_snapshot(self, weights: Weights) -> None:
+        try:
+            await self._publisher.add_snapshot(self.epoch, weights)
+            self._snapshot_version = weights.version
+        except RollexError as error:
+            logger.warning("no snapshot of version %d: %s", weights.version, error)

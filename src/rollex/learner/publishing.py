@@ -1,0 +1,138 @@
+"""Stores runs, versions and checkpoints, and commits them to the ledger."""
+
+import asyncio
+import logging
+import secrets
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import Any
+
+from rollex.environments import load_environment
+from rollex.learner.batches import ExternalCheckpoint, TrainerState
+from rollex.ledger.blob_client import BlobClient
+from rollex.ledger.client import LedgerClient
+from rollex.policies import load_policy
+from rollex.protocol.blobs import Upload, compute_digest
+from rollex.protocol.commands import (
+    AddSnapshot,
+    Command,
+    CreateRun,
+    Publication,
+    PublishVersion,
+    StoredArtifact,
+)
+from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.manifests import Weights
+from rollex.protocol.records import Checkpoint, Run, RunDescription
+from rollex.protocol.run import Problem, encode_problems
+from rollex.protocol.settings import RunSettings
+from rollex.transport.backoff import Backoff
+from rollex.weights.files import store_file
+from rollex.weights.publisher import load_weights, store_delta, store_snapshot
+
+logger = logging.getLogger(__name__)
+
+
+def load_problems(settings: RunSettings) -> list[Problem]:
+    problems = list(load_environment(settings.environment).load_problems())
+    if not problems:
+        raise RefusedError(Reason.MALFORMED, f"{settings.environment.name} has no problems")
+    return problems
+
+
+class Publisher:
+    def __init__(self, ledger: LedgerClient, blobs: BlobClient, byte_scale: float) -> None:
+        self._ledger = ledger
+        self._put_public = partial(blobs.put_blobs, is_bulk=True, is_public=True)
+        self._put_private = partial(blobs.put_blobs, is_bulk=True)
+        self._byte_scale = byte_scale
+
+    async def create_run(
+        self, settings: RunSettings, problems: list[Problem], initial: TrainerState
+    ) -> Weights:
+        """Store the problems and version 0, and return that version's weights."""
+        weights = await load_weights(0, initial.weights)
+        fingerprint = await asyncio.to_thread(load_policy(settings.policy).compute_fingerprint)
+        encoded = public = encode_problems(problems)
+        if settings.keep_references_private:
+            public = encode_problems([Problem(problem.prompt) for problem in problems])
+
+        async def build_command() -> CreateRun:
+            public_file, uploads = await store_file(self._put_public, public)
+            private_file = public_file
+            if settings.keep_references_private:
+                private_file, private_uploads = await store_file(self._put_private, encoded)
+                uploads += private_uploads
+            description = RunDescription(
+                secrets.token_bytes(16),
+                settings.policy,
+                settings.environment,
+                settings.sampling,
+                fingerprint,
+                public_file,
+            )
+            run = Run(description, private_file, compute_digest(encoded), len(problems))
+            publication = await self._store_version(None, weights, initial)
+            return CreateRun(run, uploads, settings, secrets.token_bytes(32), publication)
+
+        await self._submit_with_uploads(build_command)
+        return weights
+
+    async def publish_version(
+        self, epoch: int, seal_count: int, base: Weights, weights: Weights, state: TrainerState
+    ) -> None:
+        async def build_command() -> PublishVersion:
+            return PublishVersion(
+                epoch, seal_count, await self._store_version(base, weights, state)
+            )
+
+        await self._submit_with_uploads(build_command)
+
+    async def add_snapshot(self, epoch: int, weights: Weights) -> None:
+        async def build_command() -> AddSnapshot:
+            return AddSnapshot(epoch, await self._store_artifact(None, weights))
+
+        await self._submit_with_uploads(build_command)
+
+    async def _submit_with_uploads(
+        self, build_command: Callable[[], Awaitable[Command[Any]]]
+    ) -> None:
+        """Submit a command, and upload again if a store restarted before it committed."""
+        backoff = Backoff()
+        while True:
+            try:
+                await self._ledger.submit(await build_command())
+                return
+            except RefusedError as error:
+                if error.reason is not Reason.INVALID_RECEIPT:
+                    raise
+                logger.info("uploading again: %s", error)
+                await backoff.sleep()
+
+    async def _store_version(
+        self, base: Weights | None, weights: Weights, state: TrainerState
+    ) -> Publication:
+        artifact, (checkpoint, uploads) = await asyncio.gather(
+            self._store_artifact(base, weights),
+            self._store_checkpoint(weights.version, state.checkpoint),
+        )
+        metrics = {name: float(value) for name, value in state.metrics.items()}
+        return Publication(
+            weights.version, weights.weights_hash, [artifact], checkpoint, uploads, metrics
+        )
+
+    async def _store_artifact(self, base: Weights | None, weights: Weights) -> StoredArtifact:
+        put, scale = self._put_public, self._byte_scale
+        if base is None:
+            return StoredArtifact(*await store_snapshot(put, weights, byte_scale=scale))
+        return StoredArtifact(*await store_delta(put, base, weights, byte_scale=scale))
+
+    async def _store_checkpoint(
+        self, version: int, checkpoint: bytes | ExternalCheckpoint | None
+    ) -> tuple[Checkpoint | None, list[Upload]]:
+        if checkpoint is None:
+            return None, []
+        if isinstance(checkpoint, ExternalCheckpoint):
+            return Checkpoint(version, checkpoint.digest, checkpoint.uri), []
+        file, uploads = await store_file(self._put_private, checkpoint)
+        return Checkpoint(version, file.index_digest, file), uploads

@@ -1,0 +1,46 @@
+"""Reads sample records, whether they are in the ledger's memory or in an archive page."""
+
+from collections.abc import AsyncIterator, Sequence
+
+from rollex.ledger.archiver import decode_page
+from rollex.ledger.blob_client import BlobClient
+from rollex.ledger.client import LedgerClient
+from rollex.protocol.errors import CorruptDataError
+from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
+from rollex.protocol.queries import GetStatus, ReadSamples
+from rollex.protocol.samples import Sample
+
+
+async def read_samples(
+    ledger: LedgerClient, blobs: BlobClient, sample_ids: Sequence[int]
+) -> list[Sample | None]:
+    """Return the record of each ID, or None if it was never issued. Sorted IDs read fastest."""
+    samples: list[Sample | None] = []
+    for start in range(0, len(sample_ids), MAX_SAMPLES_PER_COMMAND):
+        batch_ids = list(sample_ids[start : start + MAX_SAMPLES_PER_COMMAND])
+        entries = await ledger.query(ReadSamples(batch_ids))
+        archived: dict[int, Sample] = {}
+        expected_ids = set(batch_ids)
+        for digest in {entry for entry in entries if isinstance(entry, bytes)}:
+            page = await _fetch_page(blobs, digest)
+            archived.update((s.sample_id, s) for s in page if s.sample_id in expected_ids)
+        samples += [
+            archived[sample_id] if isinstance(entry, bytes) else entry
+            for sample_id, entry in zip(batch_ids, entries, strict=True)
+        ]
+    return samples
+
+
+async def iterate_samples(ledger: LedgerClient, blobs: BlobClient) -> AsyncIterator[list[Sample]]:
+    """Yield, in batches and in order of ID, every sample that was leased before the call."""
+    sample_ids = range(1, (await ledger.query(GetStatus())).last_sample_id + 1)
+    for start in range(0, len(sample_ids), MAX_SAMPLES_PER_COMMAND):
+        batch_ids = sample_ids[start : start + MAX_SAMPLES_PER_COMMAND]
+        yield [sample for sample in await read_samples(ledger, blobs, batch_ids) if sample]
+
+
+async def _fetch_page(blobs: BlobClient, digest: bytes) -> list[Sample]:
+    [data] = await blobs.get_blobs([digest], is_bulk=True)
+    if data is None:
+        raise CorruptDataError(f"no store holds archive page {digest.hex()}")
+    return decode_page(data)

@@ -1,0 +1,197 @@
+"""The verifier process: takes checks from the ledger, runs them and reports verdicts."""
+
+import asyncio
+import collections
+import logging
+import secrets
+from collections.abc import AsyncIterator, Callable
+from contextlib import aclosing
+from dataclasses import dataclass
+from functools import partial
+from itertools import count
+from pathlib import Path
+
+from prometheus_client import Counter
+
+from rollex.execution.interface import Runner
+from rollex.ledger.blob_client import BlobClient
+from rollex.ledger.client import LedgerClient
+from rollex.ledger.run_watcher import watch_run
+from rollex.protocol.commands import Outcome, ReportVerdicts, TakeChecks, Verdict
+from rollex.protocol.errors import Reason, RefusedError, RollexError
+from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
+from rollex.protocol.manifests import Manifest
+from rollex.protocol.queries import RunView
+from rollex.protocol.records import RunDescription
+from rollex.protocol.run import Problem, decode_problems
+from rollex.protocol.samples import Sample
+from rollex.transport.batcher import Batcher
+from rollex.verifier.verdicts import create_verdict, reexecute_samples, rescore_samples
+from rollex.weights.files import fetch_file
+from rollex.weights.sources import BlobSource
+from rollex.weights.storage import DiskStorage, MemoryStorage
+from rollex.weights.store import WeightStore
+
+logger = logging.getLogger(__name__)
+
+_VERDICTS = Counter("rollex_verdicts", "Verdicts that were reported", ["check", "outcome"])
+
+# Taking and reporting checks this often bounds the log entries that one verifier causes.
+_COMMAND_INTERVAL_S = 0.025
+# Well below the time after which the ledger assigns a silent verifier's checks again.
+_IDLE_POLL_S = 1.0
+_BUSY_POLL_S = 0.1
+# Rescores are short, so each unit of capacity queues several.
+_RESCORES_PER_CAPACITY = 16
+
+
+@dataclass(frozen=True)
+class VerifierOptions:
+    # Where weights are cached; None keeps them in memory.
+    cache_directory: Path | None = None
+
+
+async def run_verifier(
+    options: VerifierOptions,
+    ledger: LedgerClient,
+    blobs: BlobClient,
+    create_runner: Callable[[RunDescription], Runner],
+) -> None:
+    """Check samples until cancelled."""
+    async with aclosing(watch_run(ledger)) as views:
+        view = await anext(views)
+        runner = create_runner(view.run.description)
+        try:
+            await _run_self_test(runner, view.run.description)
+            source = BlobSource(partial(blobs.get_blobs, is_bulk=True))
+            problems = decode_problems(await fetch_file(source, view.run.problems))
+            directory = options.cache_directory
+            weights = WeightStore(
+                source,
+                MemoryStorage() if directory is None else DiskStorage(directory),
+                retained_version_count=view.settings.max_lag + 2,
+            )
+            await weights.load()
+            await _Verifier(ledger, blobs, runner, problems, weights, view.manifest).run(views)
+        finally:
+            await runner.close()
+
+
+async def _run_self_test(runner: Runner, run: RunDescription) -> None:
+    fingerprint = await runner.compute_fingerprint()
+    if fingerprint != run.fingerprint:
+        raise RefusedError(
+            Reason.SELF_TEST_FAILED,
+            f"this machine computes fingerprint {fingerprint.hex()}, not {run.fingerprint.hex()}; "
+            "as a verifier it would ban honest workers",
+        )
+
+
+class _Verifier:
+    def __init__(
+        self,
+        ledger: LedgerClient,
+        blobs: BlobClient,
+        runner: Runner,
+        problems: list[Problem],
+        weights: WeightStore,
+        manifest: Manifest,
+    ) -> None:
+        self._ledger = ledger
+        self._blobs = blobs
+        self._runner = runner
+        self._problems = problems
+        self._weights = weights
+        self._manifest = manifest
+        self._manifest_changed = asyncio.Condition()
+        self._verifier_id = secrets.randbits(63)
+        # First come, first served. Audits are taken only for free slots, so a rescore waits
+        # for no more than one slot to finish.
+        self._slots = asyncio.Semaphore(runner.slot_count)
+        # Checks taken and not finished, keyed by `is_audit`.
+        self._open_counts = {False: 0, True: 0}
+        self._verdicts = Batcher(
+            self._report_verdicts, MAX_SAMPLES_PER_COMMAND, _COMMAND_INTERVAL_S
+        )
+
+    async def run(self, views: AsyncIterator[RunView]) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._verdicts.run())
+            tasks.create_task(self._take_checks(tasks))
+            async for view in views:
+                async with self._manifest_changed:
+                    self._manifest = view.manifest
+                    self._manifest_changed.notify_all()
+
+    async def _take_checks(self, tasks: asyncio.TaskGroup) -> None:
+        capacity = self._runner.slot_count * self._runner.batch_size
+        rescore_limit = min(_RESCORES_PER_CAPACITY * capacity, 2 * MAX_SAMPLES_PER_COMMAND)
+        for sequence in count():
+            command = TakeChecks(
+                self._verifier_id,
+                sequence,
+                capacity,
+                min(rescore_limit - self._open_counts[False], MAX_SAMPLES_PER_COMMAND),
+                min(capacity - self._open_counts[True], MAX_SAMPLES_PER_COMMAND),
+            )
+            # While checks are open, the counts in the command soon become too low.
+            wait_s = _BUSY_POLL_S if any(self._open_counts.values()) else _IDLE_POLL_S
+            checks = await self._ledger.submit(command, wait_s=wait_s)
+            for is_audit, samples in ((False, checks.rescores), (True, checks.audits)):
+                if samples:
+                    self._open_counts[is_audit] += len(samples)
+                    tasks.create_task(self._start_checks(tasks, samples, is_audit))
+            await asyncio.sleep(_COMMAND_INTERVAL_S)
+
+    async def _start_checks(
+        self, tasks: asyncio.TaskGroup, samples: list[Sample], is_audit: bool
+    ) -> None:
+        # No timeout: an unreachable store must delay a sample, not reject it.
+        payloads = await self._blobs.get_blobs([sample.payload_digest for sample in samples])
+        calls: dict[int | None, list[tuple[Sample, bytes]]] = collections.defaultdict(list)
+        for sample, payload in zip(samples, payloads, strict=True):
+            if payload is None:
+                self._finish_check(create_verdict(sample, is_audit, Outcome.ERROR, "no payload"))
+            else:
+                calls[sample.version if is_audit else None].append((sample, payload))
+        size = self._runner.batch_size
+        for version, items in calls.items():
+            for start in range(0, len(items), size):
+                tasks.create_task(self._run_checks(version, items[start : start + size]))
+
+    async def _run_checks(self, version: int | None, items: list[tuple[Sample, bytes]]) -> None:
+        """Re-execute on `version`, or rescore if it is None."""
+        samples, payloads = [item[0] for item in items], [item[1] for item in items]
+        try:
+            if version is None:
+                async with self._slots:
+                    verdicts = await rescore_samples(
+                        self._runner, self._problems, samples, payloads
+                    )
+            else:
+                verdicts = await self._reexecute(version, samples, payloads)
+        except RollexError as error:
+            is_audit = version is not None
+            verdicts = [create_verdict(s, is_audit, Outcome.ERROR, str(error)) for s in samples]
+        for verdict in verdicts:
+            self._finish_check(verdict)
+
+    async def _reexecute(
+        self, version: int, samples: list[Sample], payloads: list[bytes]
+    ) -> list[Verdict]:
+        async with self._manifest_changed:
+            await self._manifest_changed.wait_for(lambda: self._manifest.version >= version)
+        async with self._weights.use_version(self._manifest, version) as weights, self._slots:
+            return await reexecute_samples(self._runner, weights, self._problems, samples, payloads)
+
+    def _finish_check(self, verdict: Verdict) -> None:
+        self._open_counts[verdict.is_audit] -= 1
+        self._verdicts.add_item(verdict)
+        if verdict.outcome is not Outcome.PASS:
+            logger.warning("sample %d: %s: %s", verdict.sample_id, verdict.outcome, verdict.detail)
+
+    async def _report_verdicts(self, verdicts: list[Verdict]) -> None:
+        await self._ledger.submit(ReportVerdicts(self._verifier_id, verdicts))
+        tally = collections.Counter((verdict.is_audit, verdict.outcome) for verdict in verdicts)
+        for (is_audit, outcome), verdict_count in tally.items():
+            _VERDICTS.labels("audit" if is_audit else "rescore", outcome.value).inc(verdict_count)

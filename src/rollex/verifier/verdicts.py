@@ -1,0 +1,83 @@
+"""Turns a runner's results into verdicts. Only a reproducible difference is a failure."""
+
+from collections.abc import Sequence
+
+from rollex.environments.interface import Score, ScoreStatus
+from rollex.execution.interface import Failure, Job, Runner
+from rollex.policies.interface import Agreement, Comparison
+from rollex.protocol.commands import Outcome, Verdict
+from rollex.protocol.manifests import Weights
+from rollex.protocol.payloads import MAX_ABSOLUTE_SCORE, decode_payload
+from rollex.protocol.run import Problem
+from rollex.protocol.samples import Sample
+
+_SCORE_TOLERANCE = 1e-6
+_MAX_DETAIL_LENGTH = 500
+_OUTCOMES = {
+    Agreement.MATCH: Outcome.PASS,
+    Agreement.DOUBTFUL: Outcome.DOUBTFUL,
+    Agreement.MISMATCH: Outcome.FAIL,
+}
+
+
+async def rescore_samples(
+    runner: Runner, problems: Sequence[Problem], samples: list[Sample], payloads: list[bytes]
+) -> list[Verdict]:
+    jobs = _create_jobs(problems, samples)
+    scores = await runner.score_payloads(jobs, payloads)
+    verdicts = []
+    for sample, job, payload, score in zip(samples, jobs, payloads, scores, strict=True):
+        claimed = decode_payload(payload).score
+        if isinstance(score, Failure):
+            verdict = create_verdict(sample, False, Outcome.ERROR, score.detail)
+        elif not abs(score.value) <= MAX_ABSOLUTE_SCORE:
+            verdict = create_verdict(sample, False, Outcome.ERROR, f"the score is {score.value}")
+        elif (
+            runner.is_scoring_deterministic
+            and _is_overclaim(claimed, score)
+            and list(await runner.score_payloads([job], [payload])) == [score]
+        ):
+            detail = f"the claimed score is {claimed}; the true score is {score.value}"
+            verdict = create_verdict(sample, False, Outcome.FAIL, detail)
+        else:
+            verdict = Verdict(
+                sample.sample_id, False, Outcome.PASS, float(score.value), score.status.value
+            )
+        verdicts.append(verdict)
+    return verdicts
+
+
+async def reexecute_samples(
+    runner: Runner,
+    weights: Weights,
+    problems: Sequence[Problem],
+    samples: list[Sample],
+    payloads: list[bytes],
+) -> list[Verdict]:
+    results = await runner.verify_payloads(weights, _create_jobs(problems, samples), payloads)
+    return [
+        create_verdict(
+            sample,
+            True,
+            _OUTCOMES[result.agreement] if isinstance(result, Comparison) else Outcome.ERROR,
+            result.detail,
+        )
+        for sample, result in zip(samples, results, strict=True)
+    ]
+
+
+def create_verdict(sample: Sample, is_audit: bool, outcome: Outcome, detail: str) -> Verdict:
+    evidence = sample if outcome is Outcome.FAIL else None
+    return Verdict(sample.sample_id, is_audit, outcome, 0.0, detail[:_MAX_DETAIL_LENGTH], evidence)
+
+
+def _is_overclaim(claimed: float | None, score: Score) -> bool:
+    return (
+        claimed is not None
+        and score.status is not ScoreStatus.TIMEOUT
+        and claimed > score.value + _SCORE_TOLERANCE
+    )
+
+
+def _create_jobs(problems: Sequence[Problem], samples: list[Sample]) -> list[Job]:
+    return [Job(s.sample_id, s.task_id, problems[s.problem_index], s.seed) for s in samples]
