@@ -15,13 +15,6 @@ from rollex.protocol.blobs import DIGEST_BYTES
 FEED_METHOD = 64
 
 
-class RepairCheck(Struct, frozen=True, array_like=True):
-    """Asks the store to report when it holds a verified copy of every pinned blob."""
-
-    check_id: int
-    requires_registration: bool
-
-
 class FeedRequest(Struct, frozen=True, array_like=True):
     # The position of the last update that the store applied.
     position: int | None
@@ -40,7 +33,8 @@ class FeedUpdate(Struct, frozen=True, array_like=True):
     pinned: bytes
     kept: bytes
     deleted: bytes
-    check: RepairCheck | None
+    # Asks the store to report when it holds a verified copy of every pinned blob.
+    check_id: int | None
 
 
 def split_digests(data: bytes) -> list[bytes]:
@@ -53,7 +47,7 @@ class BlobFeed:
     def __init__(self, node_index: int, first_position: int) -> None:
         self._node_index = node_index
         self._position = first_position
-        self._check: RepairCheck | None = None
+        self._check_id: int | None = None
         self._is_repaired = False
 
     @property
@@ -61,21 +55,20 @@ class BlobFeed:
         """Whether the store has completed the latest `start_repair_check`."""
         return self._is_repaired
 
-    def start_repair_check(self, *, requires_registration: bool) -> None:
+    def start_repair_check(self) -> None:
         """Have the store fetch and verify every blob that is pinned in the applied state.
 
-        With `requires_registration` the check also waits until the store's new incarnation is
-        applied, and so covers every receipt from the disk that was lost. That takes a quorum
-        without this node.
+        The check begins once the store's new incarnation is applied, and so covers every receipt
+        from the disk that was lost. That takes a quorum without this node.
         """
         self._position += 1
-        self._check = RepairCheck(self._position, requires_registration)
+        self._check_id = self._position
         self._is_repaired = False
 
     def create_update(self, request: FeedRequest, table: BlobTable, time_ms: int) -> FeedUpdate:
         """Answer a poll from the applied state, which must contain committed entries only."""
-        if self._check is not None and request.completed_check_id == self._check.check_id:
-            self._check = None
+        if self._check_id is not None and request.completed_check_id == self._check_id:
+            self._check_id = None
             self._is_repaired = True
         changed_digests = table.take_changes() if request.position == self._position else None
         groups: dict[BlobState, Iterable[bytes]]
@@ -97,7 +90,7 @@ class BlobFeed:
             pinned=b"".join(groups[BlobState.PINNED]),
             kept=b"".join(groups[BlobState.KEPT]),
             deleted=b"".join(groups[BlobState.DELETED]),
-            check=self._check,
+            check_id=self._check_id,
         )
 
 

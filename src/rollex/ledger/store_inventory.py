@@ -101,12 +101,10 @@ class Inventory:
             self._remove_live(split_digests(update.deleted))
         self._add_live(changes, now_s + (0 if update.is_complete else REPAIR_DELAY_S))
 
-        check = update.check
-        if check is None or check.check_id == self._check_id:
-            return
-        if update.incarnation == self.incarnation or not check.requires_registration:
-            self._check_id = check.check_id
+        if update.check_id not in (None, self._check_id) and update.incarnation == self.incarnation:
+            self._check_id = update.check_id
             self._check_blockers = {digest for digest in self._missing if self._live[digest]}
+            self._schedule_repairs(sorted(self._check_blockers), now_s)
 
     def issue_receipt(self, digests: list[bytes], *, is_bulk: bool) -> Receipt:
         """Guarantee blobs that have just been fsynced. Requires `is_registered`."""

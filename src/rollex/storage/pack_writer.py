@@ -15,6 +15,8 @@ from rollex.storage.pack_directory import PackDirectory
 from rollex.storage.pack_file import Pack
 
 PACK_BYTES = 32 * 2**20
+# The unused end of a large recycled file counts as garbage, and must not trigger compaction.
+MIN_FILL_SHARE = 0.9
 # Bounds the time for which one lane's write can occupy the disk ahead of another's.
 MAX_GROUP_BYTES = 4 * 2**20
 MAX_QUEUED_BYTES = 64 * 2**20
@@ -112,7 +114,7 @@ class PackWriter:
         if self._is_failing:
             self._is_failing = False
             _logger.info("lane %s writes again", self._lane)
-        if self._pack.end_offset >= PACK_BYTES:
+        if self._pack.end_offset >= max(PACK_BYTES, MIN_FILL_SHARE * self._pack.file_bytes):
             self._release_pack()
 
     def _fail_writes(self, group: list[_Write], error: OSError) -> None:

@@ -1,0 +1,224 @@
+import asyncio
+import os
+import shutil
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+import pytest
+
+from rollex.ledger import store_connection, store_maintenance
+from rollex.protocol.blobs import SAMPLE_RECEIPT_LIFETIME_MS, Upload, compute_digest
+from rollex.protocol.errors import Reason, RefusedError, UnavailableError
+from rollex.storage import pack_directory, pack_writer
+from tests.support.stores import NODE_INDEXES, StoreCluster, listen_silently
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture
+async def cluster(tmp_path: Path) -> AsyncIterator[StoreCluster]:
+    cluster = StoreCluster(tmp_path)
+    await cluster.start()
+    yield cluster
+    await cluster.stop()
+
+
+def create_blobs(count: int, size: int = 5000) -> list[bytes]:
+    return [os.urandom(size) for _ in range(count)]
+
+
+def get_receipt_nodes(upload: Upload) -> set[int]:
+    return {receipt.node_index for receipt in upload.receipts}
+
+
+def count_disk_bytes(directory: Path) -> int:
+    try:
+        return sum(path.stat().st_size for path in directory.iterdir())
+    except FileNotFoundError:
+        return count_disk_bytes(directory)
+
+
+def flip_bit(directory: Path, content: bytes) -> None:
+    """Damage the one stored occurrence of `content`."""
+    (path,) = [path for path in directory.iterdir() if content in path.read_bytes()]
+    with path.open("r+b") as file:
+        file.seek(path.read_bytes().index(content))
+        file.write(bytes([content[0] ^ 1]))
+
+
+async def store_everywhere(cluster: StoreCluster, blobs: list[bytes]) -> list[bytes]:
+    digests = cluster.pin_upload(await cluster.client.put_blobs(blobs))
+    for node_index in NODE_INDEXES:
+        await cluster.wait_for_copies(node_index, digests, len(digests))
+    return digests
+
+
+@pytest.mark.parametrize("is_bulk", [False, True])
+async def test_blobs_round_trip(cluster: StoreCluster, is_bulk: bool) -> None:
+    blobs = [b"", b"twice", b"twice", *create_blobs(300, 16_000), os.urandom(5_000_000)]
+    digests = cluster.pin_upload(await cluster.client.put_blobs(blobs, is_bulk=is_bulk))
+
+    found = await cluster.client.get_blobs([*digests, bytes(32), b"short"], is_bulk=is_bulk)
+
+    assert found == [*blobs, None, None]
+
+
+async def test_wrong_digest_is_refused(cluster: StoreCluster) -> None:
+    with pytest.raises(RefusedError) as caught:
+        await cluster.client.put_blobs([b"content"], digests=[compute_digest(b"other")])
+    assert caught.value.reason == Reason.MALFORMED
+
+
+async def test_public_flag_hides_other_blobs_and_survives_repair(cluster: StoreCluster) -> None:
+    await cluster.stop_store(2)
+    digests = cluster.pin_upload(await cluster.client.put_blobs([b"public"], is_public=True))
+    digests += cluster.pin_upload(await cluster.client.put_blobs([b"private", b"public"]))[:1]
+    await cluster.start_store(2)
+    await cluster.wait_for_copies(2, digests, 2)
+
+    assert await cluster.client.get_blobs(digests, public_only=True) == [b"public", None]
+    await cluster.stop_store(0)
+    await cluster.stop_store(1)
+    assert await cluster.client.get_blobs(digests[:1], public_only=True) == [b"public"]
+
+
+@pytest.mark.parametrize("fault", ["dead", "paused", "slow"])
+async def test_one_failed_store_blocks_no_call(
+    cluster: StoreCluster, fault: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(store_connection, "MAX_UNANSWERED_BYTES", 100_000)
+    if fault == "slow":
+        cluster.disks[0].is_running.clear()
+    else:
+        await cluster.stop_store(0)
+    with listen_silently(cluster.ports[0] if fault == "paused" else 0):
+        for _ in range(10):
+            blobs = create_blobs(10)
+            upload = await cluster.client.put_blobs(blobs, timeout_s=3)
+            assert get_receipt_nodes(upload) == {1, 2}
+            assert await cluster.client.get_blobs(cluster.pin_upload(upload), timeout_s=3) == blobs
+
+
+async def test_absence_is_reported_only_by_all_stores(cluster: StoreCluster) -> None:
+    await cluster.stop_store(0)
+    with pytest.raises(UnavailableError):
+        await cluster.client.get_blobs([bytes(32)], timeout_s=0.3)
+
+
+@pytest.mark.parametrize("operation", ["write", "sync"])
+async def test_failing_disk_gives_no_receipt_and_heals(
+    cluster: StoreCluster, operation: str
+) -> None:
+    await cluster.stop_store(0)
+    cluster.disks[1].failing_operation = operation
+    with pytest.raises(UnavailableError):
+        await cluster.client.put_blobs([b"refused"], timeout_s=0.5)
+    await cluster.wait_for_copies(1, [compute_digest(b"refused")], 0)
+
+    cluster.disks[1].failing_operation = None
+
+    assert get_receipt_nodes(await cluster.client.put_blobs([b"x"], timeout_s=30)) == {1, 2}
+
+
+async def test_stores_take_writes_without_a_ledger(cluster: StoreCluster) -> None:
+    for replica in cluster.replicas:
+        replica.close()
+    upload = await cluster.client.put_blobs([b"x"], timeout_s=30)
+    assert await cluster.client.get_blobs(cluster.pin_upload(upload)) == [b"x"]
+
+
+async def test_restart_keeps_blobs_and_supersedes_receipts(cluster: StoreCluster) -> None:
+    blobs = create_blobs(20)
+    digests = await store_everywhere(cluster, blobs)
+    upload = await cluster.client.put_blobs([b"not pinned in time"])
+    for node_index in NODE_INDEXES:
+        await cluster.stop_store(node_index)
+    await cluster.start_store(0)
+    assert await cluster.client.get_blobs(digests) == blobs
+
+    await cluster.start_store(1)
+    with pytest.raises(RefusedError) as caught:
+        cluster.pin_upload(upload)
+    assert caught.value.reason == Reason.INVALID_RECEIPT
+
+
+async def test_receipt_from_a_lagging_node_is_not_used(cluster: StoreCluster) -> None:
+    cluster.lags_ms[0] = 10 * SAMPLE_RECEIPT_LIFETIME_MS
+    cluster.time_ms += cluster.lags_ms[0]
+    for _ in range(10):
+        await asyncio.sleep(0.02)
+        upload = await cluster.client.put_blobs([b"x"])
+    assert get_receipt_nodes(upload) == {1, 2}
+
+
+@pytest.mark.parametrize("damage", ["empty", "old", "torn", "flipped_blob", "flipped_entry"])
+async def test_damaged_store_is_repaired_before_the_check_completes(
+    cluster: StoreCluster, damage: str, tmp_path: Path
+) -> None:
+    directory = cluster.directories[0]
+    digests = await store_everywhere(cluster, create_blobs(10))
+    shutil.copytree(directory, tmp_path / "old")
+    blobs = create_blobs(10)
+    digests += await store_everywhere(cluster, blobs)
+    for node_index in NODE_INDEXES:
+        await cluster.stop_store(node_index)
+    if damage in ("empty", "old"):
+        shutil.rmtree(directory)
+    if damage == "old":
+        shutil.copytree(tmp_path / "old", directory)
+    elif damage == "torn":
+        for path in directory.iterdir():
+            os.truncate(path, max(0, path.stat().st_size - 20_000))
+    elif damage.startswith("flipped"):
+        flip_bit(directory, blobs[3] if damage == "flipped_blob" else digests[13])
+
+    cluster.feeds[0].start_repair_check()
+    await cluster.start_store(0)
+    await asyncio.sleep(0.3)
+    assert not cluster.feeds[0].is_repaired
+    await cluster.start_store(1)
+    await wait_until(lambda: cluster.feeds[0].is_repaired)
+    await cluster.stop_store(1)
+
+    await cluster.wait_for_copies(0, digests, len(digests))
+
+
+async def test_scrub_repairs_a_blob_that_nobody_reads(
+    cluster: StoreCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(store_maintenance, "SCRUB_PAUSE_S", 0.05)
+    await cluster.stop_store(0)
+    await cluster.start_store(0)
+    (blob,) = create_blobs(1)
+    await store_everywhere(cluster, [blob])
+    directory = cluster.directories[0]
+
+    flip_bit(directory, blob)
+
+    await wait_until(lambda: any(blob in path.read_bytes() for path in directory.iterdir()))
+
+
+async def test_disk_use_follows_live_bytes(
+    cluster: StoreCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(pack_writer, "PACK_BYTES", 100_000)
+    monkeypatch.setattr(pack_directory, "SPARE_LIFETIME_S", 0)
+    monkeypatch.setattr(store_maintenance, "MIN_GARBAGE_BYTES", 0)
+    survivors, dead_digests = [], []
+    for _ in range(10):
+        blobs = create_blobs(10, 20_000)
+        dead_digests += (await store_everywhere(cluster, blobs))[1:]
+        survivors.append(blobs[0])
+    never_pinned = await cluster.client.put_blobs(create_blobs(10, 20_000))
+    dead_digests += [digest for digest, _ in never_pinned.blobs]
+    await cluster.wait_for_copies(0, dead_digests, 100)
+
+    cluster.unpin_blobs(dead_digests[:90])
+    cluster.time_ms += 2 * SAMPLE_RECEIPT_LIFETIME_MS
+
+    await cluster.wait_for_copies(0, dead_digests, 0)
+    await wait_until(lambda: count_disk_bytes(cluster.directories[0]) < 600_000)
+    await cluster.stop_store(0)
+    await cluster.stop_store(1)
+    await cluster.stop_store(2)
+    await cluster.start_store(0)
+    assert await cluster.client.get_blobs(list(map(compute_digest, survivors))) == survivors

@@ -1,0 +1,171 @@
+"""Three blob stores in this process, on real sockets and files, and a ledger without Raft."""
+
+import asyncio
+import contextlib
+import errno
+import socket
+import threading
+from collections.abc import Iterator
+from functools import partial
+from pathlib import Path
+
+import msgspec
+
+from rollex.cluster.ports import PortReservations
+from rollex.exchange.blobs import BlobTable
+from rollex.ledger.blob_client import BlobClient
+from rollex.ledger.blob_feed import FEED_METHOD, BlobFeed, FeedRequest
+from rollex.ledger.replica_protocol import DONE, REQUEST_HEADER, Method, NodeStatus
+from rollex.ledger.store import StoreOptions, run_store
+from rollex.ledger.store_connection import StoreConnection
+from rollex.protocol.blobs import Upload
+from rollex.protocol.commands import RegisterStore, decode_command
+from rollex.protocol.errors import RollexError
+from rollex.storage.disk import Disk
+from rollex.transport.security import Security
+from rollex.transport.server import Request, RpcServer
+
+SECURITY = Security(b"cluster", b"secret")
+NODE_INDEXES = range(3)
+
+
+@contextlib.contextmanager
+def listen_silently(port: int = 0) -> Iterator[str]:
+    """Yield the address of a socket that behaves like a paused server."""
+    with socket.create_server(("127.0.0.1", port)) as listener:
+        yield f"127.0.0.1:{listener.getsockname()[1]}"
+
+
+class FaultyDisk(Disk):
+    """Fails the operation named in `failing_operation`, and blocks fsync while not `is_running`."""
+
+    def __init__(self) -> None:
+        self.failing_operation: str | None = None
+        self.is_running = threading.Event()
+        self.is_running.set()
+
+    def write_at(self, descriptor: int, data: bytes | bytearray | memoryview, offset: int) -> None:
+        if self.failing_operation == "write":
+            raise OSError(errno.ENOSPC, "No space left on device")
+        super().write_at(descriptor, data, offset)
+
+    def sync_file(self, descriptor: int) -> None:
+        self.is_running.wait()
+        if self.failing_operation == "sync":
+            raise OSError(errno.EIO, "Input/output error")
+        super().sync_file(descriptor)
+
+
+class StoreCluster:
+    """Ledger time advances by 1 ms per feed poll, and by whatever a test adds to `time_ms`."""
+
+    def __init__(self, directory: Path) -> None:
+        self.time_ms = 0
+        # How far each node's replica lags in ledger time.
+        self.lags_ms = [0 for _ in NODE_INDEXES]
+        self.tables = [BlobTable() for _ in NODE_INDEXES]
+        self.feeds = [BlobFeed(node_index, 0) for node_index in NODE_INDEXES]
+        self.disks = [FaultyDisk() for _ in NODE_INDEXES]
+        self.directories = [directory / f"store-{node_index}" for node_index in NODE_INDEXES]
+        self._ports = PortReservations()
+        self.ports = [self._ports.reserve_port() for _ in NODE_INDEXES]
+        self.addresses = [f"127.0.0.1:{port}" for port in self.ports]
+        self.client = BlobClient(self.addresses, SECURITY)
+        self.replicas = [
+            RpcServer(
+                SECURITY,
+                {
+                    FEED_METHOD: partial(self._serve_feed, node_index),
+                    Method.SUBMIT: self._register_store,
+                    Method.GET_NODE_STATUS: self._report_leadership,
+                },
+            )
+            for node_index in NODE_INDEXES
+        ]
+        self._tasks: dict[int, asyncio.Task[None]] = {}
+
+    async def start(self) -> None:
+        self._replica_addresses = [await replica.listen("127.0.0.1:0") for replica in self.replicas]
+        for node_index in NODE_INDEXES:
+            await self.start_store(node_index)
+
+    async def stop(self) -> None:
+        self.client.close()
+        for node_index in list(self._tasks):
+            await self.stop_store(node_index)
+        for replica in self.replicas:
+            replica.close()
+        self._ports.close()
+
+    async def start_store(self, node_index: int) -> None:
+        """Start the store and wait until it gives receipts."""
+        options = StoreOptions(
+            node_index,
+            self.directories[node_index],
+            self.addresses[node_index],
+            self.addresses,
+            self._replica_addresses,
+            SECURITY,
+        )
+        self._tasks[node_index] = asyncio.create_task(run_store(options, self.disks[node_index]))
+        with contextlib.closing(BlobClient([self.addresses[node_index]] * 2, SECURITY)) as client:
+            await client.put_blobs([], timeout_s=30)
+
+    async def stop_store(self, node_index: int) -> None:
+        self.disks[node_index].is_running.set()
+        task = self._tasks.pop(node_index)
+        task.cancel()
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
+
+    def pin_upload(self, upload: Upload) -> list[bytes]:
+        """Do what a ledger command does with an upload. Return its digests."""
+        for table in self.tables:
+            table.check_receipts(upload.receipts, self.time_ms)
+            for digest, size in upload.blobs:
+                table.pin(digest, size)
+        return [digest for digest, _ in upload.blobs]
+
+    def unpin_blobs(self, digests: list[bytes]) -> None:
+        for table in self.tables:
+            for digest in digests:
+                table.unpin(digest, self.time_ms, retain=False)
+
+    async def wait_for_copies(self, node_index: int, digests: list[bytes], count: int) -> None:
+        """Wait until one store serves exactly `count` of `digests`."""
+        with contextlib.closing(StoreConnection(self.addresses[node_index], SECURITY)) as store:
+            async with asyncio.timeout(30):
+                while await _count_copies(store, digests) != count:
+                    await asyncio.sleep(0.02)
+
+    def _serve_feed(self, node_index: int, request: Request) -> None:
+        self.time_ms += 1
+        update = self.feeds[node_index].create_update(
+            msgspec.msgpack.decode(request.body, type=FeedRequest),
+            self.tables[node_index],
+            self.time_ms - self.lags_ms[node_index],
+        )
+        request.reply(msgspec.msgpack.encode(update))
+
+    def _register_store(self, request: Request) -> None:
+        command = decode_command(request.body[REQUEST_HEADER.size :])
+        assert isinstance(command, RegisterStore)
+        for table in self.tables:
+            table.register_store(command.node_index, command.incarnation)
+        request.reply(DONE, msgspec.msgpack.encode(None))
+
+    def _report_leadership(self, request: Request) -> None:
+        fields = dict.fromkeys(NodeStatus.__struct_fields__, 0)
+        request.reply(msgspec.msgpack.encode({**fields, "role": "leader", "waiting_reason": None}))
+
+
+async def _count_copies(store: StoreConnection, digests: list[bytes]) -> int | None:
+    copy_count = 0
+    while digests:
+        try:
+            answered_count, blobs = await store.fetch_blobs(digests)
+        except RollexError:
+            return None
+        copy_count += len(blobs)
+        digests = digests[answered_count:]
+    return copy_count

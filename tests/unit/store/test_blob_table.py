@@ -1,0 +1,96 @@
+import msgspec
+import pytest
+
+from rollex.exchange import blobs
+from rollex.exchange.blobs import BlobState, BlobTable
+from rollex.protocol.blobs import Receipt
+from rollex.protocol.errors import Reason, RefusedError
+
+UNLIMITED = 10**12
+
+
+def create_retained_table(count: int) -> BlobTable:
+    """Blob n has 10 bytes and is retained since n ms."""
+    table = BlobTable()
+    for number in range(count):
+        table.pin(bytes([number]), 10)
+        table.unpin(bytes([number]), number, retain=True)
+    return table
+
+
+@pytest.mark.parametrize(
+    "second_receipt",
+    [Receipt(0, 5, 100), Receipt(1, 4, 100), Receipt(1, 5, 99), Receipt(2, 5, 100)],
+    ids=["same_store", "superseded", "expired", "unregistered"],
+)
+def test_two_current_receipts_are_required(second_receipt: Receipt) -> None:
+    table = BlobTable()
+    table.register_store(0, 5)
+    table.register_store(1, 5)
+    table.register_store(1, 4)
+    table.check_receipts([Receipt(0, 5, 100), Receipt(1, 5, 100)], 100)
+
+    with pytest.raises(RefusedError) as caught:
+        table.check_receipts([Receipt(0, 5, 100), second_receipt], 100)
+    assert caught.value.reason == Reason.INVALID_RECEIPT
+
+
+def test_shared_blob_lives_while_any_sample_needs_it() -> None:
+    table = BlobTable()
+    for _ in range(3):
+        table.pin(b"a", 10)
+    table.unpin(b"a", 0, retain=True)
+    table.unpin(b"a", 0, retain=False)
+    assert (table.get_state(b"a"), table.pinned_bytes) == (BlobState.PINNED, 10)
+    table.unpin(b"a", 0, retain=False)
+    assert (table.get_state(b"a"), table.pinned_bytes) == (BlobState.KEPT, 0)
+    table.enforce_retention(0, 0, UNLIMITED)
+    assert table.get_state(b"a") == BlobState.DELETED
+
+
+def test_retention_spares_pinned_and_permanent_blobs() -> None:
+    table = create_retained_table(3)
+    table.pin(b"\0", 10)
+    table.keep_forever(b"\1", 10)
+    table.enforce_retention(100, 0, 0)
+    states = [table.get_state(bytes([number])) for number in range(3)]
+    assert states == [BlobState.PINNED, BlobState.KEPT, BlobState.DELETED]
+
+
+@pytest.mark.parametrize(
+    ("max_bytes", "max_age_ms", "max_count"),
+    [(20, UNLIMITED, UNLIMITED), (UNLIMITED, 2, UNLIMITED), (UNLIMITED, UNLIMITED, 2)],
+)
+def test_each_limit_evicts_the_oldest(
+    max_bytes: int, max_age_ms: int, max_count: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(blobs, "MAX_RETAINED_COUNT", max_count)
+    monkeypatch.setattr(blobs, "MAX_EVICTIONS_PER_CALL", 2)
+    table = create_retained_table(5)
+    table.enforce_retention(5, max_bytes, max_age_ms)
+    assert table.retained_bytes == 30
+    table.enforce_retention(5, max_bytes, max_age_ms)
+    assert list(table.retained) == [b"\3", b"\4"]
+
+
+def test_snapshot_omits_tracked_changes() -> None:
+    followed, unfollowed = create_retained_table(3), create_retained_table(3)
+    followed.take_changes()
+    for table in (followed, unfollowed):
+        table.pin(b"a", 1)
+    snapshot = msgspec.msgpack.encode(followed)
+
+    restored = msgspec.msgpack.decode(snapshot, type=BlobTable)
+
+    assert snapshot == msgspec.msgpack.encode(unfollowed)
+    assert restored == followed
+    assert (restored.take_changes(), followed.take_changes()) == (None, [b"a"])
+
+
+def test_tracked_changes_are_bounded(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(blobs, "MAX_TRACKED_CHANGES", 2)
+    table = BlobTable()
+    table.take_changes()
+    for number in range(3):
+        table.pin(bytes([number]), 1)
+    assert table.take_changes() is None

@@ -1,0 +1,130 @@
+import copy
+from collections.abc import Sequence
+from random import Random
+
+from rollex.exchange.blobs import BlobTable
+from rollex.ledger.blob_feed import BlobFeed
+from rollex.ledger.store_inventory import ABSENT_RETRY_DELAY_S, DIGESTS_PER_BATCH, Inventory
+
+A, B = b"a" * 32, b"b" * 32
+
+
+class Node:
+    """An inventory and the replica that it follows."""
+
+    def __init__(self, stored_digests: Sequence[bytes] = ()) -> None:
+        self.table = BlobTable()
+        self.feed = BlobFeed(0, 0)
+        self.inventory = Inventory(0, stored_digests, Random(0))
+
+    def poll_feed(self, time_ms: int) -> list[bytes]:
+        """Apply one update and return the garbage."""
+        update = self.feed.create_update(self.inventory.create_feed_request(), self.table, time_ms)
+        self.inventory.apply_update(update, now_s=0)
+        return self.inventory.collect_garbage()
+
+    def register_store(self) -> list[bytes]:
+        self.poll_feed(1)
+        self.table.register_store(0, self.inventory.incarnation)
+        return self.poll_feed(2)
+
+
+def test_nothing_is_deleted_until_earlier_receipts_are_superseded() -> None:
+    node = Node([A, B])
+    assert node.poll_feed(1) == []
+    assert node.inventory.needs_registration
+    node.table.pin(A, 1)
+    assert node.register_store() == [B]
+    assert not node.inventory.needs_registration
+
+
+def test_store_outbids_an_incarnation_that_it_had_not_seen() -> None:
+    node = Node()
+    node.register_store()
+    node.table.register_store(0, 2**50)
+    node.poll_feed(3)
+    assert node.inventory.needs_registration
+    assert node.inventory.incarnation > 2**50
+
+
+def test_blob_outlives_its_latest_receipt() -> None:
+    node = Node()
+    node.register_store()
+    node.inventory.issue_receipt([A], is_bulk=False)
+    node.table.pin(A, 1)
+    node.poll_feed(5000)
+    receipt = node.inventory.issue_receipt([A], is_bulk=False)
+    node.table.unpin(A, 0, retain=False)
+
+    assert node.poll_feed(receipt.expires_at_ms) == []
+    assert set(node.poll_feed(receipt.expires_at_ms + 1)) == {A}
+
+
+def test_replayed_old_state_deletes_nothing() -> None:
+    node = Node()
+    node.register_store()
+    old_table = copy.deepcopy(node.table)
+    node.table.pin(A, 1)
+    node.poll_feed(100)
+    node.inventory.record_copies([A])
+
+    node.table, node.feed = old_table, BlobFeed(0, 1000)
+
+    assert node.poll_feed(50) == []
+    assert node.poll_feed(100) == []
+    node.table.pin(A, 1)
+    assert node.poll_feed(101) == []
+
+
+def test_lost_update_is_replaced_by_the_whole_table() -> None:
+    node = Node([A])
+    node.table.pin(A, 1)
+    node.register_store()
+    node.table.unpin(A, 0, retain=False)
+    node.table.pin(B, 1)
+    node.feed.create_update(node.inventory.create_feed_request(), node.table, 3)
+
+    assert node.poll_feed(4) == [A]
+    assert node.inventory.take_repairs(now_s=10) == [B]
+
+
+def test_pinned_blobs_are_repaired_first() -> None:
+    node = Node()
+    for number in range(2 * DIGESTS_PER_BATCH):
+        node.table.keep_forever(number.to_bytes(32), 1)
+    node.table.pin(A, 1)
+    node.register_store()
+    assert node.inventory.take_repairs(now_s=10)[0] == A
+
+
+def test_corrupt_copy_is_repaired() -> None:
+    node = Node()
+    node.register_store()
+    node.inventory.issue_receipt([A], is_bulk=False)
+    node.table.pin(A, 1)
+    node.poll_feed(3)
+    assert node.inventory.take_repairs(now_s=10) == []
+    node.inventory.record_corruption(A, now_s=10)
+    assert node.inventory.take_repairs(now_s=11) == [A]
+
+
+def test_repair_check_waits_for_registration_and_for_reachable_pinned_blobs() -> None:
+    node = Node()
+    node.feed.start_repair_check()
+    node.poll_feed(1)
+    node.poll_feed(1)
+    assert not node.feed.is_repaired
+    node.table.pin(A, 1)
+    node.table.pin(B, 1)
+    node.table.keep_forever(b"c" * 32, 1)
+    node.register_store()
+
+    node.inventory.finish_repairs(node.inventory.take_repairs(now_s=5), {B}, now_s=5)
+    node.poll_feed(3)
+    assert not node.feed.is_repaired
+    node.inventory.record_copies([A])
+    node.poll_feed(4)
+
+    assert node.feed.is_repaired
+    assert B not in node.inventory.take_repairs(now_s=6)
+    assert node.inventory.take_repairs(now_s=6 + ABSENT_RETRY_DELAY_S) == [B]

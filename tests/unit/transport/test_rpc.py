@@ -1,0 +1,192 @@
+import asyncio
+import contextlib
+import os
+import ssl
+from collections.abc import AsyncIterator, Mapping
+from dataclasses import replace
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from rollex.cluster.certificates import generate_authority, issue_certificate
+from rollex.cluster.credentials import Credential
+from rollex.protocol.errors import Reason, RefusedError, UnavailableError
+from rollex.transport.addresses import parse_address
+from rollex.transport.client import RpcClient
+from rollex.transport.frames import WIRE_VERSION, FrameKind, encode_frame
+from rollex.transport.security import Security
+from rollex.transport.server import Handler, Request, RpcServer
+from tests.support.stores import listen_silently
+from tests.support.waiting import wait_until
+
+SECURITY = Security(b"cluster", b"secret")
+
+
+def echo_request(request: Request) -> None:
+    request.reply(request.body)
+
+
+@contextlib.asynccontextmanager
+async def connect_pair(
+    handlers: Mapping[int, Handler],
+    server_security: Security = SECURITY,
+    client_security: Security = SECURITY,
+    **client_options: float,
+) -> AsyncIterator[RpcClient]:
+    with contextlib.closing(RpcServer(server_security, handlers)) as server:
+        address = await server.listen("127.0.0.1:0")
+        with contextlib.closing(RpcClient(address, client_security, **client_options)) as client:
+            yield client
+
+
+def create_tls_security(directory: Path) -> Security:
+    directory.mkdir()
+    generate_authority(directory)
+    issue_certificate(directory, directory, [])
+    server_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    server_context.load_cert_chain(directory / Credential.CERTIFICATE, directory / Credential.KEY)
+    client_context = ssl.create_default_context(cafile=directory / Credential.CA_CERTIFICATE)
+    return replace(SECURITY, server_context=server_context, client_context=client_context)
+
+
+@pytest.mark.parametrize("uses_tls", [False, True])
+async def test_concurrent_calls_get_their_own_replies(tmp_path: Path, uses_tls: bool) -> None:
+    security = create_tls_security(tmp_path / "keys") if uses_tls else SECURITY
+    bodies = [os.urandom(size) for size in (0, 1, 70_000, 3_000_000, 5)]
+    async with connect_pair({1: echo_request}, security, security) as client:
+        assert await asyncio.gather(*[client.call(1, body) for body in bodies]) == bodies
+
+
+async def test_slow_call_blocks_no_other_and_outlasts_the_silence_timeout() -> None:
+    async def reply_late(request: Request) -> None:
+        await asyncio.sleep(1.5)
+        request.reply(b"late")
+
+    async with connect_pair({1: reply_late, 2: echo_request}, silence_timeout_s=0.75) as client:
+        slow_call = client.start_call(1)
+        assert await client.call(2, b"early") == b"early"
+        assert not slow_call.done()
+        assert await slow_call == b"late"
+
+
+async def test_messages_arrive_in_order() -> None:
+    received: list[bytes] = []
+    async with connect_pair({1: lambda request: received.append(bytes(request.body))}) as client:
+        assert all(client.send_message(1, bytes([number])) for number in range(200))
+        await wait_until(lambda: len(received) == 200)
+    assert received == [bytes([number]) for number in range(200)]
+
+
+@pytest.mark.parametrize(
+    ("method", "reason"),
+    [(1, Reason.STALE), (2, Reason.MALFORMED), (3, Reason.UNSUPPORTED_FORMAT)],
+)
+async def test_refusal_keeps_its_reason(method: int, reason: Reason) -> None:
+    async def refuse_request(request: Request) -> None:
+        raise RefusedError(Reason.STALE, "too old")
+
+    handlers: dict[int, Handler] = {
+        1: refuse_request,
+        2: lambda request: msgspec.msgpack.decode(request.body),
+    }
+    async with connect_pair(handlers) as client:
+        with pytest.raises(RefusedError) as caught:
+            await client.call(method, b"\xc1")
+        assert caught.value.reason == reason
+        assert client.is_connected
+
+
+async def test_handler_failure_is_indeterminate_and_the_client_reconnects() -> None:
+    def fail_request(request: Request) -> None:
+        raise ValueError("bug")
+
+    async with connect_pair({1: fail_request, 2: echo_request}) as client:
+        with pytest.raises(UnavailableError):
+            await client.call(1)
+        assert await client.call(2, b"x") == b"x"
+
+
+async def test_disconnect_cancels_handlers_and_is_reported_to_both_ends() -> None:
+    events: list[str] = []
+
+    async def wait_forever(request: Request) -> None:
+        events.append("started")
+        try:
+            await asyncio.Event().wait()
+        finally:
+            events.append("cancelled")
+
+    server = RpcServer(SECURITY, {1: wait_forever}, on_disconnect=lambda _: events.append("server"))
+    address = await server.listen("127.0.0.1:0")
+    call = RpcClient(address, SECURITY, on_disconnect=lambda: events.append("client")).start_call(1)
+    await wait_until(lambda: events)
+    server.close()
+
+    with pytest.raises(UnavailableError):
+        await call
+    await wait_until(lambda: sorted(events) == ["cancelled", "client", "server", "started"])
+
+
+@pytest.mark.parametrize("security", [Security(b"other", b"secret"), Security(b"cluster", b"x")])
+async def test_wrong_credentials_are_refused(security: Security) -> None:
+    requests: list[Request] = []
+    async with connect_pair({1: requests.append}, client_security=security) as client:
+        with pytest.raises(RefusedError) as caught:
+            await client.call(1)
+    assert caught.value.reason == Reason.UNAUTHENTICATED
+    assert requests == []
+
+
+async def test_certificate_of_another_authority_is_refused(tmp_path: Path) -> None:
+    securities = [create_tls_security(tmp_path / name) for name in ("server", "client")]
+    async with connect_pair({1: echo_request}, *securities) as client:
+        with pytest.raises(RefusedError, match="certificate"):
+            await client.call(1)
+
+
+@pytest.mark.parametrize(
+    ("kind", "method", "expected_text"),
+    [(FrameKind.REQUEST, 1, b"unauthenticated"), (FrameKind.HELLO, 99, b"wire version 99")],
+)
+async def test_server_refuses_a_bad_handshake(kind: int, method: int, expected_text: bytes) -> None:
+    requests: list[Request] = []
+    async with connect_pair({1: requests.append}) as client:
+        reader, writer = await asyncio.open_connection(*parse_address(client.address))
+        writer.writelines(encode_frame(kind, method, 0, [bytes(16)]))
+        assert expected_text in await reader.read()
+        writer.close()
+    assert requests == []
+
+
+async def test_client_sends_nothing_to_a_server_without_the_secret() -> None:
+    received: asyncio.Future[bytes] = asyncio.get_running_loop().create_future()
+
+    async def answer_handshake(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        writer.writelines(encode_frame(FrameKind.HELLO, WIRE_VERSION, 0, [bytes(16)]))
+        writer.writelines(encode_frame(FrameKind.PROOF, 0, 0, [bytes(32)]))
+        received.set_result(await reader.read())
+        writer.close()
+
+    async with await asyncio.start_server(answer_handshake, "127.0.0.1", 0) as server:
+        client = RpcClient(f"127.0.0.1:{server.sockets[0].getsockname()[1]}", SECURITY)
+        with pytest.raises(RefusedError, match="secret differs"):
+            await client.call(1, b"private request")
+        assert b"private request" not in await received
+
+
+async def test_silent_server_fails_calls_and_holds_bounded_memory() -> None:
+    with listen_silently() as address:
+        client = RpcClient(address, SECURITY, silence_timeout_s=0.2, max_backlog_bytes=1000)
+        call = client.start_call(1, bytes(2000))
+        assert not client.send_message(1, b"dropped")
+        with pytest.raises(UnavailableError, match="silent"):
+            await call
+        assert client.backlog_bytes == 0
+
+
+async def test_call_timeout_leaves_the_connection_usable() -> None:
+    async with connect_pair({1: lambda request: None, 2: echo_request}) as client:
+        with pytest.raises(UnavailableError, match="no reply within"):
+            await client.call(1, timeout_s=0.05)
+        assert await client.call(2, b"x") == b"x"
