@@ -5,6 +5,7 @@ full or power-losing disk by overriding the primitives; the composite methods us
 """
 
 import os
+import shutil
 from pathlib import Path
 
 _TEMPORARY_SUFFIX = ".tmp"
@@ -52,6 +53,11 @@ class Disk:
             os.fsync(descriptor)
         finally:
             os.close(descriptor)
+
+    def get_space(self, path: Path) -> tuple[int, int]:
+        """Return the total and the free bytes of the file system that holds `path`."""
+        usage = shutil.disk_usage(path)
+        return usage.total, usage.free
 
     def create_directory(self, path: Path) -> None:
         """Durably create `path` and its missing parents."""

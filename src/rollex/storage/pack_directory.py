@@ -4,7 +4,6 @@ import asyncio
 import errno
 import itertools
 import logging
-import shutil
 import time
 from collections import deque
 from collections.abc import Iterable
@@ -134,9 +133,9 @@ class PackDirectory:
             _logger.warning("cannot delete %s: %s", pack.path, error)
 
     def _count_missing_bytes(self, reserve_share: float) -> int:
-        usage = shutil.disk_usage(self._path)
-        reserved_bytes = min(MAX_RESERVED_BYTES, MAX_RESERVED_SHARE * usage.total)
-        return int(reserve_share * reserved_bytes) - usage.free
+        total_bytes, free_bytes = self._disk.get_space(self._path)
+        reserved_bytes = min(MAX_RESERVED_BYTES, MAX_RESERVED_SHARE * total_bytes)
+        return int(reserve_share * reserved_bytes) - free_bytes
 
     def _check_free_space(self, reserve_share: float) -> None:
         missing_bytes = self._count_missing_bytes(reserve_share)

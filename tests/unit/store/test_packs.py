@@ -1,5 +1,4 @@
 import os
-import shutil
 import tempfile
 from pathlib import Path
 
@@ -102,8 +101,7 @@ async def test_recycled_file_does_not_revive_its_old_records(tmp_path: Path) -> 
 async def test_packs_leave_reserved_space_to_the_log(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    usage = shutil.disk_usage(tmp_path)._replace(total=10**9, free=30 * 10**6)
-    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
+    monkeypatch.setattr(Disk, "get_space", lambda *_: (10**9, 30 * 10**6))
     directory = PackDirectory(Disk(), tmp_path)
 
     with pytest.raises(OSError, match="reserve"):
