@@ -1,0 +1,143 @@
+"""One gateway connection, and the pings that tell a dead gateway from a ledger outage."""
+
+import asyncio
+import math
+import time
+from typing import Protocol
+
+import msgspec
+
+from rollex.protocol.errors import RefusedError, UnavailableError
+from rollex.protocol.messages import (
+    GatewayMessage,
+    Ping,
+    Pong,
+    WorkerMessage,
+    decode_gateway_message,
+)
+from rollex.worker.link import Connection
+
+# The period of the watchdog, and the age of an unanswered request at which pings start.
+CHECK_INTERVAL_S = 0.2
+PING_INTERVAL_S = 0.35
+OUTAGE_PING_INTERVAL_S = 1.0
+
+_encoder = msgspec.msgpack.Encoder()
+_PING_FRAME = _encoder.encode(Ping())
+
+
+class Requester(Protocol):
+    """The owner of the requests that a `Channel` carries."""
+
+    def find_oldest_request_time(self) -> float:
+        """Return when the oldest unanswered request was sent; infinity if there is none."""
+
+    def get_silence_timeout(self, unconfirmed_bytes: int) -> float:
+        """Return how long a ping may go unanswered if so many bytes may be queued before it."""
+
+    def handle_pong(self, channel: "Channel") -> None:
+        """React to new values of `is_overdue` and `outage_started_at`."""
+
+
+class Channel:
+    """The watchdog has a timer only while a request is unanswered.
+
+    It ends the connection by expiring `deadline`, which must enclose the calls to `receive`.
+    """
+
+    def __init__(
+        self, connection: Connection, requester: Requester, deadline: asyncio.Timeout
+    ) -> None:
+        self._connection = connection
+        self._requester = requester
+        self._deadline = deadline
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_due_at = 0.0
+        self._sent_bytes = 0
+        self._pinged_at = -math.inf
+        # The time and `_sent_bytes` at the first ping that has no pong yet.
+        self._unanswered_ping: tuple[float, int] | None = None
+        # The same for the last answered ping: the gateway has all that was sent before it.
+        self._confirmed_at = -math.inf
+        self._confirmed_bytes = 0
+        self._silent_since: float | None = None
+        self._outage_ended_at = -math.inf
+        self.outage_started_at: float | None = None
+
+    def send(self, message: WorkerMessage) -> None:
+        frame = _encoder.encode(message)
+        self._sent_bytes += len(frame)
+        self._connection.send(frame)
+        if self._timer is None:
+            self._schedule_check()
+
+    async def receive(self) -> GatewayMessage:
+        """Return the next message other than `Pong`, or raise `UnavailableError`."""
+        while True:
+            message = await receive_message(self._connection)
+            self._silent_since = None
+            if not isinstance(message, Pong):
+                return message
+            self._handle_pong(message)
+
+    def is_overdue(self, sent_at: float, timeout_s: float) -> bool:
+        """Whether a gateway with a working ledger has had a request for `timeout_s`."""
+        if self.outage_started_at is not None:
+            return False
+        return self._confirmed_at - max(sent_at, self._outage_ended_at) > timeout_s
+
+    def end_outage(self) -> None:
+        if self.outage_started_at is not None:
+            self.outage_started_at = None
+            self._outage_ended_at = time.monotonic()
+
+    def stop_watchdog(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+
+    def _handle_pong(self, pong: Pong) -> None:
+        if self._unanswered_ping is not None:
+            self._confirmed_at, self._confirmed_bytes = self._unanswered_ping
+            self._unanswered_ping = None
+        if pong.is_ledger_reachable:
+            self.end_outage()
+        elif self.outage_started_at is None:
+            self.outage_started_at = time.monotonic()
+        self._requester.handle_pong(self)
+
+    def _schedule_check(self) -> None:
+        self._timer_due_at = time.monotonic() + CHECK_INTERVAL_S
+        self._timer = asyncio.get_running_loop().call_later(CHECK_INTERVAL_S, self._check_gateway)
+
+    def _check_gateway(self) -> None:
+        now = time.monotonic()
+        oldest_request_time = self._requester.find_oldest_request_time()
+        if oldest_request_time == math.inf:
+            self._timer = self._silent_since = None
+            return
+        if self._silent_since is not None:
+            # While this process was stalled, an answer may have reached its socket.
+            self._silent_since += max(0.0, now - self._timer_due_at)
+            unconfirmed_bytes = self._sent_bytes - self._confirmed_bytes
+            if now - self._silent_since > self._requester.get_silence_timeout(unconfirmed_bytes):
+                self._deadline.reschedule(0)
+                return
+        is_outage = self.outage_started_at is not None and self._silent_since is None
+        interval_s = OUTAGE_PING_INTERVAL_S if is_outage else PING_INTERVAL_S
+        if now - oldest_request_time >= CHECK_INTERVAL_S and now - self._pinged_at >= interval_s:
+            self._send_ping(now)
+        self._schedule_check()
+
+    def _send_ping(self, now: float) -> None:
+        self._connection.send(_PING_FRAME)
+        self._pinged_at = now
+        self._unanswered_ping = self._unanswered_ping or (now, self._sent_bytes)
+        if self._silent_since is None:
+            self._silent_since = now
+
+
+async def receive_message(connection: Connection) -> GatewayMessage:
+    try:
+        return decode_gateway_message(await connection.receive())
+    except RefusedError as error:
+        raise UnavailableError(f"the server's {error.detail}") from error

@@ -1,0 +1,87 @@
+"""The standing request for leases, which is also the session's heartbeat."""
+
+import asyncio
+import math
+import statistics
+import time
+from collections import deque
+
+from rollex.protocol.limits import HEARTBEAT_INTERVAL_S
+from rollex.protocol.messages import Demand, Grant
+from rollex.protocol.samples import Lease
+from rollex.worker.channel import Channel
+
+# The latency is a median, so that one outage does not distort it.
+LATENCY_WINDOW_SIZE = 7
+
+
+class Demander:
+    """Sends `Demand` only when the gateway's copy is too small or out of date."""
+
+    def __init__(self) -> None:
+        self._channel: Channel | None = None
+        self._version: int | None = None
+        self._count = 0
+        self._last_sample_id = 0
+        # Leases that the last demand can still yield.
+        self._standing_count = 0
+        self._sent_at = 0.0
+        self._heartbeat_timer: asyncio.TimerHandle | None = None
+        self._latencies_s: deque[float] = deque(maxlen=LATENCY_WINDOW_SIZE)
+        self.unanswered_since = math.inf
+        # From a demand to its reply; 0 until one is measured.
+        self.latency_s = 0.0
+
+    def attach_channel(self, channel: Channel) -> None:
+        self._channel = channel
+        self._send_demand()
+        self._send_heartbeat()
+
+    def detach_channel(self) -> None:
+        self._channel = None
+        self.unanswered_since = math.inf
+        if self._heartbeat_timer is not None:
+            self._heartbeat_timer.cancel()
+
+    def set_demand(self, version: int | None, count: int, *, is_withdrawal: bool) -> None:
+        """Ask for `count` more leases. Only a withdrawal is worth a message to ask for fewer."""
+        is_outdated = (
+            version != self._version
+            or count > self._standing_count
+            or (is_withdrawal and self._standing_count > 0)
+        )
+        self._version, self._count = version, count
+        if is_outdated:
+            self._send_demand()
+
+    def accept_grant(self, grant: Grant) -> list[Lease]:
+        """Return the leases that no earlier grant carried."""
+        if self.unanswered_since != math.inf:
+            self._latencies_s.append(time.monotonic() - self.unanswered_since)
+            self.latency_s = statistics.median_low(self._latencies_s)
+            self.unanswered_since = math.inf
+        leases = [lease for lease in grant.leases if lease.sample_id > self._last_sample_id]
+        if leases:
+            self._last_sample_id = max(lease.sample_id for lease in leases)
+            self._standing_count = max(0, self._standing_count - len(leases))
+            self._count = max(0, self._count - len(leases))
+        return leases
+
+    def resend_overdue(self, channel: Channel, timeout_s: float) -> None:
+        if self.unanswered_since != math.inf and channel.is_overdue(self._sent_at, timeout_s):
+            self._send_demand()
+
+    def _send_demand(self) -> None:
+        if self._channel is None:
+            return
+        self._sent_at = time.monotonic()
+        self.unanswered_since = min(self.unanswered_since, self._sent_at)
+        self._standing_count = self._count
+        self._channel.send(Demand(self._version, self._count, self._last_sample_id))
+
+    def _send_heartbeat(self) -> None:
+        # The margin absorbs timers that fire early by their resolution.
+        if time.monotonic() - self._sent_at > 0.9 * HEARTBEAT_INTERVAL_S:
+            self._send_demand()
+        delay_s = self._sent_at + HEARTBEAT_INTERVAL_S - time.monotonic()
+        self._heartbeat_timer = asyncio.get_running_loop().call_later(delay_s, self._send_heartbeat)

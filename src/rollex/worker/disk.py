@@ -1,0 +1,60 @@
+"""What a worker keeps across restarts, apart from its identity and its weights."""
+
+from collections.abc import Sequence
+from typing import Protocol
+
+from rollex.protocol.manifests import StoredFile
+from rollex.protocol.run import Problem, decode_problems
+from rollex.worker.submission import Submission
+
+
+class WorkerDisk(Protocol):
+    """State is kept per run; `open_run` comes before every other call."""
+
+    def open_run(self, run_id: bytes) -> tuple[int, list[Submission]]:
+        """Return the highest version seen (0 if none) and the contents of the outbox."""
+
+    async def save_highest_version(self, version: int) -> None:
+        """Return once `version` is durable."""
+
+    def save_submission(self, submission: Submission) -> None:
+        """Add to the outbox. A power loss may lose the submission, but not corrupt it."""
+
+    def delete_submission(self, sample_id: int) -> None: ...
+
+    def load_problems(self, file: StoredFile) -> Sequence[Problem] | None: ...
+
+    def save_problems(self, file: StoredFile, data: bytes) -> Sequence[Problem]:
+        """Cache the downloaded content of `file` and return it decoded."""
+
+
+class MemoryDisk:
+    """A `WorkerDisk` for one run that outlives a `Worker` but not its process.
+
+    Workers in one process can share `problem_sets`, and so hold one copy of the problems.
+    """
+
+    def __init__(self, problem_sets: dict[StoredFile, Sequence[Problem]] | None = None) -> None:
+        self.highest_version = 0
+        self.submissions: dict[int, Submission] = {}
+        self._problem_sets = {} if problem_sets is None else problem_sets
+
+    def open_run(self, run_id: bytes) -> tuple[int, list[Submission]]:
+        return self.highest_version, list(self.submissions.values())
+
+    async def save_highest_version(self, version: int) -> None:
+        self.highest_version = version
+
+    def save_submission(self, submission: Submission) -> None:
+        self.submissions[submission.sample_id] = submission
+
+    def delete_submission(self, sample_id: int) -> None:
+        self.submissions.pop(sample_id, None)
+
+    def load_problems(self, file: StoredFile) -> Sequence[Problem] | None:
+        return self._problem_sets.get(file)
+
+    def save_problems(self, file: StoredFile, data: bytes) -> Sequence[Problem]:
+        if file not in self._problem_sets:
+            self._problem_sets[file] = decode_problems(data)
+        return self._problem_sets[file]

@@ -1,0 +1,160 @@
+"""The worker's network link: one WebSocket to a gateway, directly or through a proxy."""
+
+import asyncio
+import contextlib
+import os
+import ssl
+from collections import deque
+from typing import Protocol
+from urllib.request import getproxies, proxy_bypass
+
+import aiohttp
+from yarl import URL
+
+from rollex.protocol.errors import UnavailableError
+from rollex.protocol.messages import SESSION_PATH
+
+# Bounds a manifest, which is the largest message from a gateway.
+MAX_RECEIVED_MESSAGE_BYTES = 16 * 2**20
+# How long `close` waits for the closing handshake.
+CLOSE_TIMEOUT_S = 0.2
+
+
+class Connection(Protocol):
+    def send(self, data: bytes) -> None:
+        """Queue one frame without blocking. On a failed connection it is dropped."""
+
+    async def receive(self) -> bytes:
+        """Return the next frame, or raise `UnavailableError`."""
+
+    async def close(self) -> None:
+        """Release the connection without waiting long for the peer."""
+
+
+class Link(Protocol):
+    async def connect(self, gateway_url: str) -> Connection:
+        """Open a connection or raise `UnavailableError`. The caller sets the timeout."""
+
+
+class RetryAfterError(UnavailableError):
+    """A server refused the connection for now, and may have said for how long."""
+
+    def __init__(self, detail: str, retry_after_s: float | None) -> None:
+        super().__init__(detail)
+        self.retry_after_s = retry_after_s
+
+
+class WebSocketLink:
+    """Honours `HTTPS_PROXY`, `HTTP_PROXY` and `NO_PROXY`. Construct it on the event loop."""
+
+    def __init__(
+        self, ssl_context: ssl.SSLContext | None = None, upload_bytes_per_s: float | None = None
+    ) -> None:
+        self._upload_bytes_per_s = upload_bytes_per_s
+        connector = aiohttp.TCPConnector(ssl=ssl_context or True, limit=0)
+        self._session = aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout())
+
+    async def connect(self, gateway_url: str) -> Connection:
+        try:
+            socket = await self._session.ws_connect(
+                gateway_url.rstrip("/") + SESSION_PATH,
+                proxy=find_proxy(gateway_url),
+                max_msg_size=MAX_RECEIVED_MESSAGE_BYTES,
+            )
+        except aiohttp.WSServerHandshakeError as error:
+            retry_after = error.headers.get("Retry-After", "") if error.headers else ""
+            raise RetryAfterError(
+                f"HTTP: the server answered {error.status} instead of opening a WebSocket",
+                float(retry_after) if retry_after.isdecimal() else None,
+            ) from error
+        except (aiohttp.ClientError, OSError, ValueError) as error:
+            raise UnavailableError(describe_connection_error(error)) from error
+        return _WebSocketConnection(socket, self._upload_bytes_per_s)
+
+    async def close(self) -> None:
+        await self._session.close()
+
+
+class _WebSocketConnection:
+    """The queue is bounded by its senders: the outbox, and one ping or demand per timer."""
+
+    def __init__(
+        self, socket: aiohttp.ClientWebSocketResponse, upload_bytes_per_s: float | None
+    ) -> None:
+        self._socket = socket
+        self._upload_bytes_per_s = upload_bytes_per_s
+        self._frames: deque[bytes] = deque()
+        self._has_frames = asyncio.Event()
+        self._writer = asyncio.create_task(self._write_frames())
+
+    def send(self, data: bytes) -> None:
+        self._frames.append(data)
+        self._has_frames.set()
+
+    async def receive(self) -> bytes:
+        message = await self._socket.receive()
+        if message.type is aiohttp.WSMsgType.BINARY:
+            data: bytes = message.data
+            return data
+        if message.type is aiohttp.WSMsgType.TEXT:
+            raise UnavailableError("the server sent text, so it is not a rollex gateway")
+        raise UnavailableError("the connection closed")
+
+    async def close(self) -> None:
+        self._writer.cancel()
+        # aiohttp closes the socket when the timeout cancels the closing handshake.
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(CLOSE_TIMEOUT_S):
+                await self._socket.close()
+
+    async def _write_frames(self) -> None:
+        # `receive` reports a failed connection.
+        with contextlib.suppress(aiohttp.ClientError, OSError, RuntimeError):
+            while True:
+                await self._has_frames.wait()
+                while self._frames:
+                    frame = self._frames.popleft()
+                    await self._socket.send_bytes(frame)
+                    if self._upload_bytes_per_s is not None:
+                        await asyncio.sleep(len(frame) / self._upload_bytes_per_s)
+                self._has_frames.clear()
+
+
+def find_proxy(url: str) -> URL | None:
+    """Return the proxy that the environment names for `url`, if any."""
+    parsed = URL(url)
+    proxy = getproxies().get(parsed.scheme)
+    if not proxy or proxy_bypass(parsed.host_port_subcomponent or ""):
+        return None
+    return URL(proxy if "://" in proxy else f"http://{proxy}")
+
+
+def create_ssl_context(ca_certificate: bytes | None) -> ssl.SSLContext:
+    """Trust only `ca_certificate` (DER) or, without one, the system's authorities."""
+    return ssl.create_default_context(cadata=ca_certificate)
+
+
+def describe_connection_error(error: Exception) -> str:
+    """Name the layer that failed: the proxy, DNS, TLS or TCP."""
+    match error:
+        case aiohttp.ClientHttpProxyError():
+            return f"proxy: it refused the tunnel with HTTP {error.status}"
+        case aiohttp.ClientProxyConnectionError():
+            return f"proxy: cannot reach {error.host}:{error.port} ({_describe_os_error(error)})"
+        case aiohttp.ClientConnectorDNSError():
+            return f"DNS: cannot resolve {error.host}"
+        case aiohttp.ClientConnectorCertificateError():
+            cause = getattr(error.certificate_error, "verify_message", error.certificate_error)
+            return f"TLS: the certificate of {error.host} is not trusted ({cause})"
+        case aiohttp.ClientSSLError():
+            return f"TLS: the handshake with {error.host} failed ({error.os_error})"
+        case aiohttp.ClientConnectorError():
+            return f"TCP: cannot reach {error.host}:{error.port} ({_describe_os_error(error)})"
+        case aiohttp.InvalidURL() | ValueError():
+            return f"the gateway or proxy URL is invalid: {error}"
+        case _:
+            return f"HTTP: {type(error).__name__}: {' '.join(str(error).split())[:200]}"
+
+
+def _describe_os_error(error: aiohttp.ClientConnectorError) -> str:
+    return os.strerror(error.errno) if error.errno else str(error.os_error)

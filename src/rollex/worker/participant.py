@@ -1,0 +1,237 @@
+"""A worker's part in one run: its versions, problems, leases and submissions."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from nacl.signing import SigningKey, VerifyKey
+
+from rollex.execution.interface import Runner
+from rollex.protocol.errors import RefusedError, RollexError, UnavailableError
+from rollex.protocol.limits import MAX_LEASES_PER_SESSION
+from rollex.protocol.manifests import Manifest, Weights
+from rollex.protocol.messages import (
+    Acknowledged,
+    Announcement,
+    Committed,
+    GatewayMessage,
+    Grant,
+    Refusal,
+    Welcome,
+)
+from rollex.protocol.records import RunDescription
+from rollex.protocol.samples import Lease
+from rollex.protocol.signing import open_document
+from rollex.protocol.swarm import SwarmNotice
+from rollex.transport.backoff import Backoff
+from rollex.worker.channel import Channel
+from rollex.worker.disk import WorkerDisk
+from rollex.worker.events import Observer
+from rollex.worker.options import WorkerOptions
+from rollex.worker.scheduler import Constraints, Scheduler
+from rollex.worker.submission import build_submission
+from rollex.worker.submitter import Submitter
+from rollex.worker.weights import WeightFollower
+
+# A request is sent again after this long, or after so many lease latencies if that is longer.
+MIN_RESEND_TIMEOUT_S = 0.7
+RESEND_LATENCY_FACTOR = 6.0
+MAX_PROBLEMS_RETRY_DELAY_S = 30.0
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class Machine:
+    """The parts of a worker that do not depend on the run."""
+
+    key: SigningKey
+    operator_key: VerifyKey
+    options: WorkerOptions
+    disk: WorkerDisk
+    create_follower: Callable[[Callable[[Weights], None]], WeightFollower]
+    observer: Observer
+
+
+class Participant:
+    """Its background tasks run in `task_group` until `close`."""
+
+    def __init__(
+        self,
+        machine: Machine,
+        description: RunDescription,
+        runner: Runner,
+        fingerprint: bytes,
+        task_group: asyncio.TaskGroup,
+    ) -> None:
+        self._machine = machine
+        self._observer = observer = machine.observer
+        self.description = description
+        self.fingerprint = fingerprint
+        self.slot_count = min(runner.slot_count * runner.batch_size, MAX_LEASES_PER_SESSION)
+        self._constraints = Constraints(machine.disk.load_problems(description.problems))
+        self._follower = follower = machine.create_follower(self._install_weights)
+        self._submitter = Submitter(
+            machine.disk, observer, follower.transport.reserve_uplink, self._handle_completion
+        )
+        self._scheduler = Scheduler(
+            runner,
+            follower.store,
+            self._submitter,
+            self._submit_payload,
+            self._constraints,
+            machine.options,
+            observer,
+            task_group,
+        )
+        self._highest_version, submissions = machine.disk.open_run(description.run_id)
+        # The last process may have used any version up to the highest that it saw.
+        self._min_installed_version = self._highest_version
+        self._manifest: Manifest | None = None
+        self._has_new_manifest = asyncio.Event()
+        self._was_attached = asyncio.Event()
+        self._is_outbox_empty = asyncio.Event()
+        if submissions:
+            observer.on_outbox_restored(submissions)
+        for submission in submissions:
+            self._submitter.add_submission(submission)
+        coroutines = (follower.run(), self._apply_manifests(), self._download_problems())
+        self._tasks = [task_group.create_task(coroutine) for coroutine in coroutines]
+
+    def list_held_sample_ids(self) -> list[int]:
+        held = [*self._scheduler.list_sample_ids(), *self._submitter.entries]
+        return held[:MAX_LEASES_PER_SESSION]
+
+    def attach_channel(self, gateway_url: str, channel: Channel, welcome: Welcome) -> None:
+        self._submitter.attach_channel(channel)
+        self._scheduler.attach_channel(channel, welcome.lost_sample_ids)
+        self._follower.connect(gateway_url, channel.send)
+        self._was_attached.set()
+
+    def detach_channel(self) -> None:
+        self._submitter.detach_channel()
+        self._scheduler.detach_channel()
+        self._follower.disconnect()
+
+    def handle_message(self, message: GatewayMessage) -> None:
+        if isinstance(message, Grant):
+            self._scheduler.handle_grant(message)
+        elif isinstance(message, Committed):
+            self._submitter.handle_committed(message.sample_id)
+        elif isinstance(message, Acknowledged):
+            self._submitter.handle_acknowledged(message.sample_id)
+        elif isinstance(message, Refusal) and message.sample_id is not None:
+            self._submitter.handle_refusal(message.sample_id, message)
+        elif isinstance(message, Announcement):
+            self._accept_announcement(message)
+        elif isinstance(message, SwarmNotice):
+            self._follower.handle_notice(message)
+
+    def find_oldest_request_time(self) -> float:
+        demanded_at = self._scheduler.demander.unanswered_since
+        return min(demanded_at, self._submitter.find_oldest_request_time())
+
+    def get_revealed_bytes(self) -> int:
+        """Return the size of the reveals that are sent and unanswered."""
+        return self._submitter.revealed_bytes
+
+    def resend_overdue(self, channel: Channel) -> None:
+        demander = self._scheduler.demander
+        timeout_s = max(MIN_RESEND_TIMEOUT_S, RESEND_LATENCY_FACTOR * demander.latency_s)
+        demander.resend_overdue(channel, timeout_s)
+        self._submitter.resend_overdue(channel, timeout_s)
+
+    def set_paused(self, is_paused: bool) -> None:
+        self._constraints.is_paused = is_paused
+        if is_paused:
+            self._scheduler.return_leases(includes_running=True)
+        elif self._manifest is not None:
+            self._has_new_manifest.set()
+        self._scheduler.request_update()
+
+    async def drain(self) -> None:
+        """Return the queued leases, finish the running ones and wait for the outbox to empty."""
+        self._constraints.is_stopping = True
+        self._scheduler.return_leases(includes_running=False)
+        await self._scheduler.drained.wait()
+        if self._submitter.entries:
+            self._is_outbox_empty.clear()
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(self._machine.options.drain_timeout_s):
+                    await self._is_outbox_empty.wait()
+
+    def stop_leases(self) -> None:
+        """Stop every lease and start no more."""
+        self._constraints.is_stopping = True
+        self._scheduler.close()
+
+    def close(self) -> None:
+        self.stop_leases()
+        for task in self._tasks:
+            task.cancel()
+
+    def _submit_payload(self, lease: Lease, weights: Weights, payload: bytes) -> None:
+        submission = build_submission(
+            self._machine.key, self.description.run_id, lease, weights.weights_hash, payload
+        )
+        self._machine.disk.save_submission(submission)
+        self._observer.on_sample_finished(submission)
+        self._submitter.add_submission(submission)
+
+    def _handle_completion(self) -> None:
+        self._scheduler.request_update()
+        if not self._submitter.entries:
+            self._is_outbox_empty.set()
+
+    def _accept_announcement(self, announcement: Announcement) -> None:
+        try:
+            manifest = open_document(self._machine.operator_key, announcement.manifest, Manifest)
+        except RefusedError as error:
+            raise UnavailableError(f"the gateway sent an invalid manifest: {error}") from error
+        if manifest.run_id != self.description.run_id:
+            raise UnavailableError("the gateway sent the manifest of another run")
+        newest_version = self._manifest.version if self._manifest else self._highest_version
+        if manifest.version >= newest_version:
+            self._manifest = manifest
+            self._has_new_manifest.set()
+
+    async def _apply_manifests(self) -> None:
+        """Store each newest version before anything observes it."""
+        while await self._has_new_manifest.wait():
+            self._has_new_manifest.clear()
+            manifest = self._manifest
+            assert manifest is not None
+            if manifest.version > self._highest_version:
+                await self._machine.disk.save_highest_version(manifest.version)
+                self._highest_version = manifest.version
+            self._observer.on_manifest(manifest)
+            if manifest.min_version > self._constraints.min_version:
+                self._constraints.min_version = manifest.min_version
+                self._scheduler.stop_stale_leases()
+            if not self._constraints.is_paused:
+                self._follower.follow_manifest(manifest)
+
+    def _install_weights(self, weights: Weights) -> None:
+        if weights.version >= self._min_installed_version:
+            self._min_installed_version = self._constraints.version = weights.version
+            self._observer.on_weights_installed(weights)
+            self._scheduler.request_update()
+
+    async def _download_problems(self) -> None:
+        await self._was_attached.wait()
+        file = self.description.problems
+        disk = self._machine.disk
+        backoff = Backoff(0.2, MAX_PROBLEMS_RETRY_DELAY_S)
+        while (problems := self._constraints.problems or disk.load_problems(file)) is None:
+            try:
+                data = await self._follower.fetch_file(file)
+            except RollexError as error:
+                logger.warning("cannot download the problem set: %s", error)
+                await backoff.sleep()
+            else:
+                problems = disk.save_problems(file, data)
+                break
+        self._constraints.problems = problems
+        self._scheduler.request_update()

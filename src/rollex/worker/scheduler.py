@@ -1,0 +1,242 @@
+"""Keeps the slots busy: decides the demand, and follows each lease until it yields a sample."""
+
+import asyncio
+import math
+import time
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+
+from rollex.execution.interface import Failure, Job, Runner
+from rollex.protocol.limits import MAX_LEASES_PER_SESSION, MAX_PAYLOAD_BYTES
+from rollex.protocol.manifests import Weights
+from rollex.protocol.messages import Grant, Release, WaitReason
+from rollex.protocol.run import Problem
+from rollex.protocol.samples import Lease
+from rollex.transport.backoff import Backoff
+from rollex.weights.store import WeightStore
+from rollex.worker.channel import Channel
+from rollex.worker.demand import Demander
+from rollex.worker.events import Hold, LeaseEnd, Observer
+from rollex.worker.options import WorkerOptions
+from rollex.worker.prefetch import Prefetcher
+from rollex.worker.slots import Assignment, Slots
+from rollex.worker.submitter import Submitter
+
+# A broken machine must not use up the attempts of healthy tasks, so after this many failed
+# batches in a row it backs off.
+MAX_CONSECUTIVE_FAILURES = 3
+MAX_FAILURE_DELAY_S = 60.0
+
+
+@dataclass(slots=True)
+class Constraints:
+    """What the rest of the worker tells the scheduler. Call `request_update` after a change."""
+
+    problems: Sequence[Problem] | None = None
+    version: int | None = None
+    min_version: int = 0
+    is_paused: bool = False
+    is_stopping: bool = False
+
+
+class Scheduler:
+    """`submit_payload` takes over each finished sample, so submission never occupies a slot."""
+
+    def __init__(
+        self,
+        runner: Runner,
+        store: WeightStore,
+        submitter: Submitter,
+        submit_payload: Callable[[Lease, Weights, bytes], None],
+        constraints: Constraints,
+        options: WorkerOptions,
+        observer: Observer,
+        task_group: asyncio.TaskGroup,
+    ) -> None:
+        self._batch_size = runner.batch_size
+        self._store = store
+        self._submitter = submitter
+        self._submit_payload = submit_payload
+        self._constraints = constraints
+        self._options = options
+        self._observer = observer
+        self._slots = Slots(runner, self, task_group)
+        self._prefetcher = Prefetcher(runner.slot_count, options.max_prefetch_batches)
+        self._loop = asyncio.get_running_loop()
+        self._channel: Channel | None = None
+        self._pending_update: asyncio.Handle | None = None
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_due_at = math.inf
+        self._wait_reason: WaitReason | None = None
+        self._reported_reason: Hold | WaitReason | None = None
+        self._failure_count = 0
+        self._failure_backoff = Backoff(1.0, MAX_FAILURE_DELAY_S)
+        self._failing_until = 0.0
+        self._is_closed = False
+        self.demander = Demander()
+        # Set once the worker is stopping and no lease is left.
+        self.drained = asyncio.Event()
+
+    def list_sample_ids(self) -> list[int]:
+        return [each.lease.sample_id for each in self._slots.list_assignments()]
+
+    def attach_channel(self, channel: Channel, lost_sample_ids: Sequence[int]) -> None:
+        self._channel = channel
+        self._end_leases(lost_sample_ids, LeaseEnd.LOST)
+        self._update()
+        self.demander.attach_channel(channel)
+
+    def detach_channel(self) -> None:
+        self._channel = None
+        self.demander.detach_channel()
+
+    def handle_grant(self, grant: Grant) -> None:
+        self._wait_reason = grant.wait_reason
+        for lease in self.demander.accept_grant(grant):
+            self._observer.on_lease_granted(lease)
+            self._queue_lease(lease)
+        if grant.cancelled_sample_ids:
+            self._end_leases(grant.cancelled_sample_ids, LeaseEnd.CANCELLED)
+        self.request_update()
+
+    def stop_stale_leases(self) -> None:
+        min_version = self._constraints.min_version
+        leases = [each.lease for each in self._slots.list_assignments()]
+        stale_ids = [lease.sample_id for lease in leases if lease.version < min_version]
+        self._end_leases(stale_ids, LeaseEnd.STALE)
+
+    def return_leases(self, *, includes_running: bool) -> None:
+        sample_ids = self.list_sample_ids() if includes_running else list(self._slots.queued)
+        self._end_leases(sample_ids, LeaseEnd.RETURNED)
+        self._send_release(sample_ids, is_failure=False)
+
+    def request_update(self) -> None:
+        """Fill the slots and revise the demand, once for all changes of this loop iteration."""
+        if self._pending_update is None and not self._is_closed:
+            self._pending_update = self._loop.call_soon(self._update)
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._end_leases(self.list_sample_ids(), LeaseEnd.RETURNED)
+        for handle in (self._pending_update, self._timer):
+            if handle is not None:
+                handle.cancel()
+
+    def handle_batch_start(self, leases: Sequence[Lease]) -> None:
+        self._observer.on_generation_started(leases)
+
+    def handle_batch_end(
+        self, results: Sequence[tuple[Assignment, bytes | Failure]], duration_s: float
+    ) -> None:
+        failed_ids = []
+        for assignment, output in results:
+            lease = assignment.lease
+            self._store.unpin_version(lease.version)
+            # A gateway closes the connection on an oversized frame, so it would be sent for ever.
+            if isinstance(output, bytes) and len(output) > MAX_PAYLOAD_BYTES:
+                output = Failure(f"the payload has {len(output)} bytes; limit {MAX_PAYLOAD_BYTES}")
+            if isinstance(output, Failure):
+                self._observer.on_lease_ended(lease, LeaseEnd.FAILED, output.detail)
+                failed_ids.append(lease.sample_id)
+            else:
+                self._submit_payload(lease, assignment.weights, output)
+        self._send_release(failed_ids, is_failure=True)
+        if len(failed_ids) < len(results):
+            self._prefetcher.record_duration(duration_s)
+            self._failure_count = 0
+            self._failure_backoff.reset()
+        elif failed_ids:
+            self._failure_count += 1
+            if self._failure_count >= MAX_CONSECUTIVE_FAILURES:
+                self._failing_until = time.monotonic() + self._failure_backoff.draw_delay()
+        self.request_update()
+
+    def _queue_lease(self, lease: Lease) -> None:
+        constraints = self._constraints
+        problems = constraints.problems or ()
+        if lease.version < constraints.min_version:
+            self._observer.on_lease_ended(lease, LeaseEnd.STALE, "")
+            return
+        is_usable = (
+            not (constraints.is_paused or constraints.is_stopping)
+            and 0 <= lease.problem_index < len(problems)
+            and self._slots.lease_count < MAX_LEASES_PER_SESSION
+        )
+        weights = self._store.pin_version(lease.version) if is_usable else None
+        if weights is None:
+            self._observer.on_lease_ended(lease, LeaseEnd.RETURNED, "")
+            self._send_release([lease.sample_id], is_failure=False)
+            return
+        job = Job(lease.sample_id, lease.task_id, problems[lease.problem_index], lease.seed)
+        self._slots.queued[lease.sample_id] = Assignment(lease, job, weights)
+
+    def _end_leases(self, sample_ids: Iterable[int], cause: LeaseEnd) -> None:
+        for assignment in self._slots.stop_leases(sample_ids):
+            self._store.unpin_version(assignment.lease.version)
+            self._observer.on_lease_ended(assignment.lease, cause, "")
+        self.request_update()
+
+    def _send_release(self, sample_ids: list[int], *, is_failure: bool) -> None:
+        # Without a connection, the next `Hello` reopens the leases by omitting them.
+        if sample_ids and self._channel is not None:
+            self._channel.send(Release(sample_ids, is_failure))
+
+    def _update(self) -> None:
+        if self._pending_update is not None:
+            self._pending_update.cancel()
+            self._pending_update = None
+        now = time.monotonic()
+        self._slots.start_batches()
+        hold = self._find_hold(now)
+        count = 0 if hold else self._count_missing_leases(now)
+        self.demander.set_demand(self._constraints.version, count, is_withdrawal=hold is not None)
+        reason = hold or (self._wait_reason if self._slots.free_slot_count else None)
+        if reason is not self._reported_reason:
+            self._reported_reason = reason
+            self._observer.on_waiting(reason)
+        if hold is Hold.FAILING:
+            self._schedule_update(self._failing_until, now)
+        elif hold is Hold.STOPPING and not self._slots.lease_count:
+            self.drained.set()
+
+    def _find_hold(self, now: float) -> Hold | None:
+        constraints = self._constraints
+        if constraints.is_stopping:
+            return Hold.STOPPING
+        if constraints.is_paused:
+            return Hold.PAUSED
+        if constraints.version is None or constraints.version < constraints.min_version:
+            return Hold.NO_WEIGHTS
+        if constraints.problems is None:
+            return Hold.NO_PROBLEMS
+        if (
+            len(self._submitter.entries) >= self._options.max_unacknowledged_samples
+            or self._submitter.outbox_bytes >= self._options.max_outbox_bytes
+        ):
+            return Hold.OUTBOX_FULL
+        return Hold.FAILING if now < self._failing_until else None
+
+    def _count_missing_leases(self, now: float) -> int:
+        slots = self._slots
+        batch_count = slots.free_slot_count
+        # While the ledger rations leases, one that waits here is denied to an idle slot elsewhere.
+        if self._wait_reason is None:
+            prefetch_count, due_at = self._prefetcher.plan_batches(
+                self.demander.latency_s, slots.iterate_start_times(), now
+            )
+            batch_count += prefetch_count
+            self._schedule_update(due_at, now)
+        # `Hello` must be able to list every lease and every submission.
+        room = MAX_LEASES_PER_SESSION - slots.lease_count - len(self._submitter.entries)
+        return max(0, min(batch_count * self._batch_size - len(slots.queued), room))
+
+    def _schedule_update(self, due_at: float, now: float) -> None:
+        if due_at < self._timer_due_at:
+            if self._timer is not None:
+                self._timer.cancel()
+            self._timer_due_at = due_at
+            self._timer = self._loop.call_later(due_at - now, self._handle_timer)
+
+    def _handle_timer(self) -> None:
+        self._timer_due_at = math.inf
+        self.request_update()

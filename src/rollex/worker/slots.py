@@ -1,0 +1,105 @@
+"""Runs leases on the slots of a `Runner`, and stops those that can no longer be used."""
+
+import asyncio
+import math
+import time
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from itertools import islice
+from typing import Protocol
+
+from rollex.execution.interface import Failure, Job, Runner
+from rollex.protocol.manifests import Weights
+from rollex.protocol.samples import Lease
+
+
+@dataclass(slots=True)
+class Assignment:
+    """A lease and all that its generation needs."""
+
+    lease: Lease
+    job: Job
+    weights: Weights
+
+
+@dataclass(slots=True, eq=False)
+class _Batch:
+    # Those of its assignments that have not been stopped, by sample ID.
+    assignments: dict[int, Assignment]
+    started_at: float
+
+
+class SlotListener(Protocol):
+    def handle_batch_start(self, leases: Sequence[Lease]) -> None: ...
+
+    def handle_batch_end(
+        self, results: Sequence[tuple[Assignment, bytes | Failure]], duration_s: float
+    ) -> None:
+        """The slot is already free. `results` leaves out the stopped assignments."""
+
+
+class Slots:
+    """A batch is one call of the runner, on one version. Calls run as tasks of `task_group`."""
+
+    def __init__(
+        self, runner: Runner, listener: SlotListener, task_group: asyncio.TaskGroup
+    ) -> None:
+        self._runner = runner
+        self._listener = listener
+        self._task_group = task_group
+        self.queued: dict[int, Assignment] = {}
+        self._running: dict[int, _Batch] = {}
+        # Oldest first.
+        self._tasks: dict[_Batch, asyncio.Task[None]] = {}
+
+    @property
+    def free_slot_count(self) -> int:
+        return self._runner.slot_count - len(self._tasks)
+
+    @property
+    def lease_count(self) -> int:
+        return len(self.queued) + len(self._running)
+
+    def list_assignments(self) -> list[Assignment]:
+        running = (each for batch in self._tasks for each in batch.assignments.values())
+        return [*running, *self.queued.values()]
+
+    def iterate_start_times(self) -> Iterator[float]:
+        return (batch.started_at for batch in self._tasks)
+
+    def start_batches(self) -> None:
+        """Spread the queue over the free slots, oldest leases first."""
+        while self.queued and (free_slot_count := self.free_slot_count):
+            size = min(self._runner.batch_size, math.ceil(len(self.queued) / free_slot_count))
+            weights = next(iter(self.queued.values())).weights
+            matching = (each for each in self.queued.values() if each.weights is weights)
+            assignments = {each.lease.sample_id: each for each in islice(matching, size)}
+            batch = _Batch(assignments, time.monotonic())
+            for sample_id in assignments:
+                del self.queued[sample_id]
+                self._running[sample_id] = batch
+            self._tasks[batch] = self._task_group.create_task(self._run_batch(batch, weights))
+
+    def stop_leases(self, sample_ids: Iterable[int]) -> list[Assignment]:
+        """Remove those of the leases that are held. A batch is cancelled with its last lease."""
+        stopped = []
+        for sample_id in sample_ids:
+            if sample_id in self.queued:
+                stopped.append(self.queued.pop(sample_id))
+            elif batch := self._running.pop(sample_id, None):
+                stopped.append(batch.assignments.pop(sample_id))
+                if not batch.assignments:
+                    self._tasks.pop(batch).cancel()
+        return stopped
+
+    async def _run_batch(self, batch: _Batch, weights: Weights) -> None:
+        started = list(batch.assignments.values())
+        self._listener.handle_batch_start([each.lease for each in started])
+        outputs = await self._runner.generate_payloads(weights, [each.job for each in started])
+        self._tasks.pop(batch, None)
+        results = [
+            (assignment, output)
+            for assignment, output in zip(started, outputs, strict=True)
+            if self._running.pop(assignment.lease.sample_id, None)
+        ]
+        self._listener.handle_batch_end(results, time.monotonic() - batch.started_at)
