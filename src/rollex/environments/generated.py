@@ -18,6 +18,8 @@ class GeneratedEnvironment(ABC):
     is_deterministic = True
     # Stack programs run in an interpreter without loops or I/O, which needs no sandbox.
     runs_code = False
+    # The sampled accuracy at which the built-in learner ends its supervised warm start.
+    warm_start_accuracy = 0.2
 
     def __init__(self, problem_count: int = 16_384, held_out_count: int = 1000) -> None:
         for name, count in (("problem_count", problem_count), ("held_out_count", held_out_count)):

@@ -30,6 +30,9 @@ _OPERATIONS = {
 
 
 class StackEnvironment(GeneratedEnvironment):
+    # From 0.2, 100 steps of GRPO gain only half as much.
+    warm_start_accuracy = 0.35
+
     def draw_problem(self, random: Random) -> Problem:
         program = random.choice(list(_find_shortest_programs().values()))
         inputs = ["".join(random.sample(_VALUES, _INPUT_DEPTH)) for _ in range(_TEST_COUNT)]

@@ -6,14 +6,14 @@ from msgspec import Meta, Struct
 
 
 class LearnerOptions(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
-    # Versions to publish before returning, in addition to those already published. None: no end.
+    # The learner returns after `steps` more versions or at `until_version`, whichever is first.
     steps: Annotated[int, Meta(ge=0)] | None = None
+    until_version: Annotated[int, Meta(ge=0)] | None = None
+    # The last version of a call is always checkpointed and evaluated.
     checkpoint_every_steps: Annotated[int, Meta(ge=1)] = 1
+    evaluate_every_steps: Annotated[int, Meta(ge=1)] = 10
     # Seeds the initial weights and the warm start.
     seed: Annotated[int, Meta(ge=0)] = 0
-    batch_samples: Annotated[int, Meta(ge=2, le=2048)] = 256
-    learning_rate: Annotated[float, Meta(gt=0, le=1)] = 3e-4
-    # The first and the last version of a call are always evaluated.
-    evaluate_every_steps: Annotated[int, Meta(ge=1)] = 5
-    # Send samples that the seeded screen flags to exact re-execution before training on them.
-    screen: bool = True
+    learning_rate: Annotated[float, Meta(gt=0, le=1)] = 5e-4
+    # Share of honest samples that the seeded screen may send to re-execution. 0 turns it off.
+    screen_rate: Annotated[float, Meta(ge=0, le=1)] = 0.02

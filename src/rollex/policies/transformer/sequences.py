@@ -55,6 +55,11 @@ class SequenceBatch:
         """Return token IDs [batch, step]."""
         return self.token_ids[self._index_steps(0, MAX_SEQUENCE_LENGTH)]
 
+    def index_completions(self) -> tuple[IndexArray, IndexArray]:
+        """Return the row and the position of every completion token, row after row."""
+        rows, steps = np.nonzero(np.arange(self.step_count) < self.completion_lengths[:, None])
+        return rows, self.prompt_lengths[rows] + steps
+
     def select_steps(self, outputs: FloatArray) -> FloatArray:
         """Turn `outputs` [batch, position, ...] into the predictions [batch, step, ...]."""
         return outputs[self._index_steps(-1, outputs.shape[1])]

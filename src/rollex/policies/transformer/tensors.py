@@ -9,12 +9,14 @@ from numpy.typing import NDArray
 from safetensors import SafetensorError
 
 from rollex.policies.transformer.network import TENSOR_SHAPES
+from rollex.protocol.blobs import compute_digest
 from rollex.protocol.errors import CorruptDataError
 from rollex.protocol.manifests import Weights
 
 
-def encode_tensors(tensors: Mapping[str, NDArray[np.int8]]) -> bytes:
-    return safetensors.numpy.save(dict(tensors))
+def build_weights(tensors: Mapping[str, NDArray[np.int8]], version: int = 0) -> Weights:
+    data = safetensors.numpy.save(dict(tensors))
+    return Weights(version, compute_digest(data), data)
 
 
 def decode_tensors(data: bytes) -> dict[str, NDArray[np.int8]]:
@@ -40,5 +42,4 @@ def build_fixed_weights(divisor: int = 8) -> Weights:
     for name, (row_count, column_count) in TENSOR_SHAPES.items():
         values = np.frombuffer(blake3(name.encode()).digest(row_count * column_count), np.int8)
         tensors[name] = (values // divisor).reshape(row_count, column_count)
-    data = encode_tensors(tensors)
-    return Weights(0, blake3(data).digest(), data)
+    return build_weights(tensors)

@@ -1,0 +1,98 @@
+"""The built-in learner's main loop. It uses only the public `LearnerClient`."""
+
+import asyncio
+import logging
+import math
+from functools import partial
+
+from rollex.environments import load_environment
+from rollex.environments.generated import GeneratedEnvironment
+from rollex.learner.batches import TrainerState, TrainingSample
+from rollex.learner.checkpoints import decode_checkpoint, encode_checkpoint
+from rollex.learner.client import LearnerClient
+from rollex.learner.evaluation import Evaluator
+from rollex.learner.options import LearnerOptions
+from rollex.learner.screen import SeededScreen
+from rollex.learner.trainer import Trainer
+from rollex.learner.warm_start import run_warm_start
+from rollex.protocol.errors import RollexError
+from rollex.protocol.settings import RunSettings
+
+logger = logging.getLogger(__name__)
+
+
+async def run_learner(client: LearnerClient, options: LearnerOptions) -> None:
+    """Create or resume the run, and train until `options` says to stop or the task is cancelled."""
+    sampling = client.settings.sampling
+    environment = _load_trainable_environment(client.settings)
+    evaluator = Evaluator(environment, environment.load_held_out_problems(), sampling)
+
+    def create_initial_state() -> TrainerState:
+        optimizer = run_warm_start(environment, sampling, options.seed)
+        trainer = Trainer(optimizer, sampling, options.learning_rate)
+        return _export_state(trainer, {}, evaluator, has_checkpoint=True)
+
+    resume = await client.open_session(create_initial_state)
+    if not isinstance(resume.checkpoint, bytes):
+        raise RollexError(f"another trainer wrote this run's checkpoint, {resume.checkpoint.uri}")
+    trainer = Trainer(decode_checkpoint(resume.checkpoint), sampling, options.learning_rate)
+    await client.confirm_weights(trainer.weights.buffer[:])
+    logger.info("resuming at version %d of %d", resume.version, resume.latest_version)
+
+    screen = SeededScreen(trainer.measure_deviations, options.screen_rate)
+    last_version = _compute_last_version(options, resume.latest_version)
+    while client.step < last_version:
+        samples = await _collect_samples(client, screen if options.screen_rate else None)
+        metrics = await asyncio.to_thread(trainer.train_step, samples)
+        version = client.step + 1
+        is_last, is_new = version == last_version, not client.is_replaying
+        is_evaluated = is_new and (is_last or version % options.evaluate_every_steps == 0)
+        state = await asyncio.to_thread(
+            _export_state,
+            trainer,
+            metrics,
+            evaluator if is_evaluated else None,
+            has_checkpoint=is_new and (is_last or version % options.checkpoint_every_steps == 0),
+        )
+        await client.publish_version(state)
+        logger.info("version %d from %d samples: %s", version, len(samples), state.metrics)
+
+
+def _load_trainable_environment(settings: RunSettings) -> GeneratedEnvironment:
+    environment = load_environment(settings.environment)
+    if settings.policy.name != "transformer" or not isinstance(environment, GeneratedEnvironment):
+        raise RollexError(
+            f"run.policy is {settings.policy.name!r} and run.environment is "
+            f"{settings.environment.name!r}, but the built-in learner trains only 'transformer', "
+            "on 'arithmetic', 'stack' or another GeneratedEnvironment; "
+            "connect your own trainer with LearnerClient"
+        )
+    return environment
+
+
+def _compute_last_version(options: LearnerOptions, latest_version: int) -> float:
+    return min(
+        math.inf if options.steps is None else latest_version + options.steps,
+        math.inf if options.until_version is None else options.until_version,
+    )
+
+
+async def _collect_samples(
+    client: LearnerClient, screen: SeededScreen | None
+) -> list[TrainingSample]:
+    select_suspects = partial(screen.select_suspects, step=client.step) if screen else None
+    batches = [batch async for batch in client.stream_batches(select_suspects)]
+    return [sample for batch in batches for sample in batch.samples]
+
+
+def _export_state(
+    trainer: Trainer,
+    metrics: dict[str, float],
+    evaluator: Evaluator | None,
+    *,
+    has_checkpoint: bool,
+) -> TrainerState:
+    if evaluator is not None:
+        metrics = {**metrics, "accuracy": evaluator.measure_accuracy(trainer.weights)}
+    checkpoint = encode_checkpoint(trainer.optimizer) if has_checkpoint else None
+    return TrainerState(trainer.weights.buffer[:], checkpoint, metrics)
