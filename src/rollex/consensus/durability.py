@@ -1,0 +1,73 @@
+"""What a node writes to its disk, and what a sequence of such writes adds up to."""
+
+from msgspec import Struct, field
+
+from rollex.consensus.log import Entry, Snapshot
+
+
+class Record(Struct, frozen=True, array_like=True):
+    """One atomic update: `entries` replace the log from `first_index` on."""
+
+    term: int
+    voted_for: int | None
+    snapshot: Snapshot
+    first_index: int
+    entries: list[Entry]
+
+
+class Write(Struct, frozen=True):
+    """Asks the host to make `record` durable, and then to call `Node.confirm_write`."""
+
+    record: Record
+    # The content of `record.snapshot` if it came from a peer. It must be durable before `record`.
+    snapshot_chunks: list[bytes] | None
+    # False during recovery. If True, the marker is updated after the fsync.
+    is_disk_current: bool
+
+
+class Marker(Struct, frozen=True, array_like=True):
+    """Names one record. `disk_id` is drawn at each start, so no two records share a name."""
+
+    disk_id: int
+    write_count: int
+
+
+class DurableState(Struct):
+    """`entries` follow `snapshot`. `is_current` means that no confirmed write is missing."""
+
+    term: int = 0
+    voted_for: int | None = None
+    snapshot: Snapshot = Snapshot()
+    entries: list[Entry] = field(default_factory=list)
+    is_current: bool = False
+
+
+class Replay:
+    """Rebuilds the state from the readable records of a disk, oldest first."""
+
+    def __init__(self, marker: Marker | None) -> None:
+        self.write_count = 0
+        self._marker = marker
+        self._has_marked_record = False
+        self._last_record = Record(0, None, Snapshot(), 1, [])
+        self._first_index = 1
+        self._entries: list[Entry] = []
+
+    def add_record(self, name: Marker, record: Record) -> None:
+        kept_count = record.first_index - self._first_index
+        if name.write_count != self.write_count + 1 or not 0 <= kept_count <= len(self._entries):
+            # The earlier entries are replaced, or a record that may have replaced them is missing.
+            self._first_index, kept_count = record.first_index, 0
+        self._entries[kept_count:] = record.entries
+        self._last_record = record
+        self.write_count = name.write_count
+        self._has_marked_record |= name == self._marker
+
+    def build_state(self) -> DurableState:
+        record = self._last_record
+        state = DurableState(record.term, record.voted_for, record.snapshot)
+        covered_count = record.snapshot.index + 1 - self._first_index
+        if covered_count >= 0:
+            state.entries = self._entries[covered_count:]
+            state.is_current = self._has_marked_record
+        return state

@@ -1,0 +1,129 @@
+"""One term of leadership: commitment, ledger time, read rounds and leadership transfer."""
+
+from rollex.consensus.log import Entry
+from rollex.consensus.messages import AppendReply, TransferLeadership
+from rollex.consensus.progress import Progress
+from rollex.consensus.state import State
+
+
+class Leader:
+    def __init__(self, state: State) -> None:
+        self._state = state
+        self._followers = {index: Progress(state, index) for index in state.config.peer_indexes}
+        self._first_index = state.log.last_index + 1
+        self._stamped_at_ms = state.now_ms
+        self._read_round = 0
+        self._is_read_round_open = False
+        # An index that a follower had fsynced before this node, and when that became known.
+        self._disk_lag: tuple[int, int] | None = None
+        self._slow_since_ms: int | None = None
+        # The chosen successor, and when the transfer is abandoned.
+        self._transfer: tuple[Progress, int] | None = None
+        self._is_transfer_sent = False
+        self.propose(b"")
+
+    @property
+    def has_committed(self) -> bool:
+        """Whether `commit_index` covers everything that earlier leaders committed."""
+        return self._state.commit_index >= self._first_index
+
+    @property
+    def is_transferring(self) -> bool:
+        return self._transfer is not None
+
+    @property
+    def can_propose(self) -> bool:
+        state = self._state
+        uncommitted_bytes = state.log.count_bytes(state.commit_index, state.log.last_index)
+        return self._transfer is None and uncommitted_bytes < state.config.max_uncommitted_bytes
+
+    @property
+    def has_quorum(self) -> bool:
+        heard_at_ms = self._select_quorum_value([f.heard_at_ms for f in self._followers.values()])
+        return self._state.now_ms - heard_at_ms < self._state.config.quorum_timeout_ms
+
+    @property
+    def is_sending_snapshot(self) -> bool:
+        return any(follower.needs_snapshot for follower in self._followers.values())
+
+    @property
+    def confirmed_read_round(self) -> int:
+        """Reads of this round or an earlier one may run once `commit_index` is applied."""
+        if not self.has_committed:
+            return 0
+        return self._select_quorum_value([f.read_round for f in self._followers.values()])
+
+    def propose(self, command: bytes) -> int:
+        """Append `command`, stamped with ledger time, and return its index."""
+        state, log = self._state, self._state.log
+        last_time_ms = log.get_entry(log.last_index).time_ms
+        max_time_ms = log.get_entry(state.commit_index).time_ms + state.config.max_uncommitted_ms
+        time_ms = min(last_time_ms + state.now_ms - self._stamped_at_ms, max_time_ms)
+        self._stamped_at_ms = state.now_ms
+        log.append_entries([Entry(state.term, max(time_ms, last_time_ms), command)])
+        return log.last_index
+
+    def request_read(self) -> int:
+        """Return a round whose heartbeats are all sent after this call."""
+        if not self._is_read_round_open:
+            self._read_round += 1
+            self._is_read_round_open = True
+        return self._read_round
+
+    def handle_reply(self, reply: AppendReply) -> None:
+        self._followers[reply.sender].handle_reply(reply)
+        self.advance_commit_index()
+
+    def advance_commit_index(self) -> None:
+        state = self._state
+        follower_index = self._select_quorum_value(
+            [follower.quorum_index for follower in self._followers.values()]
+        )
+        index = min(follower_index, state.durable_index)
+        # Counting copies commits only entries of the current term (Raft, section 5.4.2).
+        if index >= self._first_index and index > state.commit_index:
+            state.commit_index = index
+        self._measure_disk_lag(follower_index)
+
+    def send_messages(self) -> None:
+        state = self._state
+        self._is_read_round_open = False
+        for follower in self._followers.values():
+            follower.send_messages(self._read_round)
+        if self._transfer is not None and not self._is_transfer_sent:
+            successor = self._transfer[0]
+            if successor.match_index == state.log.last_index:
+                state.send(successor.peer_index, TransferLeadership(state.node_index, state.term))
+                self._is_transfer_sent = True
+
+    def check_disk(self) -> None:
+        """Begin a transfer if this node's disk has been delaying commits; abandon a late one."""
+        now_ms, config = self._state.now_ms, self._state.config
+        if self._transfer is not None:
+            if now_ms >= self._transfer[1]:
+                self._transfer = self._slow_since_ms = None
+        elif self._disk_lag is not None and now_ms - self._disk_lag[1] > config.slow_disk_lag_ms:
+            if self._slow_since_ms is None:
+                self._slow_since_ms = now_ms
+            elif now_ms - self._slow_since_ms >= config.slow_disk_timeout_ms:
+                successor = max(self._followers.values(), key=lambda f: f.quorum_index)
+                self._transfer = (successor, now_ms + config.election_timeout_ms)
+                self._is_transfer_sent = False
+
+    def _measure_disk_lag(self, follower_index: int) -> None:
+        state = self._state
+        if self._disk_lag is not None:
+            index, since_ms = self._disk_lag
+            if state.durable_index < index:
+                return
+            if state.now_ms - since_ms <= state.config.slow_disk_lag_ms:
+                self._slow_since_ms = None
+            self._disk_lag = None
+        if follower_index > state.durable_index:
+            self._disk_lag = (follower_index, state.now_ms)
+        elif follower_index < state.durable_index:
+            self._slow_since_ms = None
+
+    def _select_quorum_value(self, follower_values: list[int]) -> int:
+        """Return the greatest value reached by enough followers for a quorum with this node."""
+        return sorted(follower_values)[1 - self._state.config.quorum_size]

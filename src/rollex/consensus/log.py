@@ -1,0 +1,108 @@
+"""The in-memory log: the entries after the last snapshot, and some before it."""
+
+from bisect import bisect_left, bisect_right
+from operator import attrgetter
+from typing import NamedTuple
+
+from msgspec import Struct
+
+# The approximate memory of an entry apart from its command.
+ENTRY_OVERHEAD_BYTES = 128
+
+
+class Entry(Struct, frozen=True, array_like=True, gc=False):
+    """`command` is opaque here. It is empty in the entry with which a leader begins its term."""
+
+    term: int
+    time_ms: int
+    command: bytes
+
+
+class Position(NamedTuple):
+    """Identifies an entry. Of two logs, the one that ends at the greater position is newer."""
+
+    term: int
+    log_index: int
+
+
+class Snapshot(Struct, frozen=True, array_like=True, gc=False):
+    """Describes the state after the entry at `index`, encoded in `chunk_count` chunks."""
+
+    index: int = 0
+    term: int = 0
+    time_ms: int = 0
+    chunk_count: int = 0
+
+
+class Log:
+    """Holds the indexes from `base_index + 1` to `last_index`; `base_index <= snapshot.index`."""
+
+    def __init__(self, snapshot: Snapshot, entries: list[Entry]) -> None:
+        self.reset_to_snapshot(snapshot)
+        self.append_entries(entries)
+
+    def reset_to_snapshot(self, snapshot: Snapshot) -> None:
+        self.snapshot = snapshot
+        self.base_index = self.last_index = snapshot.index
+        # The first element stands for the entry at `base_index`, whose command is not needed.
+        self._entries = [Entry(snapshot.term, snapshot.time_ms, b"")]
+        # The running total of entry sizes, parallel to `_entries`.
+        self._end_offsets = [0]
+
+    @property
+    def last_position(self) -> Position:
+        return Position(self._entries[-1].term, self.last_index)
+
+    def get_entry(self, index: int) -> Entry:
+        if index < self.base_index:
+            raise IndexError(f"index {index} is before base_index {self.base_index}")
+        return self._entries[index - self.base_index]
+
+    def get_position(self, index: int) -> Position:
+        return Position(self.get_entry(index).term, index)
+
+    def has_position(self, position: Position) -> bool:
+        term, index = position
+        return self.base_index <= index <= self.last_index and self.get_entry(index).term == term
+
+    def get_entries(self, first_index: int, max_bytes: int | None = None) -> list[Entry]:
+        """Return the entries from `first_index` on, up to the one that reaches `max_bytes`."""
+        start = first_index - self.base_index
+        if max_bytes is None:
+            return self._entries[start:]
+        end = bisect_left(self._end_offsets, self._end_offsets[start - 1] + max_bytes, start)
+        return self._entries[start : end + 1]
+
+    def count_bytes(self, after_index: int, last_index: int) -> int:
+        offsets, base_index = self._end_offsets, self.base_index
+        return offsets[last_index - base_index] - offsets[after_index - base_index]
+
+    def find_possible_match(self, position: Position) -> int:
+        """Return the last index at which this log can match a log that contains `position`.
+
+        Terms never decrease along a log. The result is below `base_index` if no index qualifies.
+        """
+        entry_count = bisect_right(self._entries, position.term, key=attrgetter("term"))
+        return min(position.log_index, self.base_index + entry_count - 1)
+
+    def append_entries(self, entries: list[Entry]) -> None:
+        offset = self._end_offsets[-1]
+        for entry in entries:
+            offset += len(entry.command) + ENTRY_OVERHEAD_BYTES
+            self._end_offsets.append(offset)
+        self._entries += entries
+        self.last_index += len(entries)
+
+    def truncate_after(self, index: int) -> None:
+        del self._entries[index - self.base_index + 1 :]
+        del self._end_offsets[index - self.base_index + 1 :]
+        self.last_index = index
+
+    def compact(self, snapshot: Snapshot, trailing_bytes: int) -> None:
+        """Drop the entries that `snapshot` covers, except for the last `trailing_bytes`."""
+        end_offset = self._end_offsets[snapshot.index - self.base_index]
+        dropped_count = bisect_left(self._end_offsets, end_offset - trailing_bytes)
+        del self._entries[:dropped_count]
+        del self._end_offsets[:dropped_count]
+        self.base_index += dropped_count
+        self.snapshot = snapshot

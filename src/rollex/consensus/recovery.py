@@ -1,0 +1,132 @@
+"""Recovery of a node whose disk may be older than what the node has confirmed to others.
+
+Every vote that the node gave is in a term that some peer has reached, and every entry that it
+helped to commit is in the newest log among its peers and itself. So it may vote again once it has
+heard from all peers, has adopted their highest term as already voted in, and has a log at least as
+new as any of theirs was. It takes that log from a leader if there is one, or else fetches it.
+"""
+
+from rollex.consensus.log import Position
+from rollex.consensus.messages import Append, Fetch, FetchReply, Probe, ProbeReply
+from rollex.consensus.state import State
+
+
+def answer_probe(state: State, probe: Probe, *, is_leader: bool) -> None:
+    position = state.log.last_position
+    reply = ProbeReply(state.node_index, state.term, probe.incarnation, position, is_leader)
+    state.send(probe.sender, reply)
+
+
+def answer_fetch(state: State, fetch: Fetch) -> None:
+    # A log below the target may lack committed entries, and must not overwrite the requester's.
+    if state.log.last_position < fetch.target:
+        return
+    index = state.log.find_possible_match(fetch.hint)
+    part = (
+        state.build_append(index, state.config.max_append_bytes)
+        if index >= state.log.base_index
+        else state.build_chunk(fetch.snapshot_index, fetch.chunk_count)
+    )
+    state.send(fetch.sender, FetchReply(state.node_index, state.term, fetch.incarnation, part))
+
+
+class Recovery:
+    def __init__(self, state: State) -> None:
+        # The position that the log must reach. It is None until the peers have answered.
+        self.target: Position | None = None
+        # Set by the host when the node's blob store holds what the committed log refers to.
+        self.is_store_current = False
+        self._state = state
+        self._peer_positions: dict[int, Position] = {}
+        self._is_disk_trusted = False
+        self._next_probe_at_ms = 0
+        self._last_fetch: Fetch | None = None
+        self._commit_index = state.commit_index
+        self._leader_active_at_ms: int | None = None
+
+    @property
+    def silent_peer_indexes(self) -> list[int]:
+        return [i for i in self._state.config.peer_indexes if i not in self._peer_positions]
+
+    @property
+    def is_log_current(self) -> bool:
+        return self.target is not None and self._state.log.last_position >= self.target
+
+    @property
+    def is_complete(self) -> bool:
+        """The store delays completion only while the other nodes commit without this one."""
+        if not self.is_log_current:
+            return False
+        if self.is_store_current or self._is_disk_trusted or self._leader_active_at_ms is None:
+            return True
+        idle_ms = self._state.now_ms - self._leader_active_at_ms
+        return idle_ms >= self._state.config.election_timeout_ms
+
+    def trust_disk(self) -> None:
+        """Settle for the replies of a quorum, which is safe unless one of its disks is old."""
+        self._is_disk_trusted = True
+        self._update_target()
+
+    def observe_leader(self) -> None:
+        """Call after each message from a leader."""
+        state = self._state
+        self._next_probe_at_ms = state.now_ms + state.config.election_timeout_ms
+        if state.commit_index > self._commit_index or self._leader_active_at_ms is None:
+            self._commit_index, self._leader_active_at_ms = state.commit_index, state.now_ms
+
+    def send_probes(self) -> None:
+        """Probe at the start, and again whenever neither a leader nor a fetch makes progress."""
+        state = self._state
+        if state.now_ms >= self._next_probe_at_ms:
+            self._next_probe_at_ms = state.now_ms + state.config.retry_interval_ms
+            self._last_fetch = None
+            for peer_index in state.config.peer_indexes:
+                state.send(peer_index, Probe(state.node_index, state.term, state.incarnation))
+
+    def handle_probe_reply(self, reply: ProbeReply) -> None:
+        self._peer_positions[reply.sender] = reply.last_position
+        if reply.is_leader and self._leader_active_at_ms is None:
+            self._leader_active_at_ms = self._state.now_ms
+        self._update_target()
+        self._send_fetch(self._state.log.last_position)
+
+    def handle_fetch_reply(self, reply: FetchReply) -> None:
+        state, part = self._state, reply.part
+        if self.is_log_current:
+            return
+        if not isinstance(part, Append):
+            state.accept_chunk(part)
+        elif self._contradicts_committed_entry(part):
+            return
+        elif (match_index := state.accept_append(part)) is None:
+            self._send_fetch(state.find_conflict_hint(part.previous))
+            return
+        else:
+            state.commit_index = max(state.commit_index, min(part.commit_index, match_index))
+        self._send_fetch(state.log.last_position)
+
+    def _send_fetch(self, hint: Position) -> None:
+        state = self._state
+        if self.target is None or self.is_log_current:
+            return
+        progress = state.get_snapshot_progress()
+        fetch = Fetch(state.node_index, state.term, state.incarnation, self.target, hint, *progress)
+        # Without this check, each duplicate reply would start another chain of fetches.
+        if fetch != self._last_fetch:
+            self._last_fetch = fetch
+            self._next_probe_at_ms = state.now_ms + state.config.retry_interval_ms
+            state.send(max(self._peer_positions, key=self._peer_positions.__getitem__), fetch)
+
+    def _update_target(self) -> None:
+        config = self._state.config
+        required_count = config.quorum_size if self._is_disk_trusted else config.node_count
+        if len(self._peer_positions) + 1 >= required_count:
+            self.target = max(self._peer_positions.values())
+
+    def _contradicts_committed_entry(self, append: Append) -> bool:
+        """The source's log may predate entries that this node has since had from a leader."""
+        state, previous_index = self._state, append.previous.log_index
+        index = min(state.commit_index, previous_index + len(append.entries))
+        if index <= max(previous_index, state.log.base_index - 1):
+            return False
+        return append.entries[index - previous_index - 1].term != state.log.get_entry(index).term

@@ -1,0 +1,152 @@
+"""The state that every role shares, and the tracking of which part of it is durable."""
+
+from rollex.consensus.config import Config
+from rollex.consensus.durability import DurableState, Record, Write
+from rollex.consensus.log import Log, Position, Snapshot
+from rollex.consensus.messages import Append, Message, SnapshotChunk
+
+
+class InconsistentLogError(Exception):
+    """A leader contradicts a committed entry, which only an old but trusted disk can cause."""
+
+
+class State:
+    def __init__(self, config: Config, durable: DurableState, incarnation: int) -> None:
+        self.config = config
+        self.node_index = config.node_index
+        self.incarnation = incarnation
+        self.now_ms = 0
+        self.term = durable.term
+        self.voted_for = durable.voted_for
+        self.is_voter = durable.is_current
+        self.log = Log(durable.snapshot, durable.entries)
+        self.commit_index = durable.snapshot.index
+        # What was read at the start may be in the page cache only, until the first write is done.
+        self.durable_index = 0
+        self.outbox: list[tuple[int, Message]] = []
+
+        # The log up to this index is in a write that has begun.
+        self._written_index = self.log.last_index
+        self._needs_write = True
+        self.is_writing = False
+        # What `durable_index` becomes when the current write is confirmed.
+        self._pending_durable_index = 0
+        self._messages_after_current_write: list[tuple[int, Message]] = []
+        self._messages_after_next_write: list[tuple[int, Message]] = []
+        self._unwritten_chunks: list[bytes] | None = None
+        self._partial_snapshot: tuple[int, Snapshot] | None = None
+        self._partial_chunks: list[bytes] = []
+
+    def set_term(self, term: int, voted_for: int | None) -> None:
+        self.term, self.voted_for = term, voted_for
+        self._needs_write = True
+        # Votes of an earlier term are useless, and would pile up behind a stalled disk.
+        self._messages_after_next_write.clear()
+
+    def become_voter(self) -> None:
+        self.is_voter = True
+        self._needs_write = True
+
+    def send(self, peer_index: int, message: Message) -> None:
+        self.outbox.append((peer_index, message))
+
+    def send_when_durable(self, peer_index: int, message: Message) -> None:
+        """Send `message` once the current term, vote and log are fsynced."""
+        self._needs_write = True
+        self._messages_after_next_write.append((peer_index, message))
+
+    def take_write(self) -> Write | None:
+        log = self.log
+        if self.is_writing or not (self._needs_write or self._written_index < log.last_index):
+            return None
+        first_index = max(self._written_index, log.snapshot.index) + 1
+        entries = log.get_entries(first_index)
+        record = Record(self.term, self.voted_for, log.snapshot, first_index, entries)
+        write = Write(record, self._unwritten_chunks, self.is_voter)
+        self._written_index = self._pending_durable_index = log.last_index
+        self._messages_after_current_write = self._messages_after_next_write
+        self._messages_after_next_write = []
+        self._unwritten_chunks = None
+        self._needs_write, self.is_writing = False, True
+        return write
+
+    def confirm_write(self) -> None:
+        self.is_writing = False
+        self.durable_index = self._pending_durable_index
+        self.outbox += self._messages_after_current_write
+
+    def compact_log(self, snapshot: Snapshot) -> None:
+        if snapshot.index > self.log.snapshot.index:
+            self.log.compact(snapshot, self.config.trailing_log_bytes)
+            self._needs_write = True
+
+    def build_append(self, previous_index: int, max_bytes: int, read_round: int = 0) -> Append:
+        entries = self.log.get_entries(previous_index + 1, max_bytes) if max_bytes else []
+        previous = self.log.get_position(previous_index)
+        return Append(self.node_index, self.term, previous, entries, self.commit_index, read_round)
+
+    def build_chunk(self, snapshot_index: int, chunk_count: int) -> SnapshotChunk:
+        """Return the next chunk for a peer that has `chunk_count` chunks of `snapshot_index`."""
+        snapshot = self.log.snapshot
+        is_resumable = snapshot_index == snapshot.index and chunk_count < snapshot.chunk_count
+        chunk_index = chunk_count if is_resumable else 0
+        return SnapshotChunk(self.node_index, self.term, snapshot, chunk_index)
+
+    def find_conflict_hint(self, position: Position) -> Position:
+        return self.log.get_position(max(self.log.find_possible_match(position), self.commit_index))
+
+    def accept_append(self, append: Append) -> int | None:
+        """Return the index up to which the log now equals the sender's, or None if unknown."""
+        log, entries, index = self.log, append.entries, append.previous.log_index
+        if index < log.base_index:
+            # Compacted entries are committed, so they need no comparison.
+            entries, index = entries[log.base_index - index :], log.base_index
+        elif not log.has_position(append.previous):
+            return None
+        match_index = index + len(entries)
+        for offset, entry in enumerate(entries):
+            if not log.has_position(Position(entry.term, index + offset + 1)):
+                self._truncate_after(index + offset)
+                log.append_entries(entries[offset:])
+                break
+        return match_index
+
+    def accept_chunk(self, chunk: SnapshotChunk) -> int | None:
+        """Like `accept_append`. The result is None until the snapshot is complete."""
+        snapshot = chunk.snapshot
+        position = Position(snapshot.term, snapshot.index)
+        if snapshot.index <= self.commit_index or self.log.has_position(position):
+            return snapshot.index
+        # Two nodes may encode equal states differently, so their chunks must not be mixed.
+        if self._partial_snapshot != (chunk.sender, snapshot):
+            self._partial_snapshot, self._partial_chunks = (chunk.sender, snapshot), []
+        if chunk.chunk_index == len(self._partial_chunks):
+            self._partial_chunks.append(chunk.data)
+        if len(self._partial_chunks) < snapshot.chunk_count:
+            return None
+        self._truncate_after(self.commit_index)
+        self.log.reset_to_snapshot(snapshot)
+        self.commit_index = snapshot.index
+        self._unwritten_chunks = self._partial_chunks
+        self._needs_write = True
+        self.discard_partial_snapshot()
+        return snapshot.index
+
+    def get_snapshot_progress(self) -> tuple[int, int]:
+        """Return the index of the snapshot being received, and the count of its chunks so far."""
+        if self._partial_snapshot is None:
+            return 0, 0
+        return self._partial_snapshot[1].index, len(self._partial_chunks)
+
+    def discard_partial_snapshot(self) -> None:
+        self._partial_snapshot, self._partial_chunks = None, []
+
+    def _truncate_after(self, index: int) -> None:
+        if index < self.commit_index:
+            raise InconsistentLogError(
+                f"a peer replaces entry {index + 1}, but commit_index is {self.commit_index}"
+            )
+        self.log.truncate_after(index)
+        self._written_index = min(self._written_index, index)
+        self._pending_durable_index = min(self._pending_durable_index, index)
+        self.durable_index = min(self.durable_index, index)

@@ -1,0 +1,186 @@
+"""The client of the replicated state machine: finds the leader and retries until it answers."""
+
+import asyncio
+import functools
+import time
+from collections.abc import Sequence
+from typing import Any, TypeVar, cast
+
+import msgspec
+
+from rollex.ledger.replica_protocol import (
+    DONE,
+    MAX_HOLD_MS,
+    NOT_LEADER,
+    NOT_READY,
+    REQUEST_HEADER,
+    Method,
+    NodeStatus,
+)
+from rollex.protocol.commands import Command
+from rollex.protocol.decoding import decode_message
+from rollex.protocol.errors import RefusedError, UnavailableError
+from rollex.protocol.queries import Query
+from rollex.transport.backoff import Backoff
+from rollex.transport.client import RpcClient
+from rollex.transport.security import Security
+
+R = TypeVar("R")
+
+# A request is sent again after this time. The time doubles with each attempt, so that a leader
+# that is only slow is not flooded with duplicates.
+INITIAL_REPLY_TIMEOUT_S = 1.0
+MAX_REPLY_TIMEOUT_S = 8.0
+STATUS_TIMEOUT_S = 1.0
+SILENCE_TIMEOUT_S = 2.0
+INITIAL_POLL_INTERVAL_S = 0.01
+MAX_POLL_INTERVAL_S = 0.1
+
+
+@functools.cache
+def _get_decoder(result_type: Any) -> "msgspec.msgpack.Decoder[Any]":
+    return msgspec.msgpack.Decoder(result_type)
+
+
+class LedgerClient:
+    """Safe for concurrent calls. `addresses` lists the replicas in order of node index.
+
+    A call retries until `timeout_s` has passed, or for ever if that is None. It then raises
+    `UnavailableError`, and a command may or may not have taken effect. With `wait_s`, the leader
+    delays the request until it is ready or `wait_s` has passed; `timeout_s` includes that delay.
+    """
+
+    def __init__(self, addresses: Sequence[str], security: Security) -> None:
+        self._nodes = [
+            RpcClient(address, security, silence_timeout_s=SILENCE_TIMEOUT_S)
+            for address in addresses
+        ]
+        self._leader: RpcClient | None = None
+        self._previous_leader: RpcClient | None = None
+        self._search_lock = asyncio.Lock()
+        self._node_conditions = dict.fromkeys(addresses, "no reply")
+
+    async def submit(
+        self, command: Command[R], *, wait_s: float = 0, timeout_s: float | None = None
+    ) -> R:
+        """Commit and apply `command`, possibly more than once, and return its result."""
+        return cast(R, await self._call(Method.SUBMIT, command, wait_s, timeout_s))
+
+    async def query(
+        self, query: Query[R], *, wait_s: float = 0, timeout_s: float | None = None
+    ) -> R:
+        """Run `query` on a state that includes every command acknowledged before this call."""
+        return cast(R, await self._call(Method.QUERY, query, wait_s, timeout_s))
+
+    async def get_node_statuses(self) -> list[NodeStatus | None]:
+        """Ask every node once. A node that does not answer within a second gives None."""
+        return await self._call_every_node(Method.GET_NODE_STATUS)
+
+    async def trust_disks(self) -> list[NodeStatus | None]:
+        """Let every reachable recovering node finish without its unreachable peer.
+
+        If one of their disks is old, this loses what only the unreachable node still holds.
+        """
+        return await self._call_every_node(Method.TRUST_DISK)
+
+    async def close(self) -> None:
+        for node in self._nodes:
+            node.close()
+
+    async def _call(
+        self,
+        method: Method,
+        request: Command[Any] | Query[Any],
+        wait_s: float,
+        timeout_s: float | None,
+    ) -> object:
+        body = msgspec.msgpack.encode(request)
+        try:
+            async with asyncio.timeout(timeout_s):
+                result = await self._call_until_done(method, body, time.monotonic() + wait_s)
+        except TimeoutError:
+            conditions = "; ".join(map(": ".join, self._node_conditions.items()))
+            raise UnavailableError(
+                f"the ledger did not answer {type(request).__name__} within {timeout_s:g} s "
+                f"({conditions})"
+            ) from None
+        return decode_message(_get_decoder(request.result_type), result)
+
+    async def _call_until_done(self, method: Method, body: bytes, wait_until: float) -> memoryview:
+        reply_timeout_s = INITIAL_REPLY_TIMEOUT_S
+        backoff = Backoff(INITIAL_POLL_INTERVAL_S, MAX_POLL_INTERVAL_S)
+        while True:
+            leader = self._leader or await self._find_leader()
+            remaining_ms = max(0.0, (wait_until - time.monotonic()) * 1000)
+            hold_ms = int(min(remaining_ms, MAX_HOLD_MS))
+            header = REQUEST_HEADER.pack(hold_ms, remaining_ms <= MAX_HOLD_MS)
+            try:
+                async with asyncio.timeout(reply_timeout_s + hold_ms / 1000):
+                    reply = await leader.start_call(method, header, body)
+            except TimeoutError:
+                reply_timeout_s = min(2 * reply_timeout_s, MAX_REPLY_TIMEOUT_S)
+                self._forget_leader(leader)
+                continue
+            except UnavailableError:
+                reply = memoryview(NOT_LEADER)
+            outcome = bytes(reply[:1])
+            if outcome == DONE:
+                return reply[1:]
+            if outcome == NOT_LEADER:
+                self._forget_leader(leader)
+            if outcome != NOT_READY:
+                await backoff.sleep()
+
+    def _forget_leader(self, leader: RpcClient) -> None:
+        if self._leader is leader:
+            self._leader, self._previous_leader = None, leader
+
+    async def _find_leader(self) -> RpcClient:
+        async with self._search_lock:
+            if self._leader is None:
+                self._leader = await self._search_nodes()
+                if self._previous_leader and self._previous_leader is not self._leader:
+                    # Fails the calls that still wait there, which then come to the new leader.
+                    self._previous_leader.close()
+            return self._leader
+
+    async def _search_nodes(self) -> RpcClient:
+        """Return the first node that reports itself as the leader, which a paused one cannot."""
+        tasks = [asyncio.create_task(self._wait_until_leader(node)) for node in self._nodes]
+        refusal_count = 0
+        try:
+            for next_result in asyncio.as_completed(tasks):
+                result = await next_result
+                if isinstance(result, RpcClient):
+                    return result
+                refusal_count += 1
+                if 2 * refusal_count > len(tasks):
+                    raise result
+        finally:
+            for task in tasks:
+                task.cancel()
+        raise UnavailableError("no ledger address is configured")
+
+    async def _wait_until_leader(self, node: RpcClient) -> RpcClient | RefusedError:
+        backoff = Backoff(INITIAL_POLL_INTERVAL_S, MAX_POLL_INTERVAL_S)
+        while True:
+            try:
+                status = await self._request_status(node, Method.GET_NODE_STATUS)
+            except RefusedError as error:
+                return error
+            if status is not None and status.role == "leader":
+                return node
+            await backoff.sleep()
+
+    async def _call_every_node(self, method: Method) -> list[NodeStatus | None]:
+        return await asyncio.gather(*(self._request_status(node, method) for node in self._nodes))
+
+    async def _request_status(self, node: RpcClient, method: Method) -> NodeStatus | None:
+        try:
+            reply = await node.call(method, timeout_s=STATUS_TIMEOUT_S)
+        except UnavailableError:
+            self._node_conditions[node.address] = "no reply"
+            return None
+        status: NodeStatus = decode_message(_get_decoder(NodeStatus), reply)
+        self._node_conditions[node.address] = status.waiting_reason or status.role
+        return status

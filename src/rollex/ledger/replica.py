@@ -1,0 +1,292 @@
+"""The replica process: joins the Raft core to the network, the disk and the `Exchange`."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import random
+import struct
+import sys
+import time
+from collections.abc import Callable, Coroutine
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from rollex.consensus.config import Config
+from rollex.consensus.node import Node
+from rollex.ledger import replica_metrics as metrics
+from rollex.ledger.blob_feed import FEED_METHOD, BlobFeed, FeedRequest
+from rollex.ledger.replica_machine import Machine
+from rollex.ledger.replica_peers import Peers
+from rollex.ledger.replica_persistence import Persistence
+from rollex.ledger.replica_protocol import (
+    MAX_HOLD_MS,
+    MAX_REQUEST_BYTES,
+    NOT_LEADER,
+    REQUEST_HEADER,
+    Method,
+    NodeStatus,
+)
+from rollex.ledger.replica_requests import Call, LeaderRequests
+from rollex.ledger.replica_status import describe_role, describe_waiting_reason
+from rollex.protocol.commands import Command, Tick, decode_command
+from rollex.protocol.errors import Reason, RefusedError, RollexError
+from rollex.protocol.queries import Query, decode_query
+from rollex.storage.disk import Disk
+from rollex.storage.replica_storage import ReplicaStorage
+from rollex.transport.security import Security
+from rollex.transport.server import Handler, Request, RpcServer
+
+NODE_COUNT = 3
+TIMER_INTERVAL_S = 0.02
+TICK_INTERVAL_MS = 100
+# The log thread needs the interpreter lock after each system call. With the default of 5 ms, a
+# busy event loop would add that much to every fsync several times over.
+THREAD_SWITCH_INTERVAL_S = 0.0005
+
+LeaderTask = Callable[[], Coroutine[Any, Any, None]]
+
+_TICK = msgspec.msgpack.encode(Tick())
+_feed_decoder = msgspec.msgpack.Decoder(FeedRequest)
+_logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class ReplicaOptions:
+    node_index: int
+    directory: Path
+    # Memory-backed, and outside `directory`.
+    marker_directory: Path
+    listen_address: str
+    # In order of node index, as this node dials them. Its own entry is not used.
+    replica_addresses: list[str]
+    security: Security
+    # The log grows to this size, or to half the snapshot's if that is more, between snapshots.
+    min_snapshot_interval_bytes: int = 32 * 2**20
+
+    def __post_init__(self) -> None:
+        if len(self.replica_addresses) != NODE_COUNT or not 0 <= self.node_index < NODE_COUNT:
+            raise RollexError(
+                f"expected {NODE_COUNT} replica_addresses and a node_index below that; got "
+                f"{len(self.replica_addresses)} addresses and node_index {self.node_index}"
+            )
+
+    @property
+    def marker_path(self) -> Path:
+        return self.marker_directory / f"{self.security.cluster_id.hex()}-{self.node_index}.marker"
+
+
+async def run_replica(
+    options: ReplicaOptions, disk: Disk | None = None, leader_task: LeaderTask | None = None
+) -> None:
+    """Serve until cancelled. `leader_task` runs whenever, and only while, this node leads."""
+    sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
+    storage = ReplicaStorage(
+        options.directory, options.marker_path, options.security.cluster_id, disk or Disk()
+    )
+    with contextlib.closing(storage):
+        await _Replica(options, storage, leader_task).run()
+
+
+def _get_time_ms() -> int:
+    return time.monotonic_ns() // 1_000_000
+
+
+class _Replica:
+    """Handlers only feed the core. `_process_effects` then acts once for all that they did."""
+
+    def __init__(
+        self, options: ReplicaOptions, storage: ReplicaStorage, leader_task: LeaderTask | None
+    ) -> None:
+        self._options = options
+        self._started_at = time.monotonic()
+        self._machine = Machine()
+        durable, chunks = storage.load_state()
+        if chunks:
+            self._machine.restore_snapshot(durable.snapshot, chunks)
+        config = Config(options.node_index, NODE_COUNT)
+        self._node = Node(config, durable, random.SystemRandom(), _get_time_ms())
+        self._has_work = asyncio.Event()
+        self._persistence = Persistence(
+            self._node,
+            self._machine,
+            storage,
+            options.min_snapshot_interval_bytes,
+            self._has_work.set,
+        )
+        self._peers = Peers(
+            config, options.replica_addresses, options.security, self._node.report_disconnect
+        )
+        self._feed = BlobFeed(options.node_index, random.getrandbits(62))
+        self._is_repair_check_started = False
+        self._requests: LeaderRequests | None = None
+        self._create_leader_coroutine = leader_task
+        self._leader_task: asyncio.Task[None] | None = None
+        self._next_tick_at_ms = 0
+        self._logged_condition = ""
+
+    async def run(self) -> None:
+        handlers: dict[int, Handler] = {
+            Method.SUBMIT: lambda request: self._handle_call(request, decode_command),
+            Method.QUERY: lambda request: self._handle_call(request, decode_query),
+            Method.GET_NODE_STATUS: self._handle_get_status,
+            Method.TRUST_DISK: self._handle_trust_disk,
+            Method.PEER_MESSAGE: self._handle_peer_message,
+            FEED_METHOD: self._handle_feed,
+        }
+        security = self._options.security
+        server = RpcServer(security, handlers, on_disconnect=self._peers.handle_disconnect)
+        await server.listen(self._options.listen_address)
+        try:
+            async with asyncio.TaskGroup() as self._tasks:
+                self._tasks.create_task(self._persistence.run_writes())
+                self._tasks.create_task(self._persistence.run_snapshots())
+                self._tasks.create_task(self._run_timers())
+                self._tasks.create_task(self._run_effects())
+        finally:
+            server.close()
+            self._peers.close()
+            self._persistence.close()
+
+    def _handle_call(
+        self, request: Request, decode: Callable[[bytes], Command[Any] | Query[Any]]
+    ) -> None:
+        if len(request.body) > MAX_REQUEST_BYTES:
+            detail = f"request has {len(request.body)} bytes; the limit is {MAX_REQUEST_BYTES}"
+            raise RefusedError(Reason.OVERSIZED, detail)
+        try:
+            hold_ms, is_final = REQUEST_HEADER.unpack_from(request.body)
+        except struct.error as error:
+            raise RefusedError(Reason.MALFORMED, f"request header: {error}") from error
+        self._follow_leadership()
+        if self._requests is None:
+            request.reply(NOT_LEADER)
+            return
+        # Decoding here keeps a malformed command out of the log.
+        body, now_ms = bytes(request.body[REQUEST_HEADER.size :]), _get_time_ms()
+        call = Call(request, decode(body), body, now_ms + min(hold_ms, MAX_HOLD_MS), is_final)
+        self._requests.add_call(call, self._machine.exchange, now_ms)
+        self._has_work.set()
+
+    def _handle_peer_message(self, request: Request) -> None:
+        message = self._peers.receive_message(request)
+        self._node.receive(message)
+        self._has_work.set()
+
+    def _handle_get_status(self, request: Request) -> None:
+        request.reply(msgspec.msgpack.encode(self._build_status()))
+
+    def _handle_trust_disk(self, request: Request) -> None:
+        if self._node.recovery is not None:
+            _logger.warning("the operator allows recovery without an unreachable peer")
+            self._node.recovery.trust_disk()
+        self._handle_get_status(request)
+
+    def _handle_feed(self, request: Request) -> None:
+        exchange, feed_request = self._machine.exchange, _feed_decoder.decode(request.body)
+        update = self._feed.create_update(feed_request, exchange.blobs, exchange.time_ms)
+        request.reply(msgspec.msgpack.encode(update))
+
+    async def _run_effects(self) -> None:
+        while True:
+            await self._has_work.wait()
+            self._has_work.clear()
+            self._process_effects()
+            # Lets the event loop read its sockets even if there is more work at once.
+            if self._has_work.is_set():
+                await asyncio.sleep(0)
+
+    def _process_effects(self) -> None:
+        node, machine, now_ms = self._node, self._machine, _get_time_ms()
+        node.advance_time(now_ms)
+        self._follow_leadership()
+        requests = self._requests
+        if requests is not None:
+            self._propose_commands(requests, now_ms)
+        # Replication and the fsync start first, so that both overlap with applying.
+        for peer_index, message in node.take_messages():
+            if (complete_message := self._persistence.attach_chunk(message)) is not None:
+                self._peers.send_message(peer_index, complete_message)
+        self._persistence.start_write()
+        if machine.can_apply(node.state):
+            machine.apply_entries(node.state, requests)
+            has_new_calls = requests and requests.release_held_calls(machine.exchange, now_ms)
+            if has_new_calls or machine.can_apply(node.state):
+                self._has_work.set()
+        if requests is not None and machine.applied_index == node.state.commit_index:
+            requests.answer_reads(machine.exchange)
+
+    def _propose_commands(self, requests: LeaderRequests, now_ms: int) -> None:
+        # A commit needs this node's fsync, so commands lose nothing by waiting for the next one.
+        if self._node.state.is_writing:
+            return
+        requests.propose_commands()
+        if now_ms >= self._next_tick_at_ms and requests.leader.can_propose:
+            self._next_tick_at_ms = now_ms + TICK_INTERVAL_MS
+            requests.leader.propose(_TICK)
+
+    def _follow_leadership(self) -> None:
+        leader = self._node.leader
+        if self._requests is not None and self._requests.leader is not leader:
+            self._requests.redirect_calls()
+            self._requests = None
+            if self._leader_task is not None:
+                self._leader_task.cancel()
+        if self._requests is None and leader is not None:
+            self._requests = LeaderRequests(leader)
+            if self._create_leader_coroutine is not None:
+                self._leader_task = self._tasks.create_task(self._create_leader_coroutine())
+
+    async def _run_timers(self) -> None:
+        while True:
+            if self._requests is not None:
+                self._requests.release_held_calls(self._machine.exchange, _get_time_ms())
+            self._check_store()
+            self._persistence.check_snapshot()
+            self._peers.connect_peers()
+            self._publish_status()
+            self._has_work.set()
+            await asyncio.sleep(TIMER_INTERVAL_S)
+
+    def _check_store(self) -> None:
+        """Have the blob store repaired once the applied state is as new as recovery requires."""
+        recovery = self._node.recovery
+        if recovery is None or recovery.target is None or not recovery.is_log_current:
+            return
+        if self._is_repair_check_started:
+            recovery.is_store_current = self._feed.is_repaired
+        elif self._machine.applied_index >= recovery.target.log_index:
+            self._feed.start_repair_check()
+            self._is_repair_check_started = True
+
+    def _build_status(self) -> NodeStatus:
+        node, state, log = self._node, self._node.state, self._node.state.log
+        return NodeStatus(
+            node_index=state.node_index,
+            role=describe_role(node),
+            term=state.term,
+            leader_index=node.leader_index,
+            waiting_reason=describe_waiting_reason(node, self._persistence.write_error),
+            last_index=log.last_index,
+            durable_index=state.durable_index,
+            commit_index=state.commit_index,
+            applied_index=self._machine.applied_index,
+            snapshot_index=log.snapshot.index,
+            log_bytes=log.count_bytes(log.snapshot.index, log.last_index),
+            snapshot_bytes=self._persistence.snapshot_bytes,
+            process_id=os.getpid(),
+            uptime_s=time.monotonic() - self._started_at,
+        )
+
+    def _publish_status(self) -> None:
+        status = self._build_status()
+        metrics.export_status(status)
+        condition = f"{status.role} in term {status.term}"
+        if status.waiting_reason is not None:
+            condition += f": {status.waiting_reason}"
+        if condition != self._logged_condition:
+            self._logged_condition = condition
+            _logger.info("node %d is %s", status.node_index, condition)

@@ -1,0 +1,145 @@
+"""Runs a replica's disk work on threads: log writes, snapshots and the deletion of old files."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from rollex.consensus.durability import Write
+from rollex.consensus.log import Snapshot
+from rollex.consensus.messages import FetchReply, Message, SnapshotChunk
+from rollex.consensus.node import Node
+from rollex.ledger import replica_metrics as metrics
+from rollex.ledger.replica_machine import Machine
+from rollex.ledger.replica_snapshots import start_snapshot
+from rollex.protocol.errors import CorruptDataError
+from rollex.storage.replica_storage import ReplicaStorage
+from rollex.storage.snapshot_files import CHUNK_BYTES
+
+WRITE_RETRY_INTERVAL_S = 0.2
+SNAPSHOT_RETRY_INTERVAL_S = 2.0
+# A new snapshot restarts a transfer of the previous one, so it waits until the log is this many
+# times its usual limit.
+MAX_SNAPSHOT_DEFERRAL = 4
+
+_logger = logging.getLogger(__name__)
+
+
+class Persistence:
+    """Calls `on_progress` whenever it has changed `node`."""
+
+    def __init__(
+        self,
+        node: Node,
+        machine: Machine,
+        storage: ReplicaStorage,
+        min_snapshot_interval_bytes: int,
+        on_progress: Callable[[], None],
+    ) -> None:
+        # The failure of the current log write, which is being retried.
+        self.write_error: OSError | None = None
+        self._node = node
+        self._machine = machine
+        self._storage = storage
+        self._min_snapshot_interval_bytes = min_snapshot_interval_bytes
+        self._on_progress = on_progress
+        self._log_thread = ThreadPoolExecutor(1, "log")
+        self._snapshot_thread = ThreadPoolExecutor(1, "snapshot")
+        self._writes: asyncio.Queue[Write] = asyncio.Queue(1)
+        self._is_snapshot_due = asyncio.Event()
+        self._corrupt_snapshot: Snapshot | None = None
+
+    @property
+    def snapshot_bytes(self) -> int:
+        return self._node.state.log.snapshot.chunk_count * CHUNK_BYTES
+
+    def start_write(self) -> None:
+        write = self._node.take_write()
+        if write is not None:
+            self._writes.put_nowait(write)
+            if write.snapshot_chunks is not None:
+                _logger.info("installing the snapshot at index %d", write.record.snapshot.index)
+                self._machine.restore_snapshot(write.record.snapshot, write.snapshot_chunks)
+
+    def check_snapshot(self) -> None:
+        """Take a snapshot once the log is half its size, which bounds write amplification."""
+        node, log, applied_index = self._node, self._node.state.log, self._machine.applied_index
+        if applied_index <= log.snapshot.index:
+            return
+        max_log_bytes = max(self._min_snapshot_interval_bytes, self.snapshot_bytes // 2)
+        if node.leader is not None and node.leader.is_sending_snapshot:
+            max_log_bytes *= MAX_SNAPSHOT_DEFERRAL
+        log_bytes = log.count_bytes(log.snapshot.index, applied_index)
+        if log_bytes >= max_log_bytes or self._corrupt_snapshot == log.snapshot:
+            self._is_snapshot_due.set()
+
+    def attach_chunk(self, message: Message) -> Message | None:
+        """Fill in the data of a snapshot chunk. Return None if that cannot be read."""
+        if isinstance(message, FetchReply):
+            part = self.attach_chunk(message.part)
+            return None if part is None else replace(message, part=part)
+        if not isinstance(message, SnapshotChunk):
+            return message
+        try:
+            data = self._storage.snapshots.read_chunk(message.snapshot, message.chunk_index)
+        except CorruptDataError as error:
+            if self._corrupt_snapshot != message.snapshot:
+                _logger.warning("replacing the snapshot: %s", error)
+            self._corrupt_snapshot = message.snapshot
+            return None
+        return replace(message, data=data)
+
+    async def run_writes(self) -> None:
+        while True:
+            write = await self._writes.get()
+            while (obsolete_paths := await self._attempt_write(write)) is None:
+                await asyncio.sleep(WRITE_RETRY_INTERVAL_S)
+            self._node.confirm_write()
+            self._on_progress()
+            if obsolete_paths:
+                self._snapshot_thread.submit(self._storage.delete_files, obsolete_paths)
+
+    async def run_snapshots(self) -> None:
+        while True:
+            await self._is_snapshot_due.wait()
+            try:
+                await self._take_snapshot()
+            except OSError as error:
+                metrics.DISK_ERRORS.inc()
+                _logger.error("cannot write a snapshot: %s", error)
+                await asyncio.sleep(SNAPSHOT_RETRY_INTERVAL_S)
+            self._is_snapshot_due.clear()
+
+    def close(self) -> None:
+        self._log_thread.shutdown()
+        self._snapshot_thread.shutdown()
+
+    async def _attempt_write(self, write: Write) -> list[Path] | None:
+        loop, started_at = asyncio.get_running_loop(), time.perf_counter()
+        try:
+            paths = await loop.run_in_executor(self._log_thread, self._storage.perform_write, write)
+        except OSError as error:
+            metrics.DISK_ERRORS.inc()
+            if self.write_error is None:
+                _logger.error("cannot write the log, retrying: %s", error)
+            self.write_error = error
+            return None
+        metrics.WRITE_SECONDS.observe(time.perf_counter() - started_at)
+        if self.write_error is not None:
+            _logger.info("the log can be written again")
+            self.write_error = None
+        return paths
+
+    async def _take_snapshot(self) -> None:
+        state, index = self._node.state, self._machine.applied_index
+        if index <= state.log.snapshot.index:
+            return
+        entry = state.log.get_entry(index)
+        encode_state, files = self._machine.exchange.encode_snapshot, self._storage.snapshots
+        chunk_count = await start_snapshot(encode_state, index, files, self._snapshot_thread)
+        state.compact_log(Snapshot(index, entry.term, entry.time_ms, chunk_count))
+        self._on_progress()

@@ -1,0 +1,54 @@
+"""The RPC methods on a replica's port. The transport's handshake carries the wire version."""
+
+import struct
+from enum import IntEnum
+
+from msgspec import Struct
+
+MAX_REQUEST_BYTES = 16 * 2**20
+# A long poll is a series of requests, each held at most this long. That bounds the delay after a
+# lost reply, and the time for which the leader holds the request of a client that is gone.
+MAX_HOLD_MS = 500
+
+# Precedes the command or query: the time to hold it in ms, and whether to run it after that time
+# even if it is not ready.
+REQUEST_HEADER = struct.Struct("<H?")
+
+
+class Method(IntEnum):
+    SUBMIT = 1
+    QUERY = 2
+    GET_NODE_STATUS = 3
+    TRUST_DISK = 4
+    PEER_MESSAGE = 5
+
+
+# The first byte of the reply to SUBMIT or QUERY. Only DONE is followed by a result.
+DONE = b"\0"
+NOT_READY = b"\1"
+# The node is not, or no longer, able to lead. A command may still take effect.
+NOT_LEADER = b"\2"
+OVERLOADED = b"\3"
+
+
+class NodeStatus(Struct, frozen=True):
+    """One replica's own view, which needs no quorum.
+
+    `role` is "leader", "follower", "candidate" or "recovering". `waiting_reason` says why the node
+    does not take part in a working quorum, and is None if it does.
+    """
+
+    node_index: int
+    role: str
+    term: int
+    leader_index: int | None
+    waiting_reason: str | None
+    last_index: int
+    durable_index: int
+    commit_index: int
+    applied_index: int
+    snapshot_index: int
+    log_bytes: int
+    snapshot_bytes: int
+    process_id: int
+    uptime_s: float

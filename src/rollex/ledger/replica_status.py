@@ -1,0 +1,35 @@
+"""Describes a replica's condition to the operator."""
+
+from rollex.consensus.node import Node
+from rollex.consensus.recovery import Recovery
+
+
+def describe_role(node: Node) -> str:
+    if node.recovery is not None:
+        return "recovering"
+    if node.leader is not None:
+        return "leader"
+    return "follower" if node.campaign is None else "candidate"
+
+
+def describe_waiting_reason(node: Node, write_error: OSError | None) -> str | None:
+    """Return why the node is not part of a working quorum, or None if it is."""
+    if write_error is not None:
+        return f"cannot write to its disk ({write_error}); it rejoins once that works"
+    if node.recovery is not None:
+        return _describe_recovery(node.recovery)
+    if node.leader_index is None:
+        return "no leader; an election needs one more node that has recovered"
+    return None
+
+
+def _describe_recovery(recovery: Recovery) -> str:
+    if recovery.target is None:
+        indexes = " and ".join(map(str, recovery.silent_peer_indexes))
+        return (
+            f"its disk may be old, so it needs a reply from node {indexes}; if one node is lost "
+            "for good, start a replacement or run `rollex ledger recover --trust-disk`"
+        )
+    if not recovery.is_log_current:
+        return f"copying the log from its peers, up to index {recovery.target.log_index}"
+    return "its blob store is fetching the payloads that may still be trained on"

@@ -1,0 +1,49 @@
+"""The marker: the name of the last fsynced log record, kept in memory-backed storage.
+
+It outlives the process but not the machine, and is not part of any copy of the data directory. A
+disk that contains the marked record therefore has everything that the node ever confirmed. The
+marker does not go through `Disk`, since it is not on the disk.
+"""
+
+import os
+import struct
+from pathlib import Path
+
+from rollex.consensus.durability import Marker
+from rollex.storage.framing import encode_frame, iterate_frames
+
+_FORMAT_VERSION = 1
+_BODY = struct.Struct("<BQQ")
+
+
+class MarkerFile:
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._descriptor: int | None = None
+
+    def read_marker(self) -> Marker | None:
+        """Return None if the marker is missing, corrupt or of another format."""
+        try:
+            body = next(iterate_frames(self._path.read_bytes()), b"")
+        except FileNotFoundError:
+            return None
+        if len(body) != _BODY.size:
+            return None
+        format_version, disk_id, write_count = _BODY.unpack(body)
+        return Marker(disk_id, write_count) if format_version == _FORMAT_VERSION else None
+
+    def write_marker(self, marker: Marker) -> None:
+        if self._descriptor is None:
+            self._path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+            self._descriptor = os.open(self._path, os.O_WRONLY | os.O_CREAT | os.O_CLOEXEC, 0o600)
+        body = _BODY.pack(_FORMAT_VERSION, marker.disk_id, marker.write_count)
+        os.pwrite(self._descriptor, encode_frame(body), 0)
+
+    def delete_marker(self) -> None:
+        self.close()
+        self._path.unlink(missing_ok=True)
+
+    def close(self) -> None:
+        if self._descriptor is not None:
+            os.close(self._descriptor)
+            self._descriptor = None

@@ -1,0 +1,155 @@
+"""The write-ahead log: numbered segment files, each a header frame and then one frame per fsync.
+
+Every start begins a new segment, so nothing is ever appended after a torn frame.
+"""
+
+import logging
+import secrets
+from collections import deque
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from rollex.consensus.durability import Marker, Record, Replay
+from rollex.protocol.errors import RollexError
+from rollex.storage.disk import Disk
+from rollex.storage.framing import FRAME_HEADER_BYTES, encode_frame, iterate_frames
+
+SEGMENT_BYTES = 8 * 2**20
+_FORMAT_VERSION = 1
+
+_logger = logging.getLogger(__name__)
+
+
+class _SegmentHeader(Struct):
+    format_version: int
+    cluster_id: bytes
+    disk_id: int
+
+
+class _Segment(Struct):
+    path: Path
+    # The greatest log index in any of its records.
+    max_index: int = 0
+
+
+_header_decoder = msgspec.msgpack.Decoder(_SegmentHeader)
+_record_decoder = msgspec.msgpack.Decoder(tuple[int, Record])
+
+
+class WriteAheadLog:
+    """Call `replay_records` once, and then the other methods from one thread at a time."""
+
+    def __init__(self, directory: Path, cluster_id: bytes, disk: Disk) -> None:
+        self._directory = directory
+        self._disk = disk
+        self._header = _SegmentHeader(_FORMAT_VERSION, cluster_id, secrets.randbits(63))
+        self._segments: deque[_Segment] = deque()
+        self._next_segment_number = 0
+        self._write_count = 0
+        self._descriptor: int | None = None
+        self._offset = 0
+        # The last frame that was read, as (path, offset, frame), until it is known to be durable.
+        self._unsynced_frame: tuple[Path, int, bytes] | None = None
+
+    def replay_records(self, replay: Replay) -> None:
+        """Pass every intact record to `replay`. Nothing is written."""
+        for path in sorted(self._directory.glob("log-" + "[0-9]" * 12 + ".bin")):
+            self._segments.append(_Segment(path))
+            self._next_segment_number = int(path.stem.removeprefix("log-")) + 1
+            try:
+                self._replay_segment(self._segments[-1], replay)
+            except (OSError, msgspec.DecodeError, UnicodeDecodeError) as error:
+                _logger.error("skipping the rest of %s: %s", path, error)
+        self._write_count = replay.write_count
+
+    def append_record(self, record: Record) -> Marker:
+        """Make `record` durable and return its name.
+
+        After an `OSError`, call it again with the same record. It writes the bytes again, because
+        a failed fsync may have marked their pages clean.
+        """
+        self._rewrite_unsynced_frame()
+        if self._descriptor is None or self._offset >= SEGMENT_BYTES:
+            self._descriptor = self._open_next_segment()
+        data = encode_frame(msgspec.msgpack.encode((self._write_count + 1, record)))
+        if self._offset == 0:
+            data = encode_frame(msgspec.msgpack.encode(self._header)) + data
+        self._disk.write_at(self._descriptor, data, self._offset)
+        self._disk.sync_file(self._descriptor)
+        if self._offset == 0:
+            self._disk.sync_directory(self._directory)
+        self._offset += len(data)
+        self._write_count += 1
+        _extend_segment(self._segments[-1], record)
+        return Marker(self._header.disk_id, self._write_count)
+
+    def take_covered_paths(self, snapshot_index: int) -> list[Path]:
+        """Forget the oldest segments that the last record's snapshot makes unnecessary."""
+        paths = []
+        while len(self._segments) > 1 and self._segments[0].max_index <= snapshot_index:
+            paths.append(self._segments.popleft().path)
+        return paths
+
+    def close(self) -> None:
+        if self._descriptor is not None:
+            descriptor, self._descriptor = self._descriptor, None
+            self._disk.close_file(descriptor)
+
+    def _replay_segment(self, segment: _Segment, replay: Replay) -> None:
+        frames = iterate_frames(segment.path.read_bytes())
+        if (header_body := next(frames, None)) is None:
+            return
+        header = _header_decoder.decode(header_body)
+        self._check_header(header, segment.path)
+        # The header was written together with the first record.
+        offset, unsynced_bodies = 0, [header_body]
+        for record_count, body in enumerate(frames):
+            write_count, record = _record_decoder.decode(body)
+            replay.add_record(Marker(header.disk_id, write_count), record)
+            _extend_segment(segment, record)
+            if record_count:
+                offset += sum(FRAME_HEADER_BYTES + len(synced) for synced in unsynced_bodies)
+                unsynced_bodies.clear()
+            unsynced_bodies.append(body)
+        if len(unsynced_bodies) > 1 or offset:
+            data = b"".join(encode_frame(bytes(body)) for body in unsynced_bodies)
+            self._unsynced_frame = (segment.path, offset, data)
+
+    def _check_header(self, header: _SegmentHeader, path: Path) -> None:
+        if header.format_version != _FORMAT_VERSION:
+            raise RollexError(
+                f"{path} has format version {header.format_version}; expected {_FORMAT_VERSION}"
+            )
+        if header.cluster_id != self._header.cluster_id:
+            raise RollexError(
+                f"{path} belongs to cluster {header.cluster_id.hex()}, "
+                f"but the configured cluster ID is {self._header.cluster_id.hex()}"
+            )
+
+    def _rewrite_unsynced_frame(self) -> None:
+        """The previous process may have ended before that frame's fsync, or after it failed."""
+        if self._unsynced_frame is None:
+            return
+        path, offset, data = self._unsynced_frame
+        descriptor = self._disk.open_file(path)
+        try:
+            self._disk.write_at(descriptor, data, offset)
+            self._disk.sync_file(descriptor)
+        finally:
+            self._disk.close_file(descriptor)
+        self._unsynced_frame = None
+
+    def _open_next_segment(self) -> int:
+        self.close()
+        path = self._directory / f"log-{self._next_segment_number:012d}.bin"
+        descriptor = self._disk.open_file(path)
+        self._segments.append(_Segment(path))
+        self._next_segment_number += 1
+        self._offset = 0
+        return descriptor
+
+
+def _extend_segment(segment: _Segment, record: Record) -> None:
+    segment.max_index = max(segment.max_index, record.first_index + len(record.entries) - 1)
