@@ -4,7 +4,7 @@ from rollex.exchange.state import AuditKind, State
 from rollex.protocol.messages import WaitReason
 
 # The rest of `disk_limit_mb` is for the log, snapshots and garbage that awaits collection.
-_BLOB_SHARE_OF_DISK = 0.8
+_BLOB_SHARE_OF_DISK = 0.75
 # Payloads that are kept only for export give way well before leases have to stop.
 _RETAINED_SHARE_OF_BLOBS = 0.75
 _MIN_VERIFICATION_DELAY_MS = 5_000
@@ -61,11 +61,15 @@ def update_verification_delay(state: State) -> None:
 def update_pace(state: State) -> None:
     """Follow what the learner took in the step that has just ended."""
     step, settings = state.step, state.settings
-    consumed_count = sum(step.lag_counts)
-    # If supply limited the step, the learner might take more: probe upward.
-    probe_count = state.samples_per_step * 5 // 4 + 1 if step.is_drained else 0
-    target = max(consumed_count, probe_count, settings.min_batch_samples)
-    state.samples_per_step = min(target, settings.max_batch_samples)
+    consumed_count, estimate = sum(step.lag_counts), state.samples_per_step
+    if step.is_drained or not state.complete_groups:
+        # Supply limited the step, so the learner might take more.
+        estimate = max(consumed_count, estimate * 5 // 4 + 1)
+    else:
+        # Halfway only: one short step, as after a restart, must not idle the fleet.
+        estimate = (estimate + consumed_count) // 2
+    estimate = max(estimate, settings.min_batch_samples)
+    state.samples_per_step = min(estimate, settings.max_batch_samples)
     state.audits_per_step = step.audit_count
     # One long outage of the learner must not stretch every timeout that follows the pace.
     elapsed_ms = min(state.time_ms - step.started_at_ms, 4 * state.step_duration_ms)

@@ -206,7 +206,7 @@ class LearnerClient:
         return Claim(index, samples, [r.sample_id for r in records if r.sample_id not in read_ids])
 
     async def seal_batch(self, claim: Claim, withheld_sample_ids: Iterable[int] = ()) -> Batch:
-        """Consume the claimed samples that are still fresh, from unbanned workers, and not withheld.
+        """Consume the claimed samples that are fresh, from unbanned workers and not withheld.
 
         Seals must not overlap each other or `publish_version`.
         """

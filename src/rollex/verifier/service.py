@@ -4,7 +4,7 @@ import asyncio
 import collections
 import logging
 import secrets
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import aclosing
 from dataclasses import dataclass
 from functools import partial
@@ -55,12 +55,12 @@ async def run_verifier(
     options: VerifierOptions,
     ledger: LedgerClient,
     blobs: BlobClient,
-    create_runner: Callable[[RunDescription], Runner],
+    create_runner: Callable[[RunDescription], Awaitable[Runner]],
 ) -> None:
     """Check samples until cancelled."""
     async with aclosing(watch_run(ledger)) as views:
         view = await anext(views)
-        runner = create_runner(view.run.description)
+        runner = await create_runner(view.run.description)
         try:
             await _run_self_test(runner, view.run.description)
             source = BlobSource(partial(blobs.get_blobs, is_bulk=True))

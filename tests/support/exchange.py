@@ -1,0 +1,298 @@
+"""Drives an `Exchange` in process, as gateways, a verifier and a learner would."""
+
+import itertools
+from collections import Counter
+
+import msgspec
+
+from rollex.exchange.machine import Exchange
+from rollex.protocol import commands
+from rollex.protocol.blobs import Receipt, Upload, compute_digest
+from rollex.protocol.commands import Outcome, Publication, StoredArtifact, Verdict
+from rollex.protocol.errors import RefusedError
+from rollex.protocol.limits import SAMPLES_PER_ARCHIVE_PAGE
+from rollex.protocol.manifests import Artifact, StoredFile
+from rollex.protocol.messages import Commit, Demand, Refusal, Release
+from rollex.protocol.operations import (
+    AttachSession,
+    CommitSample,
+    ReleaseLeases,
+    RequestLeases,
+    RevealSample,
+)
+from rollex.protocol.queries import GetFinishedPage
+from rollex.protocol.records import Checkpoint, Run, RunDescription
+from rollex.protocol.samples import SampleState, get_page_index
+from rollex.protocol.settings import RunSettings, VerificationSettings
+
+RECEIPTS = [Receipt(0, 1, 2**60), Receipt(1, 1, 2**60)]
+NO_AUDITS = VerificationSettings(min_audit_rate=0, max_audit_rate=0, probation_count=0)
+
+
+def hash_text(text):
+    return compute_digest(text.encode())
+
+
+def create_upload(name, size=100):
+    return Upload([(hash_text(name), size)], RECEIPTS)
+
+
+def create_artifact(version, base_version):
+    name = f"artifact {version} {base_version}"
+    file = StoredFile(hash_text(name), 100)
+    artifact = Artifact(version, base_version, hash_text(f"weights {version}"), file)
+    return StoredArtifact(artifact, [create_upload(name)])
+
+
+def create_publication(version, has_checkpoint=True):
+    name = f"checkpoint {version}"
+    checkpoint = Checkpoint(version, hash_text(name), StoredFile(hash_text(name), 100))
+    return Publication(
+        version,
+        hash_text(f"weights {version}"),
+        [create_artifact(version, version - 1 if version else None)],
+        checkpoint if has_checkpoint else None,
+        [create_upload(name)] if has_checkpoint else [],
+        {},
+    )
+
+
+class Volunteer:
+    """One session of one worker."""
+
+    def __init__(self, harness, name, invite_id, slot_count):
+        self.harness = harness
+        self.name = name
+        self.invite_id = invite_id
+        self.slot_count = slot_count
+        self.session_id = next(harness.identifiers)
+        self.last_sample_id = 0
+        self.worker_id = self.attach([]).worker_id
+
+    def attach(self, held_ids):
+        return self.harness.apply_operation(
+            AttachSession(
+                hash_text(self.name),
+                self.session_id,
+                self.invite_id,
+                self.name,
+                self.slot_count,
+                held_ids,
+            )
+        )
+
+    def request_grant(self, count, version=None):
+        version = self.harness.state.version if version is None else version
+        demand = Demand(version, count, self.last_sample_id)
+        grant = self.harness.apply_operation(RequestLeases(self.worker_id, self.session_id, demand))
+        self.last_sample_id = max([self.last_sample_id, *(x.sample_id for x in grant.leases)])
+        return grant
+
+    def take_lease(self):
+        [lease] = self.request_grant(1).leases
+        return lease
+
+    def commit(self, lease, content="", **changes):
+        commit = Commit(
+            lease.sample_id,
+            lease.task_id,
+            lease.seed,
+            lease.version,
+            hash_text(f"weights {lease.version}"),
+            hash_text(f"commitment {lease.sample_id} {content}"),
+            bytes(64),
+        )
+        commit = msgspec.structs.replace(commit, **changes)
+        self.harness.apply_operation(CommitSample(self.worker_id, commit))
+
+    def reveal(self, lease, content="", token_count=100, receipts=RECEIPTS):
+        self.harness.apply_operation(
+            RevealSample(
+                self.worker_id,
+                lease.sample_id,
+                hash_text(f"commitment {lease.sample_id} {content}"),
+                bytes(16),
+                hash_text(f"payload {lease.task_id} {lease.version} {content}"),
+                8 * token_count,
+                token_count,
+                receipts,
+            )
+        )
+
+    def submit(self, lease, content="", token_count=100):
+        self.commit(lease, content)
+        self.reveal(lease, content, token_count)
+
+    def submit_samples(self, count):
+        leases = []
+        for _ in range(count):
+            leases.append(self.take_lease())
+            self.submit(leases[-1])
+        return leases
+
+    def release(self, lease, is_failure=False):
+        release = Release([lease.sample_id], is_failure)
+        self.harness.apply_operation(ReleaseLeases(self.worker_id, self.session_id, release))
+
+
+class Harness:
+    """A created run with an open learner session. Keyword arguments are `RunSettings`."""
+
+    def __init__(self, secret="secret", problem_count=1000, **settings):
+        defaults = {"group_size": 1, "min_batch_samples": 1, "verification": NO_AUDITS}
+        self.settings = RunSettings(**defaults | settings)
+        self.exchange = Exchange()
+        self.time_ms = 0
+        self.identifiers = itertools.count(1)
+        for node_index in range(3):
+            self.apply(commands.RegisterStore(node_index, 1))
+        file = StoredFile(hash_text("problems"), 100)
+        spec = self.settings
+        description = RunDescription(
+            bytes(16), spec.policy, spec.environment, spec.sampling, b"", file
+        )
+        run = Run(description, file, file.index_digest, problem_count)
+        uploads = [create_upload("problems")]
+        self.apply(commands.CreateRun(run, uploads, spec, hash_text(secret), create_publication(0)))
+        self.apply(commands.CreateInvite(hash_text("open"), "open"))
+        self.epoch = self.open_session().epoch
+
+    @property
+    def state(self):
+        return self.exchange.state
+
+    def apply(self, command):
+        """Apply `command` through its wire format, so that nothing aliases the state."""
+        decoded = commands.decode_command(msgspec.msgpack.encode(command))
+        result = msgspec.msgpack.encode(self.exchange.apply(decoded, self.time_ms))
+        return msgspec.msgpack.decode(result, type=command.result_type)
+
+    def apply_operation(self, operation):
+        [result] = self.apply(commands.Intake([operation]))
+        if isinstance(result, Refusal):
+            raise RefusedError(result.reason, result.detail)
+        return result
+
+    def advance_time(self, seconds=0.1):
+        self.time_ms += int(seconds * 1000)
+        self.apply(commands.Tick())
+
+    def get_sample_state(self, lease):
+        return self.state.samples[lease.sample_id].state
+
+    def import_account(self, name, machine_count, reputation=1000):
+        account = commands.ImportedAccount(name, machine_count, reputation, hash_text(name))
+        self.apply(commands.ImportAccounts([account]))
+
+    def join(self, name=None, account="open", slot_count=64):
+        name = name or f"worker {next(self.identifiers)}"
+        return Volunteer(self, name, hash_text(account), slot_count)
+
+    def take_checks(self, rescore_count=2048, audit_count=2048, verifier_id=1, capacity=1000):
+        sequence = next(self.identifiers)
+        return self.apply(
+            commands.TakeChecks(verifier_id, sequence, capacity, rescore_count, audit_count)
+        )
+
+    def report(self, samples, is_audit, outcome=Outcome.PASS, reward=1.0, verifier_id=1):
+        verdicts = [Verdict(s.sample_id, is_audit, outcome, reward, "scored", s) for s in samples]
+        self.apply(commands.ReportVerdicts(verifier_id, verdicts))
+
+    def rescore_all(self, reward=1.0):
+        self.report(self.take_checks(audit_count=0).rescores, False, reward=reward)
+
+    def verify_all(self):
+        self.rescore_all()
+        self.report(self.take_checks(rescore_count=0).audits, True)
+
+    def open_session(self, token=None):
+        return self.apply(commands.OpenSession(token or next(self.identifiers), self.settings))
+
+    def claim(self, max_count=2048, min_count=0, allow_partial=False):
+        index = next(self.identifiers)
+        command = commands.ClaimSamples(self.epoch, index, min_count, max_count, allow_partial)
+        return index, self.apply(command)
+
+    def seal(self, claim_index, withheld_ids=()):
+        step = self.state.version
+        index = len(self.state.batches[step])
+        return self.apply(commands.SealBatch(self.epoch, step, index, claim_index, [*withheld_ids]))
+
+    def consume(self, **options):
+        return self.seal(self.claim(**options)[0]).samples
+
+    def publish(self, count=1, has_checkpoint=True):
+        for _ in range(count):
+            seal_count = len(self.state.batches[self.state.version])
+            publication = create_publication(self.state.version + 1, has_checkpoint)
+            self.apply(commands.PublishVersion(self.epoch, seal_count, publication))
+
+    def archive_pages(self):
+        while page := self.exchange.query(GetFinishedPage()):
+            self.apply(
+                commands.ArchivePage(page.page_index, create_upload(f"page {page.page_index}"))
+            )
+
+
+def check_invariants(state):
+    """Recompute every index and counter from the records, and compare."""
+    samples = state.samples.values()
+    live = [s for s in samples if not s.state.is_terminal]
+    live_ids = {s.sample_id for s in live}
+    assert sum(state.state_counts) == state.last_sample_id
+    assert sum(state.state_counts[SampleState.ACKNOWLEDGED :]) == (
+        state.totals.acknowledged_count + state.state_counts[SampleState.ABANDONED]
+    )
+    assert live_ids == {key for w in state.workers for key in w.sample_ids}
+    assert live_ids == {key for keys in state.live_ids_by_version.values() for key in keys}
+    assert not any(w.sample_ids for w in state.workers if w.ban_index is not None)
+
+    leases = {key: flag for s in state.sessions.values() for key, flag in s.leases.items()}
+    assert set(leases) == {s.sample_id for s in samples if s.session_id}
+    assert state.probation_lease_count == sum(leases.values())
+    assert state.slot_count == sum(s.slot_count for s in state.sessions.values())
+
+    open_ids = [key for group in state.groups.values() for key in group.open_task_ids]
+    assert sorted(open_ids) == [
+        key for key, task in state.tasks.items() if task.holder_id is task.winner_id is None
+    ]
+    assert sorted([*state.open_group_ids, *state.reopened_group_ids]) == [
+        key for key, group in state.groups.items() if group.open_task_ids
+    ]
+    acknowledged = [s for s in live if s.payload_digest]
+    assert {s.sample_id for s in acknowledged} == {t.winner_id for t in state.tasks.values()} - {
+        None
+    }
+    assert state.complete_sample_count == sum(state.complete_groups.values())
+    assert (
+        sum(len(g.verified_ids) for g in state.groups.values())
+        == (state.state_counts[SampleState.VERIFIED])
+    )
+
+    assigned_rescores = {key for v in state.verifiers.values() for key in v.rescore_ids}
+    assigned_audits = {key for v in state.verifiers.values() for key in v.audit_ids}
+    blockers = {*state.audits, *state.hold_deadlines, *state.volunteer_checks}
+    assert set(state.audits) <= assigned_audits.union(*state.audit_queues)
+    assert set().union(*state.audit_queues) <= set(state.audits)
+    for sample in acknowledged:
+        key = sample.sample_id
+        if sample.state is not SampleState.ACKNOWLEDGED:
+            assert sample.reward is not None
+            assert key not in blockers
+            continue
+        assert sample.reward is not None or key in state.rescore_queue or key in assigned_rescores
+        queue = state.workers[sample.worker_id].unverified_ids
+        assert key in queue
+        assert queue[0] in blockers or state.samples[queue[0]].reward is None
+
+    batches = [*state.covered_batches, *itertools.chain(*state.batches.values())]
+    needed = live + [state.samples[key] for batch in batches for key in batch.sample_ids]
+    pins = Counter(s.payload_digest for s in needed if s.payload_digest)
+    pins.update(audit.sample.payload_digest for audit in state.audits.values())
+    for digest, count in pins.items():
+        assert digest in state.blobs.pinned
+        assert state.blobs.extra_pin_counts.get(digest, 0) == count - 1
+    unissued_count = -state.last_sample_id % SAMPLES_PER_ARCHIVE_PAGE
+    references = Counter(get_page_index(s.sample_id) for s in needed)
+    references[get_page_index(state.last_sample_id)] += unissued_count
+    assert +references == state.page_reference_counts

@@ -1,0 +1,189 @@
+"""Leases, sessions, admission control and throttling."""
+
+import pytest
+
+from rollex.protocol.commands import CreateInvite, RevokeInvite
+from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.messages import WaitReason
+from rollex.protocol.settings import RetentionSettings, VerificationSettings
+from tests.support.exchange import Harness, hash_text
+
+
+def test_group_is_spread_across_workers():
+    harness = Harness(group_size=4)
+    volunteers = [harness.join() for _ in range(4)]
+    grants = [volunteer.request_grant(3).leases for volunteer in volunteers]
+    assert [[lease.task_id // 4 for lease in leases] for leases in grants] == [[0, 1, 2]] * 4
+    group = [leases[0] for leases in grants]
+    assert len({lease.problem_index for lease in group}) == 1
+    assert len({lease.seed for lease in group}) == 4
+
+
+def test_lost_grant_is_sent_again():
+    harness = Harness()
+    volunteer = harness.join()
+    leases = volunteer.request_grant(2).leases
+    volunteer.last_sample_id = 0
+    repeated = volunteer.request_grant(3).leases
+    assert repeated[:2] == leases
+    assert len(repeated) == 3
+
+
+def test_slow_worker_keeps_its_lease_while_it_sends_heartbeats():
+    harness = Harness()
+    slow = harness.join()
+    lease = slow.take_lease()
+    for _ in range(10):
+        harness.advance_time(10)
+        slow.request_grant(0)
+    assert harness.join().take_lease().task_id != lease.task_id
+
+
+def test_hoarded_lease_is_reissued_although_no_version_is_published():
+    harness = Harness()
+    hoarder = harness.join()
+    lease = hoarder.take_lease()
+    for _ in range(31):
+        harness.advance_time(10)
+        hoarder.request_grant(0)
+    assert harness.join().take_lease().task_id == lease.task_id
+
+
+def test_reconnect_resumes_open_tasks_and_reports_reissued_ones():
+    harness = Harness()
+    sleeper = harness.join()
+    first, second = sleeper.request_grant(2).leases
+    harness.advance_time(31)
+    other = harness.join()
+    assert other.take_lease().task_id == first.task_id
+    with pytest.raises(RefusedError, match=Reason.UNKNOWN_SESSION):
+        sleeper.request_grant(0)
+    assert sleeper.attach([first.sample_id, second.sample_id]).lost_sample_ids == [first.sample_id]
+    assert other.take_lease().task_id != second.task_id
+
+
+def test_cloned_identity_gets_separate_leases():
+    harness = Harness()
+    original, clone = harness.join("twin"), harness.join("twin")
+    leases = original.submit_samples(2) + clone.submit_samples(2)
+    assert original.worker_id == clone.worker_id
+    assert len({lease.task_id for lease in leases}) == 4
+
+
+def test_task_that_fails_everywhere_is_closed_and_its_group_completes():
+    harness = Harness(group_size=2, max_attempts=3)
+    first, second = harness.join(), harness.join()
+    [good] = first.submit_samples(1)
+    for volunteer in (second, harness.join(), harness.join()):
+        poison = volunteer.take_lease()
+        volunteer.release(poison, is_failure=True)
+    harness.verify_all()
+    assert harness.state.closed_tasks == [(1, poison.problem_index)]
+    assert [sample.sample_id for sample in harness.consume()] == [good.sample_id]
+
+
+def test_long_problem_goes_to_a_fast_machine():
+    harness = Harness(problem_count=1)
+    slow, fast = harness.join(), harness.join()
+    slow_lease, fast_lease = slow.take_lease(), fast.take_lease()
+    harness.advance_time(10)
+    slow.submit(slow_lease, token_count=100)
+    fast.submit(fast_lease, token_count=16_000)
+    skipped_task_id = fast_lease.task_id + 1
+    assert slow.take_lease().task_id != skipped_task_id
+    assert fast.take_lease().task_id == skipped_task_id
+
+
+def test_worker_with_old_weights_gets_no_lease():
+    harness = Harness(max_lag=2)
+    harness.publish(2)
+    assert harness.join().request_grant(1, version=0).wait_reason is WaitReason.OLD_VERSION
+    assert len(harness.join().request_grant(1, version=1).leases) == 1
+
+
+def test_stopped_learner_stops_leases_and_the_limit_survives_its_restart():
+    harness = Harness(max_batch_samples=10, max_lag=3)
+    volunteer = harness.join()
+    volunteer.submit_samples(20)
+    harness.epoch = harness.open_session().epoch
+    grant = volunteer.request_grant(1)
+    assert (grant.leases, grant.wait_reason) == ([], WaitReason.LEARNER_BUSY)
+    harness.verify_all()
+    harness.consume(max_count=10)
+    assert len(volunteer.request_grant(64).leases) == 10
+
+
+def test_admission_follows_what_the_learner_takes_not_what_it_declares():
+    harness = Harness(max_batch_samples=1000, max_lag=11)
+    volunteer = harness.join()
+    volunteer.submit_samples(150)
+    harness.verify_all()
+    for _ in range(10):
+        harness.consume(max_count=10)
+        harness.publish()
+    # Six steps of 10 samples are admitted, and 50 are unconsumed.
+    assert len(volunteer.request_grant(64).leases) == 10
+
+
+def test_stopped_verifiers_stop_leases_but_not_acknowledgements():
+    harness = Harness()
+    volunteer = harness.join()
+    volunteer.submit_samples(1)
+    lease = volunteer.take_lease()
+    for _ in range(4):
+        harness.advance_time(10)
+        volunteer.request_grant(0)
+    assert volunteer.request_grant(1).wait_reason is WaitReason.VERIFIERS_BUSY
+    volunteer.submit(lease)
+    assert harness.consume(allow_partial=True, min_count=1) == []
+
+
+def test_full_disk_stops_leases():
+    harness = Harness(retention=RetentionSettings(disk_limit_mb=0.01))
+    volunteer = harness.join()
+    volunteer.submit(volunteer.take_lease(), token_count=1000)
+    assert volunteer.request_grant(1).wait_reason is WaitReason.DISK_FULL
+
+
+def test_flood_of_new_accounts_waits_alone():
+    harness = Harness(verification=VerificationSettings(), max_batch_samples=10_000)
+    harness.import_account("veteran", 1)
+    harness.take_checks(capacity=5)
+    grants = [harness.join().request_grant(1) for _ in range(30)]
+    assert sum(len(grant.leases) for grant in grants) == 20
+    assert grants[-1].wait_reason is WaitReason.PROBATION_QUEUE
+    assert len(harness.join(account="veteran").request_grant(50).leases) == 50
+
+
+def test_withholding_is_throttled_and_not_banned():
+    harness = Harness()
+    withholder = harness.join(slot_count=1)
+    for _ in range(5):
+        if leases := withholder.request_grant(1).leases:
+            withholder.release(leases[0])
+            for lease in withholder.request_grant(1).leases:
+                withholder.submit(lease)
+    assert withholder.request_grant(1).wait_reason is WaitReason.THROTTLED
+    assert harness.state.bans == []
+
+
+@pytest.mark.parametrize("slot_count", [1, 2, 16])
+def test_one_sleep_does_not_throttle(slot_count):
+    harness = Harness()
+    volunteer = harness.join(slot_count=slot_count)
+    volunteer.request_grant(slot_count)
+    harness.advance_time(60)
+    volunteer.attach([])
+    assert len(volunteer.request_grant(slot_count).leases) == slot_count
+
+
+def test_invites_can_be_limited_and_revoked():
+    harness = Harness()
+    harness.apply(CreateInvite(hash_text("single"), "single", max_uses=1))
+    harness.join("first", account="single")
+    harness.join("enrolled")
+    harness.apply(RevokeInvite(hash_text("open")))
+    for account, message in [("single", "its 1 machines"), ("open", "revoked"), ("x", "not issue")]:
+        with pytest.raises(RefusedError, match=message):
+            harness.join(account=account)
+    assert harness.join("enrolled").take_lease().version == 0

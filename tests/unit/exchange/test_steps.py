@@ -1,0 +1,134 @@
+"""Claims, seals, versions, checkpoints and learner fencing."""
+
+import msgspec
+import pytest
+
+from rollex.protocol.commands import AddSnapshot, OpenSession, PublishVersion, SealBatch
+from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.queries import GetBatch, GetRun
+from tests.support.exchange import Harness, create_artifact, create_publication, hash_text
+
+
+def test_seal_drops_samples_that_aged_out_after_the_claim():
+    harness = Harness(max_lag=1)
+    volunteer = harness.join()
+    volunteer.submit_samples(1)
+    harness.publish()
+    [fresh] = volunteer.submit_samples(1)
+    harness.verify_all()
+    claim_index, claimed = harness.claim()
+    harness.publish()
+    assert len(claimed) == 2
+    assert [s.sample_id for s in harness.seal(claim_index).samples] == [fresh.sample_id]
+
+
+def test_repeated_seal_returns_the_stored_batch():
+    harness = Harness()
+    harness.join().submit_samples(3)
+    harness.verify_all()
+    command = SealBatch(harness.epoch, 0, 0, harness.claim()[0], [])
+    assert harness.apply(command) == harness.apply(command)
+    assert harness.consume() == []
+
+
+def test_withheld_sample_is_reexecuted_once_and_then_consumed():
+    harness = Harness()
+    harness.join().submit_samples(1)
+    for expected_count in (0, 1):
+        harness.verify_all()
+        assert len(harness.seal(harness.claim()[0], [1]).samples) == expected_count
+
+
+def test_unreadable_sample_is_rejected_and_its_task_reissued():
+    harness = Harness()
+    [lease] = harness.join().submit_samples(1)
+    harness.verify_all()
+    assert harness.apply(SealBatch(harness.epoch, 0, 0, harness.claim()[0], [], [1])).samples == []
+    assert harness.join().take_lease().task_id == lease.task_id
+
+
+def test_incomplete_group_waits_until_its_last_fresh_step():
+    harness = Harness(group_size=4, max_lag=2)
+    volunteer = harness.join()
+    for reward in (0.0, 1.0):
+        volunteer.submit_samples(1)
+        harness.rescore_all(reward)
+    harness.publish()
+    assert harness.consume() == []
+    harness.publish()
+    early = harness.seal(harness.claim()[0])
+    assert (early.statistics[0].count, early.statistics[0].mean) == (2, 0.5)
+
+    volunteer.submit_samples(2)
+    harness.rescore_all(1.0)
+    late = harness.seal(harness.claim()[0])
+    assert (late.statistics[0].count, late.statistics[0].mean) == (4, 0.75)
+    assert harness.exchange.query(GetBatch(2, 0)).statistics == early.statistics
+
+
+def test_group_is_split_only_to_reach_min_count():
+    harness = Harness(group_size=4)
+    harness.join().submit_samples(14)
+    harness.verify_all()
+    assert len(harness.consume(max_count=6)) == 4
+    assert len(harness.consume(min_count=6, max_count=6)) == 6
+    assert len(harness.consume(min_count=4)) == 2
+    assert len(harness.consume(min_count=1, allow_partial=True)) == 2
+
+
+def test_new_session_fences_the_old_one_and_releases_its_claims():
+    harness = Harness()
+    harness.epoch = harness.open_session(token=1001).epoch
+    harness.join().submit_samples(2)
+    harness.verify_all()
+    harness.consume(max_count=1)
+    harness.publish(has_checkpoint=False)
+    claim_index, _ = harness.claim()
+
+    resumption = harness.open_session(token=1002)
+
+    assert harness.open_session(token=1002) == resumption
+    assert (resumption.checkpoint.version, resumption.seal_counts) == (0, [1, 0])
+    for call in (
+        lambda: harness.seal(claim_index),
+        harness.publish,
+        lambda: harness.open_session(1001),
+    ):
+        with pytest.raises(RefusedError, match=Reason.FENCED):
+            call()
+    harness.epoch = resumption.epoch
+    assert [sample.sample_id for sample in harness.consume()] == [2]
+
+
+def test_publication_must_be_next_and_name_every_seal():
+    harness = Harness()
+    harness.consume()
+    other_weights = msgspec.structs.replace(create_publication(0), weights_hash=hash_text("other"))
+    for seal_count, publication in [
+        (0, create_publication(1)),
+        (1, create_publication(2)),
+        (1, other_weights),
+    ]:
+        with pytest.raises(RefusedError, match=Reason.CONFLICT):
+            harness.apply(PublishVersion(harness.epoch, seal_count, publication))
+    for _ in range(2):
+        harness.apply(PublishVersion(harness.epoch, 1, create_publication(1)))
+    assert harness.state.version == 1
+
+
+def test_fixed_settings_cannot_change():
+    harness = Harness()
+    with pytest.raises(RefusedError, match=r"run\.group_size is 3"):
+        harness.apply(OpenSession(999, msgspec.structs.replace(harness.settings, group_size=3)))
+
+
+def test_old_artifacts_are_unpinned():
+    harness = Harness()
+    for _ in range(10):
+        harness.publish(16)
+        harness.apply(AddSnapshot(harness.epoch, create_artifact(harness.state.version, None)))
+    artifacts = harness.exchange.query(GetRun()).manifest.artifacts
+    assert [a.version for a in artifacts if a.base_version is None] == [144, 160]
+    assert [a.version for a in artifacts if a.base_version is not None] == list(range(97, 161))
+    # The other two are the problem set and the checkpoint.
+    assert len(harness.state.blobs.pinned) == len(artifacts) + 2

@@ -1,0 +1,114 @@
+"""Commit and reveal: idempotence and typed refusals."""
+
+import pytest
+
+from rollex.protocol.blobs import Receipt
+from rollex.protocol.commands import RegisterStore
+from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.queries import ReadSamples
+from rollex.protocol.samples import SampleState
+from tests.support.exchange import Harness, check_invariants, hash_text
+
+
+@pytest.mark.parametrize(
+    ("changes", "reason"),
+    [
+        ({"version": 1}, Reason.FUTURE_VERSION),
+        ({"weights_hash": hash_text("other")}, Reason.WRONG_WEIGHTS),
+        ({"seed": 1}, Reason.UNKNOWN_LEASE),
+        ({"task_id": 99}, Reason.UNKNOWN_LEASE),
+        ({"sample_id": 99}, Reason.UNKNOWN_LEASE),
+    ],
+)
+def test_commit_that_differs_from_its_lease_is_refused_without_effect(changes, reason):
+    harness = Harness()
+    volunteer = harness.join()
+    lease = volunteer.take_lease()
+    before = harness.exchange.encode_snapshot()
+    with pytest.raises(RefusedError, match=reason):
+        volunteer.commit(lease, **changes)
+    assert harness.exchange.encode_snapshot() == before
+
+
+def test_lease_of_another_worker_is_refused():
+    harness = Harness()
+    lease = harness.join().take_lease()
+    with pytest.raises(RefusedError, match=Reason.UNKNOWN_LEASE):
+        harness.join().commit(lease)
+
+
+def test_reveal_must_follow_and_open_the_first_commitment():
+    harness = Harness()
+    volunteer = harness.join()
+    lease = volunteer.take_lease()
+    with pytest.raises(RefusedError, match=Reason.NOT_COMMITTED):
+        volunteer.reveal(lease)
+    volunteer.commit(lease)
+    for request in (volunteer.commit, volunteer.reveal):
+        with pytest.raises(RefusedError, match=Reason.COMMITMENT_MISMATCH):
+            request(lease, "other content")
+
+
+def test_reveal_needs_two_current_receipts():
+    harness = Harness()
+    volunteer = harness.join()
+    lease = volunteer.take_lease()
+    volunteer.commit(lease)
+    with pytest.raises(RefusedError, match=Reason.INVALID_RECEIPT):
+        volunteer.reveal(lease, receipts=[Receipt(0, 1, 2**60)] * 2)
+    harness.apply(RegisterStore(1, 2))
+    with pytest.raises(RefusedError, match=Reason.INVALID_RECEIPT):
+        volunteer.reveal(lease)
+
+
+def test_stale_sample_is_refused_but_a_retry_of_an_acknowledged_one_is_not():
+    harness = Harness(max_lag=2)
+    volunteer = harness.join()
+    [acknowledged] = volunteer.submit_samples(1)
+    late = volunteer.take_lease()
+    volunteer.commit(late)
+    harness.publish(3)
+    with pytest.raises(RefusedError, match=Reason.STALE):
+        volunteer.reveal(late)
+    harness.advance_time()
+    volunteer.submit(acknowledged)
+    assert harness.get_sample_state(acknowledged) is SampleState.EXPIRED
+    assert harness.state.totals.acknowledged_count == 1
+
+
+def test_first_reveal_wins_even_from_an_expired_lease():
+    harness = Harness()
+    first = harness.join()
+    lease = first.take_lease()
+    harness.advance_time(31)
+    second = harness.join()
+    reissued = second.take_lease()
+    assert (reissued.task_id, reissued.seed) == (lease.task_id, lease.seed)
+
+    first.submit(lease)
+    assert second.request_grant(0).cancelled_sample_ids == [reissued.sample_id]
+    with pytest.raises(RefusedError, match=Reason.DUPLICATE):
+        second.submit(reissued)
+    check_invariants(harness.state)
+
+
+def test_finished_samples_leave_memory_once_a_checkpoint_covers_them():
+    harness = Harness(max_batch_samples=5000)
+    volunteer = harness.join()
+    leases = volunteer.submit_samples(2048)
+    harness.verify_all()
+    assert len(harness.consume()) == 2048
+    harness.publish(has_checkpoint=False)
+    harness.advance_time()
+    harness.archive_pages()
+    assert len(harness.state.samples) == 2048
+    assert harness.state.blobs.retained_bytes == 0
+
+    harness.publish()
+    harness.advance_time()
+    harness.archive_pages()
+    assert harness.state.samples == {}
+    assert harness.state.blobs.retained_bytes == 2048 * 800
+    assert harness.exchange.query(ReadSamples([1, 2049])) == [hash_text("page 0"), None]
+    with pytest.raises(RefusedError, match=Reason.ARCHIVED):
+        volunteer.commit(leases[0])

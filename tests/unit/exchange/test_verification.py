@@ -1,0 +1,195 @@
+"""Audit draws, probation, bans, verifier assignments and volunteer checkers."""
+
+import pytest
+
+from rollex.protocol.commands import AddBan, Outcome, RemoveBan, TakeChecks
+from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.samples import SampleState
+from rollex.protocol.settings import VerificationSettings
+from tests.support.exchange import Harness, check_invariants
+
+FLOOR_ONLY = VerificationSettings(max_audit_rate=0.05, probation_count=0)
+PROBATION_ONLY = VerificationSettings(min_audit_rate=0, max_audit_rate=0, probation_count=3)
+CHECKERS_ONLY = VerificationSettings(0, 0, probation_count=0, checker_rate=1)
+
+
+def get_ids(samples):
+    return [sample.sample_id for sample in samples]
+
+
+def draw_audits(secret):
+    harness = Harness(secret, verification=FLOOR_ONLY, max_batch_samples=5000)
+    harness.join().submit_samples(2000)
+    return get_ids(harness.take_checks().audits)
+
+
+def test_floor_draws_five_percent_that_depend_on_the_secret():
+    first, second = draw_audits("first"), draw_audits("second")
+    assert 70 < len(first) < 130
+    assert len(set(first) & set(second)) < 20
+
+
+def test_pending_audit_holds_the_later_samples_of_its_worker():
+    harness = Harness(verification=FLOOR_ONLY)
+    harness.join().submit_samples(200)
+    harness.rescore_all()
+    audits = harness.take_checks().audits
+    assert get_ids(harness.consume()) == list(range(1, audits[0].sample_id))
+    harness.report(audits[:1], True, Outcome.FAIL)
+    assert harness.consume() == []
+    assert harness.state.bans[0].excluded_count == 201 - audits[0].sample_id
+
+
+def test_probation_ends_after_enough_passes():
+    harness = Harness(verification=PROBATION_ONLY)
+    volunteer = harness.join()
+    volunteer.submit_samples(3)
+    harness.verify_all()
+    volunteer.submit_samples(1)
+    harness.verify_all()
+    assert [sample.is_reexecuted for sample in harness.consume()] == [True, True, True, False]
+
+
+def test_ban_excludes_samples_in_every_state_and_puts_the_account_on_probation():
+    harness = Harness(verification=PROBATION_ONLY)
+    harness.import_account("farm", 3)
+    forger, sibling = harness.join(account="farm"), harness.join(account="farm")
+    forged = forger.submit_samples(1)
+    [queued] = sibling.submit_samples(1)
+    harness.verify_all()
+    claim_index, _ = harness.claim()
+    forged += forger.submit_samples(1)
+    harness.verify_all()
+    forged += forger.submit_samples(1)
+    unrevealed = forger.take_lease()
+
+    harness.report(harness.take_checks().rescores, False, Outcome.FAIL)
+
+    assert harness.seal(claim_index).samples == []
+    assert {harness.get_sample_state(lease) for lease in forged} == {SampleState.EXCLUDED}
+    assert get_ids(harness.take_checks().audits) == [queued.sample_id]
+    assert harness.join(account="farm").attach([]).probation_remaining == 3
+    with pytest.raises(RefusedError, match=Reason.BANNED):
+        forger.submit(unrevealed)
+    check_invariants(harness.state)
+
+
+def test_lifted_ban_lets_the_worker_return_on_probation():
+    harness = Harness(verification=PROBATION_ONLY)
+    harness.import_account("veteran", 1)
+    volunteer = harness.join(account="veteran")
+    harness.apply(AddBan(volunteer.worker_id, "by hand"))
+    with pytest.raises(RefusedError, match="by hand"):
+        volunteer.attach([])
+    assert harness.apply(RemoveBan(volunteer.worker_id)).is_lifted
+    assert volunteer.attach([]).probation_remaining == 3
+
+
+def test_audit_outlives_its_sample_and_the_evidence_outlives_the_window():
+    harness = Harness(verification=PROBATION_ONLY, max_lag=1)
+    [lease] = harness.join().submit_samples(1)
+    harness.publish(2)
+    harness.advance_time()
+    assert harness.get_sample_state(lease) is SampleState.EXPIRED
+    harness.report(harness.take_checks().audits, True, Outcome.FAIL)
+    harness.publish(100)
+    evidence = harness.state.bans[0].evidence
+    assert len(evidence.sample.signature) == 64
+    assert evidence.sample.payload_digest in harness.state.blobs.permanent
+    assert [artifact.version for artifact in evidence.route] == [0]
+    assert evidence.route[0].file.index_digest in harness.state.blobs.pinned
+
+
+@pytest.mark.parametrize("is_audit", [False, True])
+def test_check_that_keeps_failing_to_run_is_neither_a_pass_nor_a_ban(is_audit):
+    harness = Harness(verification=PROBATION_ONLY)
+    [lease] = harness.join().submit_samples(1)
+    for _ in range(3):
+        assert harness.get_sample_state(lease) is SampleState.ACKNOWLEDGED
+        checks = harness.take_checks()
+        harness.report(checks.rescores if is_audit else checks.audits, not is_audit)
+        harness.report(checks.audits if is_audit else checks.rescores, is_audit, Outcome.ERROR)
+    assert harness.get_sample_state(lease) is SampleState.REJECTED
+    assert harness.state.bans == []
+
+
+def test_doubtful_audit_drops_the_sample_and_draws_the_next_one():
+    harness = Harness()
+    volunteer = harness.join()
+    [doubtful] = volunteer.submit_samples(1)
+    harness.rescore_all()
+    harness.seal(harness.claim()[0], [doubtful.sample_id])
+    [following] = volunteer.submit_samples(1)
+    harness.report(harness.take_checks().audits, True, Outcome.DOUBTFUL)
+    assert harness.get_sample_state(doubtful) is SampleState.REJECTED
+    assert get_ids(harness.take_checks().audits) == [following.sample_id]
+    assert harness.state.bans == []
+
+
+def test_verifiers_share_the_queue_and_take_over_from_a_silent_one():
+    harness = Harness()
+    harness.join().submit_samples(4)
+    command = TakeChecks(7, 0, 1, rescore_count=3, audit_count=0)
+    assert get_ids(harness.apply(command).rescores) == [1, 2, 3]
+    assert get_ids(harness.apply(command).rescores) == [1, 2, 3]
+    harness.rescore_all()
+    harness.advance_time(6)
+    assert get_ids(harness.take_checks().rescores) == [1, 2, 3]
+
+
+def test_idle_verifiers_reexecute_everything():
+    harness = Harness(verification=VerificationSettings(probation_count=0))
+    harness.join().submit_samples(100)
+    harness.verify_all()
+    assert [sample.is_reexecuted for sample in harness.consume()] == [True] * 100
+
+
+def test_scarce_capacity_goes_to_rewarded_samples_and_delays_the_rest_briefly():
+    harness = Harness(verification=VerificationSettings(0, probation_count=0))
+    for reward in (0.0, 1.0):
+        for _ in range(50):
+            harness.join().submit_samples(1)
+        harness.rescore_all(reward)
+    audits = harness.take_checks(audit_count=20).audits
+    assert sum(sample.reward for sample in audits) >= 17
+    assert harness.consume() == []
+    harness.advance_time(2)
+    assert len(harness.consume()) == 80
+
+
+def start_volunteer_check(harness):
+    [original] = harness.join().submit_samples(1)
+    harness.rescore_all()
+    checker = harness.join()
+    check = checker.take_lease()
+    assert (check.task_id, check.seed) == (original.task_id, original.seed)
+    return original, checker, check
+
+
+def test_checker_mismatch_sends_both_samples_to_a_verifier():
+    harness = Harness(verification=CHECKERS_ONLY)
+    original, checker, check = start_volunteer_check(harness)
+    checker.submit(check, "a lie")
+    assert harness.state.bans == []
+    honest, lie = harness.take_checks().audits
+    harness.report([honest], True)
+    harness.report([lie], True, Outcome.FAIL)
+    assert [ban.worker_id for ban in harness.state.bans] == [checker.worker_id]
+    assert get_ids(harness.consume()) == [original.sample_id]
+
+
+def test_checker_match_clears_nothing():
+    harness = Harness(verification=CHECKERS_ONLY)
+    _, checker, check = start_volunteer_check(harness)
+    checker.submit(check)
+    assert harness.get_sample_state(check) is SampleState.DUPLICATE
+    assert [sample.is_reexecuted for sample in harness.consume()] == [False]
+
+
+def test_late_checker_is_dropped_before_the_sample_goes_stale():
+    harness = Harness(verification=CHECKERS_ONLY, max_lag=2)
+    original, _, _ = start_volunteer_check(harness)
+    harness.publish()
+    assert harness.consume() == []
+    harness.publish()
+    assert get_ids(harness.consume()) == [original.sample_id]
