@@ -1,0 +1,292 @@
+"""Serves chunks, and plans their distribution among the workers of one gateway process."""
+
+import asyncio
+import ipaddress
+import logging
+import random
+import time
+from collections import deque
+from collections.abc import Callable, Coroutine
+from dataclasses import dataclass, field
+
+from aiohttp import web
+from msgspec import Struct
+from prometheus_client import Counter, Gauge, Histogram
+from yarl import URL
+
+from rollex.protocol.errors import RollexError
+from rollex.protocol.manifests import Artifact, Manifest
+from rollex.protocol.swarm import (
+    SERVED_FILE_COUNT,
+    DownloadPlan,
+    FileReceived,
+    PlanRequest,
+    Priority,
+    Reroute,
+    ServeOffer,
+    SourceFailed,
+    SwarmNotice,
+    SwarmRequest,
+    WeightsHeld,
+)
+from rollex.weights.cache import ChunkCache
+from rollex.weights.distribution import Distribution
+from rollex.weights.index import encode_index
+from rollex.weights.pacing import Pacer
+from rollex.weights.peer import probe_peer
+from rollex.weights.server import ChunkServer
+from rollex.weights.sources import BlobSource, GetBlobs
+from rollex.weights.transport import HttpTransport
+from rollex.weights.trees import Node
+
+logger = logging.getLogger(__name__)
+
+MAX_STREAM_COUNT = 16_384
+MAX_CONCURRENT_PROBES = 64
+# The rate at which a gateway without an egress cap is planned: 1 Gbit/s.
+ASSUMED_EGRESS_BYTES_PER_S = 125e6
+# Acknowledgements wait for at most this many plans.
+_PLANS_PER_BURST = 32
+
+SERVING_PEERS = Gauge("rollex_weight_serving_peers", "Workers that passed the reachability probe")
+FAILED_STREAMS = Counter("rollex_weight_failed_streams", "Streams whose source had to be replaced")
+DELIVERY_SECONDS = Histogram(
+    "rollex_weight_delivery_seconds",
+    "Time from a version's announcement until a worker holds it",
+    buckets=(0.1, 0.25, 0.5, 1, 2, 4, 6, 8, 10, 15, 20, 30, 60),
+)
+
+
+class Relay(Struct, frozen=True):
+    """A cache in front of the gateways, and the part of its egress that this process plans."""
+
+    url: str
+    bytes_per_s: float
+
+
+class WeightServiceOptions(Struct, frozen=True, kw_only=True):
+    """Limits of one gateway process."""
+
+    egress_bytes_per_s: float | None = None
+    relays: tuple[Relay, ...] = ()
+    cache_bytes: int = 256 * 1024 * 1024
+    # Lets workers on loopback and private addresses serve. Off, because such an address means
+    # another machine to each volunteer; turn it on if the whole fleet shares one network.
+    # See journal/weight-distribution.md.
+    allow_private_peers: bool = False
+
+
+@dataclass(eq=False, slots=True, kw_only=True)
+class Member(Node):
+    """One worker connection. `host` is the address that the gateway observed."""
+
+    host: str | None
+    send: Callable[[SwarmNotice], None]
+    held_version: int | None = None
+    has_offered: bool = False
+    is_awaiting_plan: bool = False
+    # The files that it was last planned into, oldest first. It downloads one at a time.
+    distributions: deque[Distribution] = field(default_factory=deque)
+
+
+class WeightService:
+    def __init__(self, get_blobs: GetBlobs, options: WeightServiceOptions) -> None:
+        self._options = options
+        self._cache = ChunkCache(BlobSource(get_blobs), options.cache_bytes)
+        egress = Relay("", options.egress_bytes_per_s or ASSUMED_EGRESS_BYTES_PER_S)
+        self._roots = [
+            Node(
+                is_root=True,
+                url=root.url,
+                offered_bytes_per_s=root.bytes_per_s,
+                bytes_per_s=root.bytes_per_s,
+            )
+            for root in (egress, *options.relays)
+        ]
+        self._members: dict[Member, None] = {}
+        self._version = -1
+        self._announced_at = 0.0
+        # Both by index digest, for the files of the current manifest.
+        self._artifacts: dict[bytes, Artifact] = {}
+        self._distributions: dict[bytes, Distribution] = {}
+        self._last_planned: Distribution | None = None
+        self._rng = random.Random()
+        self._probe_transport = HttpTransport()
+        self._probe_slots = asyncio.Semaphore(MAX_CONCURRENT_PROBES)
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    def create_routes(self) -> list[web.RouteDef]:
+        pacer = Pacer(self._options.egress_bytes_per_s)
+        return ChunkServer(self._cache, pacer.send_bytes, MAX_STREAM_COUNT).create_routes()
+
+    def announce_manifest(self, manifest: Manifest) -> None:
+        """Note the listed files and, for a new version, send plans to the workers one behind."""
+        if manifest.version < self._version:
+            return
+        # Two deltas can be the same file, as when the weights do not change; the newer one wins.
+        artifacts = sorted(manifest.artifacts, key=lambda artifact: artifact.version)
+        self._artifacts = {artifact.file.index_digest: artifact for artifact in artifacts}
+        for index_digest in self._distributions.keys() - self._artifacts.keys():
+            self._distributions.pop(index_digest).close()
+        if manifest.version == self._version:
+            return
+        self._version = manifest.version
+        self._announced_at = time.monotonic()
+        for artifact in manifest.artifacts:
+            if self._is_newest_delta(artifact):
+                self._start_task(self._plan_fleet(artifact))
+
+    def add_worker(self, host: str | None, send: Callable[[SwarmNotice], None]) -> Member:
+        """Register an authenticated connection. `send` must neither block nor raise."""
+        member = Member(host=host, send=send)
+        self._members[member] = None
+        return member
+
+    def remove_worker(self, member: Member) -> None:
+        if member not in self._members:
+            return
+        del self._members[member]
+        if member.bytes_per_s > 0:
+            SERVING_PEERS.dec()
+        for distribution in member.distributions:
+            distribution.release_receiver(member)
+            distribution.remove_holder(member)
+
+    def handle_request(self, member: Member, request: SwarmRequest) -> None:
+        """Act on a worker's message; one that does not apply to the current state is ignored."""
+        match request:
+            case WeightsHeld():
+                was_behind = member.held_version is not None and member.held_version < self._version
+                if was_behind and request.version == self._version:
+                    DELIVERY_SECONDS.observe(time.monotonic() - self._announced_at)
+                member.held_version = request.version
+                member.uses_peers = request.uses_peers
+            case ServeOffer() if not member.has_offered:
+                member.has_offered = True
+                self._start_task(self._accept_offer(member, request))
+            case PlanRequest() if not member.is_awaiting_plan:
+                if artifact := self._artifacts.get(request.index_digest):
+                    member.is_awaiting_plan = True
+                    self._start_task(self._plan_member(member, artifact))
+            case SourceFailed():
+                self._replace_source(member, request)
+            case FileReceived():
+                if distribution := self._distributions.get(request.index_digest):
+                    distribution.release_receiver(member)
+
+    async def close(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+        await self._cache.close()
+        await self._probe_transport.close()
+
+    async def _plan_fleet(self, artifact: Artifact) -> None:
+        index_digest = artifact.file.index_digest
+        index = await self._cache.fetch_index(index_digest)
+        if index_digest not in self._artifacts:
+            return
+        if index_digest in self._distributions:
+            self._distributions[index_digest].close()
+        if self._last_planned is not None:
+            self._last_planned.adjust_rates()
+        receivers = [
+            member for member in self._members if member.held_version == artifact.base_version
+        ]
+        distribution = Distribution(self._roots, index)
+        distribution.plan_fleet(receivers, self._rng)
+        self._distributions[index_digest] = self._last_planned = distribution
+        for member in receivers:
+            _track_distribution(member, distribution)
+        # Senders hear first, so that they are ready when their children connect.
+        receivers.sort(key=lambda member: -member.stream_count)
+        encoded_index = encode_index(index)
+        for count, member in enumerate(receivers, 1):
+            self._send_plan(member, artifact, distribution, encoded_index)
+            if count % _PLANS_PER_BURST == 0:
+                await asyncio.sleep(0)
+
+    async def _plan_member(self, member: Member, artifact: Artifact) -> None:
+        index_digest = artifact.file.index_digest
+        try:
+            index = await self._cache.fetch_index(index_digest)
+        finally:
+            member.is_awaiting_plan = False
+        if member not in self._members or index_digest not in self._artifacts:
+            return
+        if index_digest not in self._distributions:
+            self._distributions[index_digest] = Distribution(self._roots, index)
+        distribution = self._distributions[index_digest]
+        _track_distribution(member, distribution)
+        distribution.add_receiver(member)
+        self._send_plan(member, artifact, distribution, encode_index(index))
+
+    def _send_plan(
+        self, member: Member, artifact: Artifact, distribution: Distribution, encoded_index: bytes
+    ) -> None:
+        is_newest = self._is_newest_delta(artifact)
+        priority = Priority.NEWEST if is_newest else Priority.CATCH_UP
+        if routes := distribution.get_routes(member, priority):
+            expected_s = distribution.expected_s if is_newest else None
+            member.send(DownloadPlan(artifact.file.index_digest, encoded_index, routes, expected_s))
+
+    def _replace_source(self, member: Member, report: SourceFailed) -> None:
+        distribution = self._distributions.get(report.index_digest)
+        if distribution is None:
+            return
+        # A stream that starts over is behind all others.
+        is_newest = self._is_newest_delta(self._artifacts[report.index_digest])
+        priority = Priority.FORWARDED if is_newest else Priority.CATCH_UP
+        if route := distribution.replace_parent(member, report.stripe_index, priority):
+            FAILED_STREAMS.inc()
+            member.send(Reroute(report.index_digest, report.stripe_index, route))
+
+    async def _accept_offer(self, member: Member, offer: ServeOffer) -> None:
+        """Advertise a worker only at its observed address, once its listener has answered there."""
+        try:
+            address = ipaddress.ip_address(member.host or "")
+        except ValueError:
+            return
+        if isinstance(address, ipaddress.IPv6Address):
+            address = address.ipv4_mapped or address
+        if not (address.is_global or self._options.allow_private_peers):
+            return
+        url = str(URL.build(scheme="http", host=str(address), port=offer.port))
+        async with self._probe_slots:
+            is_reachable = member in self._members and await probe_peer(
+                self._probe_transport, url, offer.probe_key
+            )
+        if is_reachable and member in self._members:
+            member.url = url
+            member.offered_bytes_per_s = member.bytes_per_s = offer.upload_bytes_per_s
+            SERVING_PEERS.inc()
+            for distribution in member.distributions:
+                distribution.add_holder(member)
+
+    def _is_newest_delta(self, artifact: Artifact) -> bool:
+        return artifact.version == self._version and artifact.base_version == self._version - 1
+
+    def _start_task(self, coroutine: Coroutine[None, None, None]) -> None:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._finish_task)
+
+    def _finish_task(self, task: asyncio.Task[None]) -> None:
+        self._tasks.discard(task)
+        if not task.cancelled() and (error := task.exception()) is not None:
+            # Workers that get no plan download from the gateway.
+            traceback = None if isinstance(error, RollexError) else error
+            logger.warning("a download was not planned: %s", error, exc_info=traceback)
+
+
+def _track_distribution(member: Member, distribution: Distribution) -> None:
+    """Mirror what the worker does on starting a file: it drops the last, and forgets the oldest."""
+    if member.distributions and member.distributions[-1] is distribution:
+        return
+    if member.distributions:
+        member.distributions[-1].release_receiver(member)
+    if distribution in member.distributions:
+        member.distributions.remove(distribution)
+    member.distributions.append(distribution)
+    if len(member.distributions) > SERVED_FILE_COUNT:
+        member.distributions.popleft().remove_holder(member)

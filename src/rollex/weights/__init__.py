@@ -1,0 +1,1 @@
+"""Storage and distribution of policy weights: chunked files, deltas, caches, relays and peers."""

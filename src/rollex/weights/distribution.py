@@ -1,0 +1,164 @@
+"""A gateway's record of who receives one file from whom, and the repair of failed routes."""
+
+import random
+from collections import Counter
+from collections.abc import Sequence
+
+from rollex.protocol.swarm import MAX_REROUTES_PER_STRIPE, MAX_STREAMS_PER_PEER, Priority, Route
+from rollex.weights.index import FileIndex
+from rollex.weights.trees import Node, build_trees, choose_stripe_count
+
+CATCH_UP_STRIPE_COUNT = 4
+# A sender gets no more streams of a file once this share of them has been reported as failed.
+_SUSPECT_SHARE = 0.25
+# Bounds on how one version changes the rate at which the next one is planned.
+_MIN_RATE_FACTOR = 0.05
+_RECOVERY_FACTOR = 1.5
+
+
+class Distribution:
+    """The trees of one file. `roots[0]` is the gateway, the source of last resort."""
+
+    def __init__(self, roots: Sequence[Node], index: FileIndex) -> None:
+        self.index = index
+        self.stripe_count = max(1, min(CATCH_UP_STRIPE_COUNT, index.chunk_count))
+        # Known only if the whole fleet was planned at once.
+        self.expected_s: float | None = None
+        self._roots = roots
+        self._parents: dict[Node, list[Node]] = {}
+        # Serving workers that have the file or are downloading it; a dict for its stable order.
+        self._holders: dict[Node, None] = {}
+        self._forwarders: set[tuple[Node, int]] = set()
+        self._failed_parents: dict[Node, dict[int, list[Node]]] = {}
+        self._assigned_counts: Counter[Node] = Counter()
+        self._failure_counts: Counter[Node] = Counter()
+
+    def plan_fleet(self, receivers: Sequence[Node], rng: random.Random) -> None:
+        """Plan receivers that all start now. Call it before any other method."""
+        peers = [node for node in receivers if node.bytes_per_s > 0 and node.uses_peers]
+        self.stripe_count = choose_stripe_count(len(peers), len(receivers), self.index.chunk_count)
+        self._holders = dict.fromkeys(peers)
+        self._parents = build_trees(self._roots, receivers, self.stripe_count, rng)
+        for parents in self._parents.values():
+            for stripe_index, parent in enumerate(parents):
+                self._add_stream(parent, stripe_index)
+        stripe_bytes = self.index.size / self.stripe_count
+        self.expected_s = max(
+            (
+                count * stripe_bytes / node.bytes_per_s
+                for node, count in self._assigned_counts.items()
+            ),
+            default=None,
+        )
+
+    def add_receiver(self, receiver: Node) -> None:
+        """Attach a worker to the least loaded senders, unless it is attached already."""
+        if receiver in self._parents:
+            return
+        parents = []
+        for stripe_index in range(self.stripe_count):
+            parents.append(self._choose_parent(receiver, stripe_index, ()))
+            self._add_stream(parents[-1], stripe_index)
+        self._parents[receiver] = parents
+        if receiver.bytes_per_s > 0:
+            self.add_holder(receiver)
+
+    def get_routes(self, receiver: Node, priority: Priority) -> list[Route]:
+        """Return the routes of an attached worker; `priority` is that of a stripe it only reads."""
+        is_urgent = priority is not Priority.CATCH_UP
+        return [
+            _create_route(
+                parent,
+                Priority.FORWARDED
+                if is_urgent and (receiver, stripe_index) in self._forwarders
+                else priority,
+            )
+            for stripe_index, parent in enumerate(self._parents.get(receiver, ()))
+        ]
+
+    def replace_parent(self, receiver: Node, stripe_index: int, priority: Priority) -> Route | None:
+        """Record a failure and return the next source, or None if the report is not valid."""
+        parents = self._parents.get(receiver)
+        if parents is None or stripe_index >= self.stripe_count:
+            return None
+        failed = self._failed_parents.setdefault(receiver, {}).setdefault(stripe_index, [])
+        if len(failed) > MAX_REROUTES_PER_STRIPE:
+            return None
+        failed.append(parents[stripe_index])
+        failed[-1].stream_count -= 1
+        self._failure_counts[failed[-1]] += 1
+        if len(failed) > MAX_REROUTES_PER_STRIPE:
+            parents[stripe_index] = self._roots[0]
+        else:
+            parents[stripe_index] = self._choose_parent(receiver, stripe_index, failed)
+        self._add_stream(parents[stripe_index], stripe_index)
+        return _create_route(parents[stripe_index], priority)
+
+    def release_receiver(self, receiver: Node) -> None:
+        """End the streams to a worker that has finished or left."""
+        for parent in self._parents.pop(receiver, ()):
+            parent.stream_count -= 1
+        self._failed_parents.pop(receiver, None)
+
+    def add_holder(self, node: Node) -> None:
+        self._holders[node] = None
+
+    def remove_holder(self, node: Node) -> None:
+        self._holders.pop(node, None)
+
+    def close(self) -> None:
+        for receiver in list(self._parents):
+            self.release_receiver(receiver)
+
+    def adjust_rates(self) -> None:
+        """Plan with less of each sender whose streams failed, and with more of all others.
+
+        The new rate derives from what the sender delivered, so an inflated offer does not last.
+        """
+        if not self.expected_s:
+            return
+        stream_bytes_per_s = self.index.size / self.stripe_count / self.expected_s
+        for node in (*self._roots[1:], *self._holders):
+            if self._is_suspect(node):
+                assigned_count = self._assigned_counts[node]
+                success_share = 1 - self._failure_counts[node] / assigned_count
+                planned_rate = min(node.bytes_per_s, (assigned_count + 1) * stream_bytes_per_s)
+                node.bytes_per_s = planned_rate * max(success_share, _MIN_RATE_FACTOR)
+            else:
+                node.bytes_per_s = min(
+                    node.offered_bytes_per_s, node.bytes_per_s * _RECOVERY_FACTOR
+                )
+
+    def _add_stream(self, parent: Node, stripe_index: int) -> None:
+        parent.stream_count += 1
+        self._assigned_counts[parent] += 1
+        self._forwarders.add((parent, stripe_index))
+
+    def _is_suspect(self, node: Node) -> bool:
+        failure_count = self._failure_counts[node]
+        return failure_count > 0 and failure_count >= _SUSPECT_SHARE * self._assigned_counts[node]
+
+    def _choose_parent(self, receiver: Node, stripe_index: int, excluded: Sequence[Node]) -> Node:
+        candidates = [*self._roots, *(self._holders if receiver.uses_peers else ())]
+        candidates.sort(key=lambda node: (node.stream_count + 1) / node.bytes_per_s)
+        return next(
+            node
+            for node in candidates
+            if node is self._roots[0]
+            or not (
+                node in excluded
+                or self._is_suspect(node)
+                or (not node.is_root and node.stream_count >= MAX_STREAMS_PER_PEER)
+                or self._depends_on(node, receiver, stripe_index)
+            )
+        )
+
+    def _depends_on(self, node: Node, ancestor: Node, stripe_index: int) -> bool:
+        """Return whether `node` gets the stripe through `ancestor`, or is `ancestor`."""
+        while node is not ancestor and node in self._parents:
+            node = self._parents[node][stripe_index]
+        return node is ancestor
+
+
+def _create_route(parent: Node, priority: Priority) -> Route:
+    return Route(parent.url, not parent.is_root, priority)

@@ -1,0 +1,54 @@
+"""Stores a file of any size as chunk blobs plus an index blob, and reads it back."""
+
+from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
+from typing import TypeAlias
+
+from rollex.protocol.blobs import Upload, compute_digest
+from rollex.protocol.manifests import StoredFile
+from rollex.weights.download import Download
+from rollex.weights.index import INDEX_FORMAT, FileIndex, choose_chunk_size, encode_index
+from rollex.weights.parallel import Buffer, run_by_size
+from rollex.weights.sources import FileSource
+
+# Stores blobs durably: `partial(blob_client.put_blobs, is_bulk=True, is_public=...)`.
+PutBlobs: TypeAlias = Callable[[Sequence[bytes]], Awaitable[Upload]]
+
+MAX_PUT_BYTES = 16 * 1024 * 1024
+
+
+async def store_file(
+    put: PutBlobs, data: Buffer, *, byte_scale: float = 1.0
+) -> tuple[StoredFile, list[Upload]]:
+    """Store `data`. The uploads cover every chunk and the index; a small file takes one.
+
+    `byte_scale` shrinks the chunks of a scaled-down model in proportion to its size.
+    """
+    chunk_size = choose_chunk_size(len(data), byte_scale)
+    batch_size = MAX_PUT_BYTES // chunk_size * chunk_size
+    uploads: list[Upload] = []
+    digests = bytearray()
+    blobs: list[bytes] = []
+    for start in range(0, len(data), batch_size):
+        if blobs:
+            uploads.append(await put(blobs))
+        stop = min(start + batch_size, len(data))
+        offsets = range(start, stop, chunk_size)
+        blobs, batch_digests = await run_by_size(stop - start, partial(_cut_chunks, data, offsets))
+        digests += batch_digests
+    encoded_index = encode_index(FileIndex(INDEX_FORMAT, len(data), chunk_size, bytes(digests)))
+    uploads.append(await put([*blobs, encoded_index]))
+    return StoredFile(compute_digest(encoded_index), len(data)), uploads
+
+
+async def fetch_file(source: FileSource, stored_file: StoredFile) -> bytes:
+    """Read a whole file into memory, checking every chunk."""
+    index = await source.fetch_index(stored_file.index_digest)
+    download = Download(stored_file.index_digest, index)
+    await source.complete_download(download)
+    return bytes(download.buffer)
+
+
+def _cut_chunks(data: Buffer, offsets: range) -> tuple[list[bytes], bytes]:
+    chunks = [bytes(data[offset : offset + offsets.step]) for offset in offsets]
+    return chunks, b"".join(map(compute_digest, chunks))

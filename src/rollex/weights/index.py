@@ -1,0 +1,82 @@
+"""The index of a stored file: its size and the digest of each chunk."""
+
+from typing import Annotated
+
+import msgspec
+
+from rollex.protocol.blobs import compute_digest
+from rollex.protocol.errors import CorruptDataError
+
+INDEX_FORMAT = 1
+DIGEST_BYTES = 32
+# A chunk is checked before it is forwarded, so each hop of a pipeline costs one chunk's time.
+MIN_CHUNK_BYTES = 64 * 1024
+MAX_CHUNK_BYTES = 4 * 1024 * 1024
+# Chunks grow beyond the minimum to keep a file within this many blobs.
+TARGET_CHUNK_COUNT = 512
+MAX_INDEX_BYTES = 8 * 1024 * 1024
+
+
+class FileIndex(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """All chunks but the last have `chunk_size` bytes. `digests` holds 32 bytes per chunk."""
+
+    format: int
+    size: Annotated[int, msgspec.Meta(ge=0)]
+    chunk_size: Annotated[int, msgspec.Meta(ge=1, le=MAX_CHUNK_BYTES)]
+    digests: bytes
+
+    @property
+    def chunk_count(self) -> int:
+        return len(self.digests) // DIGEST_BYTES
+
+    def get_digest(self, chunk_index: int) -> bytes:
+        return self.digests[chunk_index * DIGEST_BYTES : (chunk_index + 1) * DIGEST_BYTES]
+
+    def get_offset(self, chunk_index: int) -> int:
+        """Return where a chunk starts, or the file's size for `chunk_count`."""
+        return min(chunk_index * self.chunk_size, self.size)
+
+    def count_bytes(self, chunks: range) -> int:
+        return self.get_offset(chunks.stop) - self.get_offset(chunks.start)
+
+    def get_stripe(self, stripe_index: int, stripe_count: int) -> range:
+        return range(
+            self.chunk_count * stripe_index // stripe_count,
+            self.chunk_count * (stripe_index + 1) // stripe_count,
+        )
+
+    def split_chunks(self, chunks: range, max_bytes: int) -> list[range]:
+        """Split `chunks` into runs of at most `max_bytes`, or of one chunk if that is larger."""
+        run_length = max(1, max_bytes // self.chunk_size)
+        return [chunks[start : start + run_length] for start in range(0, len(chunks), run_length)]
+
+
+def choose_chunk_size(file_size: int, byte_scale: float = 1.0) -> int:
+    """Return the chunk size of a file in which each byte stands for 1 / `byte_scale` bytes."""
+    chunk_size = MIN_CHUNK_BYTES
+    while chunk_size < MAX_CHUNK_BYTES and file_size > chunk_size * byte_scale * TARGET_CHUNK_COUNT:
+        chunk_size *= 2
+    return max(1, round(chunk_size * byte_scale))
+
+
+def decode_index(data: bytes, index_digest: bytes) -> FileIndex:
+    """Parse untrusted bytes, which must hash to `index_digest`."""
+    name = f"index {index_digest.hex()}"
+    if compute_digest(data) != index_digest:
+        raise CorruptDataError(f"{name} does not match its digest")
+    try:
+        index = msgspec.msgpack.decode(data, type=FileIndex)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise CorruptDataError(f"{name} does not parse: {error}") from error
+    if index.format != INDEX_FORMAT:
+        raise CorruptDataError(f"{name} has format {index.format}; expected {INDEX_FORMAT}")
+    expected_bytes = -(-index.size // index.chunk_size) * DIGEST_BYTES
+    if len(index.digests) != expected_bytes:
+        raise CorruptDataError(
+            f"{name} has {len(index.digests)} bytes of digests; expected {expected_bytes}"
+        )
+    return index
+
+
+def encode_index(index: FileIndex) -> bytes:
+    return msgspec.msgpack.encode(index)

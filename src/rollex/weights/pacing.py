@@ -1,0 +1,80 @@
+"""Sends bulk bytes at a capped rate, in short bursts, with the urgent streams first."""
+
+import asyncio
+import heapq
+import itertools
+from collections.abc import Awaitable, Callable
+from typing import TypeAlias
+
+from rollex.protocol.swarm import Priority
+from rollex.weights.parallel import Bytes
+
+Write: TypeAlias = Callable[[Bytes], Awaitable[None]]
+
+# A write queues as if it had arrived this much later. No stream starves, so a receiver can tell
+# a busy sender from a dead one.
+_QUEUE_PENALTIES_S = {Priority.FORWARDED: 0.0, Priority.NEWEST: 0.5, Priority.CATCH_UP: 2.0}
+# One write is the most that bulk traffic adds to the queue ahead of a sample. It lasts
+# `_WRITE_S`, unless that is too few bytes to be worth a system call.
+_WRITE_S = 0.005
+_MAX_WRITE_S = 0.1
+_EFFICIENT_WRITE_BYTES = 16 * 1024
+_MAX_WRITE_BYTES = 256 * 1024
+# How much time that was lost to a late timer is made up for.
+_MAX_CATCH_UP_S = 0.05
+
+
+class Pacer:
+    """Shares `bytes_per_s` among concurrent streams; None means no cap."""
+
+    def __init__(self, bytes_per_s: float | None) -> None:
+        self._seconds_per_byte = 0.0 if bytes_per_s is None else 1 / bytes_per_s
+        self._write_bytes = _MAX_WRITE_BYTES
+        if bytes_per_s is not None:
+            write_bytes = max(bytes_per_s * _WRITE_S, _EFFICIENT_WRITE_BYTES)
+            write_bytes = min(write_bytes, bytes_per_s * _MAX_WRITE_S, _MAX_WRITE_BYTES)
+            self._write_bytes = max(1, int(write_bytes))
+        # When the bytes granted so far will have left the link.
+        self._idle_at = 0.0
+        self._waiters: list[tuple[float, int, int, asyncio.Future[None]]] = []
+        self._sequence = itertools.count()
+
+    async def send_bytes(self, write: Write, data: Bytes, priority: Priority) -> None:
+        view = memoryview(data)
+        for start in range(0, len(view), self._write_bytes):
+            part = view[start : start + self._write_bytes]
+            await self._wait_for_turn(len(part), priority)
+            await write(part)
+
+    def reserve_bytes(self, byte_count: int) -> None:
+        """Delay all streams by the time that `byte_count` bytes of other traffic take."""
+        now = asyncio.get_running_loop().time()
+        self._idle_at = max(self._idle_at, now) + byte_count * self._seconds_per_byte
+
+    async def _wait_for_turn(self, byte_count: int, priority: Priority) -> None:
+        loop = asyncio.get_running_loop()
+        now = loop.time()
+        if not self._waiters and self._idle_at <= now + _WRITE_S / 2:
+            self.reserve_bytes(byte_count)
+            # A write to a fast reader never suspends, and would hold the event loop.
+            await asyncio.sleep(0)
+            return
+        if not self._waiters:
+            loop.call_at(self._idle_at, self._grant_turns)
+        turn: asyncio.Future[None] = loop.create_future()
+        order = now + _QUEUE_PENALTIES_S[priority]
+        heapq.heappush(self._waiters, (order, next(self._sequence), byte_count, turn))
+        await turn
+
+    def _grant_turns(self) -> None:
+        loop = asyncio.get_running_loop()
+        now = loop.time()
+        self._idle_at = max(self._idle_at, now - _MAX_CATCH_UP_S)
+        # Timers have a resolution of one millisecond.
+        while self._waiters and self._idle_at <= now + 0.001:
+            _, _, byte_count, turn = heapq.heappop(self._waiters)
+            if not turn.cancelled():
+                turn.set_result(None)
+                self._idle_at += byte_count * self._seconds_per_byte
+        if self._waiters:
+            loop.call_at(self._idle_at, self._grant_turns)

@@ -1,0 +1,44 @@
+"""Finds the artifacts that lead to a version with the fewest bytes to download."""
+
+from collections.abc import Collection, Mapping
+
+from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.manifests import Artifact, Manifest
+
+
+def find_cheapest_route(
+    manifest: Manifest,
+    version: int,
+    held_versions: Collection[int],
+    downloaded_bytes: Mapping[bytes, int],
+) -> list[Artifact]:
+    """Return the artifacts to apply, in order, starting at a snapshot or at a held version.
+
+    `downloaded_bytes` discounts partial downloads by index digest, so that a cold join finishes
+    the snapshot that it has started instead of chasing each newer one.
+    """
+    costs = dict.fromkeys(held_versions, 0)
+    last_steps: dict[int, Artifact] = {}
+    for artifact in sorted(manifest.artifacts, key=lambda artifact: artifact.version):
+        base_version = artifact.base_version
+        if base_version is None:
+            cost = 0
+        elif base_version in costs and base_version < artifact.version:
+            cost = costs[base_version]
+        else:
+            continue
+        cost += artifact.file.size - downloaded_bytes.get(artifact.file.index_digest, 0)
+        if cost < costs.get(artifact.version, cost + 1):
+            costs[artifact.version] = cost
+            last_steps[artifact.version] = artifact
+    if version not in costs:
+        raise RefusedError(
+            Reason.NOT_FOUND,
+            f"the manifest of version {manifest.version} has no route to version {version}",
+        )
+    route: list[Artifact] = []
+    step_version: int | None = version
+    while step_version in last_steps:
+        route.append(last_steps[step_version])
+        step_version = route[-1].base_version
+    return route[::-1]

@@ -1,0 +1,177 @@
+"""Where a `WeightStore` keeps its bytes: in memory, or in a cache directory."""
+
+import asyncio
+import contextlib
+import logging
+import re
+import threading
+from pathlib import Path
+from typing import Protocol
+
+from rollex.protocol.errors import CorruptDataError
+from rollex.protocol.manifests import Artifact, Weights
+from rollex.weights.delta import Delta
+from rollex.weights.download import DiskDownload, Download, map_file
+from rollex.weights.index import FileIndex
+from rollex.weights.parallel import Buffer, compute_weights_hash
+
+logger = logging.getLogger(__name__)
+
+# Only files with these names are ever read or deleted.
+_VERSION_NAME = re.compile(r"rollex-(\d+)-([0-9a-f]{64})\.safetensors")
+_DOWNLOAD_NAME = re.compile(r"rollex-([0-9a-f]{64})\.download")
+_TEMPORARY_NAME = re.compile(r"rollex-[0-9a-f]{64}\.tmp")
+
+
+class Storage(Protocol):
+    """`install_snapshot` and `apply_delta` block, and raise `CorruptDataError` on a wrong hash."""
+
+    async def load_versions(self) -> list[Weights]: ...
+
+    def list_downloads(self) -> dict[bytes, int]:
+        """Return the sizes of the downloads that an earlier process left, by index digest."""
+
+    async def open_download(self, index_digest: bytes, index: FileIndex) -> Download: ...
+
+    def install_snapshot(self, artifact: Artifact, download: Download) -> Weights: ...
+
+    def apply_delta(self, artifact: Artifact, base: Weights, delta: Delta) -> Weights: ...
+
+    def delete_version(self, weights: Weights) -> None: ...
+
+    def delete_download(self, index_digest: bytes) -> None: ...
+
+
+class MemoryStorage:
+    """Keeps nothing across restarts."""
+
+    async def load_versions(self) -> list[Weights]:
+        return []
+
+    def list_downloads(self) -> dict[bytes, int]:
+        return {}
+
+    async def open_download(self, index_digest: bytes, index: FileIndex) -> Download:
+        return Download(index_digest, index)
+
+    def install_snapshot(self, artifact: Artifact, download: Download) -> Weights:
+        _check_hash(artifact, download.buffer)
+        download.buffer = bytes(download.buffer)
+        return Weights(artifact.version, artifact.weights_hash, download.buffer)
+
+    def apply_delta(self, artifact: Artifact, base: Weights, delta: Delta) -> Weights:
+        blocks: dict[int, memoryview] = {}
+        delta.apply(base.buffer, blocks.__setitem__)
+        buffer = b"".join(blocks[offset] for offset in sorted(blocks))
+        _check_hash(artifact, buffer)
+        return Weights(artifact.version, artifact.weights_hash, buffer)
+
+    def delete_version(self, weights: Weights) -> None:
+        """Dropping the last reference frees the memory."""
+
+    def delete_download(self, index_digest: bytes) -> None:
+        """Dropping the last reference frees the memory."""
+
+
+class DiskStorage:
+    """Files in `directory`, which one process uses at a time.
+
+    Nothing is fsynced: a version gets its name only after its hash was checked, and is checked
+    again at the next start.
+    """
+
+    def __init__(self, directory: Path) -> None:
+        directory.mkdir(parents=True, exist_ok=True)
+        self._directory = directory
+
+    async def load_versions(self) -> list[Weights]:
+        return await asyncio.to_thread(self._scan_versions)
+
+    def _scan_versions(self) -> list[Weights]:
+        versions = []
+        for path in sorted(self._directory.iterdir()):
+            if _TEMPORARY_NAME.fullmatch(path.name):
+                _delete_file(path)
+            elif match := _VERSION_NAME.fullmatch(path.name):
+                weights_hash = bytes.fromhex(match[2])
+                if compute_weights_hash(map_file(path)) == weights_hash:
+                    versions.append(Weights(int(match[1]), weights_hash, map_file(path), path))
+                else:
+                    logger.warning("deleting %s, which does not match its hash", path)
+                    _delete_file(path)
+        return versions
+
+    def list_downloads(self) -> dict[bytes, int]:
+        return {
+            bytes.fromhex(match[1]): path.stat().st_size
+            for path in self._directory.iterdir()
+            if (match := _DOWNLOAD_NAME.fullmatch(path.name))
+        }
+
+    async def open_download(self, index_digest: bytes, index: FileIndex) -> Download:
+        path = self._get_download_path(index_digest)
+        is_resumed = path.exists()
+        download = DiskDownload(index_digest, index, path)
+        if is_resumed:
+            await download.find_resumable_chunks()
+        return download
+
+    def install_snapshot(self, artifact: Artifact, download: Download) -> Weights:
+        _check_hash(artifact, download.buffer)
+        # A link, because Windows cannot rename a file that is mapped, and peers still read it.
+        path = self._get_version_path(artifact)
+        _delete_file(path)
+        download_path = self._get_download_path(download.index_digest)
+        try:
+            path.hardlink_to(download_path)
+        except OSError:
+            path.write_bytes(download.buffer)
+        return Weights(artifact.version, artifact.weights_hash, map_file(path), path)
+
+    def apply_delta(self, artifact: Artifact, base: Weights, delta: Delta) -> Weights:
+        temporary_path = self._directory / f"rollex-{artifact.weights_hash.hex()}.tmp"
+        write_lock = threading.Lock()
+        try:
+            with temporary_path.open("wb") as file:
+
+                def write_block(offset: int, data: memoryview) -> None:
+                    with write_lock:
+                        file.seek(offset)
+                        file.write(data)
+
+                delta.apply(base.buffer, write_block)
+            _check_hash(artifact, map_file(temporary_path))
+            path = temporary_path.replace(self._get_version_path(artifact))
+        finally:
+            _delete_file(temporary_path)
+        return Weights(artifact.version, artifact.weights_hash, map_file(path), path)
+
+    def delete_version(self, weights: Weights) -> None:
+        path = weights.path
+        if path and path.parent == self._directory and _VERSION_NAME.fullmatch(path.name):
+            _delete_file(path)
+
+    def delete_download(self, index_digest: bytes) -> None:
+        _delete_file(self._get_download_path(index_digest))
+
+    def _get_version_path(self, artifact: Artifact) -> Path:
+        name = f"rollex-{artifact.version}-{artifact.weights_hash.hex()}.safetensors"
+        return self._directory / name
+
+    def _get_download_path(self, index_digest: bytes) -> Path:
+        return self._directory / f"rollex-{index_digest.hex()}.download"
+
+
+def _check_hash(artifact: Artifact, buffer: Buffer) -> None:
+    weights_hash = compute_weights_hash(buffer)
+    if weights_hash != artifact.weights_hash:
+        raise CorruptDataError(
+            f"version {artifact.version} hashes to {weights_hash.hex()}; "
+            f"expected {artifact.weights_hash.hex()}"
+        )
+
+
+def _delete_file(path: Path) -> None:
+    # Windows refuses to delete a file that is still mapped; the next start finds it again.
+    with contextlib.suppress(FileNotFoundError, PermissionError):
+        path.unlink()

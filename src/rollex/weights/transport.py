@@ -1,0 +1,120 @@
+"""All network I/O of a machine that downloads weights and perhaps serves them."""
+
+import urllib.request
+from collections.abc import AsyncGenerator
+from ssl import SSLContext
+
+import aiohttp
+from aiohttp import web
+
+from rollex.protocol.errors import Reason, RefusedError, UnavailableError
+from rollex.protocol.swarm import Priority
+from rollex.weights.pacing import Pacer, Write
+from rollex.weights.parallel import Bytes
+
+CONNECT_TIMEOUT_S = 10.0
+READ_TIMEOUT_S = 30.0
+_IDLE_CONNECTION_TIMEOUT_S = 5.0
+_READ_BUFFER_BYTES = 1024 * 1024
+_LISTEN_BACKLOG = 512
+
+
+class HttpTransport:
+    """An HTTP client that honours `HTTPS_PROXY` and `NO_PROXY`, and a rate-capped server.
+
+    `ssl` authenticates gateways; relays are checked against the system's authorities.
+    `upload_bytes_per_s` is the cap on serving peers, or None if this machine does not serve.
+    `local_host` is the address to listen on and connect from; by default, any.
+    """
+
+    def __init__(
+        self,
+        *,
+        ssl: SSLContext | aiohttp.Fingerprint | bool = True,
+        upload_bytes_per_s: float | None = None,
+        local_host: str | None = None,
+    ) -> None:
+        self.upload_bytes_per_s = upload_bytes_per_s
+        self.has_proxy = not {"http", "https"}.isdisjoint(urllib.request.getproxies())
+        self._ssl = ssl
+        self._local_host = local_host
+        self._gateway_prefixes: tuple[str, ...] = ()
+        self._pacer = Pacer(upload_bytes_per_s)
+        self._session: aiohttp.ClientSession | None = None
+        self._runner: web.AppRunner | None = None
+
+    def add_gateway(self, base_url: str) -> None:
+        """Authenticate the URLs under `base_url` with `ssl`."""
+        self._gateway_prefixes = tuple({*self._gateway_prefixes, f"{base_url}/"})
+
+    async def stream_body(
+        self, url: str, priority: Priority, is_peer: bool
+    ) -> AsyncGenerator[bytes, None]:
+        """Yield the body of a GET as it arrives. Every failure is a `RollexError`."""
+        headers = {"Priority": f"u={priority.value}", "Accept-Encoding": "identity"}
+        if is_peer:
+            # The next version is planned with other peers.
+            headers["Connection"] = "close"
+        ssl = self._ssl if url.startswith(self._gateway_prefixes) else True
+        try:
+            # Without redirects, no source can direct this machine at a third party.
+            async with self._get_session().get(
+                url, headers=headers, ssl=ssl, allow_redirects=False
+            ) as response:
+                if response.status == web.HTTPNotFound.status_code:
+                    raise RefusedError(Reason.NOT_FOUND, f"GET {url} returned status 404")
+                if response.status != web.HTTPOk.status_code:
+                    raise UnavailableError(f"GET {url} returned status {response.status}")
+                async for data in response.content.iter_any():
+                    yield data
+        except (aiohttp.ClientError, OSError) as error:
+            raise UnavailableError(f"GET {url} failed: {type(error).__name__}: {error}") from error
+
+    async def send_body(self, write: Write, data: Bytes, priority: Priority) -> None:
+        """Write part of a response to a peer, within the upload cap."""
+        await self._pacer.send_bytes(write, data, priority)
+
+    def reserve_uplink(self, byte_count: int) -> None:
+        """Hold back uploads to peers for as long as `byte_count` bytes of samples need."""
+        self._pacer.reserve_bytes(byte_count)
+
+    async def listen(self, app: web.Application, port: int) -> int:
+        """Serve `app` until `close`, and return the port, which the system picks if it is 0."""
+        self._runner = web.AppRunner(
+            app,
+            access_log=None,
+            handler_cancellation=True,
+            keepalive_timeout=_IDLE_CONNECTION_TIMEOUT_S,
+            shutdown_timeout=0.1,
+        )
+        await self._runner.setup()
+        # With port 0, IPv4 and IPv6 listeners would get different ports.
+        host = self._local_host or (None if port else "0.0.0.0")
+        await web.TCPSite(self._runner, host, port, backlog=_LISTEN_BACKLOG).start()
+        return int(self._runner.addresses[0][1])
+
+    async def close(self) -> None:
+        if self._runner is not None:
+            await self._runner.cleanup()
+        if self._session is not None:
+            await self._session.close()
+        self._runner = self._session = None
+
+    def _get_session(self) -> aiohttp.ClientSession:
+        if self._session is None:
+            connector = aiohttp.TCPConnector(
+                local_addr=(self._local_host, 0) if self._local_host else None,
+                keepalive_timeout=_IDLE_CONNECTION_TIMEOUT_S,
+            )
+            self._session = aiohttp.ClientSession(
+                connector=connector,
+                timeout=aiohttp.ClientTimeout(
+                    sock_connect=CONNECT_TIMEOUT_S, sock_read=READ_TIMEOUT_S
+                ),
+                cookie_jar=aiohttp.DummyCookieJar(),
+                auto_decompress=False,
+                read_bufsize=_READ_BUFFER_BYTES,
+                # Reading the environment costs a thread hand-off per request.
+                trust_env=self.has_proxy,
+            )
+        return self._session

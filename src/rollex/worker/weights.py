@@ -1,0 +1,160 @@
+"""Follows manifests in the background, so that generation never waits for a download."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable
+
+from msgspec import Struct
+
+from rollex.protocol.errors import RollexError
+from rollex.protocol.manifests import Manifest, StoredFile, Weights
+from rollex.protocol.swarm import (
+    SERVED_FILE_COUNT,
+    ServeOffer,
+    SwarmNotice,
+    SwarmRequest,
+    WeightsHeld,
+)
+from rollex.transport.backoff import Backoff
+from rollex.weights.files import fetch_file
+from rollex.weights.peer import PeerServer
+from rollex.weights.storage import Storage
+from rollex.weights.store import WeightStore
+from rollex.weights.swarm_source import SwarmSource
+from rollex.weights.transport import HttpTransport
+
+logger = logging.getLogger(__name__)
+
+MIN_RETRY_DELAY_S = 0.25
+MAX_RETRY_DELAY_S = 15.0
+
+
+class FollowerOptions(Struct, frozen=True, kw_only=True):
+    # Must hold two copies of the model and a delta. None: only old versions are deleted.
+    max_cache_bytes: int | None = None
+    # Used if the transport has an upload cap. None: any free port.
+    serve_port: int | None = None
+    uses_peers: bool = True
+
+
+class WeightFollower:
+    """Brings `store` to the newest version of the newest manifest.
+
+    `on_weights` is called with each version that is not stale, in increasing order. The store
+    keeps the two newest versions; pin any that a lease needs for longer.
+    """
+
+    def __init__(
+        self,
+        storage: Storage,
+        transport: HttpTransport,
+        options: FollowerOptions,
+        on_weights: Callable[[Weights], None],
+    ) -> None:
+        self.transport = transport
+        self._options = options
+        self._on_weights = on_weights
+        self._peer_server = PeerServer(transport, lambda digest: self.store.get_download(digest))
+        self._source = SwarmSource(transport, self._peer_server.notify_download_started)
+        self.store: WeightStore = WeightStore(
+            self._source,
+            storage,
+            max_bytes=options.max_cache_bytes,
+            retained_download_count=SERVED_FILE_COUNT if transport.upload_bytes_per_s else 0,
+        )
+        self._manifest: Manifest | None = None
+        self._usable_version: int | None = None
+        self._offer: ServeOffer | None = None
+        self._has_news = asyncio.Event()
+
+    async def run(self) -> None:
+        """Download and serve until cancelled, then close the transport."""
+        try:
+            await self.store.load()
+            await self._start_serving()
+            backoff = Backoff(MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S)
+            retry_delay_s = None
+            while True:
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(self._has_news.wait(), retry_delay_s)
+                self._has_news.clear()
+                try:
+                    await self._catch_up()
+                    backoff.reset()
+                    retry_delay_s = None
+                except (RollexError, OSError) as error:
+                    logger.warning("weights could not be updated, and will be retried: %s", error)
+                    retry_delay_s = backoff.draw_delay()
+        finally:
+            await self.transport.close()
+
+    def connect(self, gateway_url: str, send: Callable[[SwarmRequest], None]) -> None:
+        """Use a new gateway connection. `send` must neither block nor raise."""
+        self._source.connect(gateway_url.rstrip("/"), send)
+        self._report_held_version()
+        if self._offer is not None:
+            send(self._offer)
+        self._has_news.set()
+
+    def disconnect(self) -> None:
+        self._source.disconnect()
+
+    def follow_manifest(self, manifest: Manifest) -> None:
+        """Accept a manifest whose signature has been checked, unless a newer one is known."""
+        previous = self._manifest
+        if previous is not None and manifest.version < previous.version:
+            return
+        self._manifest = manifest
+        if previous is not None and manifest.version > previous.version:
+            for artifact in manifest.artifacts:
+                if artifact.version - 1 == artifact.base_version == self._usable_version:
+                    self._source.expect_plan(artifact.file.index_digest)
+        self._has_news.set()
+
+    def handle_notice(self, notice: SwarmNotice) -> None:
+        self._source.handle_notice(notice)
+
+    def get_progress(self) -> tuple[int, float] | None:
+        """Return the target version and the received share of the current file, if downloading."""
+        download = self._source.current_download
+        if download is None or self._manifest is None:
+            return None
+        return self._manifest.version, download.present_share
+
+    async def fetch_file(self, stored_file: StoredFile) -> bytes:
+        """Download a file that is not weights, such as the problem set, from the gateway."""
+        return await fetch_file(self._source.get_gateway_source(), stored_file)
+
+    async def _start_serving(self) -> None:
+        upload_bytes_per_s = self.transport.upload_bytes_per_s
+        if not upload_bytes_per_s:
+            return
+        port = self._options.serve_port or 0
+        try:
+            self._offer = await self._peer_server.start(port, upload_bytes_per_s)
+        except OSError as error:
+            logger.warning("not serving weights, because port %d is unusable: %s", port, error)
+        else:
+            self._source.send_request(self._offer)
+
+    async def _catch_up(self) -> None:
+        # The route is chosen again after every artifact, for the manifest that is newest by then.
+        while (manifest := self._manifest) is not None:
+            self.store.discard_conflicts(manifest)
+            weights = self.store.get_newest(manifest.version)
+            if weights is not None and weights.version >= manifest.min_version:
+                self._announce_weights(weights)
+            if weights is not None and weights.version == manifest.version:
+                return
+            await self.store.advance_toward(manifest, manifest.version)
+
+    def _announce_weights(self, weights: Weights) -> None:
+        if self._usable_version is None or weights.version > self._usable_version:
+            self._usable_version = weights.version
+            self._report_held_version()
+            self._on_weights(weights)
+
+    def _report_held_version(self) -> None:
+        uses_peers = self._options.uses_peers and self._source.can_reach_peers
+        self._source.send_request(WeightsHeld(self._usable_version, uses_peers))

@@ -1,0 +1,173 @@
+"""A published chain of versions, and a gateway's weight service with workers attached to it."""
+
+import asyncio
+import contextlib
+from collections import Counter
+from collections.abc import AsyncIterator, Sequence
+
+import numpy as np
+from aiohttp import web
+from safetensors.numpy import save
+
+from rollex.gateway.weights import Member, WeightService, WeightServiceOptions
+from rollex.protocol.blobs import Upload, compute_digest
+from rollex.protocol.manifests import Artifact, Manifest, Weights
+from rollex.protocol.swarm import DownloadPlan, SwarmNotice
+from rollex.weights.publisher import load_weights, store_delta, store_snapshot
+from rollex.weights.sources import BlobSource
+from rollex.weights.storage import MemoryStorage, Storage
+from rollex.weights.transport import HttpTransport
+from rollex.worker.weights import FollowerOptions, WeightFollower
+from tests.support.waiting import wait_until
+
+LOOPBACK = "127.0.0.1"
+
+
+class MemoryBlobs:
+    """Stands in for the ledger's blob stores, and counts how often each blob is read."""
+
+    def __init__(self) -> None:
+        self.blobs: dict[bytes, bytes] = {}
+        self.read_counts: Counter[bytes] = Counter()
+        self.source = BlobSource(self.get_blobs)
+
+    async def put_blobs(self, blobs: Sequence[bytes]) -> Upload:
+        self.blobs.update({compute_digest(blob): blob for blob in blobs})
+        return Upload([(compute_digest(blob), len(blob)) for blob in blobs], [])
+
+    async def get_blobs(self, digests: Sequence[bytes]) -> list[bytes | None]:
+        await asyncio.sleep(0)
+        self.read_counts.update(digests)
+        return [self.blobs.get(digest) for digest in digests]
+
+
+class VersionChain(MemoryBlobs):
+    """A model of 100 KB whose deltas have about 45 chunks."""
+
+    BYTE_SCALE = 0.002
+
+    def __init__(self, seed: int = 0) -> None:
+        super().__init__()
+        self._rng = np.random.default_rng(seed)
+        self._values = self._rng.integers(0, 2**16, 50_000, np.uint16)
+        self.versions: list[Weights] = []
+        self.artifacts: list[Artifact] = []
+
+    @property
+    def manifest(self) -> Manifest:
+        newest = self.versions[-1]
+        min_version = max(0, newest.version - 4)
+        return Manifest(b"run", newest.version, min_version, newest.weights_hash, [*self.artifacts])
+
+    async def publish_versions(self, count: int = 1, changed_share: float = 0.1) -> None:
+        for _ in range(count):
+            is_changed = self._rng.random(len(self._values)) < changed_share
+            self._values += is_changed * self._rng.integers(1, 32, len(self._values), np.uint16)
+            self.versions.append(await load_weights(len(self.versions), save({"w": self._values})))
+            if len(self.versions) == 1:
+                await self.add_snapshot()
+            else:
+                artifact, _ = await store_delta(
+                    self.put_blobs, *self.versions[-2:], byte_scale=self.BYTE_SCALE
+                )
+                self.artifacts.append(artifact)
+
+    async def add_snapshot(self) -> None:
+        weights = self.versions[-1]
+        artifact, _ = await store_snapshot(self.put_blobs, weights, byte_scale=self.BYTE_SCALE)
+        self.artifacts.append(artifact)
+
+
+@contextlib.asynccontextmanager
+async def serve_routes(routes: Sequence[web.RouteDef]) -> AsyncIterator[str]:
+    """Serve `routes` on a free loopback port, and yield the base URL."""
+    app = web.Application()
+    app.add_routes(routes)
+    transport = HttpTransport(local_host=LOOPBACK)
+    try:
+        yield f"http://{LOOPBACK}:{await transport.listen(app, 0)}"
+    finally:
+        await transport.close()
+
+
+class AttachedWorker:
+    """A follower, the versions that it reported, and the plans that it was sent."""
+
+    def __init__(
+        self, transport: HttpTransport, storage: Storage, options: FollowerOptions
+    ) -> None:
+        self.installed: list[Weights] = []
+        self.plans: list[DownloadPlan] = []
+        self.follower = WeightFollower(storage, transport, options, self.installed.append)
+        self.member: Member
+        self.task = asyncio.create_task(self.follower.run())
+
+    def receive_notice(self, notice: SwarmNotice) -> None:
+        if isinstance(notice, DownloadPlan):
+            self.plans.append(notice)
+        asyncio.get_running_loop().call_soon(self.follower.handle_notice, notice)
+
+    async def stop(self) -> None:
+        self.task.cancel()
+        with contextlib.suppress(asyncio.CancelledError):
+            await self.task
+
+
+class Swarm:
+    """Chunks travel over real sockets; control messages are function calls."""
+
+    def __init__(self, chain: VersionChain, service: WeightService, url: str) -> None:
+        self.chain = chain
+        self.service = service
+        self.url = url
+        self.workers: list[AttachedWorker] = []
+
+    def add_worker(
+        self,
+        transport: HttpTransport | None = None,
+        *,
+        storage: Storage | None = None,
+        held: Weights | None = None,
+        uses_peers: bool = True,
+    ) -> AttachedWorker:
+        options = FollowerOptions(uses_peers=uses_peers)
+        worker = AttachedWorker(transport or HttpTransport(), storage or MemoryStorage(), options)
+        if held is not None:
+            worker.follower.store.add_version(held)
+        worker.member = self.service.add_worker(LOOPBACK, worker.receive_notice)
+        worker.follower.connect(
+            self.url, lambda request: self.service.handle_request(worker.member, request)
+        )
+        worker.follower.follow_manifest(self.chain.manifest)
+        self.workers.append(worker)
+        return worker
+
+    async def publish_version(self, changed_share: float = 0.1) -> None:
+        await self.chain.publish_versions(changed_share=changed_share)
+        self.service.announce_manifest(self.chain.manifest)
+        for worker in self.workers:
+            worker.follower.follow_manifest(self.chain.manifest)
+
+    async def wait_for_newest(self) -> None:
+        """Wait until every running worker has the newest version, and check all that it loaded."""
+        workers = [worker for worker in self.workers if not worker.task.cancelled()]
+        newest = self.chain.manifest.version
+        await wait_until(
+            lambda: all(w.installed and w.installed[-1].version == newest for w in workers)
+        )
+        for worker in workers:
+            for weights in worker.installed:
+                assert weights.buffer[:] == self.chain.versions[weights.version].buffer
+
+
+@contextlib.asynccontextmanager
+async def open_swarm(chain: VersionChain, options: WeightServiceOptions) -> AsyncIterator[Swarm]:
+    service = WeightService(chain.get_blobs, options)
+    service.announce_manifest(chain.manifest)
+    async with serve_routes(service.create_routes()) as url:
+        swarm = Swarm(chain, service, url)
+        try:
+            yield swarm
+        finally:
+            await asyncio.gather(*(worker.stop() for worker in swarm.workers))
+            await service.close()
