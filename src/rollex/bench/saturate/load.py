@@ -1,0 +1,146 @@
+"""A load process: many identities, each the shipped worker with its own connections.
+
+Usage: python -m rollex.bench.saturate.load PLAN_FILE. SIGTERM writes the result and exits.
+"""
+
+import asyncio
+import gc
+import logging
+import random
+import sys
+import time
+from collections.abc import Sequence
+from functools import partial
+from pathlib import Path
+
+import msgspec
+from nacl.signing import SigningKey
+
+from rollex.bench.saturate.options import Identity, LoadPlan
+from rollex.bench.saturate.records import SampleLog
+from rollex.cluster.runtime import run_event_loop, run_until_signal
+from rollex.environments import load_environment
+from rollex.execution.inline import InlineRunner
+from rollex.execution.interface import Failure, Job
+from rollex.policies import load_policy
+from rollex.protocol.invites import decode_invite
+from rollex.protocol.manifests import Weights
+from rollex.protocol.messages import Refusal
+from rollex.protocol.records import RunDescription
+from rollex.protocol.samples import Lease
+from rollex.weights.storage import MemoryStorage
+from rollex.weights.transport import HttpTransport
+from rollex.worker.core import Worker
+from rollex.worker.disk import MemoryDisk
+from rollex.worker.events import LeaseEnd, Observer
+from rollex.worker.link import WebSocketLink
+from rollex.worker.options import WorkerOptions
+from rollex.worker.submission import Submission
+from rollex.worker.weights import FollowerOptions, WeightFollower
+
+MAX_BATCH_SIZE = 8
+START_INTERVAL_S = 0.005
+# A paced identity makes up for a delay of at most this long.
+MAX_PACING_DEBT_S = 2.0
+# Full collections of a heap of workers would stall the process and inflate the latencies.
+GC_THRESHOLDS = (50_000, 20, 100)
+
+_logger = logging.getLogger(__name__)
+
+
+class PacedRunner(InlineRunner):
+    """Finishes batches at once or, if the identity has a rate, as a Poisson process."""
+
+    def __init__(self, identity: Identity, run: RunDescription) -> None:
+        batch_size = min(identity.concurrency, MAX_BATCH_SIZE)
+        super().__init__(
+            load_policy(run.policy),
+            load_environment(run.environment),
+            run.sampling,
+            slot_count=round(identity.concurrency / batch_size),
+            batch_size=batch_size,
+        )
+        self._rate_per_s = identity.rate_per_s
+        self._due_at = 0.0
+
+    async def generate_payloads(
+        self, weights: Weights, jobs: Sequence[Job]
+    ) -> Sequence[bytes | Failure]:
+        if self._rate_per_s is not None:
+            now = time.monotonic()
+            self._due_at = max(self._due_at or now, now - MAX_PACING_DEBT_S)
+            self._due_at += len(jobs) * random.expovariate(self._rate_per_s)
+            await asyncio.sleep(self._due_at - now)
+        return await super().generate_payloads(weights, jobs)
+
+
+class AcknowledgementObserver(Observer):
+    """Latency runs from a sample's first reveal to its acknowledgement, retries included."""
+
+    def __init__(self) -> None:
+        self.log = SampleLog(bytearray())
+        self._revealed_at: dict[int, float] = {}
+
+    def on_reveal_sent(self, submission: Submission) -> None:
+        self._revealed_at.setdefault(submission.sample_id, time.monotonic())
+
+    def on_acknowledged(self, submission: Submission) -> None:
+        latency_s = time.monotonic() - self._revealed_at.pop(submission.sample_id)
+        self.log.add_record(submission.sample_id, submission.payload_digest, latency_s)
+
+    def on_refused(self, submission: Submission, refusal: Refusal, is_final: bool) -> None:
+        if is_final:
+            self._record_error(f"sample {submission.sample_id} was refused: {refusal.detail}")
+
+    def on_lease_ended(self, lease: Lease, cause: LeaseEnd, detail: str) -> None:
+        if cause is LeaseEnd.FAILED:
+            self._record_error(f"sample {lease.sample_id} failed: {detail}")
+
+    def on_disconnected(self, gateway_url: str, detail: str, retry_delay_s: float) -> None:
+        _logger.warning("disconnected from %s: %s", gateway_url, detail)
+
+    def _record_error(self, message: str) -> None:
+        _logger.error(message)
+        self.log.error_count += 1
+
+
+async def run_load(plan: LoadPlan) -> None:
+    observer = AcknowledgementObserver()
+    link = WebSocketLink()
+    create_disk = partial(MemoryDisk, {})
+    try:
+        async with asyncio.TaskGroup() as tasks:
+            for identity in plan.identities:
+                tasks.create_task(_create_worker(identity, link, create_disk(), observer).run())
+                await asyncio.sleep(START_INTERVAL_S)
+    finally:
+        Path(plan.result_path).write_bytes(msgspec.msgpack.encode(observer.log))
+        await link.close()
+
+
+def _create_worker(
+    identity: Identity, link: WebSocketLink, disk: MemoryDisk, observer: Observer
+) -> Worker:
+    async def create_runner(run: RunDescription) -> PacedRunner:
+        return PacedRunner(identity, run)
+
+    invite = decode_invite(identity.invite)
+    return Worker(
+        msgspec.structs.replace(invite, gateway_urls=[identity.gateway_url]),
+        SigningKey.generate(),
+        # The margin keeps a paced identity from waiting for its own acknowledgements.
+        WorkerOptions(max_unacknowledged_samples=identity.concurrency + 1),
+        link=link,
+        disk=disk,
+        create_runner=create_runner,
+        create_follower=partial(
+            WeightFollower, MemoryStorage(), HttpTransport(), FollowerOptions(uses_peers=False)
+        ),
+        observer=observer,
+    )
+
+
+if __name__ == "__main__":
+    gc.set_threshold(*GC_THRESHOLDS)
+    load_plan = msgspec.json.decode(Path(sys.argv[1]).read_bytes(), type=LoadPlan)
+    run_event_loop(run_until_signal(run_load(load_plan)))

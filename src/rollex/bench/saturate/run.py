@@ -1,0 +1,63 @@
+"""The benchmark's phases, one after another: intake, the disk's roofline and the comparison."""
+
+import asyncio
+import tempfile
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from rollex.bench.saturate.intake import measure_intake
+from rollex.bench.saturate.options import PAYLOAD_BYTES, SaturateOptions
+from rollex.bench.saturate.roofline import measure_disk_bandwidth
+from rollex.cluster.config import LEDGER_NODE_COUNT
+from rollex.protocol.errors import RollexError
+
+MAX_ROOFLINE_DURATION_S = 5.0
+MAX_NATS_TRIAL_DURATION_S = 15.0
+# Each disk measurement and each NATS trial lasts at most this share of the duration.
+MAX_PHASE_SHARE = 0.25
+
+
+async def run_benchmark(options: SaturateOptions) -> dict[str, Any]:
+    """Return the figures by name. Every phase writes under `options.directory`."""
+    phase_duration_s = MAX_PHASE_SHARE * options.duration_s
+    nats_figures = await _compare_nats(options, min(phase_duration_s, MAX_NATS_TRIAL_DURATION_S))
+    with _create_directory(options) as name:
+        result = await measure_intake(options, Path(name))
+    figures = {**msgspec.structs.asdict(result), **nats_figures}
+    with _create_directory(options) as name:
+        for mode, overwrites in (("append", False), ("overwrite", True)):
+            bytes_per_s = await asyncio.to_thread(
+                measure_disk_bandwidth,
+                Path(name),
+                min(phase_duration_s, MAX_ROOFLINE_DURATION_S),
+                overwrites=overwrites,
+            )
+            samples_per_s = bytes_per_s / (LEDGER_NODE_COUNT * PAYLOAD_BYTES)
+            figures[f"disk_{mode}_roofline_per_s"] = round(samples_per_s)
+    return figures
+
+
+async def _compare_nats(options: SaturateOptions, trial_duration_s: float) -> dict[str, float]:
+    if options.nats_server_path is None:
+        return {}
+    try:
+        from rollex.bench.saturate.jetstream import measure_jetstream
+    except ModuleNotFoundError as error:
+        raise RollexError("--compare-nats needs the NATS client: pip install nats-py") from error
+    with _create_directory(options) as name:
+        rates = await measure_jetstream(
+            options.nats_server_path, Path(name), PAYLOAD_BYTES, trial_duration_s
+        )
+    return {
+        "nats_per_s": round(rates.single_per_s),
+        "nats_batched_per_s": round(rates.batched_per_s),
+    }
+
+
+def _create_directory(options: SaturateOptions) -> tempfile.TemporaryDirectory[str]:
+    try:
+        return tempfile.TemporaryDirectory(prefix="rollex-saturate-", dir=options.directory)
+    except OSError as error:
+        raise RollexError(f"cannot write to directory {options.directory}: {error}") from error
