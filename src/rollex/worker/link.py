@@ -5,14 +5,15 @@ import contextlib
 import os
 import ssl
 from collections import deque
+from http import HTTPStatus
 from typing import Protocol
 from urllib.request import getproxies, proxy_bypass
 
 import aiohttp
 from yarl import URL
 
-from rollex.protocol.errors import UnavailableError
-from rollex.protocol.messages import SESSION_PATH
+from rollex.protocol.errors import Reason, RefusedError, UnavailableError
+from rollex.protocol.messages import PROTOCOL_VERSION, SESSION_PATH
 
 # Bounds a manifest, which is the largest message from a gateway.
 MAX_RECEIVED_MESSAGE_BYTES = 16 * 2**20
@@ -64,7 +65,7 @@ class WebSocketLink:
         except aiohttp.WSServerHandshakeError as error:
             retry_after = error.headers.get("Retry-After", "") if error.headers else ""
             raise RetryAfterError(
-                f"HTTP: the server answered {error.status} instead of opening a WebSocket",
+                describe_connection_error(error),
                 float(retry_after) if retry_after.isdecimal() else None,
             ) from error
         except (aiohttp.ClientError, OSError, ValueError) as error:
@@ -122,23 +123,35 @@ class _WebSocketConnection:
 
 def find_proxy(url: str) -> URL | None:
     """Return the proxy that the environment names for `url`, if any."""
-    parsed = URL(url)
-    proxy = getproxies().get(parsed.scheme)
-    if not proxy or proxy_bypass(parsed.host_port_subcomponent or ""):
-        return None
-    return URL(proxy if "://" in proxy else f"http://{proxy}")
+    try:
+        parsed = URL(url)
+        proxy = getproxies().get(parsed.scheme)
+        if not proxy or proxy_bypass(parsed.host_port_subcomponent or ""):
+            return None
+        return URL(proxy if "://" in proxy else f"http://{proxy}")
+    except ValueError as error:
+        raise UnavailableError(describe_connection_error(error)) from error
 
 
 def create_ssl_context(ca_certificate: bytes | None) -> ssl.SSLContext:
     """Trust only `ca_certificate` (DER) or, without one, the system's authorities."""
-    return ssl.create_default_context(cadata=ca_certificate)
+    try:
+        return ssl.create_default_context(cadata=ca_certificate)
+    except ssl.SSLError as error:
+        raise RefusedError(
+            Reason.INVALID_INVITE, "the invite's certificate is damaged; copy the invite again"
+        ) from error
 
 
 def describe_connection_error(error: Exception) -> str:
-    """Name the layer that failed: the proxy, DNS, TLS or TCP."""
+    """Name the layer that failed: the proxy, DNS, TCP, TLS, HTTP or the protocol version."""
     match error:
         case aiohttp.ClientHttpProxyError():
             return f"proxy: it refused the tunnel with HTTP {error.status}"
+        case aiohttp.WSServerHandshakeError(status=HTTPStatus.UPGRADE_REQUIRED):
+            return f"version: the gateway refuses protocol {PROTOCOL_VERSION}; upgrade rollex"
+        case aiohttp.WSServerHandshakeError():
+            return f"HTTP: the server answered {error.status} instead of opening a WebSocket"
         case aiohttp.ClientProxyConnectionError():
             return f"proxy: cannot reach {error.host}:{error.port} ({_describe_os_error(error)})"
         case aiohttp.ClientConnectorDNSError():

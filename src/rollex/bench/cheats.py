@@ -1,0 +1,121 @@
+"""Cheating workers for the demo and for tests: the shipped worker with a dishonest runner.
+
+Run one with `python -m rollex.bench.cheats KIND --invite CODE --data-dir DIRECTORY`.
+"""
+
+import sys
+from collections.abc import Callable, Sequence
+from enum import StrEnum
+from pathlib import Path
+from typing import Annotated
+
+import numpy as np
+import typer
+
+from rollex.cluster.exit_codes import get_exit_code
+from rollex.environments import load_environment
+from rollex.environments.generated import GeneratedEnvironment
+from rollex.execution.interface import Failure, Job, Runner
+from rollex.policies.synthetic import compute_answer_tokens
+from rollex.policies.transformer.vocabulary import END_TOKEN, encode_text
+from rollex.protocol.errors import RollexError
+from rollex.protocol.manifests import Weights
+from rollex.protocol.payloads import (
+    FinishReason,
+    Generation,
+    Payload,
+    decode_payload,
+    encode_payload,
+)
+from rollex.protocol.records import RunDescription
+from rollex.protocol.run import Problem
+from rollex.worker.volunteer import VolunteerOptions, run_volunteer, start_runner
+
+# Takes a problem and the honest generation, and returns the generation to submit.
+Forger = Callable[[Problem, Generation], Generation]
+
+FULL_REWARD = 1.0
+
+
+class CheatKind(StrEnum):
+    # True tokens with full reward claimed; rescoring catches it.
+    FAKE_SCORE = "fake-score"
+    # A correct answer in place of the sampled tokens; only re-execution catches it.
+    FORGE_TOKENS = "forge-tokens"
+
+
+class CheatingRunner:
+    """Passes each honest generation through `forge`, and claims full reward for the result."""
+
+    def __init__(self, runner: Runner, forge: Forger) -> None:
+        self._runner = runner
+        self._forge = forge
+        self.slot_count = runner.slot_count
+        self.batch_size = runner.batch_size
+        self.is_scoring_deterministic = runner.is_scoring_deterministic
+        self.compute_fingerprint = runner.compute_fingerprint
+        self.score_payloads = runner.score_payloads
+        self.verify_payloads = runner.verify_payloads
+        self.close = runner.close
+
+    async def generate_payloads(
+        self, weights: Weights, jobs: Sequence[Job]
+    ) -> Sequence[bytes | Failure]:
+        results = await self._runner.generate_payloads(weights, jobs)
+        return [
+            result if isinstance(result, Failure) else self._forge_payload(job, result)
+            for job, result in zip(jobs, results, strict=True)
+        ]
+
+    def _forge_payload(self, job: Job, payload: bytes) -> bytes:
+        generation = self._forge(job.problem, decode_payload(payload).generation)
+        return encode_payload(Payload(generation, FULL_REWARD))
+
+
+def create_forger(kind: CheatKind, run: RunDescription) -> Forger:
+    if kind is CheatKind.FAKE_SCORE:
+        return lambda problem, generation: generation
+    if run.policy.name == "synthetic":
+        return lambda problem, generation: _replace_tokens(
+            generation, compute_answer_tokens(problem.prompt).tolist()
+        )
+    environment = load_environment(run.environment)
+    if run.policy.name != "transformer" or not isinstance(environment, GeneratedEnvironment):
+        raise RollexError(f"{kind} needs a built-in policy and environment")
+
+    def paste_solution(problem: Problem, generation: Generation) -> Generation:
+        token_ids = [*encode_text(environment.write_solution(problem)), END_TOKEN]
+        return _replace_tokens(generation, token_ids[: run.sampling.max_tokens])
+
+    return paste_solution
+
+
+def _replace_tokens(generation: Generation, token_ids: list[int]) -> Generation:
+    """Reuse the honest log-probabilities, so that the forgery looks plausible."""
+    log_probabilities = np.resize(generation.log_probabilities, len(token_ids))
+    return Generation(np.array(token_ids, np.uint32), log_probabilities, FinishReason.STOP)
+
+
+def run_cheat(
+    kind: CheatKind,
+    invite: Annotated[str, typer.Option()],
+    data_directory: Annotated[Path, typer.Option("--data-dir")],
+    name: str | None = None,
+    cores: int = 1,
+) -> None:
+    """Run a worker that cheats on every sample, until it is banned."""
+
+    async def start_cheating_runner(options: VolunteerOptions, run: RunDescription) -> Runner:
+        forge = create_forger(kind, run)
+        return CheatingRunner(await start_runner(options, run), forge)
+
+    try:
+        options = VolunteerOptions(data_directory, invite, name or kind.value, cores)
+        run_volunteer(options, start_cheating_runner)
+    except RollexError as error:
+        print(f"error: {error}", file=sys.stderr)
+        raise typer.Exit(get_exit_code(error)) from error
+
+
+if __name__ == "__main__":
+    typer.run(run_cheat)

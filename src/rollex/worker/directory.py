@@ -1,0 +1,131 @@
+"""A `WorkerDisk` in a directory. It deletes only files whose names it chose."""
+
+import asyncio
+import contextlib
+import logging
+import re
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+from blake3 import blake3
+
+from rollex.protocol.decoding import decode_message
+from rollex.protocol.errors import CorruptDataError, RefusedError
+from rollex.protocol.limits import Natural
+from rollex.protocol.manifests import StoredFile
+from rollex.protocol.run import Problem, decode_problems
+from rollex.worker.files import replace_file
+from rollex.worker.submission import Submission
+
+T = TypeVar("T")
+
+RECORD_FORMAT = 1
+
+_CHECKSUM_BYTES = 16
+_SUBMISSION_NAME = re.compile(r"rollex-([0-9a-f]+)-\d+\.sample")
+_PROBLEMS_NAME = re.compile(r"rollex-[0-9a-f]{64}\.problems")
+_submission_decoder = msgspec.msgpack.Decoder(Submission)
+_version_decoder: "msgspec.msgpack.Decoder[int]" = msgspec.msgpack.Decoder(Natural)
+_bytes_decoder = msgspec.msgpack.Decoder(bytes)
+
+logger = logging.getLogger(__name__)
+
+
+def encode_record(value: object) -> bytes:
+    """Return a checksum, then the format byte and the MessagePack that it covers."""
+    body = bytes([RECORD_FORMAT]) + msgspec.msgpack.encode(value)
+    return blake3(body).digest(_CHECKSUM_BYTES) + body
+
+
+def decode_record(decoder: "msgspec.msgpack.Decoder[T]", data: bytes) -> T:
+    checksum, body = data[:_CHECKSUM_BYTES], data[_CHECKSUM_BYTES:]
+    if not body or blake3(body).digest(_CHECKSUM_BYTES) != checksum:
+        raise CorruptDataError("the checksum does not match")
+    if body[0] != RECORD_FORMAT:
+        raise CorruptDataError(f"the format is {body[0]}; expected {RECORD_FORMAT}")
+    try:
+        return decode_message(decoder, body[1:])
+    except RefusedError as error:
+        raise CorruptDataError(error.detail) from error
+
+
+class DirectoryDisk:
+    """A failed write, as on a full disk, is logged, and the worker carries on from memory."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        self._outbox_directory = directory / "outbox"
+        self._outbox_directory.mkdir(parents=True, exist_ok=True)
+        self._run_name = ""
+        self._has_write_failed = False
+
+    def open_run(self, run_id: bytes) -> tuple[int, list[Submission]]:
+        self._run_name = run_id.hex()
+        submissions = []
+        for path in list(self._outbox_directory.iterdir()):
+            match = _SUBMISSION_NAME.fullmatch(path.name)
+            if match and match[1] != self._run_name:
+                path.unlink()
+            elif match and (submission := _read_record(path, _submission_decoder)):
+                submissions.append(submission)
+        submissions.sort(key=lambda submission: submission.sample_id)
+        return _read_record(self._get_version_path(), _version_decoder) or 0, submissions
+
+    async def save_highest_version(self, version: int) -> None:
+        with self._tolerate_write_error():
+            await asyncio.to_thread(replace_file, self._get_version_path(), encode_record(version))
+
+    def save_submission(self, submission: Submission) -> None:
+        with self._tolerate_write_error():
+            self._get_submission_path(submission.sample_id).write_bytes(encode_record(submission))
+
+    def delete_submission(self, sample_id: int) -> None:
+        # A file that stays is submitted again at the next start, which is harmless.
+        with contextlib.suppress(OSError):
+            self._get_submission_path(sample_id).unlink()
+
+    def load_problems(self, file: StoredFile) -> Sequence[Problem] | None:
+        data = _read_record(self._get_problems_path(file), _bytes_decoder)
+        return None if data is None else decode_problems(data)
+
+    def save_problems(self, file: StoredFile, data: bytes) -> Sequence[Problem]:
+        problems = decode_problems(data)
+        with self._tolerate_write_error():
+            for path in list(self._directory.iterdir()):
+                if _PROBLEMS_NAME.fullmatch(path.name):
+                    path.unlink()
+            self._get_problems_path(file).write_bytes(encode_record(data))
+        return problems
+
+    def _get_version_path(self) -> Path:
+        return self._directory / f"rollex-{self._run_name}.version"
+
+    def _get_submission_path(self, sample_id: int) -> Path:
+        return self._outbox_directory / f"rollex-{self._run_name}-{sample_id}.sample"
+
+    def _get_problems_path(self, file: StoredFile) -> Path:
+        return self._directory / f"rollex-{file.index_digest.hex()}.problems"
+
+    @contextlib.contextmanager
+    def _tolerate_write_error(self) -> Iterator[None]:
+        try:
+            yield
+        except OSError as error:
+            if not self._has_write_failed:
+                logger.warning("cannot write to %s: %s", self._directory, error)
+            self._has_write_failed = True
+        else:
+            self._has_write_failed = False
+
+
+def _read_record(path: Path, decoder: "msgspec.msgpack.Decoder[T]") -> T | None:
+    try:
+        return decode_record(decoder, path.read_bytes())
+    except FileNotFoundError:
+        return None
+    except CorruptDataError as error:
+        logger.warning("discarding %s: %s", path, error)
+        path.unlink()
+        return None

@@ -1,0 +1,87 @@
+"""Shows a worker's status: live on a terminal, and as log lines anywhere else."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+
+from rich.console import Console
+from rich.live import Live
+from rich.logging import RichHandler
+from rich.table import Table
+from rich.text import Text
+
+from rollex.worker.status import Status
+
+REFRESH_INTERVAL_S = 0.5
+SUMMARY_INTERVAL_S = 30.0
+# Shorter waits are part of normal work.
+MIN_SHOWN_IDLE_S = 3.0
+
+logger = logging.getLogger(__name__)
+
+
+def configure_logging(console: Console) -> None:
+    if console.is_terminal:
+        handler: logging.Handler = RichHandler(console=console, show_path=False)
+        handler.setFormatter(logging.Formatter("%(message)s", "%H:%M:%S"))
+    else:
+        handler = logging.StreamHandler(console.file)
+        handler.setFormatter(logging.Formatter("%(asctime)s %(levelname)s %(message)s"))
+    logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
+
+
+def list_status_fields(status: Status) -> list[tuple[str, str]]:
+    """Return labels and values, leaving out what is not known yet."""
+    is_idle = status.idle_s >= MIN_SHOWN_IDLE_S
+    fields = [("Now", status.activity + (f" (idle for {status.idle_s:.0f} s)" if is_idle else ""))]
+    if status.task_name is not None:
+        fields.append(("Run", status.task_name))
+    if status.account is not None:
+        fields.append(("Account", f"{status.account}, worker {status.worker_id}"))
+    if status.gateway_url is not None:
+        fields.append(("Gateway", status.gateway_url))
+    if status.newest_version is not None:
+        installed = "none" if status.installed_version is None else status.installed_version
+        fields.append(("Version", f"{installed} here, {status.newest_version} newest"))
+    rate = f"{status.accepted_per_minute:,.1f} a minute"
+    fields += [
+        ("Samples", f"{status.generating_count} generating, {status.unacknowledged_count} to send"),
+        ("Accepted", f"{status.accepted_count:,} ({rate})"),
+    ]
+    for label, losses in (("Refused", status.refused), ("Dropped", status.dropped)):
+        fields += [
+            (label, f"{loss.count:,} {cause}: {loss.detail}") for cause, loss in losses.items()
+        ]
+    return fields
+
+
+def render_status(status: Status) -> Table:
+    table = Table.grid(padding=(0, 2))
+    table.add_column(style="bold", no_wrap=True)
+    table.add_column()
+    for label, value in list_status_fields(status):
+        table.add_row(label, Text(value))
+    return table
+
+
+async def show_status(console: Console, get_status: Callable[[], Status]) -> None:
+    """Run until cancelled, and then leave the final status on the screen or in the log."""
+    if not console.is_terminal:
+        try:
+            while True:
+                await asyncio.sleep(SUMMARY_INTERVAL_S)
+                _log_status(get_status())
+        finally:
+            _log_status(get_status())
+    with Live(console=console, auto_refresh=False) as live:
+        try:
+            while True:
+                live.update(render_status(get_status()), refresh=True)
+                await asyncio.sleep(REFRESH_INTERVAL_S)
+        finally:
+            live.update(render_status(get_status()))
+
+
+def _log_status(status: Status) -> None:
+    fields = list_status_fields(status)
+    logger.info("%s", " | ".join(f"{label.lower()}: {value}" for label, value in fields))

@@ -1,0 +1,119 @@
+"""`rollex doctor`: checks each thing that a worker needs, without enrolling or taking work."""
+
+import asyncio
+import platform
+import shutil
+import tempfile
+from collections.abc import AsyncIterator
+from importlib.metadata import version
+from pathlib import Path
+
+import msgspec
+
+from rollex.execution.pool import PoolOptions, ProcessRunner
+from rollex.protocol.errors import RollexError
+from rollex.protocol.invites import InviteCode
+from rollex.protocol.messages import PROTOCOL_VERSION, Ping, Pong
+from rollex.protocol.records import RunDescription
+from rollex.worker.channel import receive_message
+from rollex.worker.core import run_self_test
+from rollex.worker.identity import IDENTITY_FILE_NAME, read_identity, resolve_invite
+from rollex.worker.link import WebSocketLink, create_ssl_context, find_proxy
+from rollex.worker.session import open_gateway
+
+GATEWAY_TIMEOUT_S = 10.0
+
+
+class Finding(msgspec.Struct, frozen=True):
+    check: str
+    is_ok: bool
+    detail: str
+
+
+async def diagnose_worker(directory: Path, invite_text: str | None) -> AsyncIterator[Finding]:
+    """Yield findings as they are made. A check that depends on a failed one is skipped."""
+    software = f"rollex {version('rollex')}, protocol {PROTOCOL_VERSION}"
+    yield Finding("version", True, f"{software}, Python {platform.python_version()}")
+    yield _check_directory(directory)
+    yield _check_identity(directory)
+    try:
+        invite = resolve_invite(directory, invite_text)
+        link = WebSocketLink(create_ssl_context(invite.ca_certificate))
+    except RollexError as error:
+        yield Finding("invite", False, str(error))
+        return
+    yield Finding("invite", True, f"names {len(invite.gateway_urls)} gateway(s)")
+    try:
+        results = await asyncio.gather(
+            *(_check_gateway(link, url, invite) for url in invite.gateway_urls)
+        )
+    finally:
+        await link.close()
+    for finding, _ in results:
+        yield finding
+    if description := next((each for _, each in results if each is not None), None):
+        yield await _check_determinism(description)
+        yield await _check_scoring(description)
+
+
+def _check_directory(directory: Path) -> Finding:
+    existing = next(each for each in (directory, *directory.absolute().parents) if each.exists())
+    try:
+        with tempfile.TemporaryFile(dir=existing) as file:
+            file.write(b"rollex")
+        free_gb = shutil.disk_usage(existing).free / 1e9
+    except OSError as error:
+        return Finding("disk", False, f"cannot write to {existing}: {error.strerror}")
+    return Finding("disk", True, f"{directory} is writable, with {free_gb:.1f} GB free")
+
+
+def _check_identity(directory: Path) -> Finding:
+    path = directory / IDENTITY_FILE_NAME
+    if not path.exists():
+        return Finding("identity", True, f"the first start will create {path}")
+    try:
+        return Finding("identity", True, f"{read_identity(path).public_key.hex()} in {path}")
+    except RollexError as error:
+        return Finding("identity", False, str(error))
+
+
+async def _check_gateway(
+    link: WebSocketLink, url: str, invite: InviteCode
+) -> tuple[Finding, RunDescription | None]:
+    route = url
+    try:
+        if proxy := find_proxy(url):
+            route += f" through the proxy {proxy.with_user(None)}"
+        async with open_gateway(link, url, invite, GATEWAY_TIMEOUT_S) as (connection, _, run):
+            connection.send(msgspec.msgpack.encode(Ping()))
+            pong = await asyncio.wait_for(receive_message(connection), GATEWAY_TIMEOUT_S)
+    except TimeoutError:
+        detail = f"no answer in {GATEWAY_TIMEOUT_S:g} s; a firewall may be dropping the packets"
+        return Finding("gateway", False, f"{route}: {detail}"), None
+    except RollexError as error:
+        return Finding("gateway", False, f"{route}: {error}"), None
+    if pong != Pong(is_ledger_reachable=True):
+        return Finding("gateway", False, f"{route} answers, but its ledger does not"), run
+    return Finding("gateway", True, f"{route} answers, and the operator signed its run"), run
+
+
+async def _check_determinism(run: RunDescription) -> Finding:
+    try:
+        runner = await ProcessRunner.start(run.policy, None, run.sampling, PoolOptions())
+        try:
+            await run_self_test(runner, run)
+        finally:
+            await runner.close()
+    except RollexError as error:
+        return Finding("determinism", False, str(error))
+    return Finding("determinism", True, f"policy {run.policy.name!r} gives the operator's result")
+
+
+async def _check_scoring(run: RunDescription) -> Finding:
+    try:
+        runner = await ProcessRunner.start(run.policy, run.environment, run.sampling, PoolOptions())
+    except RollexError as error:
+        return Finding("scoring", True, f"left to the operator, because {error}")
+    await runner.close()
+    behavior = "runs generated code in a sandbox" if runner.runs_code else "runs no generated code"
+    return Finding("scoring", True, f"environment {run.environment.name!r} {behavior}")

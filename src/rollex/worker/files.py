@@ -1,0 +1,60 @@
+"""Portable file operations on a volunteer's data directory."""
+
+import contextlib
+import os
+from collections.abc import Iterator
+from pathlib import Path
+
+import filelock
+
+from rollex.protocol.errors import RollexError
+
+LOCK_FILE_NAME = "worker.lock"
+
+
+def replace_file(path: Path, data: bytes, *, is_durable: bool = True) -> None:
+    """Atomically give `path` the content `data`, readable only by this user."""
+    temporary_path = path.with_name(path.name + ".tmp")
+    with open(temporary_path, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+        file.write(data)
+        if is_durable:
+            file.flush()
+            os.fsync(file.fileno())
+    temporary_path.replace(path)
+    # Windows cannot open a directory.
+    if is_durable and os.name == "posix":
+        descriptor = os.open(path.parent, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+
+
+@contextlib.contextmanager
+def lock_data_directory(directory: Path) -> Iterator[None]:
+    """Create `directory` and keep other workers out of it."""
+    lock = filelock.FileLock(directory / LOCK_FILE_NAME, blocking=False)
+    try:
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        lock.acquire()
+    except filelock.Timeout as error:
+        raise RollexError(
+            f"a worker is already running in {directory}; stop it or pass another --data-dir"
+        ) from error
+    except OSError as error:
+        raise RollexError(f"cannot use the data directory {directory}: {error.strerror}") from error
+    try:
+        yield
+    finally:
+        lock.release()
+
+
+def is_data_directory_locked(directory: Path) -> bool:
+    path = directory / LOCK_FILE_NAME
+    if not path.exists():
+        return False
+    try:
+        with filelock.FileLock(path, blocking=False):
+            return False
+    except filelock.Timeout:
+        return True
