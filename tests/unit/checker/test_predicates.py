@@ -11,6 +11,7 @@ from rollex.bench.history.files import History
 from rollex.bench.history.records import (
     Assignment,
     Ban,
+    Census,
     Commit,
     Fault,
     Judgement,
@@ -130,6 +131,7 @@ VIOLATIONS: dict[str, Mutation] = {
     ),
     "P1a two payloads": lambda r: add_records(r, Reveal(60, 61, 0, 5, 2, b"other", False, OK)),
     "P1a sample ID reused": lambda r: add_records(r, Lease(60, 60, 2, 5, 99, 7, 2)),
+    "P1a log truncated": lambda r: add_records(r, Census(90, 91, 4)),
     "P1b lost in a crash": lambda r: add_records(
         lose_sample(r), Fault(60, 70, "kill", "ledger:0", [0])
     ),
@@ -144,7 +146,7 @@ VIOLATIONS: dict[str, Mutation] = {
     "P2a verdict after seal": lambda r: change_record(r, "rescore2", invoked_at=42, returned_at=43),
     "P2a check pending": lambda r: add_records(r, Assignment(36, 37, [2])),
     "P2a check timed out": lambda r: add_records(
-        r, Assignment(36, 37, [2]), report_reexecution(2, 38, Judgement.INCONCLUSIVE)
+        r, Assignment(36, 37, [2]), report_reexecution(2, 38, Judgement.ERROR)
     ),
     "P2a check failed": lambda r: add_records(
         forge_sample(r), report_reexecution(2, 39.9, Judgement.FAIL)

@@ -6,11 +6,13 @@ from functools import cached_property
 from rollex.bench.checker.bans import find_catches
 from rollex.bench.checker.index import OPEN_STATES, HistoryIndex, RunningMaximum, Violation
 from rollex.bench.history.records import (
+    Census,
     Fault,
     Judgement,
     Lease,
     Method,
     Read,
+    Record,
     Result,
     Reveal,
 )
@@ -31,6 +33,13 @@ def check_durability(index: HistoryIndex) -> Iterator[Violation]:
                 _name_predicate(index, acknowledgement, read),
                 f"acknowledged sample {read.sample_id} reads as {read.state}, {defect}",
             )
+    for census in index.history.get_records(Census):
+        for sample_id, acknowledgement in index.acknowledgements.items():
+            if sample_id > census.last_sample_id and index.is_before(acknowledgement, census):
+                yield Violation(
+                    _name_predicate(index, acknowledgement, census),
+                    f"acknowledged sample {sample_id} is above the last ID {census.last_sample_id}",
+                )
     yield from _check_retries(index)
     yield from _check_leases(index)
 
@@ -118,7 +127,7 @@ class _ReadJudge:
         return repeated
 
 
-def _name_predicate(index: HistoryIndex, acknowledgement: Reveal, read: Read) -> str:
+def _name_predicate(index: HistoryIndex, acknowledgement: Reveal, read: Record) -> str:
     """Name the variant of P1a that the faults around the lost sample put to the test."""
     if any(start <= acknowledgement.returned_at <= end for start, end in index.outages):
         return "P5b"

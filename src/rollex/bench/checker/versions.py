@@ -94,7 +94,7 @@ def _check_consumption(index: HistoryIndex) -> Iterator[Violation]:
 def _has_unanswered_last_seal(index: HistoryIndex) -> bool:
     """Whether the unfinished step may have a batch that no learner received."""
     calls = [call for call in index.history.get_records(Seal) if call.step >= index.final_version]
-    answered = {call.index for call in calls if call.result is not Result.TIMEOUT}
+    answered = {call.index for call in calls if call.result is Result.OK}
     return any(call.index not in answered for call in calls)
 
 

@@ -38,7 +38,7 @@ def find_quorum_outages(history: History) -> list[tuple[float, float]]:
         (time, change, node_index)
         for fault in history.get_records(Fault)
         for node_index in fault.disabled_nodes
-        for time, change in ((fault.invoked_at, 1), (fault.returned_at, -1))
+        for time, change in ((fault.invoked_at + fault.injection_s, 1), (fault.returned_at, -1))
     )
     fault_counts: Counter[int] = Counter()
     outages = []

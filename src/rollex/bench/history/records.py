@@ -102,8 +102,11 @@ class Method(IntEnum):
 class Judgement(IntEnum):
     PASS = 0
     FAIL = 1
-    # The check failed to finish, or its result is within floating-point error.
+    # The difference is within floating-point error.
     INCONCLUSIVE = 2
+    # The check did not finish. With the synthetic policy that means a lost payload or lost
+    # weights, so it justifies neither training on the sample nor rejecting it.
+    ERROR = 3
 
 
 class Verdict(Struct, array_like=True, gc=False):
@@ -160,6 +163,7 @@ class Train(Record, tag=11):
     sample_ids: list[int]
     payload_digests: list[bytes]
     weights_hash: bytes
+    changed_share: float = 0.0
 
 
 class Publish(Record, tag=12):
@@ -203,20 +207,27 @@ class Read(Record, tag=15):
 
 
 class Fault(Record, tag=16):
-    """A fault that was in force from `invoked_at` until `returned_at`.
+    """A fault whose injection began at `invoked_at` and took `injection_s`.
 
-    `disabled_nodes` are the ledger nodes that could make no write durable during all that time.
+    From then until `returned_at`, the ledger nodes `disabled_nodes` could make no write durable.
     """
 
     kind: str
     target: str
     disabled_nodes: list[int]
     safety_only: bool = False
+    injection_s: float = 0.0
+
+
+class Census(Record, tag=17):
+    """The ledger's status, which showed no sample ID above `last_sample_id`."""
+
+    last_sample_id: int
 
 
 AnyRecord = (
     (Lease | Commit | Reveal | Observe | Ban | OperatorBan)
     | (Assignment | Report)
     | (Restore | Seal | Train | Publish | Starvation | Replay)
-    | (Read | Fault)
+    | (Read | Fault | Census)
 )

@@ -1,0 +1,92 @@
+"""A ledger node's disk that can be slow, small, full or failing."""
+
+import contextlib
+import errno
+import os
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from rollex.bench.roles.conditions import NodeConditions
+from rollex.storage.disk import Disk
+
+# The replica and the store share one capacity, so each measures the other's files this often.
+USAGE_REFRESH_INTERVAL_S = 0.1
+
+
+class FaultyDisk(Disk):
+    """`directory` holds all files of the node, which may take up to `capacity_bytes`."""
+
+    def __init__(
+        self,
+        directory: Path,
+        conditions: NodeConditions,
+        fsync_ms: float = 0.0,
+        capacity_bytes: int | None = None,
+    ) -> None:
+        self._directory = directory
+        self._conditions = conditions
+        self._fsync_ms = fsync_ms
+        self._capacity_bytes = capacity_bytes
+        self._used_bytes = 0
+        self._usage_expires_at = 0.0
+
+    def open_file(self, path: Path) -> int:
+        if self._conditions.is_disk_full and not path.exists():
+            raise _create_error(errno.ENOSPC)
+        return super().open_file(path)
+
+    def write_at(self, descriptor: int, data: bytes | bytearray | memoryview, offset: int) -> None:
+        if self._conditions.is_disk_full:
+            raise _create_error(errno.ENOSPC)
+        self._allocate_space(descriptor, offset + len(data))
+        super().write_at(descriptor, data, offset)
+
+    def truncate_file(self, descriptor: int, size: int) -> None:
+        self._allocate_space(descriptor, size)
+        super().truncate_file(descriptor, size)
+
+    def sync_file(self, descriptor: int) -> None:
+        with self._delay_sync():
+            super().sync_file(descriptor)
+
+    def sync_directory(self, path: Path) -> None:
+        with self._delay_sync():
+            super().sync_directory(path)
+
+    def get_space(self, path: Path) -> tuple[int, int]:
+        if self._capacity_bytes is None:
+            return super().get_space(path)
+        return self._capacity_bytes, max(0, self._capacity_bytes - self._measure_usage())
+
+    @contextlib.contextmanager
+    def _delay_sync(self) -> Iterator[None]:
+        if self._conditions.is_fsync_failing:
+            raise _create_error(errno.EIO)
+        ends_at = time.monotonic() + max(self._fsync_ms, self._conditions.fsync_ms) / 1000
+        yield
+        if (remaining_s := ends_at - time.monotonic()) > 0:
+            time.sleep(remaining_s)
+
+    def _allocate_space(self, descriptor: int, size: int) -> None:
+        if self._capacity_bytes is None:
+            return
+        added_bytes = size - os.fstat(descriptor).st_size
+        if added_bytes > 0:
+            if self._measure_usage() + added_bytes > self._capacity_bytes:
+                raise _create_error(errno.ENOSPC)
+            self._used_bytes += added_bytes
+
+    def _measure_usage(self) -> int:
+        if time.monotonic() >= self._usage_expires_at:
+            used_bytes = 0
+            for path in self._directory.rglob("*"):
+                with contextlib.suppress(FileNotFoundError):
+                    used_bytes += path.stat().st_size if path.is_file() else 0
+            self._used_bytes = used_bytes
+            self._usage_expires_at = time.monotonic() + USAGE_REFRESH_INTERVAL_S
+        return self._used_bytes
+
+
+def _create_error(error_number: int) -> OSError:
+    return OSError(error_number, os.strerror(error_number))

@@ -1,0 +1,126 @@
+"""Plans the processes of one machine: their roles, cores, ports and proxies."""
+
+import os
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from itertools import cycle, islice
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlsplit
+
+from rollex.bench.faults.actions import FLEET
+from rollex.bench.faults.launcher import ProxySpec, RoleSpec
+from rollex.bench.faults.proxy import Route
+from rollex.bench.faults.topology import (
+    LEDGER_NODES,
+    Link,
+    find_lossy_links,
+    find_proxied_links,
+    get_node_index,
+)
+from rollex.bench.workload.schema import Workload
+from rollex.cluster.config import LOOPBACK_HOST, Config
+from rollex.cluster.ports import PortReservations
+from rollex.transport.addresses import format_address
+
+
+class ProcessPlanner:
+    """Call `plan_node` for each node of the machine, and then `plan_proxies`."""
+
+    def __init__(
+        self,
+        workload: Workload,
+        config: Config,
+        config_path: Path,
+        directory: Path,
+        ports: PortReservations,
+    ) -> None:
+        self._workload = workload
+        self._config = config
+        self._config_path = config_path
+        self._directory = directory
+        self._ports = ports
+        self._proxied_links = find_proxied_links(workload)
+        self._lossy_links = find_lossy_links(workload)
+        # Routes by the kind of port that they lead to, so bulk data cannot delay Raft messages.
+        self._routes: dict[str, list[Route]] = defaultdict(list)
+        self._cores = _iterate_cores()
+
+    def plan_node(self, node: str) -> dict[str, RoleSpec]:
+        """Return the node's processes by name. They share `cores_per_node` cores."""
+        core_count = self._workload.environment.cores_per_node
+        cores = sorted(set(islice(self._cores, core_count)))
+        values: dict[str, Any] = {}
+        if node in LEDGER_NODES:
+            index = values["ledger.node_index"] = get_node_index(node)
+            roles = {f"{role}-{index}": role for role in ("replica", "store")}
+        elif node.startswith("gateway"):
+            values["gateway.port"] = self._route_gateway(node)
+            roles = {f"{node}.{number}": "gateway" for number in range(core_count)}
+        else:
+            roles = {node: node}
+        values |= {
+            f"ledger.{p}_addresses": self._route_ledger(node, p) for p in ("replica", "store")
+        }
+        return {
+            name: RoleSpec(
+                str(self._directory),
+                self._workload,
+                role,
+                node,
+                str(self._config_path),
+                values | {f"admin.{role}_port": self._ports.reserve_port()},
+                cores,
+            )
+            for name, role in roles.items()
+        }
+
+    def plan_proxies(self) -> dict[str, ProxySpec]:
+        return {
+            f"proxy-{port_kind}": ProxySpec(str(self._directory), self._workload.seed, routes)
+            for port_kind, routes in self._routes.items()
+        }
+
+    def _route_gateway(self, node: str) -> int:
+        """Return the gateway's port. A proxy takes over the public one."""
+        url = self._config.gateway.urls[get_node_index(node)]
+        public_port = urlsplit(url).port or self._config.gateway.port
+        link = Link(FLEET, node)
+        if link not in self._proxied_links:
+            return public_port
+        port = self._ports.reserve_port()
+        listen_address = format_address(self._config.listen_host, public_port)
+        self._add_route("gateway", link, listen_address, format_address(LOOPBACK_HOST, port))
+        return port
+
+    def _route_ledger(self, node: str, port_kind: str) -> list[str]:
+        """Return the addresses at which `node` reaches the replicas or the stores."""
+        addresses: Sequence[str] = getattr(self._config.ledger, f"{port_kind}_addresses")
+        dialed_addresses = list(addresses)
+        for index, destination in enumerate(LEDGER_NODES):
+            link = Link(node, destination)
+            if link in self._proxied_links:
+                dialed_addresses[index] = format_address(LOOPBACK_HOST, self._ports.reserve_port())
+                self._add_route(port_kind, link, dialed_addresses[index], addresses[index])
+        return dialed_addresses
+
+    def _add_route(self, port_kind: str, link: Link, listen_address: str, address: str) -> None:
+        rtt_ms = self._workload.environment.ledger_rtt_ms if link.source in LEDGER_NODES else 0
+        self._routes[port_kind].append(
+            Route(
+                *link,
+                listen_address,
+                address,
+                one_way_delay_s=rtt_ms / 2000,
+                is_http=link.source == FLEET,
+                has_lost_replies=link in self._lossy_links,
+            )
+        )
+
+
+def _iterate_cores() -> Iterator[int]:
+    """Cycle through the usable cores, from a start that differs between concurrent runs."""
+    if not hasattr(os, "sched_getaffinity"):
+        return iter(())
+    cores = sorted(os.sched_getaffinity(0))
+    return islice(cycle(cores), os.getpid() % len(cores), None)

@@ -1,0 +1,89 @@
+"""The nodes of a workload, and the links between them that a fault can affect."""
+
+from collections.abc import Iterator, Sequence
+from itertools import permutations
+from typing import NamedTuple
+
+from rollex.bench.faults.actions import FLEET, LEARNER, VERIFIER
+from rollex.bench.workload.faults import Fault, FaultKind
+from rollex.bench.workload.schema import Workload
+from rollex.cluster.config import LEDGER_NODE_COUNT
+
+LEDGER_NODES = [f"ledger-{index}" for index in range(LEDGER_NODE_COUNT)]
+
+
+class Link(NamedTuple):
+    """The connections that `source` opens to `destination`."""
+
+    source: str
+    destination: str
+
+    @property
+    def proxy_node(self) -> str:
+        """The node whose machine runs the link's proxy."""
+        return self.destination if self.source == FLEET else self.source
+
+
+def get_node_index(node: str) -> int:
+    return int(node.rpartition("-")[2])
+
+
+def list_nodes(workload: Workload) -> list[str]:
+    return [*LEDGER_NODES, *list_candidates(workload, "gateway:all"), VERIFIER, LEARNER]
+
+
+def list_candidates(workload: Workload, selector: str) -> list[str]:
+    """Return the nodes that a fault's `target` or `peers` can name, whichever node leads."""
+    role, _, argument = selector.partition(":")
+    if argument.isdigit():
+        return [f"{role}-{int(argument)}"]
+    if role == "gateway":
+        return [f"gateway-{index}" for index in range(workload.environment.gateway_count)]
+    if role == "ledger":
+        return LEDGER_NODES[:2] if argument == "follower" else LEDGER_NODES
+    return [role]
+
+
+def list_crossing_links(senders: Sequence[str], receivers: Sequence[str]) -> Iterator[Link]:
+    """Yield the links from `senders` to `receivers`. Among nodes, only the ledger's listen."""
+    for sender in senders:
+        for receiver in receivers:
+            if receiver in LEDGER_NODES and receiver != sender:
+                yield Link(sender, receiver)
+
+
+def list_reply_links(workload: Workload, node: str) -> list[Link]:
+    """Return the links that carry the replies of `node` or, if it only dials, its replies."""
+    if node in LEDGER_NODES:
+        return list(list_crossing_links(list_nodes(workload), [node]))
+    if node in (LEARNER, VERIFIER):
+        return list(list_crossing_links([node], LEDGER_NODES))
+    return [Link(FLEET, node)]
+
+
+def find_lossy_links(workload: Workload) -> set[Link]:
+    return {
+        link
+        for fault in workload.faults
+        if fault.kind is FaultKind.DROP_RESPONSES
+        for node in list_candidates(workload, fault.target)
+        for link in list_reply_links(workload, node)
+    }
+
+
+def find_proxied_links(workload: Workload) -> set[Link]:
+    """A proxy costs time, so only the links with a delay or a fault have one."""
+    links = find_lossy_links(workload)
+    if workload.environment.ledger_rtt_ms > 0:
+        links.update(Link(*pair) for pair in permutations(LEDGER_NODES, 2))
+    for fault in workload.faults:
+        if fault.kind is FaultKind.PARTITION:
+            links.update(_list_partitioned_links(workload, fault))
+    return links
+
+
+def _list_partitioned_links(workload: Workload, fault: Fault) -> Iterator[Link]:
+    targets = list_candidates(workload, fault.target)
+    peers = list_candidates(workload, fault.peers)
+    yield from list_crossing_links(targets, peers)
+    yield from list_crossing_links(peers, targets)

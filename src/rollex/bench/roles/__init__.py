@@ -1,0 +1,1 @@
+"""The learner, the verifier and the final reads of a benchmark."""

@@ -1,0 +1,119 @@
+"""A ledger client that records the learner's and the verifiers' calls in the history."""
+
+import time
+from collections.abc import Callable
+from typing import Any, TypeVar
+
+from rollex.bench.history import records
+from rollex.bench.history.files import Recorder
+from rollex.bench.history.records import Judgement, Method, Result
+from rollex.cluster.config import Config
+from rollex.cluster.credentials import load_security
+from rollex.ledger.client import LedgerClient
+from rollex.protocol.commands import (
+    Checks,
+    Command,
+    CreateRun,
+    Outcome,
+    PublishVersion,
+    ReportVerdicts,
+    SealBatch,
+)
+from rollex.protocol.errors import RefusedError
+from rollex.protocol.queries import Query
+from rollex.protocol.samples import SealedBatch
+
+R = TypeVar("R")
+
+_JUDGEMENTS = {
+    Outcome.PASS: Judgement.PASS,
+    Outcome.FAIL: Judgement.FAIL,
+    Outcome.DOUBTFUL: Judgement.INCONCLUSIVE,
+    Outcome.ERROR: Judgement.ERROR,
+}
+
+
+class RecordingLedgerClient(LedgerClient):
+    """`on_submit` sees each command before it is sent, and `on_result` each result."""
+
+    def __init__(self, config: Config, recorder: Recorder, incarnation: int = 0) -> None:
+        super().__init__(config.ledger.replica_addresses, load_security(config))
+        self.on_submit: Callable[[Command[Any]], None] = lambda _: None
+        self.on_result: Callable[[object], None] = lambda _: None
+        self._recorder = recorder
+        self._incarnation = incarnation
+
+    async def submit(
+        self, command: Command[R], *, wait_s: float = 0, timeout_s: float | None = None
+    ) -> R:
+        self.on_submit(command)
+        invoked_at = time.monotonic()
+        record = self._describe_command(command, invoked_at)
+        self._append_call(record, Result.TIMEOUT)
+        try:
+            result = await super().submit(command, wait_s=wait_s, timeout_s=timeout_s)
+        except RefusedError:
+            self._append_call(record, Result.REFUSED)
+            raise
+        if isinstance(record, records.Seal) and isinstance(result, SealedBatch):
+            record.sample_ids = [sample.sample_id for sample in result.samples]
+        elif isinstance(result, Checks) and result.audits:
+            sample_ids = [sample.sample_id for sample in result.audits]
+            self._recorder.append(records.Assignment(invoked_at, time.monotonic(), sample_ids))
+        self._append_call(record, Result.OK)
+        self.on_result(result)
+        return result
+
+    async def query(
+        self, query: Query[R], *, wait_s: float = 0, timeout_s: float | None = None
+    ) -> R:
+        invoked_at = time.monotonic()
+        result = await super().query(query, wait_s=wait_s, timeout_s=timeout_s)
+        if isinstance(result, SealedBatch):
+            seal = records.Seal(
+                invoked_at,
+                time.monotonic(),
+                self._incarnation,
+                result.step,
+                result.index,
+                [sample.sample_id for sample in result.samples],
+                Result.OK,
+                is_recovered=True,
+            )
+            self._recorder.append(seal)
+        return result
+
+    def _describe_command(
+        self, command: Command[Any], now: float
+    ) -> records.Seal | records.Publish | records.Report | None:
+        match command:
+            case SealBatch(step=step, index=index):
+                return records.Seal(now, now, self._incarnation, step, index, [], Result.TIMEOUT)
+            case CreateRun(publication=publication) | PublishVersion(publication=publication):
+                return records.Publish(
+                    now,
+                    now,
+                    self._incarnation,
+                    publication.version,
+                    publication.weights_hash,
+                    publication.checkpoint is not None,
+                    Result.TIMEOUT,
+                )
+            case ReportVerdicts():
+                verdicts = [
+                    records.Verdict(
+                        verdict.sample_id,
+                        Method.REEXECUTED if verdict.is_audit else Method.RESCORED,
+                        _JUDGEMENTS[verdict.outcome],
+                    )
+                    for verdict in command.verdicts
+                ]
+                return records.Report(now, now, verdicts, Result.TIMEOUT)
+        return None
+
+    def _append_call(
+        self, record: records.Seal | records.Publish | records.Report | None, result: Result
+    ) -> None:
+        if record is not None:
+            record.returned_at, record.result = time.monotonic(), result
+            self._recorder.append(record)

@@ -1,0 +1,101 @@
+"""The production verifier, with checks that take as long as the workload says."""
+
+import asyncio
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+from rollex.bench.history.files import Recorder
+from rollex.bench.roles.conditions import NodeConditions
+from rollex.bench.roles.recording import RecordingLedgerClient
+from rollex.bench.workload.sample_model import SAMPLING, SampleModel
+from rollex.bench.workload.schema import Workload
+from rollex.bench.workload.values import REFERENCE_TOKEN_COUNT
+from rollex.cluster.clients import Clients
+from rollex.cluster.config import Config
+from rollex.cluster.roles import run_role
+from rollex.environments.interface import Score
+from rollex.environments.synthetic import SyntheticEnvironment
+from rollex.execution.inline import InlineRunner
+from rollex.execution.interface import Failure, Job, Runner
+from rollex.policies.exact import compare_exactly
+from rollex.policies.interface import Agreement, Comparison, GenerationRequest
+from rollex.policies.synthetic import build_generation
+from rollex.protocol.commands import Checks
+from rollex.protocol.manifests import Weights
+from rollex.protocol.payloads import Generation, decode_payload
+from rollex.protocol.queries import GetStatus
+from rollex.protocol.records import RunDescription
+from rollex.verifier.service import VerifierOptions, run_verifier
+
+
+class SleepingRunner(InlineRunner):
+    """Checks for real, and then holds the slot for the workload's time.
+
+    `ledger_started_at` is the monotonic time at which the ledger's own time was 0.
+    """
+
+    def __init__(
+        self, workload: Workload, conditions: NodeConditions, ledger_started_at: float
+    ) -> None:
+        self._model = SampleModel(workload)
+        environment = workload.environment
+        super().__init__(
+            self._model.policy,
+            SyntheticEnvironment(),
+            SAMPLING,
+            slot_count=environment.verifier_slots,
+            batch_size=1,
+        )
+        self._seconds_per_token = environment.verifier_seconds_per_sample / REFERENCE_TOKEN_COUNT
+        self._conditions = conditions
+        self._ledger_started_at = ledger_started_at
+        self._lease_times_ms: dict[int, int] = {}
+
+    def note_lease_times(self, result: object) -> None:
+        """A score's cost depends on when its task was issued, which a `Job` does not say."""
+        if isinstance(result, Checks):
+            self._lease_times_ms.update((s.sample_id, s.leased_at_ms) for s in result.rescores)
+
+    async def score_payloads(
+        self, jobs: Sequence[Job], payloads: Sequence[bytes]
+    ) -> Sequence[Score | Failure]:
+        for job in jobs:
+            leased_at = self._ledger_started_at + self._lease_times_ms.pop(job.sample_id, 0) / 1000
+            issued_at_s = leased_at - self._conditions.started_at
+            await asyncio.sleep(self._model.draw_score_seconds(job.task_id, issued_at_s))
+        return await super().score_payloads(jobs, payloads)
+
+    async def verify_payloads(
+        self, weights: Weights, jobs: Sequence[Job], payloads: Sequence[bytes]
+    ) -> Sequence[Comparison | Failure]:
+        """One teacher-forced pass covers every token, wherever the first difference is."""
+        generations = [decode_payload(payload).generation for payload in payloads]
+        token_count = sum(len(generation.token_ids) for generation in generations)
+        await asyncio.sleep(token_count * self._seconds_per_token)
+        return [self._compare(weights, *pair) for pair in zip(jobs, generations, strict=True)]
+
+    def _compare(self, weights: Weights, job: Job, claimed: Generation) -> Comparison:
+        request = GenerationRequest(job.problem.prompt, job.seed, SAMPLING)
+        comparisons = [
+            compare_exactly(claimed, build_generation(weights.weights_hash, request, plan))
+            for plan in self._model.list_plans(request.prompt, job.seed, weights.version)
+        ]
+        return next((c for c in comparisons if c.agreement is Agreement.MATCH), comparisons[0])
+
+
+def run_verifier_process(
+    config: Config, workload: Workload, conditions: NodeConditions, history_directory: Path
+) -> None:
+    async def serve(clients: Clients) -> None:
+        ledger = RecordingLedgerClient(config, Recorder(history_directory, "verifier"))
+
+        async def create_runner(_run: RunDescription) -> Runner:
+            status = await ledger.query(GetStatus())
+            runner = SleepingRunner(workload, conditions, time.monotonic() - status.time_ms / 1000)
+            ledger.on_result = runner.note_lease_times
+            return runner
+
+        await run_verifier(VerifierOptions(), ledger, clients.blobs, create_runner)
+
+    run_role(config, "verifier", config.admin.verifier_port, serve)
