@@ -22,7 +22,9 @@ STEP_COUNT = 10
 
 
 class TimedHarness(Harness):
-    seconds = Counter()
+    def __init__(self, **settings):
+        self.seconds = Counter()
+        super().__init__(**settings)
 
     def apply(self, command):
         data = msgspec.msgpack.encode(command)

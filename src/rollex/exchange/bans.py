@@ -26,7 +26,7 @@ def ban_worker(
         worker.account,
         cause,
         detail,
-        None if sample is None else Evidence(sample, []),
+        None,
         state.time_ms,
         state.version,
         excluded_count=0,
@@ -34,6 +34,7 @@ def ban_worker(
     )
     state.bans.append(ban)
     if sample is not None:
+        ban.evidence = Evidence(sample, [], state.weights_hashes.get(sample.version, b""))
         # Before the exclusion unpins the payload.
         state.blobs.keep_forever(sample.payload_digest, sample.payload_size)
         keep_evidence_weights(state, worker.ban_index)

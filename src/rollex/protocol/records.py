@@ -72,11 +72,13 @@ class BanCause(StrEnum):
 class Evidence(Struct):
     """The signed sample behind a ban, and the artifacts that rebuild its weights, in order.
 
-    `route` is emptied when the weights pass `evidence_limit_mb`.
+    `route` is emptied when the weights pass `evidence_limit_mb`. `weights_hash` is empty if the
+    verdict came after the ledger had dropped the version.
     """
 
     sample: Sample
     route: list[Artifact]
+    weights_hash: bytes
 
 
 class Ban(Struct):
