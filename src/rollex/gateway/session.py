@@ -24,6 +24,7 @@ from rollex.protocol.messages import (
     Release,
     Reveal,
     Welcome,
+    WorkerMessage,
 )
 from rollex.protocol.operations import (
     AttachSession,
@@ -42,8 +43,7 @@ async def authenticate_worker(context: GatewayContext, channel: Channel) -> Hell
     """Return the worker's proven `Hello`, or None if it disconnects."""
     nonce = secrets.token_bytes(16)
     channel.send_message(Challenge(nonce, context.signed_run))
-    while isinstance(hello := await channel.receive_message(), Ping):
-        channel.send_message(Pong(context.intake.is_ledger_reachable))
+    hello = await _answer_pings(context, channel)
     if hello is None:
         return None
     if not isinstance(hello, Hello):
@@ -67,7 +67,14 @@ async def attach_worker(context: GatewayContext, channel: Channel, hello: Hello)
         hello.slot_count,
         hello.held_sample_ids,
     )
-    welcome = await _apply_operation(context, operation)
+    # During a ledger outage, an unanswered ping would send the worker to the next gateway.
+    pings = asyncio.create_task(_answer_pings(context, channel))
+    pings.add_done_callback(lambda task: task.cancelled() or channel.close())
+    try:
+        welcome = await _apply_operation(context, operation)
+    finally:
+        pings.cancel()
+        await asyncio.gather(pings, return_exceptions=True)
     if not isinstance(welcome, Welcome):
         raise TypeError(f"the ledger answered AttachSession with {welcome}")
     channel.add_credits(_CREDITS_PER_HELD_LEASE * len(hello.held_sample_ids))
@@ -110,6 +117,13 @@ async def serve_worker(
     finally:
         demands.close()
         context.weights.remove_worker(member)
+
+
+async def _answer_pings(context: GatewayContext, channel: Channel) -> WorkerMessage | None:
+    """Return the next message that is not a ping."""
+    while isinstance(message := await channel.receive_message(), Ping):
+        channel.send_message(Pong(context.intake.is_ledger_reachable))
+    return message
 
 
 async def _apply_operation(context: GatewayContext, operation: Operation) -> OperationResult:
