@@ -1,6 +1,7 @@
 """The worker protocol on one connection: the handshake, then the dispatch of messages."""
 
 import asyncio
+import contextlib
 import secrets
 from functools import partial
 
@@ -67,14 +68,12 @@ async def attach_worker(context: GatewayContext, channel: Channel, hello: Hello)
         hello.slot_count,
         hello.held_sample_ids,
     )
-    # During a ledger outage, an unanswered ping would send the worker to the next gateway.
-    pings = asyncio.create_task(_answer_pings(context, channel))
-    pings.add_done_callback(lambda task: task.cancelled() or channel.close())
+    pings = asyncio.create_task(_accept_only_pings(context, channel))
     try:
         welcome = await _apply_operation(context, operation)
     finally:
         pings.cancel()
-        await asyncio.gather(pings, return_exceptions=True)
+        await asyncio.wait([pings])
     if not isinstance(welcome, Welcome):
         raise TypeError(f"the ledger answered AttachSession with {welcome}")
     channel.add_credits(_CREDITS_PER_HELD_LEASE * len(hello.held_sample_ids))
@@ -124,6 +123,13 @@ async def _answer_pings(context: GatewayContext, channel: Channel) -> WorkerMess
     while isinstance(message := await channel.receive_message(), Ping):
         channel.send_message(Pong(context.intake.is_ledger_reachable))
     return message
+
+
+async def _accept_only_pings(context: GatewayContext, channel: Channel) -> None:
+    """During a ledger outage, an unanswered ping would send the worker to the next gateway."""
+    with contextlib.suppress(RefusedError):
+        await _answer_pings(context, channel)
+    channel.close()
 
 
 async def _apply_operation(context: GatewayContext, operation: Operation) -> OperationResult:
