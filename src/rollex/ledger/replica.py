@@ -1,4 +1,4 @@
-"""The replica process: joins the Raft core to the network, the disk and the `Exchange`."""
+"""The replica process: joins a `ReplicaCore` to the network, the disk and the clock."""
 
 import asyncio
 import contextlib
@@ -16,23 +16,22 @@ from typing import Any
 import msgspec
 
 from rollex.consensus.config import Config
-from rollex.consensus.node import Node
+from rollex.consensus.leader import Leader
 from rollex.ledger import replica_metrics as metrics
-from rollex.ledger.blob_feed import FEED_METHOD, BlobFeed, FeedRequest
-from rollex.ledger.replica_machine import Machine
+from rollex.ledger.blob_feed import FEED_METHOD, FeedRequest
+from rollex.ledger.replica_core import ReplicaCore
 from rollex.ledger.replica_peers import Peers
 from rollex.ledger.replica_persistence import Persistence
 from rollex.ledger.replica_protocol import (
     MAX_HOLD_MS,
     MAX_REQUEST_BYTES,
-    NOT_LEADER,
     REQUEST_HEADER,
     Method,
     NodeStatus,
 )
-from rollex.ledger.replica_requests import Call, LeaderRequests
+from rollex.ledger.replica_requests import Call
 from rollex.ledger.replica_status import describe_role, describe_waiting_reason
-from rollex.protocol.commands import Command, Tick, decode_command
+from rollex.protocol.commands import Command, decode_command
 from rollex.protocol.errors import Reason, RefusedError, RollexError
 from rollex.protocol.queries import Query, decode_query
 from rollex.storage.disk import Disk
@@ -42,14 +41,12 @@ from rollex.transport.server import Handler, Request, RpcServer
 
 NODE_COUNT = 3
 TIMER_INTERVAL_S = 0.02
-TICK_INTERVAL_MS = 100
 # The log thread needs the interpreter lock after each system call. With the default of 5 ms, a
 # busy event loop would add that much to every fsync several times over.
 THREAD_SWITCH_INTERVAL_S = 0.0005
 
 LeaderTask = Callable[[], Coroutine[Any, Any, None]]
 
-_TICK = msgspec.msgpack.encode(Tick())
 _feed_decoder = msgspec.msgpack.Decoder(FeedRequest)
 _logger = logging.getLogger(__name__)
 
@@ -103,29 +100,19 @@ class _Replica:
     ) -> None:
         self._options = options
         self._started_at = time.monotonic()
-        self._machine = Machine()
-        durable, chunks = storage.load_state()
-        if chunks:
-            self._machine.restore_snapshot(durable.snapshot, chunks)
         config = Config(options.node_index, NODE_COUNT)
-        self._node = Node(config, durable, random.SystemRandom(), _get_time_ms())
+        durable, chunks = storage.load_state()
+        self._core = ReplicaCore(config, durable, chunks, random.SystemRandom(), _get_time_ms())
+        self._node = self._core.node
         self._has_work = asyncio.Event()
         self._persistence = Persistence(
-            self._node,
-            self._machine,
-            storage,
-            options.min_snapshot_interval_bytes,
-            self._has_work.set,
+            self._core, storage, options.min_snapshot_interval_bytes, self._has_work.set
         )
         self._peers = Peers(
             config, options.replica_addresses, options.security, self._node.report_disconnect
         )
-        self._feed = BlobFeed(options.node_index, random.getrandbits(62))
-        self._is_repair_check_started = False
-        self._requests: LeaderRequests | None = None
         self._create_leader_coroutine = leader_task
-        self._leader_task: asyncio.Task[None] | None = None
-        self._next_tick_at_ms = 0
+        self._leader_task: tuple[Leader, asyncio.Task[None]] | None = None
         self._logged_condition = ""
 
     async def run(self) -> None:
@@ -161,14 +148,10 @@ class _Replica:
             hold_ms, is_final = REQUEST_HEADER.unpack_from(request.body)
         except struct.error as error:
             raise RefusedError(Reason.MALFORMED, f"request header: {error}") from error
-        self._follow_leadership()
-        if self._requests is None:
-            request.reply(NOT_LEADER)
-            return
         # Decoding here keeps a malformed command out of the log.
-        body, now_ms = bytes(request.body[REQUEST_HEADER.size :]), _get_time_ms()
-        call = Call(request, decode(body), body, now_ms + min(hold_ms, MAX_HOLD_MS), is_final)
-        self._requests.add_call(call, self._machine.exchange, now_ms)
+        body = bytes(request.body[REQUEST_HEADER.size :])
+        call = Call(request, decode(body), body, min(hold_ms, MAX_HOLD_MS), is_final)
+        self._core.handle_call(call)
         self._has_work.set()
 
     def _handle_peer_message(self, request: Request) -> None:
@@ -186,8 +169,7 @@ class _Replica:
         self._handle_get_status(request)
 
     def _handle_feed(self, request: Request) -> None:
-        exchange, feed_request = self._machine.exchange, _feed_decoder.decode(request.body)
-        update = self._feed.create_update(feed_request, exchange.blobs, exchange.time_ms)
+        update = self._core.create_feed_update(_feed_decoder.decode(request.body))
         request.reply(msgspec.msgpack.encode(update))
 
     async def _run_effects(self) -> None:
@@ -200,67 +182,31 @@ class _Replica:
                 await asyncio.sleep(0)
 
     def _process_effects(self) -> None:
-        node, machine, now_ms = self._node, self._machine, _get_time_ms()
-        node.advance_time(now_ms)
-        self._follow_leadership()
-        requests = self._requests
-        if requests is not None:
-            self._propose_commands(requests, now_ms)
-        # Replication and the fsync start first, so that both overlap with applying.
-        for peer_index, message in node.take_messages():
+        self._core.advance_time(_get_time_ms())
+        for peer_index, message in self._node.take_messages():
             if (complete_message := self._persistence.attach_chunk(message)) is not None:
                 self._peers.send_message(peer_index, complete_message)
         self._persistence.start_write()
-        if machine.can_apply(node.state):
-            machine.apply_entries(node.state, requests)
-            has_new_calls = requests and requests.release_held_calls(machine.exchange, now_ms)
-            if has_new_calls or machine.can_apply(node.state):
-                self._has_work.set()
-        if requests is not None and machine.applied_index == node.state.commit_index:
-            requests.answer_reads(machine.exchange)
-
-    def _propose_commands(self, requests: LeaderRequests, now_ms: int) -> None:
-        # A commit needs this node's fsync, so commands lose nothing by waiting for the next one.
-        if self._node.state.is_writing:
-            return
-        requests.propose_commands()
-        if now_ms >= self._next_tick_at_ms and requests.leader.can_propose:
-            self._next_tick_at_ms = now_ms + TICK_INTERVAL_MS
-            requests.leader.propose(_TICK)
-
-    def _follow_leadership(self) -> None:
-        leader = self._node.leader
-        if self._requests is not None and self._requests.leader is not leader:
-            self._requests.redirect_calls()
-            self._requests = None
-            if self._leader_task is not None:
-                self._leader_task.cancel()
-        if self._requests is None and leader is not None:
-            self._requests = LeaderRequests(leader)
-            if self._create_leader_coroutine is not None:
-                self._leader_task = self._tasks.create_task(self._create_leader_coroutine())
+        if self._core.apply_entries():
+            self._has_work.set()
 
     async def _run_timers(self) -> None:
         while True:
-            if self._requests is not None:
-                self._requests.release_held_calls(self._machine.exchange, _get_time_ms())
-            self._check_store()
+            self._core.run_timers()
             self._persistence.check_snapshot()
             self._peers.connect_peers()
+            self._update_leader_task()
             self._publish_status()
             self._has_work.set()
             await asyncio.sleep(TIMER_INTERVAL_S)
 
-    def _check_store(self) -> None:
-        """Have the blob store repaired once the applied state is as new as recovery requires."""
-        recovery = self._node.recovery
-        if recovery is None or recovery.target is None or not recovery.is_log_current:
-            return
-        if self._is_repair_check_started:
-            recovery.is_store_current = self._feed.is_repaired
-        elif self._machine.applied_index >= recovery.target.log_index:
-            self._feed.start_repair_check()
-            self._is_repair_check_started = True
+    def _update_leader_task(self) -> None:
+        leader = self._node.leader
+        if self._leader_task is not None and self._leader_task[0] is not leader:
+            self._leader_task[1].cancel()
+            self._leader_task = None
+        if self._leader_task is None and leader and self._create_leader_coroutine:
+            self._leader_task = (leader, self._tasks.create_task(self._create_leader_coroutine()))
 
     def _build_status(self) -> NodeStatus:
         node, state, log = self._node, self._node.state, self._node.state.log
@@ -273,7 +219,7 @@ class _Replica:
             last_index=log.last_index,
             durable_index=state.durable_index,
             commit_index=state.commit_index,
-            applied_index=self._machine.applied_index,
+            applied_index=self._core.applied_index,
             snapshot_index=log.snapshot.index,
             log_bytes=log.count_bytes(log.snapshot.index, log.last_index),
             snapshot_bytes=self._persistence.snapshot_bytes,

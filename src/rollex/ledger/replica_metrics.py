@@ -13,7 +13,6 @@ APPLIED_INDEX = Gauge("rollex_replica_applied_index", "The last log index that w
 LOG_BYTES = Gauge("rollex_replica_log_bytes", "Size of the log after the last snapshot")
 SNAPSHOT_BYTES = Gauge("rollex_replica_snapshot_bytes", "Size of the last snapshot, rounded up")
 DISK_ERRORS = Counter("rollex_replica_disk_errors", "Failed writes of the log or of a snapshot")
-APPLY_SECONDS = Counter("rollex_replica_apply_seconds", "Time spent in the state machine")
 WRITE_SECONDS = Histogram(
     "rollex_replica_write_seconds", "Time to write and fsync a log record", buckets=_LATENCY_BUCKETS
 )

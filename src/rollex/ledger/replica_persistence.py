@@ -12,9 +12,8 @@ from msgspec.structs import replace
 from rollex.consensus.durability import Write
 from rollex.consensus.log import Snapshot
 from rollex.consensus.messages import FetchReply, Message, SnapshotChunk
-from rollex.consensus.node import Node
 from rollex.ledger import replica_metrics as metrics
-from rollex.ledger.replica_machine import Machine
+from rollex.ledger.replica_core import ReplicaCore
 from rollex.ledger.replica_snapshots import start_snapshot
 from rollex.protocol.errors import CorruptDataError
 from rollex.storage.replica_storage import ReplicaStorage
@@ -22,28 +21,24 @@ from rollex.storage.snapshot_files import CHUNK_BYTES
 
 WRITE_RETRY_INTERVAL_S = 0.2
 SNAPSHOT_RETRY_INTERVAL_S = 2.0
-# A new snapshot restarts a transfer of the previous one, so it waits until the log is this many
-# times its usual limit.
-MAX_SNAPSHOT_DEFERRAL = 4
 
 _logger = logging.getLogger(__name__)
 
 
 class Persistence:
-    """Calls `on_progress` whenever it has changed `node`."""
+    """Calls `on_progress` whenever it has changed `core`."""
 
     def __init__(
         self,
-        node: Node,
-        machine: Machine,
+        core: ReplicaCore,
         storage: ReplicaStorage,
         min_snapshot_interval_bytes: int,
         on_progress: Callable[[], None],
     ) -> None:
         # The failure of the current log write, which is being retried.
         self.write_error: OSError | None = None
-        self._node = node
-        self._machine = machine
+        self._core = core
+        self._node = core.node
         self._storage = storage
         self._min_snapshot_interval_bytes = min_snapshot_interval_bytes
         self._on_progress = on_progress
@@ -58,23 +53,14 @@ class Persistence:
         return self._node.state.log.snapshot.chunk_count * CHUNK_BYTES
 
     def start_write(self) -> None:
-        write = self._node.take_write()
+        write = self._core.take_write()
         if write is not None:
             self._writes.put_nowait(write)
             if write.snapshot_chunks is not None:
-                _logger.info("installing the snapshot at index %d", write.record.snapshot.index)
-                self._machine.restore_snapshot(write.record.snapshot, write.snapshot_chunks)
+                _logger.info("installed the snapshot at index %d", write.record.snapshot.index)
 
     def check_snapshot(self) -> None:
-        """Take a snapshot once the log is half its size, which bounds write amplification."""
-        node, log, applied_index = self._node, self._node.state.log, self._machine.applied_index
-        if applied_index <= log.snapshot.index:
-            return
-        max_log_bytes = max(self._min_snapshot_interval_bytes, self.snapshot_bytes // 2)
-        if node.leader is not None and node.leader.is_sending_snapshot:
-            max_log_bytes *= MAX_SNAPSHOT_DEFERRAL
-        log_bytes = log.count_bytes(log.snapshot.index, applied_index)
-        if log_bytes >= max_log_bytes or self._corrupt_snapshot == log.snapshot:
+        if self._needs_snapshot():
             self._is_snapshot_due.set()
 
     def attach_chunk(self, message: Message) -> Message | None:
@@ -107,7 +93,8 @@ class Persistence:
         while True:
             await self._is_snapshot_due.wait()
             try:
-                await self._take_snapshot()
+                if self._needs_snapshot():
+                    await self._take_snapshot()
             except OSError as error:
                 metrics.DISK_ERRORS.inc()
                 _logger.error("cannot write a snapshot: %s", error)
@@ -134,12 +121,17 @@ class Persistence:
             self.write_error = None
         return paths
 
+    def _needs_snapshot(self) -> bool:
+        if self._corrupt_snapshot == self._node.state.log.snapshot:
+            return self._core.is_snapshot_due(0)
+        # In proportion to the snapshot's size, which bounds write amplification.
+        max_log_bytes = max(self._min_snapshot_interval_bytes, self.snapshot_bytes // 2)
+        return self._core.is_snapshot_due(max_log_bytes)
+
     async def _take_snapshot(self) -> None:
-        state, index = self._node.state, self._machine.applied_index
-        if index <= state.log.snapshot.index:
-            return
-        entry = state.log.get_entry(index)
-        encode_state, files = self._machine.exchange.encode_snapshot, self._storage.snapshots
-        chunk_count = await start_snapshot(encode_state, index, files, self._snapshot_thread)
-        state.compact_log(Snapshot(index, entry.term, entry.time_ms, chunk_count))
+        snapshot, encode_state = self._core.describe_snapshot(), self._core.exchange.encode_snapshot
+        chunk_count = await start_snapshot(
+            encode_state, snapshot.index, self._storage.snapshots, self._snapshot_thread
+        )
+        self._node.state.compact_log(replace(snapshot, chunk_count=chunk_count))
         self._on_progress()

@@ -3,17 +3,17 @@
 import logging
 from collections import deque
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, Protocol
 
 import msgspec
 
 from rollex.consensus.leader import Leader
+from rollex.consensus.state import State
 from rollex.exchange.machine import Exchange
 from rollex.ledger.replica_protocol import DONE, NOT_LEADER, NOT_READY, OVERLOADED
 from rollex.protocol.commands import Command
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import Query
-from rollex.transport.server import Request
 
 MAX_HELD_COUNT = 4096
 MAX_QUEUED_COUNT = 65_536
@@ -22,39 +22,48 @@ MAX_QUEUED_BYTES = 64 * 2**20
 _logger = logging.getLogger(__name__)
 
 
+class Responder(Protocol):
+    def reply(self, *parts: bytes) -> None: ...
+
+    def refuse(self, error: RefusedError) -> None: ...
+
+
 @dataclass(slots=True)
 class Call:
-    request: Request
+    responder: Responder
     message: Command[Any] | Query[Any]
     encoded_message: bytes
-    hold_until_ms: int
-    # Whether to run it at `hold_until_ms` even if it is not ready.
+    hold_ms: int
+    # Whether to run it after `hold_ms` even if it is not ready.
     is_final: bool
 
 
 class LeaderRequests:
     """A command is held, queued, proposed and then applied. A query is held and then confirmed."""
 
-    def __init__(self, leader: Leader) -> None:
+    def __init__(self, leader: Leader, state: State) -> None:
         self.leader = leader
-        self._held: list[Call] = []
+        self._state = state
+        # Each with the time at which it is released.
+        self._held: list[tuple[Call, int]] = []
         self._queued: deque[Call] = deque()
         self._queued_bytes = 0
         self._proposed: dict[int, Call] = {}
         self._reads: deque[tuple[int, Call]] = deque()
 
-    def add_call(self, call: Call, exchange: Exchange, now_ms: int) -> None:
-        if not self._release_call(call, exchange, now_ms):
+    def add_call(self, call: Call, exchange: Exchange) -> None:
+        release_at_ms = self._state.now_ms + call.hold_ms
+        if not self._release_call(call, release_at_ms, exchange):
             if len(self._held) < MAX_HELD_COUNT:
-                self._held.append(call)
+                self._held.append((call, release_at_ms))
             else:
-                call.request.reply(OVERLOADED)
+                call.responder.reply(OVERLOADED)
 
-    def release_held_calls(self, exchange: Exchange, now_ms: int) -> bool:
+    def release_held_calls(self, exchange: Exchange) -> bool:
         """Return whether any call was released."""
-        calls = self._held
-        self._held = [call for call in calls if not self._release_call(call, exchange, now_ms)]
-        return len(self._held) < len(calls)
+        held_count = len(self._held)
+        self._held = [held for held in self._held if not self._release_call(*held, exchange)]
+        return len(self._held) < held_count
 
     def propose_commands(self) -> None:
         while self._queued and self.leader.can_propose:
@@ -71,30 +80,29 @@ class LeaderRequests:
         while self._reads and self._reads[0][0] <= self.leader.confirmed_read_round:
             call = self._reads.popleft()[1]
             if isinstance(call.message, Query):
-                _answer_query(call.request, call.message, exchange)
+                _answer_query(call.responder, call.message, exchange)
 
     def redirect_calls(self) -> None:
         """Send every client to the next leader."""
         reads = [call for _, call in self._reads]
-        for call in (*self._held, *self._queued, *self._proposed.values(), *reads):
-            call.request.reply(NOT_LEADER)
+        held = [call for call, _ in self._held]
+        for call in (*held, *self._queued, *self._proposed.values(), *reads):
+            call.responder.reply(NOT_LEADER)
 
-    def _release_call(self, call: Call, exchange: Exchange, now_ms: int) -> bool:
+    def _release_call(self, call: Call, release_at_ms: int, exchange: Exchange) -> bool:
         """Return False if the call has to be held for longer."""
-        if call.request.connection.is_closed:
-            return True
-        is_expired = now_ms >= call.hold_until_ms
+        is_expired = self._state.now_ms >= release_at_ms
         if (is_expired and call.is_final) or _is_ready(call.message, exchange):
             self._enqueue_call(call)
             return True
         if is_expired:
-            call.request.reply(NOT_READY)
+            call.responder.reply(NOT_READY)
         return is_expired
 
     def _enqueue_call(self, call: Call) -> None:
         queued_count = len(self._queued) + len(self._reads)
         if queued_count >= MAX_QUEUED_COUNT or self._queued_bytes >= MAX_QUEUED_BYTES:
-            call.request.reply(OVERLOADED)
+            call.responder.reply(OVERLOADED)
         elif isinstance(call.message, Query):
             self._reads.append((self.leader.request_read(), call))
         else:
@@ -110,12 +118,12 @@ def _is_ready(message: Command[Any] | Query[Any], exchange: Exchange) -> bool:
         return True
 
 
-def _answer_query(request: Request, query: Query[Any], exchange: Exchange) -> None:
+def _answer_query(responder: Responder, query: Query[Any], exchange: Exchange) -> None:
     try:
-        request.reply(DONE, msgspec.msgpack.encode(exchange.query(query)))
+        responder.reply(DONE, msgspec.msgpack.encode(exchange.query(query)))
     except RefusedError as error:
-        request.refuse(error)
+        responder.refuse(error)
     except Exception as error:
         # A query changes nothing, so its failure does not have to stop the replica.
         _logger.exception("query %s failed", type(query).__name__)
-        request.refuse(RefusedError(Reason.UNAVAILABLE, f"the query failed: {error!r}"))
+        responder.refuse(RefusedError(Reason.UNAVAILABLE, f"the query failed: {error!r}"))
