@@ -1,0 +1,43 @@
+# Every target sets up .venv first. Only Python 3.11+ and make are needed.
+
+PYTHON ?= $(shell for name in python3 python3.13 python3.12 python3.11 python; do \
+	$$name -c 'import sys; sys.exit(sys.version_info < (3, 11))' 2>/dev/null && echo $$name && break; done)
+SEEDS ?= 1000
+BIN := .venv/bin
+PIP_INSTALL := $(BIN)/pip install --quiet --disable-pip-version-check --constraint requirements.lock
+
+.PHONY: demo test lint simulate install lock
+
+# Flags for `rollex up` go in ARGS: make demo ARGS="--environment stack"
+demo: .venv/runtime-installed
+	$(BIN)/rollex up --temporary --steps 100 --cheat fake-score --cheat forge-tokens $(ARGS)
+
+test: .venv/dev-installed
+	$(BIN)/pytest --numprocesses auto --maxprocesses 8 $(ARGS)
+
+lint: .venv/dev-installed
+	$(BIN)/ruff check .
+	$(BIN)/ruff format --check .
+	$(BIN)/mypy
+	$(BIN)/lint-imports
+
+simulate: .venv/dev-installed
+	$(BIN)/python -m tests.simulation --seeds $(SEEDS) $(ARGS)
+
+install: .venv/dev-installed
+
+.venv/runtime-installed: requirements.lock pyproject.toml
+	@test -n "$(PYTHON)" || { echo "Python 3.11 or newer is not on PATH; set PYTHON." >&2; exit 1; }
+	test -x $(BIN)/pip || $(PYTHON) -m venv .venv
+	$(PIP_INSTALL) hatchling editables
+	$(PIP_INSTALL) --no-build-isolation --editable .
+	touch $@
+
+.venv/dev-installed: .venv/runtime-installed
+	$(PIP_INSTALL) --no-build-isolation --editable '.[dev]'
+	touch $@
+
+# Pins every dependency for all supported platforms and Python versions. It needs uv.
+lock:
+	uv pip compile --quiet --universal --python-version 3.11 --extra dev --no-annotate \
+		--custom-compile-command "make lock" --output-file requirements.lock pyproject.toml

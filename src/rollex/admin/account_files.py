@@ -1,0 +1,147 @@
+"""Read a CSV or JSONL file with the columns account, machines and reputation."""
+
+import csv
+import io
+import json
+import re
+import unicodedata
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+
+import msgspec
+
+from rollex.protocol.commands import AccountName
+from rollex.protocol.errors import RollexError
+
+MAX_COUNT = 10**9
+_DELIMITERS = (",", ";", "\t", "|")
+_COLUMN_ALIASES = {
+    "name": "account",
+    "account_name": "account",
+    "machine_count": "machines",
+    "prior_reputation": "reputation",
+}
+_COLUMNS = ("account", "machines", "reputation")
+# Counts are whole numbers, so a separator before exactly three digits can only group thousands.
+_COUNT_PATTERN = re.compile(r"\+?([0-9]+|[1-9][0-9]{0,2}(?:[,.'’_\s][0-9]{3})+)(?:[.,]00?)?")  # noqa: RUF001
+
+_NumberedRecords = Iterator[tuple[int, Mapping[str, object]]]
+
+
+class AccountRow(msgspec.Struct, frozen=True):
+    """`reputation` is the number of checked, honest samples credited to each machine."""
+
+    name: AccountName
+    machine_count: int
+    reputation: int
+
+
+class _RowError(Exception):
+    def __init__(self, line_number: int, problem: str) -> None:
+        super().__init__(f"{line_number}: {problem}")
+
+
+def read_account_rows(path: Path, encoding: str = "utf-8-sig") -> list[AccountRow]:
+    """Return every row, or raise an error with the line and the value of the first bad one."""
+    try:
+        text = path.read_text(encoding=encoding)
+    except (OSError, LookupError) as error:
+        raise RollexError(f"cannot read {path}: {error}") from error
+    except UnicodeError as error:
+        raise RollexError(f"{path} is not {encoding} text; pass --encoding ({error})") from error
+    try:
+        return parse_account_rows(text)
+    except _RowError as error:
+        raise RollexError(f"{path}:{error}") from error
+
+
+def parse_account_rows(text: str) -> list[AccountRow]:
+    is_jsonl = text.lstrip().startswith("{")
+    line_numbers: dict[str, int] = {}
+    rows = []
+    for line_number, record in _read_jsonl(text) if is_jsonl else _read_csv(text):
+        try:
+            row = _parse_record(record)
+        except ValueError as error:
+            raise _RowError(line_number, str(error)) from error
+        first_line_number = line_numbers.setdefault(row.name, line_number)
+        if first_line_number != line_number:
+            raise _RowError(
+                line_number, f"account {row.name!r} is also on line {first_line_number}"
+            )
+        rows.append(row)
+    if not rows:
+        raise _RowError(1, "the file has no accounts")
+    return rows
+
+
+def _read_jsonl(text: str) -> _NumberedRecords:
+    for line_number, line in enumerate(text.split("\n"), 1):
+        if not line.strip():
+            continue
+        try:
+            record = json.loads(line)
+        except (ValueError, RecursionError) as error:
+            raise _RowError(line_number, f"not one JSON object per line: {error}") from error
+        if not isinstance(record, dict):
+            raise _RowError(line_number, f"expected a JSON object, not {line.strip()[:40]!r}")
+        yield line_number, {_normalize_column(key): value for key, value in record.items()}
+
+
+def _read_csv(text: str) -> _NumberedRecords:
+    lines = io.StringIO(text, newline=None).readlines()
+    header_index, delimiter, columns = _find_header(lines)
+    reader = csv.reader(lines[header_index + 1 :], delimiter=delimiter, skipinitialspace=True)
+    try:
+        for cells in reader:
+            line_number = header_index + 1 + reader.line_num
+            if any(cell.strip() for cell in cells[len(columns) :]):
+                raise _RowError(line_number, f"{len(cells)} cells under {len(columns)} columns")
+            if any(cell.strip() for cell in cells):
+                yield line_number, dict(zip(columns, cells, strict=False))
+    except csv.Error as error:
+        raise _RowError(header_index + 1 + reader.line_num, f"not valid CSV: {error}") from error
+
+
+def _find_header(lines: list[str]) -> tuple[int, str, list[str]]:
+    """Return the index, the delimiter and the column names of the first line that is a header."""
+    for index, line in enumerate(lines):
+        for delimiter in _DELIMITERS:
+            columns = [_normalize_column(cell) for cell in line.split(delimiter)]
+            if all(columns.count(column) == 1 for column in _COLUMNS):
+                return index, delimiter, columns
+    raise _RowError(1, f"no line is a header with each of the columns {', '.join(_COLUMNS)} once")
+
+
+def _normalize_column(name: str) -> str:
+    name = re.sub(r"[\s-]+", "_", name.strip().strip("\"'").strip().lower())
+    return _COLUMN_ALIASES.get(name, name)
+
+
+def _parse_record(record: Mapping[str, object]) -> AccountRow:
+    for column in _COLUMNS:
+        if column not in record:
+            raise ValueError(f"{column} is missing")
+    return AccountRow(
+        parse_account_name(record["account"]),
+        _parse_count("machines", record["machines"]),
+        _parse_count("reputation", record["reputation"]),
+    )
+
+
+def parse_account_name(value: object) -> str:
+    """Return the name in the one Unicode form under which the ledger stores it."""
+    name = unicodedata.normalize("NFC", str(value).strip()) if type(value) in (str, int) else ""
+    try:
+        msgspec.convert(name.encode().decode(), AccountName)
+    except (msgspec.ValidationError, UnicodeError) as error:
+        raise ValueError(f"account {value!r} is not 1 to 100 characters without '#'") from error
+    return name
+
+
+def _parse_count(column: str, value: object) -> int:
+    match = _COUNT_PATTERN.fullmatch(str(value).strip())
+    digits = re.sub("[^0-9]", "", match[1]) if match else ""
+    if not digits or float(digits) > MAX_COUNT:
+        raise ValueError(f"{column} {value!r} is not a whole number from 0 to {MAX_COUNT}")
+    return int(digits)

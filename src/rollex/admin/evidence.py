@@ -1,0 +1,62 @@
+"""Reproduce a ban on this machine from its stored evidence."""
+
+from nacl.signing import VerifyKey
+
+from rollex.admin.listing import get_run_view
+from rollex.admin.samples import create_file_source, fetch_problems
+from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
+from rollex.execution.pool import PoolOptions, ProcessRunner
+from rollex.protocol.commands import Verdict
+from rollex.protocol.errors import CorruptDataError, RollexError
+from rollex.protocol.manifests import Manifest, Weights
+from rollex.protocol.records import Ban, BanCause, Evidence, RunDescription
+from rollex.protocol.signing import compute_commitment, verify_commitment
+from rollex.verifier.verdicts import reexecute_samples, rescore_samples
+from rollex.weights.storage import MemoryStorage
+from rollex.weights.store import WeightStore
+
+
+async def reproduce_ban(clients: Clients, ban: Ban) -> Verdict:
+    """Check that the worker signed the evidence, and repeat the check that it failed."""
+    evidence = ban.evidence
+    if evidence is None:
+        raise RollexError(f"the operator banned worker {ban.worker_id}, so there is no evidence")
+    view = await get_run_view(clients.ledger)
+    run, sample = view.run.description, evidence.sample
+    _verify_authorship(run, ban.public_key, evidence)
+    [payload] = await clients.blobs.get_blobs([sample.payload_digest], timeout_s=ADMIN_TIMEOUT_S)
+    if payload is None:
+        raise CorruptDataError(f"no store holds the payload of sample {sample.sample_id}")
+    problems = await fetch_problems(clients, view)
+    runner = await ProcessRunner.start(run.policy, run.environment, run.sampling, PoolOptions())
+    try:
+        if await runner.compute_fingerprint() != run.fingerprint:
+            raise RollexError("this machine fails the policy's self-test, so it cannot judge a ban")
+        if ban.cause is BanCause.OVERCLAIMED_SCORE:
+            [verdict] = await rescore_samples(runner, problems, [sample], [payload])
+        else:
+            weights = await _rebuild_weights(clients, run, evidence)
+            [verdict] = await reexecute_samples(runner, weights, problems, [sample], [payload])
+    finally:
+        await runner.close()
+    return verdict
+
+
+def _verify_authorship(run: RunDescription, public_key: bytes, evidence: Evidence) -> None:
+    sample = evidence.sample
+    commitment = compute_commitment(
+        run.run_id, public_key, sample, evidence.weights_hash, sample.payload_digest, sample.salt
+    )
+    verify_commitment(VerifyKey(public_key), commitment, sample.signature)
+
+
+async def _rebuild_weights(clients: Clients, run: RunDescription, evidence: Evidence) -> Weights:
+    version = evidence.sample.version
+    if not evidence.route:
+        raise RollexError(
+            f"the weights of version {version} were released under run.retention.evidence_limit_mb"
+        )
+    manifest = Manifest(run.run_id, version, version, evidence.weights_hash, evidence.route)
+    store = WeightStore(create_file_source(clients), MemoryStorage(), retained_version_count=1)
+    async with store.use_version(manifest, version) as weights:
+        return weights

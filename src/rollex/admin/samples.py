@@ -1,0 +1,148 @@
+"""Samples with their provenance and content, as reports and exports show them."""
+
+import asyncio
+import logging
+from collections.abc import Sequence
+from functools import partial
+from typing import Self
+
+from msgspec import Struct
+
+from rollex.admin.listing import get_run_view, get_worker
+from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
+from rollex.ledger.samples import read_samples
+from rollex.plugins import PluginError
+from rollex.policies import load_policy
+from rollex.policies.interface import Policy
+from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.payloads import decode_payload
+from rollex.protocol.queries import RunView, WorkerSummary
+from rollex.protocol.run import Problem, decode_problems
+from rollex.protocol.samples import Sample
+from rollex.weights.files import fetch_file
+from rollex.weights.sources import BlobSource
+
+# Files can be gigabytes, but are read a few chunks at a time.
+_CHUNK_TIMEOUT_S = 60.0
+
+_logger = logging.getLogger(__name__)
+
+
+class SampleReport(Struct):
+    """The fields from `claimed_score` on are None if the payload is no longer retained."""
+
+    run_id: str
+    sample_id: int
+    state: str
+    task_id: int
+    group_id: int
+    problem_index: int
+    seed: int
+    version: int
+    # The base version of the step that trained on the sample; that step published `step` + 1.
+    step: int | None
+    lag: int | None
+    worker_id: int
+    worker_name: str
+    account: str
+    public_key: str
+    is_worker_banned: bool
+    reward: float | None
+    is_reexecuted: bool
+    payload_digest: str
+    token_count: int
+    prompt: str
+    claimed_score: float | None = None
+    finish_reason: str | None = None
+    completion: str | None = None
+    token_ids: list[int] | None = None
+    log_probabilities: list[float] | None = None
+
+
+def create_file_source(clients: Clients) -> BlobSource:
+    return BlobSource(partial(clients.blobs.get_blobs, is_bulk=True, timeout_s=_CHUNK_TIMEOUT_S))
+
+
+async def fetch_problems(clients: Clients, view: RunView) -> list[Problem]:
+    return decode_problems(await fetch_file(create_file_source(clients), view.run.problems))
+
+
+class SampleReporter:
+    """Holds a run's problems and tokenizer. Construct it with `open`."""
+
+    def __init__(
+        self, clients: Clients, view: RunView, problems: list[Problem], policy: Policy | None
+    ) -> None:
+        self._clients = clients
+        self._view = view
+        self._problems = problems
+        self._policy = policy
+
+    @classmethod
+    async def open(cls, clients: Clients) -> Self:
+        view = await get_run_view(clients.ledger)
+        try:
+            policy = await asyncio.to_thread(load_policy, view.run.description.policy)
+        except PluginError as error:
+            _logger.warning("completions are shown as token IDs only: %s", error)
+            policy = None
+        return cls(clients, view, await fetch_problems(clients, view), policy)
+
+    async def report_sample(self, sample_id: int) -> SampleReport:
+        [sample] = await read_samples(self._clients.ledger, self._clients.blobs, [sample_id])
+        if sample is None:
+            raise RefusedError(Reason.NOT_FOUND, f"there is no sample {sample_id}")
+        [report] = await self.report_samples([sample])
+        return report
+
+    async def report_samples(
+        self, samples: Sequence[Sample], workers: Sequence[WorkerSummary] = ()
+    ) -> list[SampleReport]:
+        """`workers`, the ledger's list from ID 0 on, saves a query for each worker that it has."""
+        digests = [sample.payload_digest for sample in samples]
+        payloads = await self._clients.blobs.get_blobs(digests, timeout_s=ADMIN_TIMEOUT_S)
+        reports = []
+        for sample, payload in zip(samples, payloads, strict=True):
+            if sample.worker_id < len(workers):
+                worker = workers[sample.worker_id]
+            else:
+                worker = await get_worker(self._clients.ledger, sample.worker_id)
+            report = self._build_report(sample, worker)
+            if payload is not None:
+                self._add_payload(report, payload)
+            reports.append(report)
+        return reports
+
+    def _build_report(self, sample: Sample, worker: WorkerSummary) -> SampleReport:
+        return SampleReport(
+            run_id=self._view.run.description.run_id.hex(),
+            sample_id=sample.sample_id,
+            state=sample.state.name.lower(),
+            task_id=sample.task_id,
+            group_id=sample.task_id // self._view.settings.group_size,
+            problem_index=sample.problem_index,
+            seed=sample.seed,
+            version=sample.version,
+            step=sample.step,
+            lag=None if sample.step is None else sample.step - sample.version,
+            worker_id=worker.worker_id,
+            worker_name=worker.name,
+            account=worker.account,
+            public_key=worker.public_key.hex(),
+            is_worker_banned=worker.is_banned,
+            reward=sample.reward,
+            is_reexecuted=sample.is_reexecuted,
+            payload_digest=sample.payload_digest.hex(),
+            token_count=sample.token_count,
+            prompt=self._problems[sample.problem_index].prompt,
+        )
+
+    def _add_payload(self, report: SampleReport, data: bytes) -> None:
+        payload = decode_payload(data)
+        generation = payload.generation
+        report.claimed_score = payload.score
+        report.finish_reason = generation.finish_reason.value
+        report.token_ids = generation.token_ids.tolist()
+        report.log_probabilities = generation.log_probabilities.tolist()
+        if self._policy is not None:
+            report.completion = self._policy.decode_tokens(generation)

@@ -1,0 +1,35 @@
+"""The state of the quorum and of the run, in one report."""
+
+import asyncio
+
+from msgspec import Struct, structs
+
+from rollex.ledger.client import LedgerClient
+from rollex.ledger.replica_protocol import NodeStatus
+from rollex.protocol.errors import UnavailableError
+from rollex.protocol.queries import GetStatus, Status
+
+# Long enough for an election.
+QUORUM_TIMEOUT_S = 3.0
+
+
+class ClusterStatus(Struct):
+    """`run` is None without a quorum. A node that does not answer is None."""
+
+    run: Status | None
+    nodes: list[NodeStatus | None]
+
+    def to_fields(self) -> dict[str, object]:
+        """Return one flat object, as `rollex status --json` prints it."""
+        run_fields = {} if self.run is None else structs.asdict(self.run)
+        return {"has_quorum": self.run is not None, **run_fields, "nodes": self.nodes}
+
+
+async def get_cluster_status(ledger: LedgerClient) -> ClusterStatus:
+    async def get_run_status() -> Status | None:
+        try:
+            return await ledger.query(GetStatus(), timeout_s=QUORUM_TIMEOUT_S)
+        except UnavailableError:
+            return None
+
+    return ClusterStatus(*await asyncio.gather(get_run_status(), ledger.get_node_statuses()))

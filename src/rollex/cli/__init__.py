@@ -1,0 +1,1 @@
+"""The `rollex` command. Each command imports its role only when it runs, so start-up is fast."""

@@ -1,0 +1,127 @@
+"""`rollex ban`."""
+
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from rollex.cli.options import ConfigOption, JsonOption, call_cluster, load_command_config
+from rollex.cli.output import format_cell, print_fields, print_json, print_table
+
+if TYPE_CHECKING:
+    from pathlib import Path
+
+    from rollex.admin.bans import WorkerImpact
+    from rollex.cluster.clients import Clients
+    from rollex.protocol.commands import Command, Verdict
+    from rollex.protocol.records import Ban
+
+WorkerArgument = Annotated[
+    int, typer.Argument(min=0, max=2**63 - 1, help="A worker ID from `rollex account machines`.")
+]
+
+
+def list_bans(config_path: ConfigOption = None, is_json: JsonOption = False) -> None:
+    """List bans, oldest first, including lifted ones."""
+    from rollex.admin.listing import list_all
+    from rollex.protocol.queries import ListBans
+
+    config = load_command_config(config_path)
+    _print_bans(call_cluster(config, lambda clients: list_all(clients.ledger, ListBans)), is_json)
+
+
+def add_ban(
+    worker_id: WorkerArgument,
+    reason: Annotated[str, typer.Option(help="Recorded, and shown to the volunteer.")],
+    config_path: ConfigOption = None,
+    is_json: JsonOption = False,
+) -> None:
+    """Ban a worker, exclude its unconsumed samples and put its account on probation."""
+    from rollex.protocol.commands import AddBan
+
+    _print_bans([_submit_ban_command(config_path, AddBan(worker_id, reason))], is_json)
+
+
+def remove_ban(
+    worker_id: WorkerArgument, config_path: ConfigOption = None, is_json: JsonOption = False
+) -> None:
+    """Let a banned worker return, on probation. Its excluded samples stay excluded."""
+    from rollex.protocol.commands import RemoveBan
+
+    _print_bans([_submit_ban_command(config_path, RemoveBan(worker_id))], is_json)
+
+
+def verify_ban(worker_id: WorkerArgument, config_path: ConfigOption = None) -> None:
+    """Reproduce a ban on this machine from its evidence. Exits with 1 if it does not reproduce."""
+    from rollex.admin.bans import find_latest_ban
+    from rollex.admin.evidence import reproduce_ban
+    from rollex.protocol.commands import Outcome
+
+    async def repeat_check(clients: "Clients") -> "Verdict":
+        return await reproduce_ban(clients, await find_latest_ban(clients.ledger, worker_id))
+
+    verdict = call_cluster(load_command_config(config_path), repeat_check)
+    print(f"Worker {worker_id} signed sample {verdict.sample_id}.")
+    if verdict.outcome is not Outcome.FAIL:
+        print(f"Not reproduced; the outcome is {verdict.outcome}. {format_cell(verdict.detail)}")
+        raise typer.Exit(1)
+    print(f"Reproduced: {format_cell(verdict.detail)}")
+
+
+def report_ban(
+    worker_id: WorkerArgument, config_path: ConfigOption = None, is_json: JsonOption = False
+) -> None:
+    """Show a ban, the samples that it excluded, and the versions that earlier ones went into."""
+    from msgspec.structs import asdict
+
+    from rollex.admin.bans import find_latest_ban, summarize_ban, trace_worker
+
+    async def fetch_report(clients: "Clients") -> "tuple[Ban, WorkerImpact]":
+        ban = await find_latest_ban(clients.ledger, worker_id)
+        return ban, await trace_worker(clients, worker_id)
+
+    ban, impact = call_cluster(load_command_config(config_path), fetch_report)
+    fields = asdict(summarize_ban(ban))
+    if is_json:
+        print_json(fields | asdict(impact))
+        return
+    print_fields(fields | {"excluded_sample_ids": impact.excluded_sample_ids})
+    print()
+    if not impact.consumed_counts:
+        print("None of the worker's samples were trained on.")
+        return
+    print_table(
+        ["WENT INTO VERSION", "SAMPLES", "NOT RE-EXECUTED"],
+        ((v, count, impact.unchecked_counts[v]) for v, count in impact.consumed_counts.items()),
+    )
+
+
+def _submit_ban_command(config_path: "Path | None", command: "Command[Ban]") -> "Ban":
+    from rollex.cluster.clients import ADMIN_TIMEOUT_S
+
+    config = load_command_config(config_path)
+    return call_cluster(config, lambda c: c.ledger.submit(command, timeout_s=ADMIN_TIMEOUT_S))
+
+
+def _print_bans(bans: "list[Ban]", is_json: bool) -> None:
+    from rollex.admin.bans import summarize_ban
+
+    summaries = [summarize_ban(ban) for ban in bans]
+    if is_json:
+        print_json(summaries)
+        return
+    print_table(
+        ["WORKER", "ACCOUNT", "VERSION", "CAUSE", "EVIDENCE", "EXCLUDED", "LIFTED", "DETAIL"],
+        (
+            (
+                s.worker_id,
+                s.account,
+                s.version,
+                s.cause,
+                s.evidence_sample_id,
+                s.excluded_count,
+                s.is_lifted,
+                s.detail,
+            )
+            for s in summaries
+        ),
+    )

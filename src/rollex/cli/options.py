@@ -1,0 +1,67 @@
+"""Flags that several commands share."""
+
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any, TypeVar
+
+import typer
+
+if TYPE_CHECKING:
+    from rollex.cluster.clients import Clients
+    from rollex.cluster.config import Config
+
+T = TypeVar("T")
+
+DEFAULT_DIRECTORY = Path("rollex-data")
+_SEARCH_DIRECTORIES = (Path(), DEFAULT_DIRECTORY, Path("/etc/rollex"))
+
+ConfigOption = Annotated[
+    Path | None,
+    typer.Option(
+        "--config",
+        "--data-dir",
+        "-c",
+        envvar="ROLLEX_CONFIG",
+        help="rollex.toml or its directory. Default: the first of ., rollex-data and /etc/rollex.",
+    ),
+]
+SetOption = Annotated[
+    list[str] | None,
+    typer.Option("--set", metavar="KEY=VALUE", help="Override a key, as in --set run.max_lag=2."),
+]
+JsonOption = Annotated[bool, typer.Option("--json", help="Print the result as one line of JSON.")]
+
+
+def locate_config(path: Path | None) -> Path:
+    from rollex.cluster.config import CONFIG_FILE_NAME, find_config_file
+
+    candidates = [directory / CONFIG_FILE_NAME for directory in _SEARCH_DIRECTORIES]
+    return find_config_file(path or next(filter(Path.exists, candidates), candidates[0]))
+
+
+def collect_overrides(assignments: list[str] | None, flags: dict[str, Any]) -> dict[str, Any]:
+    """Merge `--set` assignments with the dedicated `flags` that were given, by dotted key."""
+    from rollex.cluster.config import parse_assignments
+
+    given_flags = {key: value for key, value in flags.items() if value is not None}
+    return given_flags | parse_assignments(assignments or [])
+
+
+def load_command_config(
+    path: Path | None, assignments: list[str] | None = None, flags: dict[str, Any] | None = None
+) -> "Config":
+    from rollex.cluster.config import load_config
+
+    return load_config(locate_config(path), collect_overrides(assignments, flags or {}))
+
+
+def call_cluster(config: "Config", call: Callable[["Clients"], Awaitable[T]]) -> T:
+    """Connect to the ledger, await `call` and disconnect."""
+    from rollex.cluster.clients import open_clients
+    from rollex.cluster.runtime import run_event_loop
+
+    async def run_call() -> T:
+        async with open_clients(config) as clients:
+            return await call(clients)
+
+    return run_event_loop(run_call())

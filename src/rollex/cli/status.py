@@ -1,0 +1,123 @@
+"""The commands that report on a running cluster, and the override for a stuck recovery."""
+
+from enum import StrEnum
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from rollex.cli.options import ConfigOption, JsonOption, call_cluster, load_command_config
+from rollex.cli.output import print_fields, print_json, print_table
+
+if TYPE_CHECKING:
+    from rollex.cluster.config import Config
+    from rollex.ledger.replica_protocol import NodeStatus
+    from rollex.protocol.queries import Status
+
+
+class CheckedRole(StrEnum):
+    LEDGER = "ledger"
+    GATEWAY = "gateway"
+    VERIFIER = "verifier"
+    LEARNER = "learner"
+    DASHBOARD = "dashboard"
+
+
+def show_status(config_path: ConfigOption = None, is_json: JsonOption = False) -> None:
+    """Show quorum, version, workers and sample counts. Exits with 1 if there is no quorum."""
+    from rollex.admin.status import get_cluster_status
+
+    config = load_command_config(config_path)
+    status = call_cluster(config, lambda clients: get_cluster_status(clients.ledger))
+    if is_json:
+        print_json(status.to_fields())
+    else:
+        _print_nodes(config, status.nodes)
+        print()
+        print_fields({"quorum": status.run is not None, **_describe_run(status.run)})
+    if status.run is None:
+        raise typer.Exit(1)
+
+
+def check_health(
+    role: Annotated[CheckedRole, typer.Argument()],
+    host: Annotated[str, typer.Option(help="The machine that runs the role.")] = "127.0.0.1",
+    config_path: ConfigOption = None,
+) -> None:
+    """Ask each process of a role whether it can do its job. Exits with 1 if one cannot."""
+    from rollex.admin.health import find_health_problem
+    from rollex.cluster.runtime import run_event_loop
+
+    config = load_command_config(config_path)
+    problems = {
+        name: run_event_loop(find_health_problem(config, host, port))
+        for name, port in _list_admin_ports(config, role).items()
+    }
+    print_fields({name: problem or "ok" for name, problem in problems.items()})
+    if any(problems.values()):
+        raise typer.Exit(1)
+
+
+def recover_ledger(
+    trust_disk: Annotated[
+        bool, typer.Option("--trust-disk", help="Accept that their disks may be out of date.")
+    ] = False,
+    config_path: ConfigOption = None,
+) -> None:
+    """Let two restarted nodes resume without the third.
+
+    If one of their disks is old, this loses what only the third node still holds.
+    """
+    if not trust_disk:
+        raise typer.BadParameter(
+            "recovery without the third node can lose acknowledged samples if one of the two "
+            "disks is out of date; pass --trust-disk to accept that"
+        )
+    config = load_command_config(config_path)
+    nodes = call_cluster(config, lambda clients: clients.ledger.trust_disks())
+    _print_nodes(config, nodes)
+    if sum(node is not None for node in nodes) < 2:
+        print("Fewer than two nodes answered. Start `rollex ledger` on two, then repeat this.")
+        raise typer.Exit(1)
+
+
+def _list_admin_ports(config: "Config", role: CheckedRole) -> dict[str, int]:
+    admin = config.admin
+    if role is CheckedRole.LEDGER:
+        return {"replica": admin.replica_port, "store": admin.store_port}
+    if role is CheckedRole.GATEWAY:
+        indexes = range(config.gateway.process_count)
+        return {f"gateway process {index}": admin.gateway_port + index for index in indexes}
+    return {role: getattr(admin, f"{role}_port")}
+
+
+def _print_nodes(config: "Config", nodes: "list[NodeStatus | None]") -> None:
+    rows: list[tuple[object, ...]] = []
+    for index, (address, node) in enumerate(
+        zip(config.ledger.replica_addresses, nodes, strict=True)
+    ):
+        if node is None:
+            rows.append((index, address, "unreachable", None, None, ""))
+        else:
+            reason = node.waiting_reason or ""
+            rows.append((index, address, node.role, node.term, node.applied_index, reason))
+    print_table(["NODE", "ADDRESS", "ROLE", "TERM", "APPLIED", "WAITING FOR"], rows)
+
+
+def _describe_run(status: "Status | None") -> dict[str, object]:
+    if status is None:
+        return {}
+    metrics = ", ".join(f"{name} {value:.4g}" for name, value in status.latest_metrics.items())
+    counts = ", ".join(f"{count} {state}" for state, count in status.sample_counts.items() if count)
+    return {
+        "version": "none; no learner has started" if status.version is None else status.version,
+        "checkpoint": status.checkpoint_version,
+        "metrics": metrics or None,
+        "workers": f"{status.online_worker_count} online, {status.enrolled_worker_count} "
+        f"enrolled, {status.banned_worker_count} banned",
+        "verifiers": f"{status.verifier_count} online; backlog of {status.rescore_backlog} "
+        f"rescores and {status.audit_backlog} re-executions",
+        "samples": counts or None,
+        "max lag": status.totals.max_observed_lag,
+        "storage": f"{status.pinned_bytes / 1e6:.1f} MB in use, "
+        f"{status.retained_bytes / 1e6:.1f} MB retained for export",
+    }

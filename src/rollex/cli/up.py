@@ -1,0 +1,84 @@
+"""`rollex up`."""
+
+from enum import StrEnum
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from rollex.cli.options import DEFAULT_DIRECTORY, JsonOption, SetOption, collect_overrides
+from rollex.cli.output import print_fields, print_json
+
+
+class Cheat(StrEnum):
+    FAKE_SCORE = "fake-score"
+    FORGE_TOKENS = "forge-tokens"
+
+
+def run_local_cluster(
+    steps: Annotated[
+        int | None, typer.Option(min=0, help="Stop after this many more steps. Default: never.")
+    ] = None,
+    data_directory: Annotated[
+        Path | None,
+        typer.Option("--data-dir", help="Created if new, else resumed. Default: rollex-data."),
+    ] = None,
+    is_temporary: Annotated[
+        bool, typer.Option("--temporary", help="Use a new directory and delete it afterwards.")
+    ] = False,
+    workers: Annotated[int, typer.Option(min=0, max=256, help="Honest workers to start.")] = 2,
+    cheats: Annotated[
+        list[Cheat] | None, typer.Option("--cheat", help="Add a cheating worker. Repeatable.")
+    ] = None,
+    environment: Annotated[
+        str | None, typer.Option(help="arithmetic (math), stack (code) or another plug-in.")
+    ] = None,
+    has_learner: Annotated[
+        bool, typer.Option("--learner/--no-learner", help="Turn off to connect your own trainer.")
+    ] = True,
+    settings_file: Annotated[
+        Path | None, typer.Option("--config", help="A TOML file of keys to set, such as [run].")
+    ] = None,
+    assignments: SetOption = None,
+    is_json: JsonOption = False,
+) -> None:
+    """Run a whole cluster on this machine, on free ports, until Ctrl-C or the last step.
+
+    Settings from flags are saved in the directory's rollex.toml, so they last when it is resumed.
+    """
+    import contextlib
+    import logging
+    import tempfile
+
+    from rollex.cluster.config import read_overrides
+    from rollex.cluster.local_run import LocalRun, LocalRunOptions, summarize_status
+    from rollex.cluster.progress import ProgressDisplay
+    from rollex.cluster.runtime import run_event_loop, run_until_signal
+
+    if is_temporary and data_directory is not None:
+        raise typer.BadParameter("--temporary and --data-dir exclude each other")
+    overrides = {} if settings_file is None else read_overrides(settings_file)
+    overrides |= collect_overrides(assignments, {"run.environment.name": environment})
+    logging.basicConfig(format="%(message)s")
+    with contextlib.ExitStack() as stack:
+        if is_temporary:
+            data_directory = Path(
+                stack.enter_context(tempfile.TemporaryDirectory(prefix="rollex-"))
+            )
+        options = LocalRunOptions(
+            data_directory or DEFAULT_DIRECTORY,
+            overrides,
+            steps,
+            workers,
+            cheats or [],
+            has_learner,
+        )
+        local_run = LocalRun(options, ProgressDisplay())
+        run_event_loop(run_until_signal(local_run.run()))
+    if local_run.status is None:
+        return
+    summary = summarize_status(local_run.status)
+    if is_json:
+        print_json(summary)
+    else:
+        print_fields({key.replace("_", " "): value for key, value in summary.items()})

@@ -1,0 +1,1 @@
+"""Configuration, credentials and processes: what turns the roles into a cluster."""

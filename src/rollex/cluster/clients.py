@@ -1,0 +1,37 @@
+"""Clients of the ledger, built from a configuration."""
+
+import contextlib
+from collections.abc import AsyncIterator
+from dataclasses import dataclass
+
+from rollex.cluster.config import Config
+from rollex.cluster.credentials import load_security
+from rollex.ledger.blob_client import BlobClient
+from rollex.ledger.client import LedgerClient
+
+# An operator's command outlasts an election, but does not wait for a lost quorum.
+ADMIN_TIMEOUT_S = 10.0
+
+
+@dataclass(frozen=True)
+class Clients:
+    ledger: LedgerClient
+    blobs: BlobClient
+
+
+def create_ledger_client(config: Config) -> LedgerClient:
+    return LedgerClient(config.ledger.replica_addresses, load_security(config))
+
+
+def create_blob_client(config: Config) -> BlobClient:
+    return BlobClient(config.ledger.store_addresses, load_security(config))
+
+
+@contextlib.asynccontextmanager
+async def open_clients(config: Config) -> AsyncIterator[Clients]:
+    clients = Clients(create_ledger_client(config), create_blob_client(config))
+    try:
+        yield clients
+    finally:
+        clients.blobs.close()
+        await clients.ledger.close()

@@ -1,0 +1,32 @@
+"""The exit codes of `rollex`, which tell a supervisor whether a restart can help."""
+
+from enum import IntEnum
+
+from rollex.cluster.config import ConfigError
+from rollex.plugins import PluginError
+from rollex.protocol.errors import Reason, RefusedError, RollexError
+
+
+class ExitCode(IntEnum):
+    SUCCESS = 0
+    FAILURE = 1
+    INVALID_CONFIGURATION = 2
+    # A learner was fenced, and a restart would fence its successor; or a machine was turned away.
+    REFUSED = 3
+
+
+_EXIT_CODES_BY_REASON = {
+    Reason.FENCED: ExitCode.REFUSED,
+    Reason.BANNED: ExitCode.REFUSED,
+    Reason.INVALID_INVITE: ExitCode.REFUSED,
+    Reason.SELF_TEST_FAILED: ExitCode.REFUSED,
+    Reason.CONFLICT: ExitCode.INVALID_CONFIGURATION,
+}
+
+
+def get_exit_code(error: RollexError) -> ExitCode:
+    if isinstance(error, ConfigError | PluginError):
+        return ExitCode.INVALID_CONFIGURATION
+    if isinstance(error, RefusedError):
+        return _EXIT_CODES_BY_REASON.get(error.reason, ExitCode.FAILURE)
+    return ExitCode.FAILURE

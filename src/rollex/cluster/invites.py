@@ -1,0 +1,44 @@
+"""Turn tokens into invite codes, and register them with the ledger."""
+
+import secrets
+import ssl
+
+import msgspec
+from nacl.signing import SigningKey
+
+from rollex.cluster.clients import ADMIN_TIMEOUT_S
+from rollex.cluster.config import Config
+from rollex.cluster.credentials import Credential, load_secret, read_credential
+from rollex.ledger.client import LedgerClient
+from rollex.protocol.blobs import compute_digest
+from rollex.protocol.commands import CreateInvite
+from rollex.protocol.invites import InviteCode, encode_invite
+
+TOKEN_BYTES = 16
+
+
+class InviteEncoder:
+    """Holds the part that all of a cluster's invite codes have in common."""
+
+    def __init__(self, config: Config) -> None:
+        operator_key = SigningKey(load_secret(config, Credential.SIGNING_KEY)).verify_key
+        ca_certificate = None
+        if config.tls and config.gateway.certificate_file is None:
+            content = read_credential(config.credentials_directory, Credential.CA_CERTIFICATE)
+            first_certificate = content.decode().partition(ssl.PEM_FOOTER)[0] + ssl.PEM_FOOTER
+            ca_certificate = ssl.PEM_cert_to_DER_cert(first_certificate.strip())
+        self._template = InviteCode(config.gateway.urls, bytes(operator_key), b"", ca_certificate)
+
+    def encode_token(self, token: bytes) -> str:
+        return encode_invite(msgspec.structs.replace(self._template, token=token))
+
+
+async def create_invite(
+    config: Config, ledger: LedgerClient, label: str, account: str | None, max_uses: int | None
+) -> str:
+    """Return the code of a new invite. The ledger stores only the digest of its token."""
+    token = secrets.token_bytes(TOKEN_BYTES)
+    code = InviteEncoder(config).encode_token(token)
+    command = CreateInvite(compute_digest(token), label, account, max_uses)
+    await ledger.submit(command, timeout_s=ADMIN_TIMEOUT_S)
+    return code

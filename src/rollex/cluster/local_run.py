@@ -1,0 +1,126 @@
+"""`rollex up`: a local cluster with its learner, workers and dashboard, run to a target version."""
+
+import asyncio
+import contextlib
+import logging
+import sys
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from rollex.cluster.clients import ADMIN_TIMEOUT_S
+from rollex.cluster.config import LOOPBACK_HOST
+from rollex.cluster.exit_codes import ExitCode
+from rollex.cluster.local import LocalCluster
+from rollex.cluster.monitoring import load_admin_token
+from rollex.cluster.progress import ProgressDisplay
+from rollex.protocol.errors import UnavailableError
+from rollex.protocol.queries import GetStatus, ListBans, Status
+
+POLL_INTERVAL_S = 0.5
+_POLL_TIMEOUT_S = 2.0
+_CHEAT_COMMAND = (sys.executable, "-P", "-m", "rollex.bench.cheats")
+
+_logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class LocalRunOptions:
+    directory: Path
+    overrides: Mapping[str, Any]
+    # Versions to publish beyond those in the directory. None: until a signal.
+    step_count: int | None
+    worker_count: int
+    cheats: Sequence[str]
+    has_learner: bool
+
+
+class LocalRun:
+    """`status` is the last one read, which remains available after a signal cancels `run`."""
+
+    def __init__(self, options: LocalRunOptions, display: ProgressDisplay) -> None:
+        self.status: Status | None = None
+        self._options = options
+        self._display = display
+        self._reported_ban_count = 0
+
+    async def run(self) -> None:
+        options = self._options
+        cluster = LocalCluster(options.directory, overrides=options.overrides, is_restarted=True)
+        cluster.add_role("dashboard", ["dashboard"])
+        async with cluster:
+            self.status = await cluster.ledger.query(GetStatus(), timeout_s=ADMIN_TIMEOUT_S)
+            first_version = self.status.version or 0
+            step_count = options.step_count
+            if step_count is None:
+                step_count = cluster.config.learner.steps
+            last_version = None if step_count is None else first_version + step_count
+            if options.has_learner:
+                # An absolute target, so that a restarted learner does not count from the start.
+                values = {"learner.steps": None, "learner.until_version": last_version}
+                cluster.add_role("learner", ["learner"], values)
+                cluster.start_process("learner")
+            invite = await cluster.create_invite()
+            self._start_workers(cluster, invite)
+            self._display.show_links(cluster.directory, _build_dashboard_url(cluster), invite)
+            with self._display.track_steps(first_version, last_version):
+                await self._watch_cluster(cluster, last_version)
+
+    def _start_workers(self, cluster: LocalCluster, invite: str) -> None:
+        names = [f"worker-{index}" for index in range(self._options.worker_count)]
+        for name in names:
+            cluster.add_worker(name, invite, [f"--name={name}", "--cores=1"])
+        for index, kind in enumerate(self._options.cheats):
+            name = f"cheat-{index}-{kind}"
+            cluster.add_worker(
+                name, invite, [f"--name={name}", "--cores=1"], [*_CHEAT_COMMAND, kind]
+            )
+            names.append(name)
+        for name in names:
+            cluster.start_process(name)
+
+    async def _watch_cluster(self, cluster: LocalCluster, last_version: int | None) -> None:
+        learner = cluster.processes.get("learner")
+        while True:
+            cluster.check_processes()
+            if learner is not None and learner.exit_code == ExitCode.REFUSED:
+                _logger.warning("another learner has taken over; the built-in one stays stopped")
+                learner = None
+            # Read before the poll, so that the final status includes the learner's last version.
+            has_learner_finished = learner is not None and learner.exit_code == ExitCode.SUCCESS
+            with contextlib.suppress(UnavailableError):
+                version = (await self._poll_ledger(cluster)).version
+                has_reached_target = (
+                    version is not None and last_version is not None and version >= last_version
+                )
+                if has_learner_finished or (learner is None and has_reached_target):
+                    return
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def _poll_ledger(self, cluster: LocalCluster) -> Status:
+        self.status = await cluster.ledger.query(GetStatus(), timeout_s=_POLL_TIMEOUT_S)
+        query = ListBans(self._reported_ban_count)
+        for ban in await cluster.ledger.query(query, timeout_s=_POLL_TIMEOUT_S):
+            self._reported_ban_count += 1
+            self._display.show_ban(ban)
+        self._display.show_status(self.status)
+        return self.status
+
+
+def summarize_status(status: Status) -> dict[str, object]:
+    """Return the result of `rollex up`. Its counts cover the directory's whole history."""
+    return {
+        "version": status.version,
+        "initial_accuracy": status.initial_metrics.get("accuracy"),
+        "final_accuracy": status.latest_metrics.get("accuracy"),
+        "consumed_count": status.sample_counts["consumed"],
+        "max_observed_lag": status.totals.max_observed_lag,
+        "banned_worker_count": status.banned_worker_count,
+    }
+
+
+def _build_dashboard_url(cluster: LocalCluster) -> str:
+    config = cluster.config
+    scheme = "https" if config.tls else "http"
+    return f"{scheme}://{LOOPBACK_HOST}:{config.dashboard.port}/#token={load_admin_token(config)}"

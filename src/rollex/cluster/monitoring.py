@@ -1,0 +1,81 @@
+"""The admin port of a process: /health and /metrics, for holders of the admin token."""
+
+import contextlib
+import hmac
+from collections.abc import AsyncIterator, Awaitable, Callable
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
+
+from rollex.cluster.config import Config
+from rollex.cluster.credentials import Credential, load_secret, load_server_context
+from rollex.protocol.errors import RollexError
+
+HEALTH_TIMEOUT_S = 2.0
+_SHUTDOWN_TIMEOUT_S = 0.1
+
+HealthCheck = Callable[[], Awaitable[object]]
+"""Raises a RollexError that says why the process cannot do its job."""
+
+
+def load_admin_token(config: Config) -> str:
+    return load_secret(config, Credential.ADMIN_TOKEN).hex()
+
+
+def is_authorized(request: web.Request, token: str) -> bool:
+    header = request.headers.get("Authorization", "").encode(errors="replace")
+    return hmac.compare_digest(header, f"Bearer {token}".encode())
+
+
+def build_unauthorized_error() -> web.HTTPException:
+    return web.HTTPUnauthorized(
+        text="the Authorization header must be 'Bearer' and the admin token\n",
+        headers={"WWW-Authenticate": "Bearer"},
+    )
+
+
+def create_admin_app(token: str, check_health: HealthCheck) -> web.Application:
+    @web.middleware
+    async def require_token(request: web.Request, handler: Handler) -> web.StreamResponse:
+        if not is_authorized(request, token):
+            raise build_unauthorized_error()
+        return await handler(request)
+
+    async def get_health(_request: web.Request) -> web.Response:
+        try:
+            await check_health()
+        except RollexError as error:
+            return web.json_response({"is_healthy": False, "detail": str(error)}, status=503)
+        return web.json_response({"is_healthy": True, "detail": "ok"})
+
+    async def get_metrics(_request: web.Request) -> web.Response:
+        return web.Response(body=generate_latest(), headers={"Content-Type": CONTENT_TYPE_LATEST})
+
+    app = web.Application(middlewares=[require_token])
+    app.add_routes([web.get("/health", get_health), web.get("/metrics", get_metrics)])
+    return app
+
+
+@contextlib.asynccontextmanager
+async def serve_app(config: Config, app: web.Application, port: int) -> AsyncIterator[None]:
+    """Serve `app` on `config.listen_host`, with the machine's certificate if TLS is on."""
+    runner = web.AppRunner(app, access_log=None, shutdown_timeout=_SHUTDOWN_TIMEOUT_S)
+    await runner.setup()
+    try:
+        site = web.TCPSite(
+            runner, config.listen_host, port, ssl_context=load_server_context(config)
+        )
+        try:
+            await site.start()
+        except OSError as error:
+            raise RollexError(f"cannot listen on {config.listen_host}:{port}: {error}") from error
+        yield
+    finally:
+        await runner.cleanup()
+
+
+def serve_admin_port(
+    config: Config, port: int, check_health: HealthCheck
+) -> contextlib.AbstractAsyncContextManager[None]:
+    return serve_app(config, create_admin_app(load_admin_token(config), check_health), port)

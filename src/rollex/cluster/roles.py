@@ -1,0 +1,178 @@
+"""Each function runs one role as the whole of a process, until SIGINT or SIGTERM.
+
+A role's modules are imported inside its function, so that no process loads another's libraries.
+"""
+
+import contextlib
+from collections.abc import Awaitable, Callable
+from functools import partial
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from prometheus_client import REGISTRY
+
+from rollex.cluster.clients import Clients, open_clients
+from rollex.cluster.config import Config, is_loopback
+from rollex.cluster.credentials import Credential, load_public_context, load_secret, load_security
+from rollex.cluster.locks import lock_directory
+from rollex.cluster.logs import configure_logging
+from rollex.cluster.monitoring import HEALTH_TIMEOUT_S, serve_admin_port
+from rollex.cluster.runtime import count_usable_cores, run_event_loop, run_until_signal
+from rollex.protocol.errors import UnavailableError
+from rollex.protocol.queries import ReadSamples
+from rollex.protocol.records import RunDescription
+from rollex.storage.disk import Disk
+from rollex.transport.addresses import format_address, parse_address
+
+if TYPE_CHECKING:
+    from rollex.execution.interface import Runner
+
+RunnerFactory = Callable[[RunDescription], Awaitable["Runner"]]
+
+_BYTES_PER_MBIT = 1e6 / 8
+
+
+async def check_quorum(clients: Clients) -> None:
+    await clients.ledger.query(ReadSamples([]), timeout_s=HEALTH_TIMEOUT_S)
+
+
+def run_role(
+    config: Config,
+    role: str,
+    admin_port: int,
+    serve: Callable[[Clients], Awaitable[None]],
+    check_health: Callable[[Clients], Awaitable[None]] = check_quorum,
+) -> None:
+    """Run `serve` with logging, clients of the ledger and an admin port."""
+
+    async def serve_with_admin_port() -> None:
+        async with (
+            open_clients(config) as clients,
+            serve_admin_port(config, admin_port, partial(check_health, clients)),
+        ):
+            await serve(clients)
+
+    configure_logging(config.log, role)
+    run_event_loop(run_until_signal(serve_with_admin_port()))
+
+
+def run_replica_process(config: Config, disk: Disk | None = None) -> None:
+    from rollex.ledger.archiver import run_archiver
+    from rollex.ledger.replica import ReplicaOptions, run_replica
+
+    node_index = config.get_node_index()
+    options = ReplicaOptions(
+        node_index=node_index,
+        directory=config.get_node_directory(node_index) / "replica",
+        marker_directory=config.ledger.marker_directory,
+        listen_address=_get_listen_address(config, config.ledger.replica_addresses[node_index]),
+        replica_addresses=config.ledger.replica_addresses,
+        security=load_security(config, is_server=True),
+    )
+
+    async def serve(clients: Clients) -> None:
+        await run_replica(options, disk, partial(run_archiver, clients.ledger, clients.blobs))
+
+    async def check_health(clients: Clients) -> None:
+        status = (await clients.ledger.get_node_statuses())[node_index]
+        reason = "the replica does not answer" if status is None else status.waiting_reason
+        if reason is not None:
+            raise UnavailableError(reason)
+
+    with _lock_node_directory(options.directory):
+        run_role(config, f"replica-{node_index}", config.admin.replica_port, serve, check_health)
+
+
+def run_store_process(config: Config, disk: Disk | None = None) -> None:
+    from rollex.ledger.store import StoreOptions, run_store
+
+    node_index = config.get_node_index()
+    options = StoreOptions(
+        node_index=node_index,
+        directory=config.get_node_directory(node_index) / "store",
+        listen_address=_get_listen_address(config, config.ledger.store_addresses[node_index]),
+        store_addresses=config.ledger.store_addresses,
+        replica_addresses=config.ledger.replica_addresses,
+        security=load_security(config, is_server=True),
+    )
+
+    async def serve(_clients: Clients) -> None:
+        await run_store(options, disk)
+
+    async def check_health(_clients: Clients) -> None:
+        if not REGISTRY.get_sample_value("rollex_store_registered"):
+            raise UnavailableError("the store has not registered with the ledger")
+
+    with _lock_node_directory(options.directory):
+        run_role(config, f"store-{node_index}", config.admin.store_port, serve, check_health)
+
+
+def run_gateway_process(config: Config, process_index: int = 0) -> None:
+    from nacl.signing import SigningKey
+
+    from rollex.gateway.server import GatewayOptions, run_gateway
+    from rollex.gateway.weights import Relay, WeightServiceOptions
+
+    gateway = config.gateway
+    # Each process paces itself, so each gets an equal share of every egress limit.
+    bytes_per_mbit = _BYTES_PER_MBIT / gateway.process_count
+    egress_mbit_s = gateway.weight_egress_mbit_s
+    weight_options = WeightServiceOptions(
+        egress_bytes_per_s=None if egress_mbit_s is None else egress_mbit_s * bytes_per_mbit,
+        relays=tuple(Relay(r.url, r.egress_mbit_s * bytes_per_mbit) for r in gateway.relays),
+        allow_private_peers=gateway.allow_private_peers or is_loopback(config.listen_host),
+    )
+    options = GatewayOptions(
+        host=config.listen_host,
+        port=gateway.port,
+        signing_key=SigningKey(load_secret(config, Credential.SIGNING_KEY)),
+        ssl_context=load_public_context(config),
+        reuse_port=gateway.process_count > 1,
+        weights=weight_options,
+    )
+
+    async def serve(clients: Clients) -> None:
+        await run_gateway(options, clients.ledger, clients.blobs)
+
+    run_role(config, "gateway", config.admin.gateway_port + process_index, serve)
+
+
+def run_verifier_process(config: Config, create_runner: RunnerFactory | None = None) -> None:
+    from rollex.execution.pool import PoolOptions, ProcessRunner
+    from rollex.verifier.service import VerifierOptions, run_verifier
+
+    directory = config.data_directory / "verifier"
+    options = VerifierOptions(cache_directory=directory / "weights")
+    pool_options = PoolOptions(slot_count=config.verifier.process_count or count_usable_cores())
+
+    async def start_processes(run: RunDescription) -> "Runner":
+        return await ProcessRunner.start(run.policy, run.environment, run.sampling, pool_options)
+
+    async def serve(clients: Clients) -> None:
+        await run_verifier(options, clients.ledger, clients.blobs, create_runner or start_processes)
+
+    with lock_directory(directory):
+        run_role(config, "verifier", config.admin.verifier_port, serve)
+
+
+def run_learner_process(config: Config) -> None:
+    from rollex.learner.client import LearnerClient
+    from rollex.learner.loop import run_learner
+
+    async def serve(clients: Clients) -> None:
+        client = LearnerClient(config.run, clients.ledger, clients.blobs)
+        try:
+            await run_learner(client, config.learner)
+        finally:
+            await client.close()
+
+    run_role(config, "learner", config.admin.learner_port, serve)
+
+
+def _get_listen_address(config: Config, own_address: str) -> str:
+    return format_address(config.listen_host, parse_address(own_address)[1])
+
+
+def _lock_node_directory(directory: Path) -> contextlib.AbstractContextManager[None]:
+    """The lock lives beside `directory`, whose content only the node's `Disk` may change."""
+    return lock_directory(directory.parent, f"{directory.name}.lock")

@@ -1,0 +1,55 @@
+"""The event loop, limits and signal handling that every operator process shares."""
+
+import asyncio
+import contextlib
+import os
+import resource
+import signal
+from collections.abc import Coroutine
+from typing import Any, TypeVar
+
+import uvloop
+
+T = TypeVar("T")
+
+MAX_OPEN_FILES = 2**20
+# macOS reports no hard limit but refuses more than this.
+_FALLBACK_OPEN_FILES = 10_240
+
+
+def run_event_loop(main: Coroutine[Any, Any, T]) -> T:
+    """Run `main` on uvloop, with the open-file limit raised as far as it goes."""
+    raise_open_file_limit()
+    return uvloop.run(main)
+
+
+def raise_open_file_limit() -> None:
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    for limit in (hard_limit, MAX_OPEN_FILES, _FALLBACK_OPEN_FILES):
+        if limit > soft_limit:
+            with contextlib.suppress(ValueError, OSError):
+                resource.setrlimit(resource.RLIMIT_NOFILE, (limit, hard_limit))
+                return
+
+
+def count_usable_cores() -> int:
+    if hasattr(os, "sched_getaffinity"):
+        return len(os.sched_getaffinity(0))
+    return os.cpu_count() or 1
+
+
+async def run_until_signal(main: Coroutine[Any, Any, T]) -> T | None:
+    """Run `main`. The first SIGINT or SIGTERM cancels it, and then the result is None.
+
+    Later signals are ignored, so that they cannot interrupt the clean-up.
+    """
+    task = asyncio.create_task(main)
+
+    def cancel_once() -> None:
+        if not task.cancelling():
+            task.cancel()
+
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        asyncio.get_running_loop().add_signal_handler(signal_number, cancel_once)
+    await asyncio.wait([task])
+    return None if task.cancelled() else task.result()

@@ -1,0 +1,66 @@
+"""Prometheus metrics of the cluster as a whole, which no single role knows."""
+
+from collections.abc import Callable, Iterator, Mapping
+
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from rollex.admin.status import ClusterStatus
+
+
+class ClusterCollector(Collector):
+    def __init__(self, get_status: Callable[[], ClusterStatus]) -> None:
+        self._get_status = get_status
+
+    def collect(self) -> Iterator[Metric]:
+        status = self._get_status()
+        run = status.run
+        serving_count = sum(n is not None and n.waiting_reason is None for n in status.nodes)
+        yield _build_gauge("has_quorum", "1 while the ledger answers.", run is not None)
+        yield _build_gauge("serving_nodes", "Ledger nodes in the quorum.", serving_count)
+        if run is None or run.version is None:
+            return
+        yield _build_gauge("version", "The newest published version.", run.version)
+        yield _build_gauge("online_workers", "Workers with a session.", run.online_worker_count)
+        yield _build_gauge("banned_workers", "Bans in force.", run.banned_worker_count)
+        yield _build_gauge("verifiers", "Verifiers that take checks.", run.verifier_count)
+        yield _build_gauge("rescore_backlog", "Samples that await a rescore.", run.rescore_backlog)
+        yield _build_gauge("audit_backlog", "Pending re-executions.", run.audit_backlog)
+        yield _build_gauge("pinned_bytes", "Blobs that cannot be deleted.", run.pinned_bytes)
+        yield _build_gauge("retained_bytes", "Payloads kept for export.", run.retained_bytes)
+        yield _build_family(
+            GaugeMetricFamily, "samples", "Samples by state.", "state", run.sample_counts
+        )
+        yield _build_family(
+            GaugeMetricFamily, "learner_metric", "As last published.", "name", run.latest_metrics
+        )
+        totals = run.totals
+        token_counts = {"consumed": totals.consumed_token_count, **totals.lost_token_counts}
+        yield _build_family(
+            CounterMetricFamily, "tokens", "Tokens by terminal state.", "state", token_counts
+        )
+        slot_seconds = {
+            "offered": totals.offered_slot_ms / 1000,
+            "busy": totals.busy_slot_ms / 1000,
+            "lost": totals.lost_slot_ms / 1000,
+        }
+        yield _build_family(
+            CounterMetricFamily, "slot_seconds", "Workers' slot time.", "kind", slot_seconds
+        )
+
+
+def _build_gauge(name: str, description: str, value: float) -> Metric:
+    return GaugeMetricFamily(f"rollex_cluster_{name}", description, value)
+
+
+def _build_family(
+    family_type: type[GaugeMetricFamily | CounterMetricFamily],
+    name: str,
+    description: str,
+    label: str,
+    values: Mapping[str, float],
+) -> Metric:
+    family = family_type(f"rollex_cluster_{name}", description, labels=[label])
+    for label_value, value in values.items():
+        family.add_metric([label_value], value)
+    return family

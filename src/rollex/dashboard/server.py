@@ -1,0 +1,79 @@
+"""The dashboard's web server: static files, and two JSON documents."""
+
+from importlib import resources
+from typing import Literal
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+from prometheus_client import REGISTRY
+
+from rollex.cluster.clients import Clients
+from rollex.cluster.config import Config
+from rollex.cluster.monitoring import (
+    build_unauthorized_error,
+    is_authorized,
+    load_admin_token,
+    serve_app,
+)
+from rollex.cluster.roles import run_role
+from rollex.dashboard.metrics import ClusterCollector
+from rollex.dashboard.monitor import CachedDocument, Monitor
+
+_STATIC_FILES = {
+    "/": ("index.html", "text/html"),
+    "/style.css": ("style.css", "text/css"),
+    "/app.js": ("app.js", "text/javascript"),
+    "/charts.js": ("charts.js", "text/javascript"),
+    "/icon.svg": ("icon.svg", "image/svg+xml"),
+}
+# The page can load nothing from elsewhere and run no inline script, whatever text it is given.
+_HEADERS = {
+    "Content-Security-Policy": "default-src 'self'; base-uri 'none'; frame-ancestors 'none'",
+    "X-Content-Type-Options": "nosniff",
+    "Cache-Control": "no-cache",
+}
+
+
+def run_dashboard_process(config: Config) -> None:
+    async def serve(clients: Clients) -> None:
+        monitor = Monitor(clients)
+        REGISTRY.register(ClusterCollector(lambda: monitor.status))
+        app = create_dashboard_app(monitor, load_admin_token(config), config.dashboard.public)
+        async with serve_app(config, app, config.dashboard.port):
+            await monitor.run()
+
+    run_role(config, "dashboard", config.admin.dashboard_port, serve)
+
+
+def create_dashboard_app(
+    monitor: Monitor, token: str, public: Literal["nothing", "leaderboard", "everything"]
+) -> web.Application:
+    app = web.Application()
+    for path, (file_name, content_type) in _STATIC_FILES.items():
+        app.router.add_get(path, _create_file_handler(file_name, content_type))
+    documents = {
+        "/api/leaderboard": (monitor.leaderboard, public != "nothing"),
+        "/api/overview": (monitor.overview, public == "everything"),
+    }
+    for path, (document, is_public) in documents.items():
+        app.router.add_get(path, _create_document_handler(document, None if is_public else token))
+    return app
+
+
+def _create_file_handler(file_name: str, content_type: str) -> Handler:
+    body = (resources.files("rollex.dashboard") / "static" / file_name).read_bytes()
+
+    async def get_file(_request: web.Request) -> web.Response:
+        return web.Response(body=body, content_type=content_type, charset="utf-8", headers=_HEADERS)
+
+    return get_file
+
+
+def _create_document_handler(document: CachedDocument, token: str | None) -> Handler:
+    async def get_document(request: web.Request) -> web.Response:
+        if token is not None and not is_authorized(request, token):
+            raise build_unauthorized_error()
+        body = await document.get_body()
+        return web.Response(body=body, content_type="application/json", headers=_HEADERS)
+
+    return get_document
