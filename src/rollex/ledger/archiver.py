@@ -3,7 +3,6 @@
 import logging
 
 import msgspec
-import zstandard
 
 from rollex.ledger.blob_client import BlobClient
 from rollex.ledger.client import LedgerClient
@@ -22,15 +21,15 @@ _POLL_S = 30.0
 def encode_page(samples: list[Sample]) -> bytes:
     """Encode a page without the commitments, which matter only until a sample is terminal."""
     records = [msgspec.structs.replace(sample, commitment=b"") for sample in samples]
-    return bytes([PAGE_FORMAT]) + zstandard.compress(msgspec.msgpack.encode(records), 1)
+    return bytes([PAGE_FORMAT]) + msgspec.msgpack.encode(records)
 
 
 def decode_page(data: bytes) -> list[Sample]:
     if data[:1] != bytes([PAGE_FORMAT]):
         raise CorruptDataError(f"archive page format is {data[:1].hex()}, not {PAGE_FORMAT:02x}")
     try:
-        return msgspec.msgpack.decode(zstandard.decompress(data[1:]), type=list[Sample])
-    except (zstandard.ZstdError, msgspec.DecodeError) as error:
+        return msgspec.msgpack.decode(data[1:], type=list[Sample])
+    except (msgspec.DecodeError, ValueError) as error:
         raise CorruptDataError(f"an archive page does not parse: {error}") from error
 
 

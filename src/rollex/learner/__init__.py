@@ -1,0 +1,1 @@
+"""The learner: the public `LearnerClient`, and a built-in GRPO trainer on top of it."""

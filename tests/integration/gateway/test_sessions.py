@@ -1,0 +1,180 @@
+"""The worker protocol against a real gateway, with a client that follows docs/protocol.md."""
+
+import asyncio
+import base64
+import os
+import struct
+
+import aiohttp
+import msgspec
+import numpy as np
+import pytest
+import safetensors.numpy
+from blake3 import blake3
+from nacl.signing import SigningKey
+
+from rollex.cluster.local import LocalCluster
+from rollex.learner.batches import TrainerState
+from rollex.learner.client import LearnerClient
+from rollex.protocol.queries import ReadSamples
+from rollex.protocol.run import PluginSpec
+from rollex.protocol.settings import RunSettings, VerificationSettings
+
+SETTINGS = RunSettings(
+    policy=PluginSpec("synthetic"),
+    environment=PluginSpec("synthetic"),
+    group_size=1,
+    max_lag=1,
+    min_batch_samples=4096,
+    max_batch_samples=4096,
+    verification=VerificationSettings(probation_count=0),
+)
+STATE = TrainerState(safetensors.numpy.save({"weight": np.zeros(8, np.int8)}), b"checkpoint")
+PAYLOAD = msgspec.msgpack.encode([1, 0.0, "stop", bytes(8), bytes(8)])
+
+
+class PlainWorker:
+    """Uses no rollex code: arrays in, arrays out."""
+
+    def __init__(self, http, invite):
+        code = base64.urlsafe_b64decode(invite.removeprefix("rollex1-") + "==")
+        [self.url], _, self.token, _ = msgspec.msgpack.decode(code)
+        self.http = http
+        self.key = SigningKey.generate()
+        self.public_key = bytes(self.key.verify_key)
+        self.last_sample_id = 0
+
+    async def join(self, fingerprint=None):
+        """Return the reply to hello."""
+        while True:
+            self.socket = await self.http.ws_connect(f"{self.url}/v1/session")
+            message = await self.receive("challenge", "refusal")
+            if message[0] == "challenge":
+                break
+            await asyncio.sleep(0.1)
+        _, nonce, (body, _) = message
+        self.run = msgspec.msgpack.decode(body)
+        signature = self.key.sign(b"rollex/1/hello\0" + self.run["run_id"] + nonce).signature
+        fingerprint = fingerprint or self.run["fingerprint"]
+        await self.send(
+            "hello",
+            self.public_key,
+            signature,
+            1 + int.from_bytes(self.public_key[:7]),
+            self.token,
+            "plain",
+            fingerprint,
+            1024,
+            [],
+        )
+        reply = await self.receive("welcome", "refusal")
+        if reply[0] == "welcome":
+            _, (body, _) = await self.receive("announcement")
+            self.manifest = msgspec.msgpack.decode(body)
+        return reply
+
+    async def send(self, *message):
+        await self.socket.send_bytes(msgspec.msgpack.encode(message))
+
+    async def receive(self, *names):
+        while (message := msgspec.msgpack.decode(await self.socket.receive_bytes()))[
+            0
+        ] not in names:
+            pass
+        return message
+
+    async def take_leases(self, count):
+        await self.send("demand", self.manifest["version"], count, self.last_sample_id)
+        _, leases, _, _ = await self.receive("grant")
+        self.last_sample_id = leases[-1][0]
+        return leases
+
+    async def submit(self, lease, weights_hash=None, payload=PAYLOAD):
+        """Return the last reply: an acknowledgement or a refusal."""
+        sample_id, task_id, _, seed, version = lease
+        weights_hash, salt = weights_hash or self.manifest["weights_hash"], bytes(16)
+        prefix = b"rollex/1/commitment\0"
+        numbers = struct.pack("<4Q", sample_id, task_id, seed, version)
+        hashes = weights_hash + blake3(payload).digest()
+        preimage = prefix + self.run["run_id"] + self.public_key + numbers + hashes + salt
+        commitment = blake3(preimage).digest()
+        signature = self.key.sign(prefix + commitment).signature
+        await self.send(
+            "commit", sample_id, task_id, seed, version, weights_hash, commitment, signature
+        )
+        reply = await self.receive("committed", "refusal")
+        if reply[0] == "refusal":
+            return reply
+        await self.send("reveal", sample_id, salt, payload)
+        return await self.receive("acknowledged", "refusal")
+
+
+class Run:
+    def __init__(self, cluster, learner, http, invite):
+        self.cluster, self.learner, self.http, self.invite = cluster, learner, http, invite
+
+    async def join_worker(self):
+        worker = PlainWorker(self.http, self.invite)
+        assert (await worker.join())[0] == "welcome"
+        return worker
+
+
+@pytest.fixture
+async def run(tmp_path):
+    async with (
+        LocalCluster(tmp_path, verifier_count=0) as cluster,
+        aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as http,
+    ):
+        learner = LearnerClient(SETTINGS, cluster.ledger, cluster.blobs)
+        await learner.open_session(lambda: STATE)
+        yield Run(cluster, learner, http, await cluster.create_invite())
+
+
+async def test_retry_of_an_archived_sample_keeps_its_outcome(run):
+    worker = await run.join_worker()
+    acknowledged, unfinished = await worker.take_leases(2)
+    assert await worker.submit(acknowledged) == ["acknowledged", acknowledged[0]]
+    for _ in range(32):
+        await (await run.join_worker()).take_leases(64)
+    for _ in range(2):
+        await run.learner.publish_version(STATE)
+
+    while not isinstance((await run.cluster.ledger.query(ReadSamples([1])))[0], bytes):
+        await asyncio.sleep(0.05)
+    assert await worker.submit(acknowledged) == ["acknowledged", acknowledged[0]]
+    assert (await worker.submit(unfinished))[:2] == ["refusal", "stale"]
+    other_payload = msgspec.msgpack.encode([1, 1.0, "stop", bytes(8), bytes(8)])
+    reply = await worker.submit(acknowledged, payload=other_payload)
+    assert reply[:2] == ["refusal", "commitment_mismatch"]
+
+
+async def test_flood_and_slow_uploads_cost_only_their_sender(run):
+    flooder, honest = await run.join_worker(), await run.join_worker()
+    uploaders = [await run.join_worker() for _ in range(20)]
+    for uploader in uploaders:
+        # The header of a masked binary frame of 60,000 bytes, and ten of them.
+        uploader.socket._writer.transport.write(b"\x82\xfe\xea\x60" + os.urandom(14))
+    ping_count = 5000
+    for _ in range(ping_count):
+        await flooder.send("ping")
+
+    for lease in await honest.take_leases(10):
+        assert (await honest.submit(lease))[0] == "acknowledged"
+
+    pong_count = 0
+    with pytest.raises(TimeoutError):
+        async with asyncio.timeout(1):
+            while await flooder.receive("pong"):
+                pong_count += 1
+    assert 100 <= pong_count < ping_count
+
+
+async def test_faulty_machine_is_told_why_and_can_join_once_repaired(run):
+    worker = PlainWorker(run.http, run.invite)
+    _, reason, detail, _, _ = await worker.join(fingerprint=b"wrong")
+    assert reason == "self_test_failed"
+    assert "not banned" in detail
+    assert (await worker.join())[0] == "welcome"
+
+    async with run.http.get(f"{worker.url}/v2/session") as response:
+        assert (response.status, (await response.json())["reason"]) == (426, "unsupported_format")
