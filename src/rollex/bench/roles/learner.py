@@ -20,8 +20,8 @@ from rollex.bench.workload.sample_model import build_run_settings
 from rollex.bench.workload.schema import ClaimMode, Workload
 from rollex.cluster.clients import Clients
 from rollex.cluster.config import Config
+from rollex.cluster.exit_codes import ExitCode
 from rollex.cluster.roles import run_role
-from rollex.cluster.supervisor import ExitCode
 from rollex.learner.batches import Batch, TrainerState
 from rollex.learner.client import LearnerClient
 from rollex.ledger.blob_client import BlobClient
@@ -296,4 +296,4 @@ def run_learner_process(
         if error.reason is not Reason.FENCED:
             raise
         _logger.warning("%s", error)
-        sys.exit(ExitCode.FENCED)
+        sys.exit(ExitCode.REFUSED)
