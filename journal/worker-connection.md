@@ -1,0 +1,38 @@
+# One WebSocket per worker, and a standing demand
+
+## Problem
+
+A sample takes three exchanges (lease, commit, reveal), and a worker must hear of a new version at
+once. The earlier bake-off measured aiohttp at 7,600 requests a second per core for 12 KB, 4,900 with
+TLS; Granian at 11,300 and 8,700; and an Ed25519 verification at 73 µs.
+
+## Options
+
+| Option | Gateway cost per sample | Version notice |
+|---|---|---|
+| Signed HTTP requests on aiohttp | 3 × (130 + 73) = 610 µs, from the figures above | A second, long-polling connection |
+| The same on Granian | About 400 µs, likewise | The same |
+| One authenticated WebSocket on aiohttp | 300 µs measured: 2.35 cores at 7,800 samples a second, with batching, hashing and both ledger clients | Pushed |
+
+Only the third was built. It passes through `CONNECT` proxies, needs one socket per worker, and
+verifies one signature per sample: the commitment's, which is the evidence for a ban.
+
+## Demand instead of lease requests
+
+A lease request is not idempotent. If the reply is lost, the ledger thinks that the worker holds a
+lease which the worker never saw, and heartbeats keep it alive until it ages out. My first design
+gave each request a sequence number and stored the last reply.
+
+Sample IDs increase, which allows something simpler. A worker says "I want n leases after ID x". The
+ledger counts the session's leases above x toward n and sends them again. A repeat is harmless, a
+lost grant is repaired by the next message, and the same message is the heartbeat.
+
+When admission is closed, 40,000 workers that poll each second would be 40,000 log operations a
+second for nothing. So the gateway keeps unmet demands in a queue and probes only its front, every
+50 ms, doubling the probe count while all are served.
+
+## What went wrong
+
+The first gateway did not read the socket while the ledger attached a session. During a quorum
+outage pings went unanswered, so every connecting worker would have judged the gateway dead and moved
+on, queueing one more attach each time. It now answers pings in that phase.
