@@ -1,0 +1,43 @@
+"""`rollex bench forgery`."""
+
+import os
+from enum import StrEnum
+from typing import Annotated
+
+import typer
+
+from rollex.cli.options import JsonOption
+
+
+class Experiment(StrEnum):
+    FORGERS = "forgers"
+    POISONING = "poisoning"
+    COLLUSION = "collusion"
+
+
+def run_forgery(
+    experiments: Annotated[
+        list[Experiment] | None,
+        typer.Option("--experiment", help="May be repeated. Default: forgers."),
+    ] = None,
+    first_seed: Annotated[int, typer.Option(min=0)] = 0,
+    seed_count: Annotated[int, typer.Option(min=1)] = 3,
+    steps: Annotated[int, typer.Option(min=1, help="Learner steps per run.")] = 100,
+    processes: Annotated[
+        int | None, typer.Option(min=1, help="Runs at once. Default: the number of cores.")
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Measure what forgers achieve against the real transformer, verification and learner."""
+    from rollex.bench.forgery.report import run_experiments
+    from rollex.cli.output import print_json, print_table
+
+    names = {experiment.value for experiment in experiments or [Experiment.FORGERS]}
+    seeds = range(first_seed, first_seed + seed_count)
+    report = run_experiments(names, seeds, steps, processes or os.cpu_count() or 1)
+    if as_json:
+        print_json(report.to_json_object())
+        return
+    for headers, rows in report.build_tables():
+        print_table(headers, rows)
+        print()
