@@ -128,8 +128,7 @@ def _create_worker(
     return Worker(
         msgspec.structs.replace(invite, gateway_urls=[identity.gateway_url]),
         SigningKey.generate(),
-        # The margin keeps a paced identity from waiting for its own acknowledgements.
-        WorkerOptions(max_unacknowledged_samples=identity.concurrency + 1),
+        WorkerOptions(max_unacknowledged_samples=identity.concurrency, max_prefetch_batches=0),
         link=link,
         disk=disk,
         create_runner=create_runner,

@@ -1,0 +1,37 @@
+"""What every HTTP server and client shares."""
+
+import contextlib
+from collections.abc import AsyncIterator
+from ssl import SSLContext
+
+from aiohttp import web
+
+from rollex.protocol.errors import RollexError
+
+LISTEN_BACKLOG = 1024
+KEEPALIVE_TIMEOUT_S = 15.0
+_SHUTDOWN_TIMEOUT_S = 0.1
+
+
+@contextlib.asynccontextmanager
+async def serve_http(
+    app: web.Application, host: str | None, port: int, ssl_context: SSLContext | None = None
+) -> AsyncIterator[int]:
+    """Serve `app` and yield its port. A handler is cancelled if its client disconnects."""
+    runner = web.AppRunner(
+        app,
+        access_log=None,
+        handler_cancellation=True,
+        keepalive_timeout=KEEPALIVE_TIMEOUT_S,
+        shutdown_timeout=_SHUTDOWN_TIMEOUT_S,
+    )
+    await runner.setup()
+    try:
+        site = web.TCPSite(runner, host, port, ssl_context=ssl_context, backlog=LISTEN_BACKLOG)
+        try:
+            await site.start()
+        except OSError as error:
+            raise RollexError(f"cannot listen on {host or '*'}:{port}: {error}") from error
+        yield int(runner.addresses[0][1])
+    finally:
+        await runner.cleanup()
