@@ -43,9 +43,14 @@ async def reproduce_ban(clients: Clients, ban: Ban) -> Verdict:
 
 
 def _verify_authorship(run: RunDescription, public_key: bytes, evidence: Evidence) -> None:
-    sample = evidence.sample
+    sample, run_id = evidence.sample, evidence.earlier_run_id or run.run_id
+    if not evidence.weights_hash:
+        raise RollexError(
+            f"the signature cannot be checked: the verdict on sample {sample.sample_id} came "
+            f"after the ledger had dropped version {sample.version}"
+        )
     commitment = compute_commitment(
-        run.run_id, public_key, sample, evidence.weights_hash, sample.payload_digest, sample.salt
+        run_id, public_key, sample, evidence.weights_hash, sample.payload_digest, sample.salt
     )
     verify_commitment(VerifyKey(public_key), commitment, sample.signature)
 

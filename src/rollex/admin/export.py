@@ -10,6 +10,7 @@ import msgspec
 from msgspec import inspect
 
 from rollex.admin.listing import list_all
+from rollex.admin.output_files import write_atomically
 from rollex.admin.samples import SampleReport, SampleReporter
 from rollex.cluster.clients import Clients
 from rollex.ledger.samples import iterate_samples
@@ -44,20 +45,6 @@ async def export_samples(clients: Clients, path: Path, steps: range) -> ExportCo
             counts.sample_count += len(reports)
             counts.missing_payload_count += sum(report.token_ids is None for report in reports)
     return counts
-
-
-@contextlib.contextmanager
-def write_atomically(path: Path) -> Iterator[Path]:
-    """Yield a temporary path, which replaces `path` if the block succeeds."""
-    partial_path = path.with_name(f"{path.name}.partial")
-    try:
-        yield partial_path
-        partial_path.replace(path)
-    except OSError as error:
-        raise RollexError(f"cannot write {path}: {error}") from error
-    finally:
-        with contextlib.suppress(OSError):
-            partial_path.unlink()
 
 
 @contextlib.contextmanager

@@ -9,13 +9,16 @@ import typer
 
 from rollex.cli import (
     accounts,
+    backups,
     bans,
     bench_check,
+    bench_fanout,
     bench_forgery,
     bench_saturate,
     doctor,
     identity,
     provisioning,
+    relay,
     roles,
     samples,
     status,
@@ -73,6 +76,7 @@ def create_app() -> typer.Typer:
         _ROLES,
         {
             "gateway": roles.run_gateway,
+            "relay": relay.run_relay,
             "verifier": roles.run_verifier,
             "learner": roles.run_learner,
             "dashboard": roles.run_dashboard,
@@ -120,6 +124,11 @@ def create_app() -> typer.Typer:
             "report": bans.report_ban,
         },
     )
+    backup_commands: _Commands = {
+        "create": backups.create_backup,
+        "restore": backups.restore_backup,
+    }
+    add_group(_ADMINISTRATION, "backup", "Back up and restore the ledger.", backup_commands)
     add_group(_ADMINISTRATION, "sample", "Trace samples.", {"show": samples.show_sample})
     add_commands(_ADMINISTRATION, {"export": samples.export_consumed_samples})
     add_group(
@@ -128,6 +137,9 @@ def create_app() -> typer.Typer:
         "Benchmarks and the history checker.",
         {
             "check": bench_check.run_check,
+            "fanout": bench_fanout.run_fanout,
+            "fanout-origin": bench_fanout.run_fanout_origin,
+            "fanout-receiver": bench_fanout.run_fanout_receiver,
             "forgery": bench_forgery.run_forgery,
             "saturate": bench_saturate.run_saturate,
         },

@@ -29,6 +29,9 @@ SetOption = Annotated[
     list[str] | None,
     typer.Option("--set", metavar="KEY=VALUE", help="Override a key, as in --set run.max_lag=2."),
 ]
+IndexOption = Annotated[
+    int | None, typer.Option("--index", help="This node's index. Default: ledger.node_index.")
+]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print the result as one line of JSON.")]
 
 

@@ -5,11 +5,13 @@ from typing import Annotated
 
 import typer
 
-from rollex.cli.options import ConfigOption, SetOption, load_command_config, locate_config
-
-IndexOption = Annotated[
-    int | None, typer.Option("--index", help="This node's index. Default: ledger.node_index.")
-]
+from rollex.cli.options import (
+    ConfigOption,
+    IndexOption,
+    SetOption,
+    load_command_config,
+    locate_config,
+)
 
 
 def run_ledger(

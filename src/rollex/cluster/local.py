@@ -24,6 +24,7 @@ from rollex.cluster.invites import create_invite
 from rollex.cluster.locks import lock_directory
 from rollex.cluster.ports import PortReservations
 from rollex.cluster.provisioning import create_local_cluster
+from rollex.cluster.roles import build_replica_options
 from rollex.cluster.supervisor import ROLLEX_COMMAND, Process, Supervisor, signal_group
 from rollex.protocol.errors import RollexError, UnavailableError
 from rollex.protocol.queries import GetStatus
@@ -102,11 +103,13 @@ class LocalCluster:
             try:
                 await self.ledger.close()
                 self.blobs.close()
-                await self._supervisor.stop_processes(
-                    process
-                    for name, process in self.processes.items()
-                    if not name.startswith(("replica-", "store-"))
-                )
+                # Workers say goodbye through the gateways, which need the ledger for that.
+                for spared in (("replica-", "store-", "gateway-"), ("replica-", "store-")):
+                    await self._supervisor.stop_processes(
+                        process
+                        for process in self.processes.values()
+                        if not process.name.startswith(spared)
+                    )
             finally:
                 await self._supervisor.close()
             # The three nodes start together, so they recover from each other without markers.
@@ -219,8 +222,7 @@ class LocalCluster:
         return self.config.data_directory / name
 
     def get_marker_path(self, node_index: int) -> Path:
-        name = f"{self.security.cluster_id.hex()}-{node_index}.marker"
-        return self.config.ledger.marker_directory / name
+        return build_replica_options(self.config, node_index).marker_path
 
     def read_log(self, name: str) -> str:
         log_path = self.processes[name].log_path

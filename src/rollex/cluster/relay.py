@@ -8,8 +8,8 @@ from pathlib import Path
 from aiohttp import web
 
 from rollex.cluster.config import ConfigError
-from rollex.cluster.monitoring import get_metrics, serve_on_address
 from rollex.transport.addresses import parse_address
+from rollex.transport.http import serve_http
 from rollex.weights.relay import RelayOptions, open_relay
 
 logger = logging.getLogger(__name__)
@@ -28,7 +28,7 @@ async def serve_relay(
     """Serve until cancelled."""
     async with open_relay(options) as routes:
         app = web.Application()
-        app.add_routes([*routes, web.get("/metrics", get_metrics)])
-        async with serve_on_address(app, *parse_address(listen_address), server_context):
+        app.add_routes(routes)
+        async with serve_http(app, *parse_address(listen_address), server_context):
             logger.info("relaying %s on %s", ", ".join(options.upstream_urls), listen_address)
             await asyncio.Future()

@@ -3,10 +3,8 @@
 A role's modules are imported inside its function, so that no process loads another's libraries.
 """
 
-import contextlib
 from collections.abc import Awaitable, Callable
 from functools import partial
-from pathlib import Path
 from typing import TYPE_CHECKING
 
 from prometheus_client import REGISTRY
@@ -26,9 +24,12 @@ from rollex.transport.addresses import format_address, parse_address
 
 if TYPE_CHECKING:
     from rollex.execution.interface import Runner
+    from rollex.ledger.replica import ReplicaOptions
 
 RunnerFactory = Callable[[RunDescription], Awaitable["Runner"]]
 
+REPLICA_DIRECTORY_NAME = "replica"
+STORE_DIRECTORY_NAME = "store"
 _BYTES_PER_MBIT = 1e6 / 8
 
 
@@ -56,19 +57,25 @@ def run_role(
     run_event_loop(run_until_signal(serve_with_admin_port()))
 
 
-def run_replica_process(config: Config, disk: Disk | None = None) -> None:
-    from rollex.ledger.archiver import run_archiver
-    from rollex.ledger.replica import ReplicaOptions, run_replica
+def build_replica_options(config: Config, node_index: int) -> "ReplicaOptions":
+    from rollex.ledger.replica import ReplicaOptions
 
-    node_index = config.get_node_index()
-    options = ReplicaOptions(
+    return ReplicaOptions(
         node_index=node_index,
-        directory=config.get_node_directory(node_index) / "replica",
+        directory=config.get_node_directory(node_index) / REPLICA_DIRECTORY_NAME,
         marker_directory=config.ledger.marker_directory,
         listen_address=_get_listen_address(config, config.ledger.replica_addresses[node_index]),
         replica_addresses=config.ledger.replica_addresses,
         security=load_security(config, is_server=True),
     )
+
+
+def run_replica_process(config: Config, disk: Disk | None = None) -> None:
+    from rollex.ledger.archiver import run_archiver
+    from rollex.ledger.replica import run_replica
+
+    node_index = config.get_node_index()
+    options = build_replica_options(config, node_index)
 
     async def serve(clients: Clients) -> None:
         await run_replica(options, disk, partial(run_archiver, clients.ledger, clients.blobs))
@@ -79,8 +86,7 @@ def run_replica_process(config: Config, disk: Disk | None = None) -> None:
         if reason is not None:
             raise UnavailableError(reason)
 
-    with _lock_node_directory(options.directory):
-        run_role(config, f"replica-{node_index}", config.admin.replica_port, serve, check_health)
+    run_role(config, f"replica-{node_index}", config.admin.replica_port, serve, check_health)
 
 
 def run_store_process(config: Config, disk: Disk | None = None) -> None:
@@ -89,7 +95,7 @@ def run_store_process(config: Config, disk: Disk | None = None) -> None:
     node_index = config.get_node_index()
     options = StoreOptions(
         node_index=node_index,
-        directory=config.get_node_directory(node_index) / "store",
+        directory=config.get_node_directory(node_index) / STORE_DIRECTORY_NAME,
         listen_address=_get_listen_address(config, config.ledger.store_addresses[node_index]),
         store_addresses=config.ledger.store_addresses,
         replica_addresses=config.ledger.replica_addresses,
@@ -103,7 +109,8 @@ def run_store_process(config: Config, disk: Disk | None = None) -> None:
         if not REGISTRY.get_sample_value("rollex_store_registered"):
             raise UnavailableError("the store has not registered with the ledger")
 
-    with _lock_node_directory(options.directory):
+    # The lock is beside the store's directory, whose content only `disk` may change.
+    with lock_directory(options.directory.parent, "store.lock"):
         run_role(config, f"store-{node_index}", config.admin.store_port, serve, check_health)
 
 
@@ -171,8 +178,3 @@ def run_learner_process(config: Config) -> None:
 
 def _get_listen_address(config: Config, own_address: str) -> str:
     return format_address(config.listen_host, parse_address(own_address)[1])
-
-
-def _lock_node_directory(directory: Path) -> contextlib.AbstractContextManager[None]:
-    """The lock lives beside `directory`, whose content only the node's `Disk` may change."""
-    return lock_directory(directory.parent, f"{directory.name}.lock")

@@ -52,7 +52,7 @@ def prune_artifacts(state: State) -> None:
         and artifact.version > state.version - _KEPT_DELTA_COUNT
     )
     for version in range(get_oldest_kept_version(state), state.version + 1):
-        kept.update(pinned.artifact for pinned in _find_route(state, version))
+        kept.update(pinned.artifact for pinned in find_route(state, version))
     for pinned in state.artifacts:
         if pinned.artifact not in kept:
             unpin_blobs(state, pinned.blobs)
@@ -64,7 +64,7 @@ def keep_evidence_weights(state: State, ban_index: int) -> None:
     evidence = state.bans[ban_index].evidence
     if evidence is None:
         return
-    for pinned in _find_route(state, evidence.sample.version):
+    for pinned in find_route(state, evidence.sample.version):
         evidence.route.append(pinned.artifact)
         if pinned.artifact.file.index_digest not in state.evidence_artifacts:
             state.evidence_artifacts[pinned.artifact.file.index_digest] = pinned
@@ -91,7 +91,7 @@ def _release_oldest_evidence(state: State) -> None:
         unpin_blobs(state, state.evidence_artifacts.pop(digest).blobs)
 
 
-def _find_route(state: State, version: int) -> list[PinnedArtifact]:
+def find_route(state: State, version: int) -> list[PinnedArtifact]:
     """Return the nearest snapshot and the deltas from it to `version`, or [] if there is none."""
     by_version: dict[int, PinnedArtifact] = {}
     for pinned in state.artifacts:

@@ -79,6 +79,8 @@ class Evidence(Struct):
     sample: Sample
     route: list[Artifact]
     weights_hash: bytes
+    # The run ID that the worker signed, if a restore from a backup has since changed it.
+    earlier_run_id: bytes | None = None
 
 
 class Ban(Struct):

@@ -1,0 +1,98 @@
+"""Turn a backup into one ledger node's directory, from which the other two nodes then recover."""
+
+import asyncio
+import contextlib
+import secrets
+import shutil
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from rollex.admin.backup_file import read_backup
+from rollex.cluster.clients import Clients
+from rollex.cluster.config import Config
+from rollex.cluster.credentials import Credential, load_secret
+from rollex.cluster.roles import REPLICA_DIRECTORY_NAME, STORE_DIRECTORY_NAME
+from rollex.consensus.durability import Record, Write
+from rollex.consensus.log import Snapshot
+from rollex.exchange.backups import begin_restored_run
+from rollex.exchange.machine import Exchange
+from rollex.exchange.state import State
+from rollex.protocol.errors import CorruptDataError, RefusedError, RollexError
+from rollex.storage.blob_batch import Blob
+from rollex.storage.disk import Disk
+from rollex.storage.pack_directory import PackDirectory
+from rollex.storage.pack_writer import MAX_GROUP_BYTES, PackWriter
+from rollex.storage.replica_storage import ReplicaStorage
+from rollex.storage.snapshot_files import CHUNK_BYTES
+
+_RUN_ID_BYTES = 16
+# More entries than any cluster commits in a second.
+_INDEXES_PER_SECOND = 1_000_000
+
+
+async def restore_node(config: Config, clients: Clients, path: Path) -> State:
+    """Create this node's directory from the backup at `path`. It appears only once complete."""
+    directory = config.get_node_directory(config.get_node_index())
+    if running := [node.node_index for node in await clients.ledger.get_node_statuses() if node]:
+        raise RollexError(f"ledger nodes {running} are running; a restore needs all three stopped")
+    if directory.exists():
+        raise RollexError(f"{directory} exists; move it away to replace it with the backup")
+    partial_directory = directory.with_name(f"{directory.name}.partial")
+    shutil.rmtree(partial_directory, ignore_errors=True)
+    try:
+        with read_backup(path) as (encoded_state, blobs):
+            exchange = Exchange.decode_snapshot(encoded_state)
+            stored_digests = await _write_blobs(partial_directory / STORE_DIRECTORY_NAME, blobs)
+            if missing := {*exchange.blobs.pinned, *exchange.blobs.permanent} - stored_digests:
+                raise CorruptDataError(f"it lacks {len(missing)} blobs")
+        _write_replica(partial_directory, load_secret(config, Credential.CLUSTER_ID), exchange)
+        partial_directory.rename(directory)
+        Disk().sync_directory(directory.parent)
+    except OSError as error:
+        raise RollexError(f"cannot restore {path} to {directory}: {error}") from error
+    finally:
+        shutil.rmtree(partial_directory, ignore_errors=True)
+    return exchange.state
+
+
+async def _write_blobs(directory: Path, blobs: Iterator[Blob]) -> set[bytes]:
+    with contextlib.closing(PackDirectory(Disk(), directory)) as packs:
+        writer = PackWriter(packs, "bulk", reserve_share=0.5)
+        commits = asyncio.create_task(writer.run_commits())
+        results: asyncio.Queue[RefusedError | None] = asyncio.Queue()
+        try:
+            while group := _take_blobs(blobs):
+                writer.queue_blobs(group, results.put_nowait)
+                if error := await results.get():
+                    raise error
+        finally:
+            commits.cancel()
+            await asyncio.wait([commits])
+        return set(packs.index)
+
+
+def _take_blobs(blobs: Iterator[Blob]) -> list[Blob]:
+    group = []
+    byte_count = 0
+    while byte_count < MAX_GROUP_BYTES and (blob := next(blobs, None)) is not None:
+        group.append(blob)
+        byte_count += len(blob.data)
+    return group
+
+
+def _write_replica(node_directory: Path, cluster_id: bytes, exchange: Exchange) -> None:
+    # The term and the index come from the clock, and so exceed those of any earlier disk of this
+    # cluster. A node that kept such a disk installs this snapshot instead of extending its log.
+    term = int(time.time())
+    begin_restored_run(exchange.state, secrets.token_bytes(_RUN_ID_BYTES), epoch=term)
+    data = exchange.encode_snapshot()
+    chunks = [data[offset : offset + CHUNK_BYTES] for offset in range(0, len(data), CHUNK_BYTES)]
+    snapshot = Snapshot(term * _INDEXES_PER_SECOND, term, exchange.time_ms, len(chunks))
+    record = Record(term, None, snapshot, snapshot.index + 1, [])
+    directory, unused_marker = node_directory / REPLICA_DIRECTORY_NAME, node_directory / "marker"
+    with contextlib.closing(
+        ReplicaStorage(directory, unused_marker, cluster_id, Disk())
+    ) as storage:
+        storage.load_state()
+        storage.perform_write(Write(record, chunks, is_disk_current=False))

@@ -1,0 +1,51 @@
+"""Changes to a private copy of the state that make it a backup, and a backup a new run."""
+
+import sys
+
+from msgspec.structs import replace
+
+from rollex.exchange.artifacts import find_route, unpin_blobs
+from rollex.exchange.batches import release_claims, release_covered_batches
+from rollex.exchange.leases import LeaseLoss, expire_stale_samples
+from rollex.exchange.sessions import end_session
+from rollex.exchange.state import State
+from rollex.exchange.verifiers import drop_audits_below
+from rollex.exchange.versions import get_run
+
+
+def reduce_to_backup(state: State) -> None:
+    """End all work in flight, and release every blob that resuming the run does not need.
+
+    What remains changes slowly enough to be copied while the cluster runs.
+    """
+    get_run(state)
+    release_claims(state)
+    for session in list(state.sessions.values()):
+        end_session(state, session, LeaseLoss.CANCELLED)
+    state.min_version = state.version + 1
+    drop_audits_below(state, state.min_version)
+    expire_stale_samples(state, sys.maxsize)
+    state.min_version = state.version
+    release_covered_batches(state, sys.maxsize)
+
+    route = find_route(state, state.version)
+    for pinned in state.artifacts:
+        if pinned not in route:
+            unpin_blobs(state, pinned.blobs)
+    state.artifacts = route
+    while state.blobs.retained:
+        state.blobs.enforce_retention(state.time_ms, max_bytes=-1, max_age_ms=0)
+
+
+def begin_restored_run(state: State, run_id: bytes, epoch: int) -> None:
+    """Continue under `run_id`, with every learner below `epoch` fenced.
+
+    The lost cluster may have gone on to later versions and sample IDs, which are now given out
+    again with other content. Under the old run ID, workers would rightly refuse that.
+    """
+    run = get_run(state)
+    for ban in state.bans:
+        if ban.evidence is not None and ban.evidence.earlier_run_id is None:
+            ban.evidence.earlier_run_id = run.description.run_id
+    state.run = replace(run, description=replace(run.description, run_id=run_id))
+    state.epoch = max(state.epoch + 1, epoch)
