@@ -9,10 +9,11 @@ import numpy as np
 from aiohttp import web
 from safetensors.numpy import save
 
+from rollex.bench.memory_blobs import MemoryBlobs
 from rollex.gateway.weights import Member, WeightService, WeightServiceOptions
-from rollex.protocol.blobs import Upload, compute_digest
 from rollex.protocol.manifests import Artifact, Manifest, Weights
 from rollex.protocol.swarm import DownloadPlan, SwarmNotice
+from rollex.transport.http import serve_http
 from rollex.weights.publisher import load_weights, store_delta, store_snapshot
 from rollex.weights.sources import BlobSource
 from rollex.weights.storage import MemoryStorage, Storage
@@ -23,25 +24,21 @@ from tests.support.waiting import wait_until
 LOOPBACK = "127.0.0.1"
 
 
-class MemoryBlobs:
-    """Stands in for the ledger's blob stores, and counts how often each blob is read."""
+class CountingBlobs(MemoryBlobs):
+    """Counts how often each blob is read."""
 
     def __init__(self) -> None:
-        self.blobs: dict[bytes, bytes] = {}
+        super().__init__()
         self.read_counts: Counter[bytes] = Counter()
         self.source = BlobSource(self.get_blobs)
-
-    async def put_blobs(self, blobs: Sequence[bytes]) -> Upload:
-        self.blobs.update({compute_digest(blob): blob for blob in blobs})
-        return Upload([(compute_digest(blob), len(blob)) for blob in blobs], [])
 
     async def get_blobs(self, digests: Sequence[bytes]) -> list[bytes | None]:
         await asyncio.sleep(0)
         self.read_counts.update(digests)
-        return [self.blobs.get(digest) for digest in digests]
+        return await super().get_blobs(digests)
 
 
-class VersionChain(MemoryBlobs):
+class VersionChain(CountingBlobs):
     """A model of 100 KB whose deltas have about 45 chunks."""
 
     BYTE_SCALE = 0.002
@@ -83,11 +80,8 @@ async def serve_routes(routes: Sequence[web.RouteDef]) -> AsyncIterator[str]:
     """Serve `routes` on a free loopback port, and yield the base URL."""
     app = web.Application()
     app.add_routes(routes)
-    transport = HttpTransport(local_host=LOOPBACK)
-    try:
-        yield f"http://{LOOPBACK}:{await transport.listen(app, 0)}"
-    finally:
-        await transport.close()
+    async with serve_http(app, LOOPBACK, 0) as port:
+        yield f"http://{LOOPBACK}:{port}"
 
 
 class AttachedWorker:

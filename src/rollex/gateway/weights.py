@@ -34,14 +34,13 @@ from rollex.weights.distribution import Distribution
 from rollex.weights.index import encode_index
 from rollex.weights.pacing import Pacer
 from rollex.weights.peer import probe_peer
-from rollex.weights.server import ChunkServer
+from rollex.weights.server import MAX_STREAMS_PER_PROCESS, ChunkServer
 from rollex.weights.sources import BlobSource, GetBlobs
 from rollex.weights.transport import HttpTransport
 from rollex.weights.trees import Node
 
 logger = logging.getLogger(__name__)
 
-MAX_STREAM_COUNT = 16_384
 MAX_CONCURRENT_PROBES = 64
 # The rate at which a gateway without an egress cap is planned: 1 Gbit/s.
 ASSUMED_EGRESS_BYTES_PER_S = 125e6
@@ -117,7 +116,7 @@ class WeightService:
 
     def create_routes(self) -> list[web.RouteDef]:
         pacer = Pacer(self._options.egress_bytes_per_s)
-        return ChunkServer(self._cache, pacer.send_bytes, MAX_STREAM_COUNT).create_routes()
+        return ChunkServer(self._cache, pacer.send_bytes, MAX_STREAMS_PER_PROCESS).create_routes()
 
     def announce_manifest(self, manifest: Manifest) -> None:
         """Note the listed files and, for a new version, send plans to the workers one behind."""

@@ -31,7 +31,7 @@ class Download:
 
     async def write_chunks(self, first_chunk: int, data: Bytes) -> None:
         await self._write_bytes(self.index.get_offset(first_chunk), data)
-        chunk_count = -(-len(data) // self.index.chunk_size)
+        chunk_count = self.index.count_chunks(len(data))
         self._is_present[first_chunk : first_chunk + chunk_count] = b"\x01" * chunk_count
         self._chunks_added.set()
         self._chunks_added.clear()

@@ -39,6 +39,9 @@ class FileIndex(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
     def count_bytes(self, chunks: range) -> int:
         return self.get_offset(chunks.stop) - self.get_offset(chunks.start)
 
+    def count_chunks(self, byte_count: int) -> int:
+        return -(-byte_count // self.chunk_size)
+
     def get_stripe(self, stripe_index: int, stripe_count: int) -> range:
         return range(
             self.chunk_count * stripe_index // stripe_count,
@@ -70,7 +73,7 @@ def decode_index(data: bytes, index_digest: bytes) -> FileIndex:
         raise CorruptDataError(f"{name} does not parse: {error}") from error
     if index.format != INDEX_FORMAT:
         raise CorruptDataError(f"{name} has format {index.format}; expected {INDEX_FORMAT}")
-    expected_bytes = -(-index.size // index.chunk_size) * DIGEST_BYTES
+    expected_bytes = index.count_chunks(index.size) * DIGEST_BYTES
     if len(index.digests) != expected_bytes:
         raise CorruptDataError(
             f"{name} has {len(index.digests)} bytes of digests; expected {expected_bytes}"

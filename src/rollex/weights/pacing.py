@@ -11,6 +11,8 @@ from rollex.weights.parallel import Bytes
 
 Write: TypeAlias = Callable[[Bytes], Awaitable[None]]
 
+BYTES_PER_MBIT = 1e6 / 8
+
 # A write queues as if it had arrived this much later. No stream starves, so a receiver can tell
 # a busy sender from a dead one.
 _QUEUE_PENALTIES_S = {Priority.FORWARDED: 0.0, Priority.NEWEST: 0.5, Priority.CATCH_UP: 2.0}

@@ -18,6 +18,7 @@ from rollex.weights.sources import ChunkSource
 
 logger = logging.getLogger(__name__)
 
+MAX_STREAMS_PER_PROCESS = 16_384
 # A stream ends if its source or its reader makes no progress for this long.
 STREAM_TIMEOUT_S = 30.0
 _IMMUTABLE = {"Cache-Control": "public, max-age=31536000, immutable"}

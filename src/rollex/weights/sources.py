@@ -58,7 +58,7 @@ class ChunkSource(ABC):
             async with aclosing(stream):
                 async for data in stream:
                     await download.write_chunks(next_chunk, data)
-                    next_chunk += len(data) // index.chunk_size
+                    next_chunk += index.count_chunks(len(data))
 
 
 class BlobSource(ChunkSource):

@@ -1,5 +1,6 @@
 """All network I/O of a machine that downloads weights and perhaps serves them."""
 
+import contextlib
 import urllib.request
 from collections.abc import AsyncGenerator
 from ssl import SSLContext
@@ -9,6 +10,7 @@ from aiohttp import web
 
 from rollex.protocol.errors import Reason, RefusedError, UnavailableError
 from rollex.protocol.swarm import Priority
+from rollex.transport.http import serve_http
 from rollex.weights.pacing import Pacer, Write
 from rollex.weights.parallel import Bytes
 
@@ -16,7 +18,6 @@ CONNECT_TIMEOUT_S = 10.0
 READ_TIMEOUT_S = 30.0
 _IDLE_CONNECTION_TIMEOUT_S = 5.0
 _READ_BUFFER_BYTES = 1024 * 1024
-_LISTEN_BACKLOG = 512
 
 
 class HttpTransport:
@@ -41,7 +42,7 @@ class HttpTransport:
         self._gateway_prefixes: tuple[str, ...] = ()
         self._pacer = Pacer(upload_bytes_per_s)
         self._session: aiohttp.ClientSession | None = None
-        self._runner: web.AppRunner | None = None
+        self._servers = contextlib.AsyncExitStack()
 
     def add_gateway(self, base_url: str) -> None:
         """Authenticate the URLs under `base_url` with `ssl`."""
@@ -80,25 +81,15 @@ class HttpTransport:
 
     async def listen(self, app: web.Application, port: int) -> int:
         """Serve `app` until `close`, and return the port, which the system picks if it is 0."""
-        self._runner = web.AppRunner(
-            app,
-            access_log=None,
-            handler_cancellation=True,
-            keepalive_timeout=_IDLE_CONNECTION_TIMEOUT_S,
-            shutdown_timeout=0.1,
-        )
-        await self._runner.setup()
         # With port 0, IPv4 and IPv6 listeners would get different ports.
         host = self._local_host or (None if port else "0.0.0.0")
-        await web.TCPSite(self._runner, host, port, backlog=_LISTEN_BACKLOG).start()
-        return int(self._runner.addresses[0][1])
+        return await self._servers.enter_async_context(serve_http(app, host, port))
 
     async def close(self) -> None:
-        if self._runner is not None:
-            await self._runner.cleanup()
+        await self._servers.aclose()
         if self._session is not None:
             await self._session.close()
-        self._runner = self._session = None
+            self._session = None
 
     def _get_session(self) -> aiohttp.ClientSession:
         if self._session is None:

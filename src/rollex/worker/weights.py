@@ -133,8 +133,8 @@ class WeightFollower:
         port = self._options.serve_port or 0
         try:
             self._offer = await self._peer_server.start(port, upload_bytes_per_s)
-        except OSError as error:
-            logger.warning("not serving weights, because port %d is unusable: %s", port, error)
+        except RollexError as error:
+            logger.warning("not serving weights: %s", error)
         else:
             self._source.send_request(self._offer)
 

@@ -17,12 +17,12 @@ from rollex.weights.index import INDEX_FORMAT, FileIndex, decode_index, encode_i
 from rollex.weights.pacing import Pacer
 from rollex.weights.parallel import Bytes
 from rollex.weights.publisher import load_weights, store_delta
-from tests.support.weights import MemoryBlobs
+from tests.support.weights import CountingBlobs
 
 
 @pytest.mark.parametrize("size", [0, 1, 65_536, 65_537, MAX_PUT_BYTES + 1])
 async def test_stored_file_reads_back_and_its_uploads_cover_every_blob(size: int) -> None:
-    blobs, data = MemoryBlobs(), np.random.default_rng(0).bytes(size)
+    blobs, data = CountingBlobs(), np.random.default_rng(0).bytes(size)
     stored_file, uploads = await store_file(blobs.put_blobs, data)
     assert await fetch_file(blobs.source, stored_file) == data
     assert {digest for upload in uploads for digest, _ in upload.blobs} == blobs.blobs.keys()
@@ -51,7 +51,7 @@ def test_index_must_match_its_digest() -> None:
     "data", [np.random.default_rng(0).bytes(500_000), bytes(500_000)], ids=["random", "zeros"]
 )
 async def test_cache_fetches_each_chunk_once_for_concurrent_readers(data: bytes) -> None:
-    blobs = MemoryBlobs()
+    blobs = CountingBlobs()
     stored_file, _ = await store_file(blobs.put_blobs, data)
     cache = ChunkCache(blobs.source, 10**6)
     results = await asyncio.gather(*(fetch_file(cache, stored_file) for _ in range(20)))
@@ -60,13 +60,13 @@ async def test_cache_fetches_each_chunk_once_for_concurrent_readers(data: bytes)
 
 
 async def test_cache_smaller_than_a_file_still_serves_it() -> None:
-    blobs, data = MemoryBlobs(), np.random.default_rng(0).bytes(500_000)
+    blobs, data = CountingBlobs(), np.random.default_rng(0).bytes(500_000)
     stored_file, _ = await store_file(blobs.put_blobs, data)
     assert await fetch_file(ChunkCache(blobs.source, 100_000), stored_file) == data
 
 
 async def test_cache_does_not_remember_a_failure() -> None:
-    blobs = MemoryBlobs()
+    blobs = CountingBlobs()
     stored_file, _ = await store_file(blobs.put_blobs, b"chunk")
     cache = ChunkCache(blobs.source, 10**6)
     del blobs.blobs[compute_digest(b"chunk")]
@@ -94,11 +94,11 @@ async def test_base_that_was_rewritten_in_place_is_refused(tmp_path: Path, new_s
     base = await load_weights(0, path)
     path.write_bytes(save({"w": np.ones(new_size)}))
     with pytest.raises(CorruptDataError, match="modified in place"):
-        await store_delta(MemoryBlobs().put_blobs, base, await load_weights(1, path))
+        await store_delta(CountingBlobs().put_blobs, base, await load_weights(1, path))
 
 
 async def test_spilled_delta_equals_the_one_kept_in_memory(monkeypatch: pytest.MonkeyPatch) -> None:
-    rng, blobs = np.random.default_rng(0), MemoryBlobs()
+    rng, blobs = np.random.default_rng(0), CountingBlobs()
     base, target = [await load_weights(v, save({"w": rng.random(1000)})) for v in range(2)]
     expected, _ = await store_delta(blobs.put_blobs, base, target)
     monkeypatch.setattr(publisher, "MAX_DELTA_MEMORY_BYTES", 100)

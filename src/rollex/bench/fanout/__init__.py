@@ -1,0 +1,1 @@
+"""`rollex bench fanout`: one file to many receivers over rate-limited links, by each method."""

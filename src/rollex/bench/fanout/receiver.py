@@ -1,0 +1,185 @@
+"""One receiver: it takes part in each trial that the origin announces, until the origin exits."""
+
+import asyncio
+import contextlib
+import os
+import tempfile
+from collections.abc import AsyncIterator, Awaitable, Callable
+from pathlib import Path
+from typing import TypeAlias
+
+import aiohttp
+
+from rollex.bench.fanout.channel import Channel
+from rollex.bench.fanout.scenario import (
+    CONTROL_PATH,
+    FILE_NAME,
+    GOODPUT_SHARE,
+    Behaviour,
+    Finished,
+    Method,
+    Notice,
+    OriginMessage,
+    Ping,
+    Prepare,
+    Ready,
+    Request,
+    Start,
+    Stop,
+    Stopped,
+)
+from rollex.bench.fanout.torrent import TorrentSession
+from rollex.protocol.blobs import compute_digest
+from rollex.protocol.errors import CorruptDataError, UnavailableError
+from rollex.protocol.swarm import Priority, WeightsHeld
+from rollex.transport.backoff import Backoff
+from rollex.weights.download import Download, map_file
+from rollex.weights.pacing import BYTES_PER_MBIT, Write
+from rollex.weights.parallel import Buffer, Bytes
+from rollex.weights.peer import PeerServer
+from rollex.weights.swarm_source import SwarmSource
+from rollex.weights.transport import HttpTransport
+
+CONNECT_TIMEOUT_S = 120.0
+# A leaving receiver closes its connections this far into the bound.
+_LEAVE_AT_SHARE_OF_BOUND = 0.3
+
+# Downloads the file once the clock starts, and returns its bytes.
+_Fetch: TypeAlias = Callable[[Start], Awaitable[Buffer]]
+
+
+class _CorruptingTransport(HttpTransport):
+    async def send_body(self, write: Write, data: Bytes, priority: Priority) -> None:
+        await super().send_body(write, bytes(len(data)), priority)
+
+
+class Receiver:
+    def __init__(self, origin_url: str, channel: Channel) -> None:
+        self._origin_url = origin_url
+        self._channel = channel
+        self._steps: asyncio.Queue[Prepare | Start | Stop] = asyncio.Queue()
+        self._swarm: SwarmSource | None = None
+
+    def handle_message(self, message: OriginMessage) -> None:
+        if isinstance(message, Ping):
+            self._channel.send_message(message)
+        elif not isinstance(message, Notice):
+            self._steps.put_nowait(message)
+        elif self._swarm is not None:
+            self._swarm.handle_notice(message.notice)
+
+    async def run_trials(self) -> None:
+        while isinstance(prepare := await self._steps.get(), Prepare):
+            async with asyncio.TaskGroup() as group:
+                started: asyncio.Future[Start] = asyncio.get_running_loop().create_future()
+                trial = group.create_task(self._run_trial(prepare, started))
+                while isinstance(step := await self._steps.get(), Start):
+                    started.set_result(step)
+                trial.cancel()
+            self._channel.send_message(Stopped())
+
+    async def _run_trial(self, prepare: Prepare, started: asyncio.Future[Start]) -> None:
+        open_method = {
+            Method.ROLLEX: self._open_swarm,
+            Method.LIBTORRENT: self._open_torrent,
+            Method.WEB_SEED: self._open_torrent,
+            Method.DIRECT: self._open_direct,
+        }[prepare.method]
+        stay_s = None
+        if prepare.behaviour is Behaviour.LEAVES:
+            stay_s = _LEAVE_AT_SHARE_OF_BOUND * prepare.scenario.compute_bound_s()
+        async with open_method(prepare) as fetch:
+            start = await started
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(stay_s):
+                    data = await fetch(start)
+                    if prepare.behaviour.must_finish:
+                        if compute_digest(memoryview(data)) != prepare.file_digest:
+                            raise CorruptDataError(f"{prepare.method} delivered wrong bytes")
+                        self._channel.send_message(Finished())
+                    # Keep serving until the origin stops the trial.
+                    await asyncio.Future()
+
+    @contextlib.asynccontextmanager
+    async def _open_swarm(self, prepare: Prepare) -> AsyncIterator[_Fetch]:
+        """Use the worker's own source and server, without its store, which would decode deltas."""
+        cap = prepare.scenario.upload_mbit_s * BYTES_PER_MBIT * GOODPUT_SHARE
+        is_corrupting = prepare.behaviour is Behaviour.CORRUPTS
+        transport_type = _CorruptingTransport if is_corrupting else HttpTransport
+        transport = transport_type(upload_bytes_per_s=cap)
+        downloads: dict[bytes, Download] = {}
+        server = PeerServer(transport, downloads.get)
+        swarm = self._swarm = SwarmSource(transport, server.notify_download_started)
+        index_digest = prepare.stored_file.index_digest
+
+        async def fetch(start: Start) -> Buffer:
+            swarm.expect_plan(index_digest)
+            downloads[index_digest] = Download(index_digest, await swarm.fetch_index(index_digest))
+            await swarm.complete_download(downloads[index_digest])
+            return downloads[index_digest].buffer
+
+        try:
+            swarm.connect(self._origin_url, lambda r: self._channel.send_message(Request(r)))
+            swarm.send_request(WeightsHeld(0, uses_peers=True))
+            if prepare.behaviour is not Behaviour.UNREACHABLE:
+                swarm.send_request(await server.start(0, cap))
+            self._channel.send_message(Ready(None))
+            yield fetch
+        finally:
+            await transport.close()
+
+    @contextlib.asynccontextmanager
+    async def _open_torrent(self, prepare: Prepare) -> AsyncIterator[_Fetch]:
+        is_reachable = prepare.behaviour is not Behaviour.UNREACHABLE
+        is_corrupting = prepare.behaviour is Behaviour.CORRUPTS
+        with tempfile.TemporaryDirectory() as directory:
+            path = Path(directory, FILE_NAME)
+            if is_corrupting:
+                path.write_bytes(os.urandom(prepare.stored_file.size))
+            session = TorrentSession(
+                prepare.torrent, path.parent, is_seed=is_corrupting, is_reachable=is_reachable
+            )
+
+            async def fetch(start: Start) -> Buffer:
+                has_web_seed = prepare.method is Method.WEB_SEED
+                url = f"{self._origin_url}/{FILE_NAME}" if has_web_seed else None
+                await session.download(start.torrent_peers, url)
+                return map_file(path)
+
+            with contextlib.closing(session):
+                port = await session.wait_until_listening()
+                self._channel.send_message(Ready(port if is_reachable else None))
+                yield fetch
+
+    @contextlib.asynccontextmanager
+    async def _open_direct(self, prepare: Prepare) -> AsyncIterator[_Fetch]:
+        async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout()) as session:
+
+            async def fetch(start: Start) -> Buffer:
+                async with session.get(f"{self._origin_url}/{FILE_NAME}") as response:
+                    return await response.read()
+
+            self._channel.send_message(Ready(None))
+            yield fetch
+
+
+async def run_receiver(origin_url: str) -> None:
+    async with aiohttp.ClientSession() as session, asyncio.TaskGroup() as group:
+        channel = Channel(await _connect_to_origin(session, origin_url))
+        receiver = Receiver(origin_url, channel)
+        trials = group.create_task(receiver.run_trials())
+        await channel.exchange_messages(OriginMessage, receiver.handle_message)
+        trials.cancel()
+
+
+async def _connect_to_origin(
+    session: aiohttp.ClientSession, origin_url: str
+) -> aiohttp.ClientWebSocketResponse:
+    backoff = Backoff()
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(CONNECT_TIMEOUT_S):
+            while True:
+                with contextlib.suppress(aiohttp.ClientConnectionError):
+                    return await session.ws_connect(origin_url + CONTROL_PATH)
+                await backoff.sleep()
+    raise UnavailableError(f"origin {origin_url} did not answer within {CONNECT_TIMEOUT_S} s")
