@@ -1,0 +1,189 @@
+"""`rollex relay`, chains of relays, and a stock nginx cache in a relay's role."""
+
+import asyncio
+import contextlib
+import shutil
+import sys
+from collections.abc import AsyncIterator, Sequence
+from pathlib import Path
+
+import aiohttp
+import pytest
+from aiohttp import web
+
+from rollex.cluster.ports import PortReservations
+from rollex.gateway.weights import Relay, WeightService, WeightServiceOptions
+from rollex.protocol.errors import CorruptDataError, RollexError
+from rollex.protocol.swarm import Priority
+from rollex.weights.files import fetch_file, store_file
+from rollex.weights.http_source import PATH_PREFIX, HttpSource
+from rollex.weights.index import encode_index
+from rollex.weights.relay import RelayOptions, open_relay
+from rollex.weights.server import SENT_BYTES
+from rollex.weights.transport import HttpTransport
+from tests.support.weights import LOOPBACK, VersionChain, open_swarm, serve_routes
+
+NGINX_CONFIG = Path(__file__).parents[3] / "deploy" / "nginx-relay.conf"
+
+
+@pytest.fixture
+async def chain() -> VersionChain:
+    chain = VersionChain()
+    await chain.publish_versions()
+    return chain
+
+
+@pytest.fixture
+async def transport() -> AsyncIterator[HttpTransport]:
+    async with contextlib.AsyncExitStack() as stack:
+        transport = HttpTransport()
+        stack.push_async_callback(transport.close)
+        yield transport
+
+
+@contextlib.asynccontextmanager
+async def serve_relay(*upstream_urls: str) -> AsyncIterator[str]:
+    options = RelayOptions(upstream_urls=upstream_urls, cache_bytes=10**7)
+    async with open_relay(options) as routes, serve_routes(routes) as url:
+        yield url
+
+
+@contextlib.asynccontextmanager
+async def run_server(command: Sequence[str], port: int) -> AsyncIterator[None]:
+    process = await asyncio.create_subprocess_exec(*command)
+    try:
+        while process.returncode is None:
+            with contextlib.suppress(ConnectionError):
+                (await asyncio.open_connection(LOOPBACK, port))[1].close()
+                break
+            await asyncio.sleep(0.05)
+        yield
+    finally:
+        process.terminate()
+        await process.wait()
+
+
+def build_command(kind: str, port: int, upstream_url: str, directory: Path) -> list[str]:
+    if kind == "rollex":
+        flags = [f"--upstream={upstream_url}", f"--listen={LOOPBACK}:{port}"]
+        return [sys.executable, "-m", "rollex", "relay", *flags]
+    nginx = shutil.which("nginx") or pytest.skip("nginx is not installed")
+    site = NGINX_CONFIG.read_text()
+    site = site.replace("listen 7480", f"listen {LOOPBACK}:{port}")
+    site = site.replace("https://gateway.example.org:7443", upstream_url)
+    site = site.replace("/var/cache/nginx/rollex", f"{directory}/cache")
+    paths = "".join(
+        f"{name}_temp_path {directory}/{name};"
+        for name in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
+    )
+    (directory / "nginx.conf").write_text(
+        f"daemon off; master_process off; pid {directory}/pid; events {{}}\n"
+        f"http {{ access_log off; {paths}\n{site} }}"
+    )
+    return [nginx, "-e", "stderr", "-c", str(directory / "nginx.conf")]
+
+
+def get_sent_bytes() -> float:
+    return next(iter(SENT_BYTES.collect())).samples[0].value
+
+
+@pytest.mark.parametrize("kind", ["rollex", "nginx"])
+async def test_fleet_behind_a_relay_costs_the_gateway_one_copy(
+    chain: VersionChain, kind: str, tmp_path: Path
+) -> None:
+    with contextlib.closing(PortReservations()) as ports:
+        port = ports.reserve_port()
+        options = WeightServiceOptions(relays=(Relay(f"http://{LOOPBACK}:{port}", 1e12),))
+        async with (
+            open_swarm(chain, options) as swarm,
+            run_server(build_command(kind, port, swarm.url, tmp_path), port),
+        ):
+            for _ in range(12):
+                swarm.add_worker(held=chain.versions[0])
+            await swarm.wait_for_newest()
+            sent_bytes = get_sent_bytes()
+            await swarm.publish_version()
+            await swarm.wait_for_newest()
+            assert get_sent_bytes() - sent_bytes == chain.artifacts[-1].file.size
+
+
+async def test_workers_outlast_a_dead_relay(chain: VersionChain) -> None:
+    with contextlib.closing(PortReservations()) as ports:
+        dead_relay = Relay(f"http://{LOOPBACK}:{ports.reserve_port()}", 1e12)
+        async with open_swarm(chain, WeightServiceOptions(relays=(dead_relay,))) as swarm:
+            worker = swarm.add_worker()
+            await swarm.wait_for_newest()
+            assert worker.plans[0].routes[0].url == dead_relay.url
+
+
+async def test_chained_relays_forward_a_chunk_before_the_next_exists(
+    chain: VersionChain, transport: HttpTransport
+) -> None:
+    digest = chain.artifacts[0].file.index_digest
+    index = await chain.source.fetch_index(digest)
+    chunks = [chain.blobs[index.get_digest(chunk_index)] for chunk_index in range(2)]
+    is_first_received = asyncio.Event()
+
+    async def send_index(request: web.Request) -> web.Response:
+        return web.Response(body=encode_index(index))
+
+    async def send_chunks(request: web.Request) -> web.StreamResponse:
+        response = web.StreamResponse()
+        await response.prepare(request)
+        await response.write(chunks[0])
+        await is_first_received.wait()
+        await response.write(chunks[1])
+        return response
+
+    path = f"{PATH_PREFIX}/{digest.hex()}"
+    routes = [web.get(f"{path}/index", send_index), web.get(f"{path}/chunks/0-2", send_chunks)]
+    async with (
+        serve_routes(routes) as origin_url,
+        serve_relay(origin_url) as inner_url,
+        serve_relay(inner_url) as outer_url,
+    ):
+        received = []
+        source = HttpSource(transport, outer_url)
+        async for data in source.stream_chunks(digest, index, range(2), Priority.NEWEST):
+            received.append(bytes(data))
+            is_first_received.set()
+    assert received == chunks
+
+
+@pytest.mark.parametrize("body", [b"", bytes(10), bytes(200_000)], ids=len)
+async def test_relay_passes_on_nothing_from_a_corrupt_upstream(
+    chain: VersionChain, transport: HttpTransport, body: bytes
+) -> None:
+    stored_file = chain.artifacts[0].file
+
+    async def send_wrong_bytes(request: web.Request) -> web.Response:
+        is_index = request.path.endswith("/index")
+        return web.Response(body=chain.blobs[stored_file.index_digest] if is_index else body)
+
+    async with (
+        serve_routes([web.get("/{path:.*}", send_wrong_bytes)]) as corrupt_url,
+        open_swarm(chain, WeightServiceOptions()) as swarm,
+    ):
+        async with serve_relay(corrupt_url) as url:
+            with pytest.raises(RollexError) as failure:
+                await fetch_file(HttpSource(transport, url), stored_file)
+            assert not isinstance(failure.value, CorruptDataError)
+        async with serve_relay(corrupt_url, swarm.url) as url:
+            data = await fetch_file(HttpSource(transport, url), stored_file)
+            assert data == chain.versions[0].buffer
+
+
+async def test_invalid_requests_are_not_found_and_not_cacheable(chain: VersionChain) -> None:
+    stored_file, _ = await store_file(chain.put_blobs, b"one chunk")
+    digest, chunk_digest = stored_file.index_digest.hex(), list(chain.blobs)[-2].hex()
+    paths = [
+        f"{'0' * 64}/index",
+        f"{chunk_digest}/index",
+        f"{digest}/chunks/0-2",
+        f"{digest}/chunks/1-0",
+    ]
+    service = WeightService(chain.get_blobs, WeightServiceOptions())
+    async with serve_routes(service.create_routes()) as url, aiohttp.ClientSession() as session:
+        for path in paths:
+            async with session.get(f"{url}{PATH_PREFIX}/{path}") as response:
+                assert (response.status, response.headers["Cache-Control"]) == (404, "no-store")
