@@ -12,6 +12,7 @@ from rollex.cli import (
     backups,
     bans,
     bench_check,
+    bench_delta,
     bench_fanout,
     bench_forgery,
     bench_saturate,
@@ -137,6 +138,7 @@ def create_app() -> typer.Typer:
         "Benchmarks and the history checker.",
         {
             "check": bench_check.run_check,
+            "delta": bench_delta.run_delta,
             "fanout": bench_fanout.run_fanout,
             "fanout-origin": bench_fanout.run_fanout_origin,
             "fanout-receiver": bench_fanout.run_fanout_receiver,
