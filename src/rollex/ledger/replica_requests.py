@@ -120,10 +120,12 @@ def _is_ready(message: Command[Any] | Query[Any], exchange: Exchange) -> bool:
 
 def _answer_query(responder: Responder, query: Query[Any], exchange: Exchange) -> None:
     try:
-        responder.reply(DONE, msgspec.msgpack.encode(exchange.query(query)))
+        result = msgspec.msgpack.encode(exchange.query(query))
     except RefusedError as error:
         responder.refuse(error)
     except Exception as error:
         # A query changes nothing, so its failure does not have to stop the replica.
         _logger.exception("query %s failed", type(query).__name__)
         responder.refuse(RefusedError(Reason.UNAVAILABLE, f"the query failed: {error!r}"))
+    else:
+        responder.reply(DONE, result)

@@ -1,0 +1,55 @@
+"""Runs many seeds on all cores: `python -m tests.simulation --seeds 1000`."""
+
+import argparse
+import multiprocessing
+import os
+import sys
+import time
+import traceback
+from collections import Counter
+
+from tests.simulation.simulation import run_seed
+
+_SEEDS_PER_TASK = 10
+
+
+def _try_seed(seed: int) -> tuple[int, Counter[str] | str]:
+    try:
+        return seed, run_seed(seed)
+    except Exception:
+        return seed, traceback.format_exc(limit=-4)
+
+
+def _parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python -m tests.simulation", description=__doc__)
+    parser.add_argument("--seeds", type=int, default=1000, help="number of seeds")
+    parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--processes", type=int, default=os.cpu_count())
+    return parser.parse_args()
+
+
+def main() -> int:
+    arguments = _parse_arguments()
+    seeds = range(arguments.first_seed, arguments.first_seed + arguments.seeds)
+    event_counts: Counter[str] = Counter()
+    seed_counts: Counter[str] = Counter()
+    failure_count, started_at = 0, time.monotonic()
+    with multiprocessing.Pool(arguments.processes) as pool:
+        for seed, result in pool.imap_unordered(_try_seed, seeds, _SEEDS_PER_TASK):
+            if isinstance(result, str):
+                failure_count += 1
+                command = f"python -m tests.simulation --first-seed {seed} --seeds 1"
+                print(f"Seed {seed} failed. To repeat it: {command}\n{result}", flush=True)
+            else:
+                event_counts.update(result)
+                seed_counts.update((+result).keys())
+    print(f"{'path':<40}{'times':>14}{'seeds':>10}")
+    for name in sorted(event_counts):
+        print(f"{name:<40}{event_counts[name]:>14,}{seed_counts[name]:>10,}")
+    elapsed_s = time.monotonic() - started_at
+    print(f"{len(seeds):,} seeds, {failure_count:,} failed, {elapsed_s:.0f} s")
+    return 1 if failure_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,113 @@
+"""What the simulated roles use to reach the replicas and the stores."""
+
+import functools
+from typing import TYPE_CHECKING, Any
+
+import msgspec
+
+from rollex.ledger.replica_protocol import DONE, NOT_READY
+from rollex.ledger.replica_requests import Call
+from rollex.protocol.blobs import REQUIRED_COPY_COUNT, Receipt, Upload
+from rollex.protocol.commands import Command, decode_command
+from rollex.protocol.errors import RefusedError
+from rollex.protocol.queries import Query
+from tests.simulation.world import CLIENT, NODE_INDEXES, Mailbox, Process
+
+if TYPE_CHECKING:
+    from tests.simulation.cluster import Cluster
+    from tests.simulation.replica import SimulatedReplica
+
+_REPLY_TIMEOUT = 200
+_BLOB_BYTES = 1000
+
+
+@functools.cache
+def _get_decoder(result_type: Any) -> msgspec.msgpack.Decoder:
+    return msgspec.msgpack.Decoder(result_type)
+
+
+class _Responder:
+    """Shows each answer to the oracle before the network can lose it."""
+
+    def __init__(
+        self, cluster: "Cluster", replica: "SimulatedReplica", body: bytes | None, mailbox: Mailbox
+    ) -> None:
+        self._cluster = cluster
+        self._replica = replica
+        self._command_body = body
+        self._mailbox = mailbox
+        self._commit_index_at_arrival = len(cluster.oracle.committed_entries)
+
+    def reply(self, *parts: bytes) -> None:
+        if parts[0] == DONE:
+            self._check_result(parts[1])
+        self._cluster.world.send(self._replica.node_index, CLIENT, self._mailbox.post, parts)
+
+    def refuse(self, error: RefusedError) -> None:
+        self._check_result(error.reason)
+        self._cluster.world.send(self._replica.node_index, CLIENT, self._mailbox.post, error)
+
+    def _check_result(self, result: bytes | str) -> None:
+        oracle = self._cluster.oracle
+        if self._command_body is None:
+            oracle.check_read(self._replica, self._commit_index_at_arrival)
+        else:
+            oracle.check_result(self._replica, self._command_body, result)
+
+
+class LedgerClient:
+    def __init__(self, cluster: "Cluster") -> None:
+        self._cluster = cluster
+        self._world = cluster.world
+        self._node_index = self._world.random.choice(NODE_INDEXES)
+
+    def call(
+        self, message: Command[Any] | Query[Any], *, hold: int = 0, max_attempt_count: int = 10**9
+    ) -> Process:
+        """Return the result, or the `RefusedError`, or None once the attempts are used up."""
+        world, body = self._world, msgspec.msgpack.encode(message)
+        for _ in range(max_attempt_count):
+            mailbox = Mailbox(_REPLY_TIMEOUT + hold)
+            arguments = (self._node_index, message, body, hold, mailbox)
+            world.send(CLIENT, self._node_index, self._deliver_call, *arguments)
+            reply = yield mailbox
+            if isinstance(reply, RefusedError):
+                return reply
+            if reply is not None and reply[0] == DONE:
+                return _get_decoder(message.result_type).decode(reply[1])
+            if reply is None or reply[0] != NOT_READY:
+                self._node_index = self._guess_leader()
+                yield world.draw_duration(_REPLY_TIMEOUT)
+        return None
+
+    def put_blobs(self, digests: list[bytes], *, is_bulk: bool = False) -> Process:
+        receipts: dict[int, Receipt] = {}
+        while len(receipts) < REQUIRED_COPY_COUNT:
+            receipts.clear()
+            mailbox = Mailbox(_REPLY_TIMEOUT)
+            for node_index in NODE_INDEXES:
+                arguments = (digests, is_bulk, mailbox)
+                self._cluster.send_to_store(CLIENT, node_index, "handle_put", *arguments)
+            while len(receipts) < REQUIRED_COPY_COUNT and (receipt := (yield mailbox)) is not None:
+                receipts[receipt.node_index] = receipt
+            # Like a gateway with a bug: the ledger has to refuse this.
+            if receipts and not self._world.is_healed and self._world.draw_chance(0.03):
+                receipts = dict(list(receipts.items())[:1])
+                break
+        return Upload([(digest, _BLOB_BYTES) for digest in digests], list(receipts.values()))
+
+    def _guess_leader(self) -> int:
+        """Return a node that regards itself as the leader, as `LedgerClient`'s search does."""
+        indexes = [r.node_index for r in self._cluster.replicas if r.is_alive and r.node.leader]
+        return self._world.random.choice(indexes or NODE_INDEXES)
+
+    def _deliver_call(
+        self, node_index: int, message: Any, body: bytes, hold: int, mailbox: Mailbox
+    ) -> None:
+        replica = self._cluster.replicas[node_index]
+        is_command = isinstance(message, Command)
+        responder = _Responder(self._cluster, replica, body if is_command else None, mailbox)
+        # The state machine keeps parts of a command, so it needs its own copy.
+        message = decode_command(body) if is_command else message
+        call = Call(responder, message, body, hold * self._world.ms_per_tick, is_final=True)
+        replica.run_event(replica.core.handle_call, call)

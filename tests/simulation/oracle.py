@@ -1,0 +1,194 @@
+"""Checks the consensus and storage invariants after every step of every node.
+
+It keeps the one true committed log and applies it to a reference `Exchange` that never restarts.
+"""
+
+import contextlib
+from collections.abc import Iterable
+
+import msgspec
+
+from rollex.consensus.durability import Write
+from rollex.consensus.log import Entry, Position
+from rollex.consensus.messages import (
+    AppendReply,
+    FetchReply,
+    Message,
+    SnapshotChunk,
+    TransferLeadership,
+    VoteReply,
+    VoteRequest,
+)
+from rollex.consensus.recovery import Recovery
+from rollex.exchange.machine import Exchange
+from rollex.protocol.commands import decode_command
+from rollex.protocol.errors import RefusedError
+from tests.simulation.disk import SimulatedDisk
+from tests.simulation.promises import PromiseChecker
+from tests.simulation.replica import SimulatedReplica
+from tests.simulation.world import NODE_INDEXES, World, require
+
+
+class Oracle:
+    def __init__(
+        self, world: World, disks: list[SimulatedDisk], replicas: list[SimulatedReplica]
+    ) -> None:
+        self.committed_entries: list[Entry] = []
+        self.reference = Exchange()
+        self.promises = PromiseChecker(world, self._count_copies)
+        # The nodes whose log, and whose blobs, are not yet restored after losing durable data.
+        self.node_with_lost_log: int | None = None
+        self.node_with_lost_blobs: int | None = None
+        self._counters = world.counters
+        self._disks = disks
+        self._replicas = replicas
+        self._results: list[bytes | str] = []
+        self._commit_term = 0
+        self._leaders: dict[int, int] = {}
+        self._votes: dict[tuple[int, int], int] = {}
+        self._checked_indexes = [0 for _ in NODE_INDEXES]
+        self._recoveries: list[Recovery | None] = [None for _ in NODE_INDEXES]
+
+    def observe_start(self, replica: SimulatedReplica) -> None:
+        recovery = self._recoveries[replica.node_index] = replica.node.recovery
+        self._checked_indexes[replica.node_index] = replica.node.state.commit_index
+        self._counters["start with a current disk" if recovery is None else "recovery begun"] += 1
+        if replica.core.applied_index:
+            self._counters["start from a snapshot"] += 1
+
+    def observe_write(self, replica: SimulatedReplica, write: Write) -> None:
+        if write.snapshot_chunks is not None:
+            self._counters["snapshot installed"] += 1
+        if write.is_disk_current and self.node_with_lost_log == replica.node_index:
+            self.node_with_lost_log = None
+
+    def observe_message(self, message: Message, peer_index: int) -> None:
+        if isinstance(message, AppendReply):
+            self._counters["log conflict"] += message.conflict_hint is not None
+        elif isinstance(message, VoteReply) and message.is_granted and not message.is_pre_vote:
+            candidate = self._votes.setdefault((message.sender, message.term), peer_index)
+            require(candidate == peer_index, f"node {message.sender} voted twice in one term")
+        elif isinstance(message, VoteRequest) and message.is_transfer:
+            self._counters["election by transfer"] += 1
+        elif isinstance(message, TransferLeadership):
+            self._counters["transfer from a slow disk"] += 1
+        elif isinstance(message, FetchReply):
+            is_chunk = isinstance(message.part, SnapshotChunk)
+            self._counters["snapshot chunk fetched" if is_chunk else "entries fetched"] += 1
+
+    def observe_node(self, replica: SimulatedReplica) -> None:
+        node, state = replica.node, replica.node.state
+        if state.commit_index != self._checked_indexes[replica.node_index]:
+            self._check_commits(replica)
+        if node.leader is not None and self._leaders.get(state.term) != state.incarnation:
+            require(state.term not in self._leaders, f"term {state.term} has two leaders")
+            self._leaders[state.term] = state.incarnation
+            self._counters["leader elected"] += 1
+            require(
+                state.term < self._commit_term or self._has_committed_log(replica),
+                f"the leader of term {state.term} lacks a committed entry",
+            )
+        recovery = self._recoveries[replica.node_index]
+        if recovery is not None and node.recovery is None:
+            self._recoveries[replica.node_index] = None
+            self._check_recovery(replica, recovery)
+
+    def observe_state(self, replica: SimulatedReplica, encoded_state: bytes) -> None:
+        # Before the run exists, default settings may encode a float as an equal integer.
+        if replica.core.applied_index == len(self.committed_entries) and self.promises.version >= 0:
+            self._counters["state compared"] += 1
+            require(
+                encoded_state == self.reference.encode_snapshot(),
+                f"the state of node {replica.node_index} differs from the reference",
+            )
+
+    def compare_final_state(self, replica: SimulatedReplica) -> None:
+        """Apply what the replica has not yet heard of to its state, which ends the run."""
+        core = replica.core
+        for entry in self.committed_entries[core.applied_index :]:
+            core.applied_index += 1
+            if entry.command:
+                with contextlib.suppress(RefusedError):
+                    core.exchange.apply(decode_command(entry.command), entry.time_ms)
+        self.observe_state(replica, core.exchange.encode_snapshot())
+
+    def check_result(self, replica: SimulatedReplica, body: bytes, result: bytes | str) -> None:
+        index = replica.core.applied_index
+        require(self.committed_entries[index - 1].command == body, "answered for another entry")
+        require(self._results[index - 1] == result, f"entry {index} has two different results")
+
+    def check_read(self, replica: SimulatedReplica, required_index: int) -> None:
+        require(replica.core.applied_index >= required_index, "a query read a stale state")
+
+    def check_copies(self, digests: Iterable[bytes]) -> None:
+        """A pinned blob has two copies, one of which may be on a disk that was just lost."""
+        for digest in digests:
+            if digest in self.reference.blobs.pinned:
+                require(self._count_copies(digest) >= 2, "a pinned blob has fewer than two copies")
+
+    def _count_copies(self, digest: bytes) -> int:
+        return sum(
+            digest in disk.image.blobs or node_index == self.node_with_lost_blobs
+            for node_index, disk in enumerate(self._disks)
+        )
+
+    def _has_committed_log(self, replica: SimulatedReplica) -> bool:
+        log, index = replica.node.state.log, len(self.committed_entries)
+        return index <= log.base_index or log.has_position(
+            Position(self.committed_entries[-1].term, index)
+        )
+
+    def _check_electability(self) -> None:
+        voters = [r for r in self._replicas if r.is_alive and r.node.recovery is None]
+        for candidate in voters:
+            if not self._has_committed_log(candidate):
+                position = candidate.node.state.log.last_position
+                require(
+                    sum(position >= voter.node.state.log.last_position for voter in voters) < 2,
+                    "a node that lacks a committed entry could win an election",
+                )
+
+    def _check_recovery(self, replica: SimulatedReplica, recovery: Recovery) -> None:
+        self._check_electability()
+        if not recovery.is_store_current:
+            self._counters["recovery ended without the store"] += 1
+            return
+        self._counters["recovery ended after blob repair"] += 1
+        if self.node_with_lost_blobs == replica.node_index:
+            self.node_with_lost_blobs = None
+            self.check_copies(self.reference.blobs.pinned)
+
+    def _check_commits(self, replica: SimulatedReplica) -> None:
+        state, entries = replica.node.state, self.committed_entries
+        checked_index = self._checked_indexes[replica.node_index]
+        require(state.commit_index > checked_index, "commit_index decreased")
+        self._checked_indexes[replica.node_index] = state.commit_index
+        if state.commit_index > len(entries):
+            position = state.log.get_position(state.commit_index)
+            copy_count = sum(position in disk.synced_positions for disk in self._disks)
+            require(copy_count >= 2, f"{position} is committed with {copy_count} fsynced copies")
+            self._commit_term = max(self._commit_term, state.term)
+        for index in range(max(checked_index, state.log.base_index) + 1, state.commit_index + 1):
+            entry = state.log.get_entry(index)
+            if index <= len(entries):
+                require(entries[index - 1] == entry, f"two different entries commit at {index}")
+            else:
+                self._append_committed_entry(entry)
+        if replica.node.leader is not None:
+            self._check_electability()
+
+    def _append_committed_entry(self, entry: Entry) -> None:
+        require(entry.time_ms >= self.reference.time_ms, "ledger time decreased")
+        self.committed_entries.append(entry)
+        if not entry.command:
+            self._results.append(b"")
+            return
+        command = decode_command(entry.command)
+        try:
+            result = self.reference.apply(command, entry.time_ms)
+        except RefusedError as error:
+            self._counters[f"refused: {error.reason}"] += 1
+            self._results.append(error.reason)
+        else:
+            self._results.append(msgspec.msgpack.encode(result))
+            self.promises.check_command(command, result)

@@ -1,0 +1,101 @@
+"""Bugs that the simulator must find. Each rewrites one expression of a production function."""
+
+import contextlib
+import inspect
+import textwrap
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from typing import Any
+
+from rollex.consensus.durability import Replay
+from rollex.consensus.follower import Follower
+from rollex.consensus.leader import Leader
+from rollex.consensus.node import Node
+from rollex.consensus.recovery import Recovery
+from rollex.exchange import audits, bans, batches
+from rollex.exchange.blobs import BlobTable
+from rollex.exchange.machine import Exchange
+from rollex.ledger.replica_core import ReplicaCore
+from rollex.ledger.replica_requests import LeaderRequests
+from rollex.ledger.store_inventory import Inventory
+
+
+@dataclass(frozen=True)
+class PlantedBug:
+    function: Callable[..., Any]
+    correct_source: str
+    wrong_source: str
+
+    @contextlib.contextmanager
+    def plant(self) -> Iterator[None]:
+        """Replace the function's code object, which reaches every name that refers to it."""
+        source = textwrap.dedent(inspect.getsource(self.function))
+        if self.correct_source not in source:
+            raise LookupError(f"{self.function.__qualname__} has no {self.correct_source!r}")
+        definition = source[source.index("def ") :].replace(self.correct_source, self.wrong_source)
+        namespace: dict[str, Any] = {}
+        exec(f"from __future__ import annotations\n{definition}", namespace)
+        correct_code = self.function.__code__
+        self.function.__code__ = namespace[self.function.__name__].__code__
+        try:
+            yield
+        finally:
+            self.function.__code__ = correct_code
+
+
+PLANTED_BUGS = {
+    "commit_after_one_copy": PlantedBug(
+        Leader.advance_commit_index,
+        "min(follower_index, state.durable_index)",
+        "state.durable_index",
+    ),
+    "reply_before_fsync": PlantedBug(
+        Follower.send_reply, "min(self._match_index, state.durable_index)", "self._match_index"
+    ),
+    "commit_entries_of_an_earlier_term": PlantedBug(
+        Leader.advance_commit_index, "index >= self._first_index and ", ""
+    ),
+    "vote_without_comparing_logs": PlantedBug(
+        Node._handle_vote_request, "request.last_position >= state.log.last_position", "True"
+    ),
+    "vote_on_an_old_disk": PlantedBug(Replay.build_state, "self._has_marked_record", "True"),
+    "recover_from_one_peer": PlantedBug(
+        Recovery._update_target, "else config.node_count", "else config.quorum_size"
+    ),
+    "recover_from_the_older_log": PlantedBug(Recovery._update_target, "max(", "min("),
+    "vote_again_after_recovery": PlantedBug(
+        Node._finish_recovery, "voted_for=state.node_index", "voted_for=None"
+    ),
+    "read_without_a_quorum": PlantedBug(
+        LeaderRequests.answer_reads, " <= self.leader.confirmed_read_round", " >= 0"
+    ),
+    "acknowledge_one_blob_copy": PlantedBug(
+        BlobTable.check_receipts, "< REQUIRED_COPY_COUNT", "< 1"
+    ),
+    "accept_a_superseded_receipt": PlantedBug(
+        BlobTable.check_receipts,
+        "receipt.incarnation == self.incarnations.get(receipt.node_index)",
+        "True",
+    ),
+    "collect_a_blob_under_receipt": PlantedBug(
+        Inventory.issue_receipt,
+        "self._hold_blobs(digests, expires_at_ms)",
+        "self._hold_blobs(digests, 0)",
+    ),
+    "rejoin_before_blob_repair": PlantedBug(
+        ReplicaCore.run_timers, "self._feed.is_repaired", "True"
+    ),
+    "seal_skips_the_ban": PlantedBug(
+        bans._exclude_samples, "        else:", "        elif sample.state.name != 'CLAIMED':"
+    ),
+    "seal_skips_the_lag_check": PlantedBug(
+        batches.seal_batch, " and s.version >= state.min_version", ""
+    ),
+    "unfenced_learner": PlantedBug(batches.check_epoch, "epoch != state.epoch or ", ""),
+    "verify_despite_a_pending_audit": PlantedBug(
+        audits.advance_worker, "sample_id in state.audits", "False"
+    ),
+    "snapshot_omits_a_field": PlantedBug(
+        Exchange.encode_snapshot, "self.state", "msgspec.structs.replace(self.state, claims={})"
+    ),
+}

@@ -1,0 +1,106 @@
+"""One run: faults under load with safety checked throughout, then healing, then progress."""
+
+import contextlib
+from collections import Counter
+from collections.abc import Callable, Iterator
+from unittest import mock
+
+from rollex.protocol.queries import ReadSamples
+from rollex.protocol.samples import Sample
+from tests.simulation.cluster import Cluster
+from tests.simulation.faults import FaultInjector
+from tests.simulation.operators import Learner, draw_settings, run_archiver, run_operator
+from tests.simulation.volunteers import Worker, run_verifier
+from tests.simulation.world import ViolationError, World, require
+
+FAULT_DURATION = 8000
+# In ledger time. It exceeds the longest that a lease can stay lost or a worker be throttled.
+PROGRESS_TIMEOUT_MS = 900_000
+CONVERGENCE_TIMEOUT = 10_000
+SAMPLES_PER_ARCHIVE_PAGE = 4
+
+
+@contextlib.contextmanager
+def use_small_pages() -> Iterator[None]:
+    with contextlib.ExitStack() as stack:
+        for module in ("rollex.protocol.samples", "rollex.exchange.archive"):
+            name = f"{module}.SAMPLES_PER_ARCHIVE_PAGE"
+            stack.enter_context(mock.patch(name, SAMPLES_PER_ARCHIVE_PAGE))
+        yield
+
+
+def run_seed(seed: int) -> Counter[str]:
+    """Return the counts of the paths that the run reached, or raise what it found."""
+    with use_small_pages():
+        world = World(seed)
+        cluster = Cluster(world)
+        injector = FaultInjector(cluster)
+        _start_roles(cluster)
+        world.start_process(injector.run())
+        world.run_for(FAULT_DURATION)
+        injector.heal_faults()
+        _check_progress(cluster)
+        _check_final_state(cluster)
+        return world.counters
+
+
+def _start_roles(cluster: Cluster) -> None:
+    world, settings = cluster.world, draw_settings(cluster.world)
+    think_time = world.random.choice([300, 1000])
+    for forgery_rate in (0, 0, 0.3):
+        world.start_process(Worker(cluster, think_time, forgery_rate).run())
+    for is_rival in (False, True):
+        world.start_process(Learner(cluster, settings, is_rival=is_rival).run())
+    for run_role in (run_verifier, run_archiver, run_operator):
+        world.start_process(run_role(cluster))
+
+
+def _run_until(world: World, condition: Callable[[], bool], timeout: int, goal: str) -> None:
+    deadline = world.now + timeout
+    while not condition():
+        if world.now > deadline:
+            raise ViolationError(f"liveness: expected {goal} within {timeout} ticks")
+        world.run_for(10)
+
+
+def _check_progress(cluster: Cluster) -> None:
+    world, oracle, promises = cluster.world, cluster.oracle, cluster.oracle.promises
+    commit_index = len(oracle.committed_entries)
+    version, consumed_count = promises.version, promises.consumed_count
+    _run_until(
+        world,
+        lambda: all(
+            replica.node.recovery is None and replica.core.applied_index > commit_index
+            for replica in cluster.replicas
+        ),
+        CONVERGENCE_TIMEOUT,
+        "every node to rejoin and apply a new entry",
+    )
+    _run_until(
+        world,
+        lambda: promises.version > version and promises.consumed_count > consumed_count,
+        PROGRESS_TIMEOUT_MS // world.ms_per_tick,
+        "a consumed sample and a new version",
+    )
+
+
+def _check_final_state(cluster: Cluster) -> None:
+    world, oracle = cluster.world, cluster.oracle
+    pinned, digests = oracle.reference.blobs.pinned, list(oracle.reference.blobs.pinned)
+    _run_until(
+        world,
+        lambda: all(
+            digest in disk.image.blobs or digest not in pinned
+            for disk in cluster.disks
+            for digest in digests
+        ),
+        CONVERGENCE_TIMEOUT,
+        "three copies of every pinned blob",
+    )
+    for replica in cluster.replicas:
+        oracle.compare_final_state(replica)
+    for sample_id, digest in oracle.promises.acknowledged_digests.items():
+        (record,) = oracle.reference.query(ReadSamples([sample_id]))
+        is_archived = isinstance(record, bytes)
+        is_kept = isinstance(record, Sample) and record.payload_digest == digest
+        require(is_archived or is_kept, f"P1a: acknowledged sample {sample_id} is unknown")
