@@ -22,7 +22,8 @@ class Demander:
         self._channel: Channel | None = None
         self._version: int | None = None
         self._count = 0
-        self._last_sample_id = 0
+        # Leases up to this ID are never accepted again.
+        self.last_sample_id = 0
         # Leases that the last demand can still yield.
         self._standing_count = 0
         self._sent_at = 0.0
@@ -60,11 +61,14 @@ class Demander:
             self._latencies_s.append(time.monotonic() - self.unanswered_since)
             self.latency_s = statistics.median_low(self._latencies_s)
             self.unanswered_since = math.inf
-        leases = [lease for lease in grant.leases if lease.sample_id > self._last_sample_id]
+        leases = [lease for lease in grant.leases if lease.sample_id > self.last_sample_id]
         if leases:
-            self._last_sample_id = max(lease.sample_id for lease in leases)
+            self.last_sample_id = max(lease.sample_id for lease in leases)
             self._standing_count = max(0, self._standing_count - len(leases))
             self._count = max(0, self._count - len(leases))
+        if self._standing_count and grant.wait_reason is None:
+            # A short grant gives its reason, so this one answers an earlier demand.
+            self.unanswered_since = self._sent_at
         return leases
 
     def resend_overdue(self, channel: Channel, timeout_s: float) -> None:
@@ -77,7 +81,7 @@ class Demander:
         self._sent_at = time.monotonic()
         self.unanswered_since = min(self.unanswered_since, self._sent_at)
         self._standing_count = self._count
-        self._channel.send(Demand(self._version, self._count, self._last_sample_id))
+        self._channel.send(Demand(self._version, self._count, self.last_sample_id))
 
     def _send_heartbeat(self) -> None:
         # The margin absorbs timers that fire early by their resolution.

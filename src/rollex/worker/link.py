@@ -46,13 +46,20 @@ class RetryAfterError(UnavailableError):
 
 
 class WebSocketLink:
-    """Honours `HTTPS_PROXY`, `HTTP_PROXY` and `NO_PROXY`. Construct it on the event loop."""
+    """Honours `HTTPS_PROXY`, `HTTP_PROXY` and `NO_PROXY`. Construct it on the event loop.
+
+    A `connector` replaces the default one, and with it `ssl_context`.
+    """
 
     def __init__(
-        self, ssl_context: ssl.SSLContext | None = None, upload_bytes_per_s: float | None = None
+        self,
+        ssl_context: ssl.SSLContext | None = None,
+        upload_bytes_per_s: float | None = None,
+        *,
+        connector: aiohttp.BaseConnector | None = None,
     ) -> None:
         self._upload_bytes_per_s = upload_bytes_per_s
-        connector = aiohttp.TCPConnector(ssl=ssl_context or True, limit=0)
+        connector = connector or aiohttp.TCPConnector(ssl=ssl_context or True, limit=0)
         self._session = aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout())
 
     async def connect(self, gateway_url: str) -> Connection:

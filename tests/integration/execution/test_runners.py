@@ -1,0 +1,166 @@
+"""The process-pool runner: results, isolation of faults, cancellation and process lifetime."""
+
+import asyncio
+import sys
+
+import psutil
+import pytest
+
+from rollex.environments import load_environment
+from rollex.environments.interface import Score
+from rollex.execution.inline import InlineRunner
+from rollex.execution.interface import Failure, Job
+from rollex.execution.pool import PoolOptions, ProcessRunner
+from rollex.execution.process import MAX_CACHED_VERSIONS
+from rollex.plugins import PluginError
+from rollex.policies import load_policy
+from rollex.policies.interface import Agreement
+from rollex.protocol.manifests import Weights
+from rollex.protocol.payloads import decode_payload
+from rollex.protocol.run import PluginSpec, Problem, SamplingParameters
+from tests.support.plugins import install_plugins
+from tests.support.waiting import wait_until
+
+FAULTY = PluginSpec("faulty")
+SAMPLING = SamplingParameters(max_tokens=100)
+WEIGHTS = Weights(0, bytes(32), b"weights")
+
+
+def create_jobs(*prompts, reference="reference"):
+    return [Job(n, n, Problem(prompt, reference), n) for n, prompt in enumerate(prompts)]
+
+
+def list_children(process=None):
+    children = (process or psutil.Process()).children()
+    return [child for child in children if "rollex.execution.child" in child.cmdline()]
+
+
+@pytest.fixture
+async def start_runner(tmp_path, monkeypatch):
+    install_plugins(tmp_path, monkeypatch)
+    runners = []
+
+    async def start(environment=FAULTY, **options):
+        runners.append(
+            await ProcessRunner.start(FAULTY, environment, SAMPLING, PoolOptions(**options))
+        )
+        return runners[-1]
+
+    yield start
+    for runner in runners:
+        await runner.close()
+    assert not list_children()
+
+
+async def test_both_runners_give_the_same_results(start_runner):
+    pool = await start_runner(slot_count=2)
+    inline = InlineRunner(load_policy(FAULTY), load_environment(FAULTY), SAMPLING)
+    jobs = create_jobs("a", "generate raise", "score raise", "score nan", "score print", "b")
+    payloads = await pool.generate_payloads(WEIGHTS, jobs)
+    assert payloads == await inline.generate_payloads(WEIGHTS, jobs)
+    assert [isinstance(each, Failure) for each in payloads] == [0, 1, 1, 1, 0, 0]
+    assert await pool.compute_fingerprint() == await inline.compute_fingerprint()
+
+    jobs, payloads = [jobs[0], jobs[0], jobs[0]], [payloads[0], payloads[5], b"garbage"]
+    scores = await pool.score_payloads(jobs, payloads)
+    assert scores == await inline.score_payloads(jobs, payloads)
+    assert [type(each) for each in scores] == [Score, Score, Failure]
+    honest, forged, malformed = await pool.verify_payloads(WEIGHTS, jobs, payloads)
+    assert [honest, forged, malformed] == await inline.verify_payloads(WEIGHTS, jobs, payloads)
+    assert (honest.agreement, forged.agreement) == (Agreement.MATCH, Agreement.MISMATCH)
+    assert isinstance(malformed, Failure)
+
+
+@pytest.mark.parametrize(
+    ("prompt", "detail"),
+    [
+        ("generate crash", "crashed"),
+        ("generate hang", "timed out"),
+        ("score crash", "crashed"),
+        ("score hang", "timed out"),
+    ],
+)
+async def test_crash_or_hang_fails_only_its_own_job(start_runner, prompt, detail):
+    runner = await start_runner(policy_timeout_s=2, score_timeout_s=2)
+    first, failure, last = await runner.generate_payloads(WEIGHTS, create_jobs("a", prompt, "b"))
+    assert detail in failure.detail
+    assert decode_payload(first).score == decode_payload(last).score == 0
+
+
+@pytest.mark.parametrize(("environment", "reference"), [(None, "reference"), (FAULTY, None)])
+async def test_no_score_is_claimed_without_environment_or_reference(
+    start_runner, environment, reference
+):
+    runner = await start_runner(environment)
+    jobs = create_jobs("score crash", reference=reference)
+    [payload] = await runner.generate_payloads(WEIGHTS, jobs)
+    assert decode_payload(payload).score is None
+
+
+@pytest.mark.parametrize("prompt", ["a", "generate hang"])
+async def test_cancelled_call_frees_its_slot_and_leaves_no_reply_behind(start_runner, prompt):
+    runner = await start_runner()
+    expected = await runner.generate_payloads(WEIGHTS, create_jobs("b"))
+    call = asyncio.create_task(runner.generate_payloads(WEIGHTS, create_jobs(prompt, "c")))
+    await asyncio.sleep(0)
+    call.cancel()
+    assert await runner.generate_payloads(WEIGHTS, create_jobs("b")) == expected
+    assert len(list_children()) == 1
+
+
+async def test_child_that_was_killed_while_idle_is_replaced(start_runner):
+    runner = await start_runner()
+    [child] = list_children()
+    child.kill()
+    await wait_until(lambda: not child.is_running())
+    await asyncio.sleep(0.05)
+    [payload] = await runner.generate_payloads(WEIGHTS, create_jobs("a"))
+    assert isinstance(payload, bytes)
+
+
+async def test_child_has_the_requested_weights_and_one_blas_thread(start_runner, tmp_path):
+    runner = await start_runner()
+    versions = [Weights(n, bytes([n]) * 32, b"v%d" % n) for n in range(MAX_CACHED_VERSIONS + 2)]
+    (path := tmp_path / "weights").write_bytes(b"mapped")
+    for weights in [*versions, *reversed(versions), Weights(99, bytes(32), b"mapped", path)]:
+        [echo] = await runner.generate_payloads(weights, create_jobs("echo"))
+        assert echo.detail.endswith(f"weights {weights.buffer!r}, threads [1]")
+
+
+async def test_missing_plugin_is_named(start_runner):
+    with pytest.raises(PluginError, match=r"'absent'.*not installed"):
+        await start_runner(PluginSpec("absent"), slot_count=2)
+
+
+_PARENT_PROGRAM = """
+import asyncio
+from tests.integration.execution.test_runners import *
+
+async def main():
+    runner = await ProcessRunner.start(FAULTY, FAULTY, SAMPLING, PoolOptions())
+    call = asyncio.create_task(runner.generate_payloads(WEIGHTS, create_jobs("generate hang")))
+    await asyncio.sleep(0.1)
+    print(flush=True)
+    await call
+
+asyncio.run(main())
+"""
+
+
+async def test_hanging_child_dies_with_its_parent(tmp_path, monkeypatch):
+    install_plugins(tmp_path, monkeypatch)
+    parent = await asyncio.create_subprocess_exec(
+        sys.executable, "-c", _PARENT_PROGRAM, stdout=asyncio.subprocess.PIPE
+    )
+    await parent.stdout.readline()
+    [child] = list_children(psutil.Process(parent.pid))
+    parent.kill()
+    await parent.wait()
+
+    def has_exited():
+        try:
+            return child.status() == psutil.STATUS_ZOMBIE
+        except psutil.NoSuchProcess:
+            return True
+
+    await wait_until(has_exited)

@@ -1,0 +1,321 @@
+"""The worker loop against real gateways: leases, submissions and recovery."""
+
+import asyncio
+import copy
+
+import msgspec
+import pytest
+from nacl.signing import SigningKey
+
+from rollex.protocol import commands
+from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.limits import SESSION_TIMEOUT_S
+from rollex.protocol.manifests import Manifest
+from rollex.protocol.messages import (
+    Acknowledged,
+    Announcement,
+    Challenge,
+    Commit,
+    Committed,
+    Demand,
+    Grant,
+    Refusal,
+    Release,
+    Reveal,
+    Welcome,
+)
+from rollex.protocol.samples import SampleState
+from rollex.protocol.signing import sign_document
+from rollex.worker import session
+from rollex.worker.core import RunChangedError
+from rollex.worker.events import Hold, LeaseEnd
+from tests.support.exchange import check_invariants
+from tests.support.volunteers import open_memory_cluster
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture
+async def cluster():
+    async with open_memory_cluster() as opened:
+        yield opened
+        check_invariants(opened.state)
+
+
+def drop_first(message_type):
+    dropped = []
+
+    def filter_message(message):
+        if isinstance(message, message_type) and not dropped:
+            dropped.append(message)
+            return None
+        return message
+
+    return filter_message
+
+
+def list_lease_ends(volunteer):
+    return [(lease.sample_id, cause) for lease, cause, _ in volunteer.events["lease_ended"]]
+
+
+async def test_samples_of_every_slot_are_verified_and_acknowledged_once(cluster):
+    cluster.start_verifier()
+    volunteer = cluster.add_volunteer(slot_count=3, batch_size=4, max_prefetch_batches=2)
+    volunteer.permit_batches(60)
+    await volunteer.wait_for_acknowledged(60)
+    await wait_until(lambda: cluster.state.state_counts[SampleState.VERIFIED] >= 60)
+    assert len(set(volunteer.acknowledged_ids)) == len(volunteer.acknowledged_ids)
+    assert not volunteer.events["refused"]
+    assert not cluster.state.bans
+
+
+async def test_submission_does_not_occupy_the_slot(cluster):
+    volunteer = cluster.add_volunteer()
+    volunteer.link.filter_received = lambda each: None if isinstance(each, Committed) else each
+    volunteer.permit_batches(3)
+    await volunteer.wait_until(lambda: len(volunteer.events["generation_started"]) == 4)
+    assert len(volunteer.disk.submissions) == 3
+
+
+async def test_full_outbox_stops_the_demand_until_samples_are_acknowledged(cluster):
+    volunteer = cluster.add_volunteer(max_unacknowledged_samples=2)
+    volunteer.link.filter_received = lambda each: None if isinstance(each, Committed) else each
+    volunteer.permit_batches(5)
+    await volunteer.wait_until(lambda: (Hold.OUTBOX_FULL,) in volunteer.events["waiting"])
+    assert len(volunteer.disk.submissions) == 2
+    volunteer.link.filter_received = lambda message: message
+    await volunteer.wait_for_acknowledged(5)
+    assert not volunteer.disk.submissions
+
+
+@pytest.mark.parametrize("message_type", [Challenge, Welcome, Grant, Committed, Acknowledged])
+async def test_lost_reply_is_recovered_without_losing_a_lease(cluster, message_type):
+    volunteer = cluster.add_volunteer()
+    volunteer.link.filter_received = drop_first(message_type)
+    await volunteer.submit_samples(2)
+    assert sorted(volunteer.acknowledged_ids) == [1, 2]
+    assert len(volunteer.events["connected"]) == 1
+
+
+@pytest.mark.parametrize("reason", [Reason.NOT_COMMITTED, Reason.UNAVAILABLE, Reason.RATE_LIMITED])
+async def test_transient_refusal_repeats_the_same_commit(cluster, reason):
+    volunteer = cluster.add_volunteer()
+
+    def refuse_first_reveal(message):
+        if isinstance(message, Acknowledged) and not volunteer.events["refused"]:
+            return Refusal(reason, "planted", message.sample_id, retry_after_s=0.01)
+        return message
+
+    volunteer.link.filter_received = refuse_first_reveal
+    await volunteer.submit_samples()
+    first, second = volunteer.link.list_sent(Commit)
+    assert first == second
+    assert [is_final for *_, is_final in volunteer.events["refused"]] == [False]
+
+
+async def test_final_refusal_releases_the_lease_and_empties_the_outbox(cluster):
+    volunteer = cluster.add_volunteer()
+    volunteer.link.filter_sent = lambda each: (
+        msgspec.structs.replace(each, salt=bytes(16)) if isinstance(each, Reveal) else each
+    )
+    volunteer.permit_batches()
+    await volunteer.wait_until(lambda: cluster.state.totals.lost_lease_counts)
+    assert volunteer.link.list_sent(Release) == [Release([1], is_failure=True)]
+    assert not volunteer.disk.submissions
+    assert "commitment_mismatch" in volunteer.recorder.get_status().refused
+
+
+async def test_failed_jobs_are_released_as_failures_and_the_worker_backs_off(cluster):
+    volunteer = cluster.add_volunteer(slot_count=8)
+    await volunteer.wait_for_running(8)
+    volunteer.runner.is_failing = True
+    volunteer.permit_batches(3)
+    await volunteer.wait_until(lambda: cluster.state.totals.lost_lease_counts == {"failed": 3})
+    assert (Hold.FAILING,) in volunteer.events["waiting"]
+    volunteer.runner.is_failing = False
+    await volunteer.wait_for_running(8)
+
+
+async def test_stale_lease_is_stopped_and_replaced(cluster):
+    volunteer = cluster.add_volunteer(slot_count=1)
+    [stale_id] = await volunteer.wait_for_running()
+    await cluster.publish_versions(4)
+    await volunteer.wait_until(lambda: volunteer.events["weights_installed"][-1][0].version == 4)
+    assert volunteer.runner.running_ids == {stale_id}
+    await cluster.publish_versions()
+    await volunteer.wait_until(lambda: volunteer.runner.running_ids - {stale_id})
+    assert list_lease_ends(volunteer) == [(stale_id, LeaseEnd.STALE)]
+    assert volunteer.events["lease_granted"][-1][0].version >= 4
+
+
+async def test_cancelled_lease_is_dropped_from_its_batch(cluster):
+    volunteer = cluster.add_volunteer(batch_size=2)
+    cancelled_id, kept_id = await volunteer.wait_for_running(2)
+    volunteer.link.filter_received = lambda each: (
+        Grant(each.leases, [cancelled_id], None) if isinstance(each, Grant) else each
+    )
+    await cluster.publish_versions()
+    await volunteer.wait_until(lambda: volunteer.events["lease_ended"])
+    await volunteer.submit_samples()
+    assert list_lease_ends(volunteer) == [(cancelled_id, LeaseEnd.CANCELLED)]
+    assert volunteer.acknowledged_ids == [kept_id]
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+async def test_worker_leaves_a_dead_or_paused_gateway_and_keeps_its_leases(is_paused):
+    async with open_memory_cluster(gateway_count=2) as cluster:
+        volunteer = cluster.add_volunteer(slot_count=2)
+        sample_ids = await volunteer.wait_for_running(2)
+        failed_url = volunteer.gateway_url
+        if is_paused:
+            volunteer.link.silent_urls.add(failed_url)
+        else:
+            await cluster.stop_gateway(failed_url)
+        await volunteer.submit_samples(2)
+        assert volunteer.gateway_url != failed_url
+        assert sorted(volunteer.acknowledged_ids) == sample_ids
+        assert not cluster.state.totals.lost_lease_counts
+
+
+async def test_ledger_outage_causes_no_reconnection():
+    async with open_memory_cluster(gateway_count=2) as cluster:
+        volunteer = cluster.add_volunteer()
+        await volunteer.wait_for_running()
+        cluster.ledger.has_quorum.clear()
+        joining = cluster.add_volunteer()
+        volunteer.permit_batches()
+        for each in (volunteer, joining):
+            await each.wait_until(lambda each=each: each.events["ledger_reachability"])
+        assert "ledger" in volunteer.recorder.get_status().activity
+        assert not volunteer.acknowledged_ids
+        cluster.ledger.has_quorum.set()
+        await volunteer.wait_for_acknowledged(1)
+        await joining.submit_samples()
+        assert len(volunteer.link.attempted_urls) == len(joining.link.attempted_urls) == 1
+        assert volunteer.events["ledger_reachability"] == [(False,), (True,)]
+
+
+async def test_worker_leaves_a_gateway_that_stays_cut_off_from_the_ledger(monkeypatch):
+    monkeypatch.setattr(session, "FIRST_OUTAGE_MOVE_DELAY_S", 0.1)
+    async with open_memory_cluster(gateway_count=2) as cluster:
+        volunteer = cluster.add_volunteer()
+        await volunteer.wait_for_running()
+        cluster.ledger.has_quorum.clear()
+        volunteer.permit_batches()
+        await volunteer.wait_until(lambda: len(set(volunteer.link.attempted_urls)) == 2)
+        cluster.ledger.has_quorum.set()
+        await volunteer.wait_for_acknowledged(1)
+
+
+async def test_idle_connection_sends_heartbeats(cluster, monkeypatch):
+    volunteer = cluster.add_volunteer()
+    monkeypatch.setattr("rollex.worker.demand.HEARTBEAT_INTERVAL_S", 0.05)
+    await volunteer.wait_for_running()
+    volunteer.link.sent.clear()
+    await volunteer.wait_until(lambda: len(volunteer.link.list_sent(Demand)) >= 10)
+    assert {demand.count for demand in volunteer.link.list_sent(Demand)} == {0}
+
+
+async def test_session_that_timed_out_is_reopened(cluster):
+    volunteer = cluster.add_volunteer()
+    await volunteer.wait_for_running()
+    await cluster.ledger.advance_time(2 * SESSION_TIMEOUT_S)
+    await volunteer.submit_samples(2)
+    assert len(volunteer.events["connected"]) == 2
+
+
+async def test_older_manifest_is_ignored_even_after_a_restart(cluster):
+    first = cluster.add_volunteer()
+    announcements = []
+
+    def record_announcement(message):
+        if isinstance(message, Announcement):
+            announcements.append(message)
+        return message
+
+    first.link.filter_received = record_announcement
+    await first.wait_for_running()
+    await cluster.publish_versions(2)
+    await first.wait_until(lambda: first.disk.highest_version == 2)
+    await first.kill()
+
+    restarted = cluster.add_volunteer(key=first.key, disk=first.disk)
+    restarted.link.filter_received = lambda each: (
+        announcements[0] if isinstance(each, Announcement) and cluster.state.version == 2 else each
+    )
+    await restarted.wait_until(lambda: restarted.link.list_sent(Demand))
+    await asyncio.sleep(0.1)
+    await cluster.publish_versions()
+    await restarted.wait_for_running()
+    assert [manifest.version for (manifest,) in restarted.events["manifest"]] == [3]
+
+
+async def test_manifest_without_the_operators_signature_is_never_followed(cluster):
+    manifest = Manifest(cluster.state.run.description.run_id, 99, 99, bytes(32), [])
+    forged = Announcement(sign_document(SigningKey.generate(), manifest))
+    volunteer = cluster.add_volunteer()
+    volunteer.link.filter_received = lambda each: (
+        forged if isinstance(each, Announcement) and not volunteer.events["disconnected"] else each
+    )
+    await volunteer.submit_samples()
+    assert volunteer.disk.highest_version == 0
+    assert "invalid manifest" in volunteer.events["disconnected"][0][1]
+
+
+async def test_cloned_identity_and_disk_work_side_by_side_without_a_ban(cluster):
+    cluster.start_verifier()
+    original = cluster.add_volunteer()
+    original.link.filter_sent = lambda each: None if isinstance(each, Commit) else each
+    original.permit_batches()
+    await original.wait_until(lambda: original.disk.submissions)
+    clone = cluster.add_volunteer(key=original.key, disk=copy.deepcopy(original.disk))
+    original.link.filter_sent = lambda message: message
+    for volunteer in (original, clone):
+        volunteer.permit_batches(5)
+    await asyncio.gather(original.wait_for_acknowledged(6), clone.wait_for_acknowledged(6))
+    await wait_until(lambda: cluster.state.state_counts[SampleState.VERIFIED] == 11)
+    assert len(cluster.state.workers) == 1
+    assert not cluster.state.bans
+
+
+async def test_ban_ends_the_worker(cluster):
+    volunteer = cluster.add_volunteer()
+    await volunteer.wait_for_running()
+    await cluster.ledger.submit(commands.AddBan(0, "planted"))
+    volunteer.permit_batches()
+    with pytest.raises(RefusedError) as raised:
+        await volunteer.task
+    assert raised.value.reason is Reason.BANNED
+
+
+async def test_unknown_invite_ends_the_worker(cluster):
+    volunteer = cluster.add_volunteer(msgspec.structs.replace(cluster.invite, token=b"other"))
+    with pytest.raises(RefusedError) as raised:
+        await volunteer.task
+    assert raised.value.reason is Reason.INVALID_INVITE
+
+
+def change_description(cluster, volunteer, **changes):
+    description = msgspec.structs.replace(cluster.state.run.description, **changes)
+    signed = sign_document(cluster.operator_key, description)
+    volunteer.link.filter_received = lambda each: (
+        Challenge(each.nonce, signed) if isinstance(each, Challenge) else each
+    )
+
+
+async def test_failed_self_test_ends_the_worker_before_it_enrolls(cluster):
+    volunteer = cluster.add_volunteer()
+    change_description(cluster, volunteer, fingerprint=bytes(32))
+    with pytest.raises(RefusedError) as raised:
+        await volunteer.task
+    assert raised.value.reason is Reason.SELF_TEST_FAILED
+    assert not cluster.state.workers
+
+
+async def test_new_run_ends_the_worker(cluster):
+    volunteer = cluster.add_volunteer()
+    await volunteer.wait_for_running()
+    change_description(cluster, volunteer, run_id=bytes(16))
+    await cluster.stop_gateway(cluster.urls[0])
+    await cluster.start_gateway(cluster.urls[0])
+    with pytest.raises(RunChangedError):
+        await volunteer.task

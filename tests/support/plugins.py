@@ -1,0 +1,80 @@
+"""Plug-ins that misbehave on request, for runners in child processes."""
+
+import os
+import re
+import time
+from pathlib import Path
+
+from threadpoolctl import threadpool_info
+
+from rollex.environments.interface import Score
+from rollex.environments.synthetic import SyntheticEnvironment
+from rollex.policies.synthetic import SyntheticPolicy
+from rollex.protocol.errors import RollexError
+
+_ENTRY_POINTS = f"""
+[rollex.policies]
+faulty = {__name__}:FaultyPolicy
+[rollex.environments]
+faulty = {__name__}:FaultyEnvironment
+"""
+
+
+def install_plugins(directory, monkeypatch):
+    """Make the plug-ins named "faulty" loadable, here and in child processes."""
+    metadata_directory = directory / "faulty_plugins-1.dist-info"
+    metadata_directory.mkdir(parents=True)
+    (metadata_directory / "METADATA").write_text("Name: faulty-plugins\nVersion: 1\n")
+    (metadata_directory / "entry_points.txt").write_text(_ENTRY_POINTS)
+    monkeypatch.syspath_prepend(directory)
+    for path in (directory, Path(__file__).parents[2]):
+        monkeypatch.setenv("PYTHONPATH", str(path), prepend=os.pathsep)
+
+
+def _inject_fault(stage, prompt):
+    """A prompt such as "score crash" names a stage and its fault."""
+    if prompt == f"{stage} raise":
+        raise ValueError("planted")
+    if prompt == f"{stage} crash":
+        os._exit(7)
+    if prompt == f"{stage} hang":
+        # Exponential backtracking, during which the interpreter runs no other thread.
+        re.fullmatch("(a*)*b", "a" * 100)
+    if prompt == f"{stage} print":
+        print("noise", flush=True)
+
+
+class FaultyPolicy(SyntheticPolicy):
+    """While the file `gate_path` exists, generation waits."""
+
+    batch_size = 1
+
+    def __init__(self, gate_path=None):
+        super().__init__(median_tokens=50)
+        self._gate_path = gate_path
+
+    def generate_tokens(self, weights, requests):
+        while self._gate_path and Path(self._gate_path).exists():
+            time.sleep(0.01)
+        for request in requests:
+            _inject_fault("generate", request.prompt)
+            if request.prompt == "echo":
+                threads = [pool["num_threads"] for pool in threadpool_info()]
+                raise ValueError(f"weights {weights.buffer[:20]!r}, threads {threads}")
+        return super().generate_tokens(weights, requests)
+
+
+class FaultyEnvironment(SyntheticEnvironment):
+    """It refuses to load if the variable `FAULTY_SANDBOX` is "missing"."""
+
+    def __init__(self, runs_code=False):
+        if os.environ.get("FAULTY_SANDBOX") == "missing":
+            raise RollexError("no sandbox is installed")
+        super().__init__(problem_count=16)
+        self.runs_code = runs_code
+
+    def score_completion(self, problem, completion):
+        _inject_fault("score", problem.prompt)
+        if problem.prompt == "score nan":
+            return Score(float("nan"))
+        return super().score_completion(problem, completion)
