@@ -15,6 +15,7 @@ from rollex.cli import (
     bench_delta,
     bench_fanout,
     bench_forgery,
+    bench_run,
     bench_saturate,
     doctor,
     identity,
@@ -137,6 +138,8 @@ def create_app() -> typer.Typer:
         "bench",
         "Benchmarks and the history checker.",
         {
+            "run": bench_run.run_workload_file,
+            "part": bench_run.run_part,
             "check": bench_check.run_check,
             "delta": bench_delta.run_delta,
             "fanout": bench_fanout.run_fanout,

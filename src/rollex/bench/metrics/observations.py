@@ -44,7 +44,7 @@ class Observations:
     def honest_samples(self) -> list[SampleTruth]:
         """The members of `window_samples` that come from honest machines."""
         is_honest = [machine.is_honest for machine in self.machines]
-        return [sample for sample in self.window_samples if is_honest[sample.machine_index]]
+        return [s for s in self.window_samples if is_honest[s.machine_index] and not s.is_forged]
 
     @cached_property
     def blameless_indices(self) -> set[int]:

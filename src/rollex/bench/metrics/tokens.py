@@ -3,11 +3,16 @@
 from collections import defaultdict
 
 from rollex.bench.metrics.observations import Observations, divide
-from rollex.bench.metrics.truth import Progress, SampleTruth, SlotUse
+from rollex.bench.metrics.truth import SampleTruth, SlotUse
 
 _SECONDS_PER_HOUR = 3600
 _LOSSES_BY_FINAL_STATE = {"expired": "aged_out", "excluded": "excluded", "rejected": "rejected"}
-_LOSSES_BY_REFUSAL = {"stale": "aged_out", "duplicate": "duplicate"}
+_LOSSES_BY_REFUSAL = {
+    "stale": "aged_out",
+    "duplicate": "duplicate",
+    "cancelled": "duplicate",
+    "lost": "lease_lost",
+}
 
 
 def compute_token_capacity(run: Observations) -> float:
@@ -58,9 +63,6 @@ def classify_loss(run: Observations, sample: SampleTruth) -> str:
         return "checking"
     if run.is_abandoned(sample):
         return "abandoned"
-    if sample.progress is Progress.CANCELLED:
-        lag = run.get_latest_version(sample.ended_at_s or 0.0) - sample.version
-        return "aged_out" if lag > run.workload.learner.max_lag else "cancelled"
     if sample.refusal:
         return _LOSSES_BY_REFUSAL.get(sample.refusal, "refused")
     final_state = run.final_states.get(sample.sample_id, "")

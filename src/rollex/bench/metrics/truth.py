@@ -14,19 +14,28 @@ class SlotUse(StrEnum):
     GENERATING = "generating"
     SCORING = "scoring"
     POISONED = "poisoned"
+    # The driver woke the slot late.
+    DRIVER_DELAY = "driver_delay"
     # The remaining values are causes of idleness.
     WAITING_FOR_WEIGHTS = "waiting_for_weights"
     DISCONNECTED = "disconnected"
+    LEDGER_UNREACHABLE = "ledger_unreachable"
     STALE_WEIGHTS = "stale_weights"
     LEARNER_BUSY = "learner_busy"
+    VERIFIERS_BUSY = "verifiers_busy"
     PROBATION_QUEUE = "probation_queue"
     DISK_FULL = "disk_full"
     THROTTLED = "throttled"
+    OUTBOX_FULL = "outbox_full"
+    FAILURE_BACKOFF = "failure_backoff"
     WAITING_FOR_LEASE = "waiting_for_lease"
 
     @property
     def is_idle(self) -> bool:
-        return self not in (SlotUse.GENERATING, SlotUse.SCORING, SlotUse.POISONED)
+        return self not in _BUSY_USES
+
+
+_BUSY_USES = (SlotUse.GENERATING, SlotUse.SCORING, SlotUse.POISONED, SlotUse.DRIVER_DELAY)
 
 
 class Progress(StrEnum):
@@ -65,7 +74,7 @@ class SampleTruth(Struct, array_like=True, gc=False):
     acknowledged_at_s: float | None = None
     # The time that the commit and the reveal spent on the machine's own link.
     link_delay_s: float = 0.0
-    # The reason of a final refusal.
+    # The reason of a final refusal, or why the worker stopped generating.
     refusal: str = ""
 
 
@@ -78,6 +87,8 @@ class MachineTruth(Struct):
     # (time, version) of each version that came into use.
     installations: list[tuple[float, int]] = field(default_factory=list)
     misbehavior_count: int = 0
+    # Sessions that ended although the machine's own link was up.
+    disconnection_count: int = 0
     # Nominal bytes of weights.
     operator_bytes: float = 0.0
     peer_bytes: float = 0.0

@@ -1,0 +1,87 @@
+"""Samples the CPU, memory and disk use of groups of processes, from outside them."""
+
+import asyncio
+import contextlib
+import time
+from collections import defaultdict
+from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
+
+import psutil
+
+from rollex.bench.metrics.report import NodeUsage
+from rollex.bench.workload.machines import Interval
+
+SAMPLE_INTERVAL_S = 0.5
+_BYTES_PER_MB = 1e6
+
+
+class UsageMonitor:
+    """`list_groups` gives the process IDs of each node. Their descendants count too."""
+
+    def __init__(
+        self,
+        list_groups: Callable[[], Mapping[str, Sequence[int]]],
+        directories: Mapping[str, Path],
+    ) -> None:
+        self.usages: dict[str, NodeUsage] = defaultdict(NodeUsage)
+        self._list_groups = list_groups
+        self._directories = directories
+        # (CPU seconds, bytes written) at the last sample, by process ID.
+        self._counters: dict[int, tuple[float, int]] = {}
+
+    async def run(self, window: Interval) -> None:
+        """Sample until cancelled. `window`, on the monotonic clock, bounds `mean_cores`."""
+        previous_at = None
+        while True:
+            now = time.monotonic()
+            for name, process_ids in self._list_groups().items():
+                cpu_s = await asyncio.to_thread(self._sample_group, name, process_ids)
+                if previous_at is not None:
+                    usage, cores = self.usages[name], cpu_s / (now - previous_at)
+                    usage.peak_cores = max(usage.peak_cores, cores)
+                    overlap_s = window.compute_overlap(previous_at, now)
+                    usage.mean_cores += cores * overlap_s / (window.end_s - window.start_s)
+            previous_at = now
+            await asyncio.sleep(SAMPLE_INTERVAL_S)
+
+    def _sample_group(self, name: str, process_ids: Sequence[int]) -> float:
+        """Update the peaks, and return the CPU seconds since the last sample."""
+        usage, cpu_s, rss_bytes = self.usages[name], 0.0, 0
+        for process_id in _list_with_descendants(process_ids):
+            with contextlib.suppress(psutil.Error):
+                process = psutil.Process(process_id)
+                counters = (sum(process.cpu_times()[:2]), process.io_counters().write_bytes)
+                previous = self._counters.get(process_id, (0.0, 0))
+                self._counters[process_id] = counters
+                cpu_s += counters[0] - previous[0]
+                usage.written_mb += (counters[1] - previous[1]) / _BYTES_PER_MB
+                # A forked child shares most of its pages with its parent.
+                is_child = process_id not in process_ids
+                rss_bytes += (
+                    process.memory_full_info().uss if is_child else process.memory_info().rss
+                )
+        usage.peak_rss_mb = max(usage.peak_rss_mb, rss_bytes / _BYTES_PER_MB)
+        if name in self._directories:
+            disk_mb = _measure_directory(self._directories[name]) / _BYTES_PER_MB
+            usage.peak_disk_mb = max(usage.peak_disk_mb, disk_mb)
+        return cpu_s
+
+
+def _list_with_descendants(process_ids: Sequence[int]) -> list[int]:
+    """Read Linux's list of each main thread's children, which is far cheaper than a full scan."""
+    found = list(process_ids)
+    for process_id in found:
+        with contextlib.suppress(OSError):
+            children = Path(f"/proc/{process_id}/task/{process_id}/children").read_text()
+            found += map(int, children.split())
+    return found
+
+
+def _measure_directory(directory: Path) -> int:
+    byte_count = 0
+    with contextlib.suppress(FileNotFoundError):
+        for path in directory.rglob("*"):
+            with contextlib.suppress(FileNotFoundError):
+                byte_count += 512 * path.stat().st_blocks
+    return byte_count

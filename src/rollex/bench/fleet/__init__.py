@@ -1,0 +1,1 @@
+"""The simulated fleet: shipped worker loops with sleeping runners and modelled links."""

@@ -1,0 +1,99 @@
+"""Prints a report to the terminal."""
+
+from typing import Any
+
+from rich import box
+from rich.console import Console
+from rich.markup import escape
+from rich.table import Table
+
+from rollex.bench.metrics.report import Report, Verdict
+
+_MIN_PRINTED_LOSS = 0.00005
+_VERDICT_STYLES = {Verdict.PASSED: "green", Verdict.FAILED: "red", Verdict.VOID: "yellow"}
+
+
+def print_report(console: Console, report: Report) -> None:
+    tables = (
+        _build_node_table(report),
+        _build_adversary_table(report),
+        _build_detail_table(report),
+        _build_loss_table(report),
+        _build_metric_table(report),
+    )
+    for table in tables:
+        if table.row_count:
+            console.print(table)
+    for violation in report.violations:
+        console.print(f"[red]violation[/] {escape(violation)}")
+    for reason in report.void_reasons:
+        console.print(f"[yellow]void[/] {escape(reason)}")
+    style = _VERDICT_STYLES[report.verdict]
+    console.print(f"{escape(report.workload.name)}: [bold {style}]{report.verdict}[/]")
+
+
+def _create_table(first_header: str, *headers: str) -> Table:
+    table = Table(first_header, box=box.SIMPLE_HEAD, show_edge=False, caption=" ")
+    for header in headers:
+        table.add_column(header, justify="right")
+    return table
+
+
+def _build_metric_table(report: Report) -> Table:
+    table = _create_table("metric", "measured", "criterion", "result")
+    results = {result.key.partition("_")[2]: result for result in report.criteria}
+    for name, value in report.metrics.items():
+        cells = [name, _format_value(value)]
+        if result := results.get(name):
+            relation = ">=" if result.key.startswith("min_") else "<="
+            outcome = "[green]met[/]" if result.is_met else "[red]missed[/]"
+            cells.append(f"{relation} {_format_value(result.limit)}")
+            cells.append("[yellow]not run[/]" if value is None else outcome)
+        table.add_row(*cells)
+    return table
+
+
+def _build_loss_table(report: Report) -> Table:
+    table = _create_table("lost tokens", "share of capacity")
+    for name, share in report.lost_tokens.items():
+        if abs(share) >= _MIN_PRINTED_LOSS:
+            table.add_row(name, f"{share:.2%}")
+    return table
+
+
+def _build_detail_table(report: Report) -> Table:
+    table = _create_table("detail", "value")
+    for name, value in report.details.items():
+        table.add_row(name, escape(_format_value(value)))
+    return table
+
+
+def _build_adversary_table(report: Report) -> Table:
+    table = _create_table("adversary", "machines", "acts", "bans", "forged", "forged, trained")
+    for kind, summary in report.adversaries.items():
+        counts = (
+            summary.machine_count,
+            summary.misbehavior_count,
+            summary.banned_identity_count,
+            summary.forged_count,
+            summary.forged_trained_count,
+        )
+        table.add_row(kind, *map(_format_value, counts))
+    return table
+
+
+def _build_node_table(report: Report) -> Table:
+    table = _create_table("node", "mean cores", "peak cores", "RSS MB", "disk MB", "written MB")
+    for name, usage in sorted(report.nodes.items()):
+        sizes_mb = (usage.peak_rss_mb, usage.peak_disk_mb, usage.written_mb)
+        cores = (f"{usage.mean_cores:.2f}", f"{usage.peak_cores:.2f}")
+        table.add_row(name, *cores, *(f"{size_mb:,.0f}" for size_mb in sizes_mb))
+    return table
+
+
+def _format_value(value: Any) -> str:
+    if isinstance(value, dict):
+        return ", ".join(f"{key}: {_format_value(item)}" for key, item in value.items()) or "-"
+    if value is None:
+        return "-"
+    return f"{value:,.0f}" if abs(value) >= 1000 else f"{value:.4g}"

@@ -1,0 +1,171 @@
+"""The report of a run: every metric, every criterion and the verdict."""
+
+from enum import StrEnum
+from typing import Any
+
+import msgspec
+from msgspec import Struct
+
+from rollex.bench.metrics import integrity, timing, tokens
+from rollex.bench.metrics.observations import (
+    Observations,
+    compute_percentile,
+    divide,
+    summarize_distribution,
+)
+from rollex.bench.metrics.yields import Yields, compute_complete_group_share
+from rollex.bench.workload.machines import Interval
+from rollex.bench.workload.schema import Criteria, Workload
+
+REPORT_FORMAT = 1
+MAX_SCHEDULING_DELAY_P99_MS = 50.0
+MAX_LISTED_VIOLATIONS = 20
+
+
+class Verdict(StrEnum):
+    PASSED = "passed"
+    FAILED = "failed"
+    VOID = "void"
+
+
+class CriterionResult(Struct):
+    """`value` is None if the run contained nothing to measure; the criterion is then not met."""
+
+    key: str
+    limit: float
+    value: float | None
+    is_met: bool
+
+
+class NodeUsage(Struct):
+    """The processes of one node, summed. `mean_cores` covers the measuring window."""
+
+    mean_cores: float = 0.0
+    peak_cores: float = 0.0
+    peak_rss_mb: float = 0.0
+    peak_disk_mb: float = 0.0
+    written_mb: float = 0.0
+
+
+class Report(Struct):
+    """`metrics` is keyed by the `[pass]` keys without `min_` or `max_`.
+
+    `lost_tokens` holds shares of the honest fleet's capacity.
+    """
+
+    format: int
+    verdict: Verdict
+    void_reasons: list[str]
+    criteria: list[CriterionResult]
+    metrics: dict[str, float | None]
+    lost_tokens: dict[str, float]
+    violations: list[str]
+    adversaries: dict[str, integrity.AdversarySummary]
+    nodes: dict[str, NodeUsage]
+    details: dict[str, Any]
+    workload: Workload
+
+
+def build_report(
+    run: Observations,
+    violations: list[str],
+    nodes: dict[str, NodeUsage],
+    skipped_entries: list[str],
+) -> Report:
+    yields = Yields(run)
+    class_yields = yields.compute_class_yields()
+    ack_latencies_ms = timing.list_ack_latencies_ms(run)
+    recovery_times_s = timing.compute_recovery_times_s(run)
+    reissue_times_s = timing.list_reissue_times_s(run)
+    metrics = {
+        "promise_violations": len(violations),
+        "honest_bans": integrity.count_honest_bans(run),
+        "goodput_per_hour": tokens.compute_goodput_per_hour(run),
+        "yield": yields.compute_overall_yield(),
+        "token_efficiency": tokens.compute_token_efficiency(run),
+        "long_sample_yield": yields.compute_long_sample_yield(),
+        "class_yield": min(class_yields.values(), default=None),
+        "newcomer_yield": yields.compute_newcomer_yield(),
+        "complete_group_share": compute_complete_group_share(run),
+        "forged_share": integrity.compute_forged_share(run),
+        "forged_share_per_step": integrity.compute_forged_share_per_step(run),
+        "reward_bias": integrity.compute_reward_bias(run),
+        "ack_p99_ms": compute_percentile(ack_latencies_ms, 99),
+        "recovery_s": max(recovery_times_s.values(), default=0.0),
+        "starved_steps": timing.count_starved_steps(run),
+        "start_lag_p95": timing.compute_start_lag_p95(run),
+        "task_reissue_s": max(reissue_times_s, default=0.0),
+        "rss_mb": _compute_peak_rss_mb(nodes),
+    }
+    details = {
+        "class_yields": class_yields,
+        "recovery_s": recovery_times_s,
+        "ack_ms": summarize_distribution(ack_latencies_ms),
+        "task_reissue_s": summarize_distribution(reissue_times_s),
+        **_collect_details(run),
+    }
+    criteria = evaluate_criteria(run.workload.criteria, metrics)
+    void_reasons = _list_void_reasons(run, skipped_entries)
+    verdict = Verdict.PASSED if all(result.is_met for result in criteria) else Verdict.FAILED
+    return Report(
+        format=REPORT_FORMAT,
+        verdict=Verdict.VOID if void_reasons else verdict,
+        void_reasons=void_reasons,
+        criteria=criteria,
+        metrics=metrics,
+        lost_tokens=tokens.compute_lost_tokens(run),
+        violations=violations[:MAX_LISTED_VIOLATIONS],
+        adversaries=integrity.summarize_adversaries(run),
+        nodes=nodes,
+        details=details,
+        workload=run.workload,
+    )
+
+
+def evaluate_criteria(
+    criteria: Criteria, metrics: dict[str, float | None]
+) -> list[CriterionResult]:
+    results = []
+    for key, limit in msgspec.structs.asdict(criteria).items():
+        if limit is not None:
+            bound, _, name = key.partition("_")
+            value = metrics[name]
+            is_met = value is not None and (value >= limit if bound == "min" else value <= limit)
+            results.append(CriterionResult(key, limit, value, is_met))
+    return results
+
+
+def _collect_details(run: Observations) -> dict[str, Any]:
+    peer_bytes = sum(truth.peer_bytes for truth in run.truth.machines)
+    operator_bytes = sum(truth.operator_bytes for truth in run.truth.machines)
+    return {
+        "version_delivery_s": summarize_distribution(timing.list_delivery_times_s(run)),
+        "peer_byte_share": divide(peer_bytes, peer_bytes + operator_bytes),
+        "starved_s": timing.compute_starved_s(run, run.window),
+        "startup_wait_s": timing.compute_starved_s(run, Interval(0.0, run.window.start_s)),
+        "true_lag_counts": integrity.count_true_lags(run),
+        "reexecuted_share": integrity.compute_reexecuted_share(run),
+        "disconnection_count": sum(truth.disconnection_count for truth in run.truth.machines),
+        "step_count": len(run.lineage),
+        "lease_count": len(run.truth.samples),
+        "trained_count": len(run.trained_steps),
+        "closed_task_count": len(run.task_close_times_s),
+        "scheduling_delay_p99_ms": max(run.truth.scheduling_delays_p99_ms, default=0.0),
+        "clock_error_ms": 1000 * run.history.clock_error_s,
+    }
+
+
+def _compute_peak_rss_mb(nodes: dict[str, NodeUsage]) -> float | None:
+    usages = [usage for name, usage in nodes.items() if name.startswith(("ledger", "gateway"))]
+    return max((usage.peak_rss_mb for usage in usages), default=None)
+
+
+def _list_void_reasons(run: Observations, skipped_entries: list[str]) -> list[str]:
+    reasons = [*skipped_entries, *run.truth.errors]
+    delay_ms = max(run.truth.scheduling_delays_p99_ms, default=0.0)
+    if delay_ms > MAX_SCHEDULING_DELAY_P99_MS:
+        reasons.append(
+            f"the p99 scheduling delay of a fleet process is {delay_ms:.0f} ms, "
+            f"above {MAX_SCHEDULING_DELAY_P99_MS:.0f} ms"
+        )
+    return reasons
