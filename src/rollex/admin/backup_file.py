@@ -10,7 +10,7 @@ import msgspec
 
 from rollex.protocol.blobs import compute_digest
 from rollex.protocol.errors import CorruptDataError, RollexError
-from rollex.storage.blob_batch import BULK_FLAG, MAX_BLOB_BYTES, PUBLIC_FLAG, Blob
+from rollex.storage.blob_batch import BULK_FLAG, MAX_BLOB_BYTES, PUBLIC_FLAG, Blob, create_blob
 
 BACKUP_FORMAT = 1
 _HEADER_NAME = "backup.json"
@@ -78,4 +78,4 @@ def _read_blobs(members: Iterator[tuple[str, bytes]]) -> Iterator[Blob]:
         digest = compute_digest(data)
         if visibility not in _BLOB_FLAGS or digest.hex() != stated_digest:
             raise CorruptDataError(f"member {name!r} fails its checksum")
-        yield Blob(digest, _BLOB_FLAGS[visibility], data)
+        yield create_blob(digest, _BLOB_FLAGS[visibility], data)

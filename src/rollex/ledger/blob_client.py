@@ -18,7 +18,14 @@ from rollex.protocol.blobs import (
     get_receipt_lifetime_ms,
 )
 from rollex.protocol.errors import Reason, RefusedError, UnavailableError
-from rollex.storage.blob_batch import BULK_FLAG, MAX_BLOB_BYTES, PUBLIC_FLAG, Blob, encode_batch
+from rollex.storage.blob_batch import (
+    BULK_FLAG,
+    MAX_BLOB_BYTES,
+    PUBLIC_FLAG,
+    Blob,
+    create_blob,
+    encode_batch,
+)
 from rollex.transport.backoff import Backoff
 from rollex.transport.frames import Buffer
 from rollex.transport.security import Security
@@ -65,12 +72,14 @@ class BlobClient:
         """Return once two stores have fsynced all of `blobs`, which must not be modified.
 
         The blobs are deleted unless a ledger command pins them before the receipts expire.
-        `digests`, if the caller already has them, save hashing the blobs again.
+        `digests` save hashing the blobs again. No read returns a blob whose digest is wrong.
         """
         if digests is None:
             digests = [compute_digest(data) for data in blobs]
         flags = BULK_FLAG * is_bulk | PUBLIC_FLAG * is_public
-        flagged = [Blob(digest, flags, data) for digest, data in zip(digests, blobs, strict=True)]
+        flagged = [
+            create_blob(digest, flags, data) for digest, data in zip(digests, blobs, strict=True)
+        ]
         batches = [encode_batch(batch) for batch in _split_blobs(flagged)]
         async with self._limit_time(timeout_s):
             receipts = await self._collect_receipts(batches, is_bulk)
@@ -150,8 +159,6 @@ class BlobClient:
             try:
                 receipts.append(await store.put_batch(batches[len(receipts)]))
             except (RefusedError, UnavailableError) as error:
-                if isinstance(error, RefusedError) and error.reason == Reason.MALFORMED:
-                    raise
                 self._record_error(error)
                 await backoff.sleep()
             if receipts and receipts[0].incarnation != receipts[-1].incarnation:
@@ -193,7 +200,9 @@ class BlobClient:
         try:
             while digests := [digest for digest in digests if digest not in found]:
                 answered_count, blobs = await store.fetch_blobs(digests, required_flags)
-                found.update({blob.digest: bytes(blob.data) for blob in blobs})
+                for blob in blobs:
+                    data = bytes(blob.data)
+                    found[compute_digest(data)] = data
                 digests = digests[answered_count:]
         except (RefusedError, UnavailableError) as error:
             self._record_error(error)

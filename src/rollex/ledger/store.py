@@ -18,7 +18,7 @@ from rollex.ledger.store_inventory import Inventory
 from rollex.ledger.store_maintenance import Maintenance
 from rollex.protocol.commands import RegisterStore
 from rollex.protocol.errors import Reason, RefusedError, UnavailableError
-from rollex.storage.blob_batch import BULK_FLAG, COUNT, Blob, decode_batch, encode_batch
+from rollex.storage.blob_batch import BULK_FLAG, COUNT, decode_batch, encode_batch
 from rollex.storage.disk import Disk
 from rollex.storage.pack_directory import PackDirectory
 from rollex.storage.pack_reader import PackReader
@@ -115,15 +115,13 @@ class _Store:
             for peer in peers:
                 peer.close()
 
-    async def _handle_put(self, request: Request) -> None:
+    def _handle_put(self, request: Request) -> None:
         blobs = decode_batch(request.body)
         is_bulk = any(blob.flags & BULK_FLAG for blob in blobs)
         if not self._inventory.is_registered:
             raise RefusedError(Reason.UNAVAILABLE, "the store has not registered with the ledger")
-        if is_bulk:
-            await asyncio.to_thread(_verify_blobs, blobs)
-        else:
-            _verify_blobs(blobs)
+        if not all(blob.is_intact() for blob in blobs):
+            raise RefusedError(Reason.UNAVAILABLE, "a blob does not match its checksum")
 
         def finish_write(error: RefusedError | None) -> None:
             if error is None:
@@ -186,9 +184,3 @@ class _Store:
         _BLOBS.set_function(lambda: len(directory.index))
         _BLOB_BYTES.set_function(lambda: sum(p.indexed_bytes for p in list(directory.packs)))
         _DISK_BYTES.set_function(lambda: sum(p.file_bytes for p in directory.list_open_packs()))
-
-
-def _verify_blobs(blobs: list[Blob]) -> None:
-    for blob in blobs:
-        if not blob.is_intact():
-            raise RefusedError(Reason.MALFORMED, f"blob does not match digest {blob.digest.hex()}")

@@ -71,7 +71,7 @@ class StoreConnection:
     async def fetch_blobs(
         self, digests: Sequence[bytes], required_flags: int = 0
     ) -> tuple[int, list[Blob]]:
-        """Return how many of the first `digests` were answered, and the verified blobs found."""
+        """Return how many of the first `digests` were answered, and the intact blobs found."""
         request = bytes([required_flags]) + b"".join(digests[:MAX_DIGESTS_PER_GET])
         reply = await asyncio.shield(self._start_call(StoreMethod.GET, [request]))
         answered_count = decode_count(reply)

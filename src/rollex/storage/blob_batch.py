@@ -1,14 +1,17 @@
 """The encoding of a batch of blobs, shared by the wire and the pack files.
 
-A batch is a count, one (digest, size, flags) entry per blob, then the blobs' bytes in order.
+A batch is a count, one (digest, size, checksum, flags) entry per blob, then the blobs' bytes.
+
+The writer computes the CRC32C checksum, and stores test it on every write and read. Only readers
+recompute the digest, which takes ten times as long (journal/intake-throughput.md).
 """
 
 import struct
 from collections.abc import Sequence
 
+from crc32c import crc32c
 from msgspec import Struct
 
-from rollex.protocol.blobs import compute_digest
 from rollex.protocol.errors import Reason, RefusedError
 
 MAX_BLOB_BYTES = 64 * 2**20
@@ -19,21 +22,26 @@ PUBLIC_FLAG = 1
 BULK_FLAG = 2
 
 COUNT = struct.Struct("<I")
-ENTRY = struct.Struct("<32sIB")
+ENTRY = struct.Struct("<32sIIB")
 
 
 class Blob(Struct, gc=False):
     digest: bytes
+    checksum: int
     flags: int
     data: bytes | bytearray | memoryview
 
     def is_intact(self) -> bool:
-        return compute_digest(self.data) == self.digest
+        return crc32c(self.data) == self.checksum
+
+
+def create_blob(digest: bytes, flags: int, data: bytes | bytearray | memoryview) -> Blob:
+    return Blob(digest, crc32c(data), flags, data)
 
 
 def encode_entries(blobs: Sequence[Blob]) -> bytes:
     """Encode the part of a batch that precedes the blobs' bytes."""
-    entries = [ENTRY.pack(blob.digest, len(blob.data), blob.flags) for blob in blobs]
+    entries = [ENTRY.pack(blob.digest, len(blob.data), blob.checksum, blob.flags) for blob in blobs]
     return COUNT.pack(len(blobs)) + b"".join(entries)
 
 
@@ -50,12 +58,12 @@ def decode_count(data: memoryview) -> int:
 
 
 def decode_batch(data: memoryview) -> list[Blob]:
-    """Parse a batch into views of `data`. The digests are not checked."""
+    """Parse a batch into views of `data`. The checksums are not tested."""
     offset = COUNT.size + decode_count(data) * ENTRY.size
     blobs = []
     if offset <= len(data):
-        for digest, size, flags in ENTRY.iter_unpack(data[COUNT.size : offset]):
-            blobs.append(Blob(digest, flags, data[offset : offset + size]))
+        for digest, size, checksum, flags in ENTRY.iter_unpack(data[COUNT.size : offset]):
+            blobs.append(Blob(digest, checksum, flags, data[offset : offset + size]))
             offset += size
     if offset != len(data):
         raise RefusedError(

@@ -2,7 +2,7 @@
 
 A record is a magic number with the format version, a checksum of the batch's entries, and the
 batch. It starts on a block boundary, so a torn write cannot damage an earlier record and a scan
-can find the next record after a damaged one. Each blob's digest is its checksum.
+can find the next record after a damaged one.
 
 The entries' checksum is keyed by the file's name, which is random. So neither the leftover
 content of a recycled file nor a payload that imitates a record is taken for one.
@@ -22,7 +22,7 @@ from rollex.protocol.errors import RollexError
 from rollex.storage.blob_batch import COUNT, ENTRY, Blob, encode_entries
 from rollex.storage.disk import Disk
 
-PACK_FORMAT = 1
+PACK_FORMAT = 2
 BLOCK_BYTES = 4096
 
 _MAGIC = b"RXP" + bytes([PACK_FORMAT])
@@ -37,14 +37,16 @@ class Location(Struct, gc=False):
     pack: "Pack"
     offset: int
     size: int
+    checksum: int
     flags: int
 
     def read_blob(self, digest: bytes) -> Blob | None:
         """Return the blob, or None if it is unreadable or corrupt. Blocks on the disk."""
         try:
-            blob = Blob(digest, self.flags, os.pread(self.pack.descriptor, self.size, self.offset))
+            data = os.pread(self.pack.descriptor, self.size, self.offset)
         except OSError:
             return None
+        blob = Blob(digest, self.checksum, self.flags, data)
         return blob if blob.is_intact() else None
 
     def read_cached_blob(self, digest: bytes) -> Blob | None:
@@ -56,7 +58,7 @@ class Location(Struct, gc=False):
             byte_count = os.preadv(self.pack.descriptor, [data], self.offset, _NO_WAIT_FLAG)
         except OSError:
             return None
-        blob = Blob(digest, self.flags, data)
+        blob = Blob(digest, self.checksum, self.flags, data)
         return blob if byte_count == self.size and blob.is_intact() else None
 
 
@@ -103,7 +105,7 @@ class Pack:
         offset = self.end_offset + _PREFIX_BYTES + len(entries)
         locations = []
         for blob in blobs:
-            locations.append(Location(self, offset, len(blob.data), blob.flags))
+            locations.append(Location(self, offset, len(blob.data), blob.checksum, blob.flags))
             offset += len(blob.data)
         padding = bytes(-offset % BLOCK_BYTES)
         record = b"".join(
@@ -132,8 +134,8 @@ class Pack:
                 offset += BLOCK_BYTES
                 continue
             offset += _PREFIX_BYTES + len(entries)
-            for digest, size, flags in ENTRY.iter_unpack(entries[COUNT.size :]):
-                found.append((digest, Location(self, offset, size, flags)))
+            for digest, size, checksum, flags in ENTRY.iter_unpack(entries[COUNT.size :]):
+                found.append((digest, Location(self, offset, size, checksum, flags)))
                 offset += size
             offset += -offset % BLOCK_BYTES
         return found

@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import os
 import shutil
 from collections.abc import AsyncIterator
@@ -7,10 +8,12 @@ from pathlib import Path
 import pytest
 
 from rollex.ledger import store_connection, store_maintenance
+from rollex.ledger.store_connection import StoreConnection
 from rollex.protocol.blobs import SAMPLE_RECEIPT_LIFETIME_MS, Upload, compute_digest
 from rollex.protocol.errors import Reason, RefusedError, UnavailableError
 from rollex.storage import pack_directory, pack_writer
-from tests.support.stores import NODE_INDEXES, StoreCluster, listen_silently
+from rollex.storage.blob_batch import create_blob, encode_batch
+from tests.support.stores import NODE_INDEXES, SECURITY, StoreCluster, listen_silently
 from tests.support.waiting import wait_until
 
 
@@ -62,10 +65,20 @@ async def test_blobs_round_trip(cluster: StoreCluster, is_bulk: bool) -> None:
     assert found == [*blobs, None, None]
 
 
-async def test_wrong_digest_is_refused(cluster: StoreCluster) -> None:
-    with pytest.raises(RefusedError) as caught:
-        await cluster.client.put_blobs([b"content"], digests=[compute_digest(b"other")])
-    assert caught.value.reason == Reason.MALFORMED
+async def test_blob_stored_under_a_wrong_digest_is_not_returned(cluster: StoreCluster) -> None:
+    digests = [compute_digest(b"other")]
+    await cluster.client.put_blobs([b"content"], digests=digests)
+    assert await cluster.client.get_blobs(digests) == [None]
+
+
+async def test_blob_damaged_in_transit_gets_no_receipt(cluster: StoreCluster) -> None:
+    blob = create_blob(compute_digest(b"sent"), 0, b"sent")
+    blob.data = b"bent"
+    with (
+        contextlib.closing(StoreConnection(cluster.addresses[0], SECURITY)) as store,
+        pytest.raises(RefusedError, match="checksum"),
+    ):
+        await store.put_batch(encode_batch([blob]))
 
 
 async def test_public_flag_hides_other_blobs_and_survives_repair(cluster: StoreCluster) -> None:

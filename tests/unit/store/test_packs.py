@@ -8,21 +8,21 @@ from hypothesis import strategies as st
 
 from rollex.protocol.blobs import compute_digest
 from rollex.protocol.errors import Reason, RefusedError, RollexError
-from rollex.storage.blob_batch import Blob, decode_batch, encode_batch
+from rollex.storage.blob_batch import Blob, create_blob, decode_batch, encode_batch
 from rollex.storage.disk import Disk
 from rollex.storage.pack_directory import PackDirectory
 from rollex.storage.pack_file import BLOCK_BYTES, Pack, create_pack_name
 from tests.support.stores import FaultyDisk
 
 
-def create_blob(data: bytes, flags: int = 0) -> Blob:
-    return Blob(compute_digest(data), flags, data)
+def hash_blob(data: bytes, flags: int = 0) -> Blob:
+    return create_blob(compute_digest(data), flags, data)
 
 
 def write_pack(directory: Path, sequence_number: int, *records: list[bytes]) -> Path:
     pack = Pack(Disk(), directory / create_pack_name(sequence_number))
     for record in records:
-        pack.append_record([create_blob(data) for data in record])
+        pack.append_record([hash_blob(data) for data in record])
     os.close(pack.descriptor)
     return pack.path
 
@@ -34,7 +34,7 @@ def read_intact_blobs(path: Path) -> set[bytes]:
     return {bytes(blob.data) for blob in blobs if blob is not None}
 
 
-@given(st.lists(st.builds(create_blob, st.binary(max_size=50), st.integers(0, 3))))
+@given(st.lists(st.builds(hash_blob, st.binary(max_size=50), st.integers(0, 3))))
 def test_batch_round_trip(blobs: list[Blob]) -> None:
     assert decode_batch(memoryview(b"".join(encode_batch(blobs)))) == blobs
 
@@ -76,10 +76,10 @@ def test_torn_duplicate_does_not_hide_the_earlier_copy(tmp_path: Path) -> None:
 def test_record_whose_fsync_failed_is_not_found_after_a_restart(tmp_path: Path) -> None:
     disk = FaultyDisk()
     pack = Pack(disk, tmp_path / create_pack_name(0))
-    pack.append_record([create_blob(b"durable")])
+    pack.append_record([hash_blob(b"durable")])
     disk.failing_operation = "sync"
     with pytest.raises(OSError, match="Input/output"):
-        pack.append_record([create_blob(b"lost")])
+        pack.append_record([hash_blob(b"lost")])
     os.close(pack.descriptor)
     assert read_intact_blobs(tmp_path) == {b"durable"}
 
@@ -91,7 +91,7 @@ async def test_recycled_file_does_not_revive_its_old_records(tmp_path: Path) -> 
     await directory.release_packs()
 
     pack = await directory.open_pack(reserve_share=0)
-    pack.append_record([create_blob(b"new")])
+    pack.append_record([hash_blob(b"new")])
     directory.close()
 
     assert [path.stat().st_ino for path in tmp_path.iterdir()] == [inode]
@@ -112,6 +112,6 @@ async def test_packs_leave_reserved_space_to_the_log(
 
 def test_unknown_pack_format_is_refused(tmp_path: Path) -> None:
     path = write_pack(tmp_path, 0, [b"x"])
-    path.rename(path.with_suffix(".pack2"))
-    with pytest.raises(RollexError, match="pack format 2"):
+    path.rename(path.with_suffix(".pack99"))
+    with pytest.raises(RollexError, match="pack format 99"):
         PackDirectory(Disk(), tmp_path)
