@@ -233,9 +233,8 @@ class WeightService:
         distribution = self._distributions.get(report.index_digest)
         if distribution is None:
             return
-        # A stream that starts over is behind all others.
         is_newest = self._is_newest_delta(self._artifacts[report.index_digest])
-        priority = Priority.FORWARDED if is_newest else Priority.CATCH_UP
+        priority = Priority.NEWEST if is_newest else Priority.CATCH_UP
         if route := distribution.replace_parent(member, report.stripe_index, priority):
             FAILED_STREAMS.inc()
             member.send(Reroute(report.index_digest, report.stripe_index, route))

@@ -1,6 +1,8 @@
 """A gateway's record of who receives one file from whom, and the repair of failed routes."""
 
+import math
 import random
+import statistics
 from collections import Counter
 from collections.abc import Sequence
 
@@ -9,7 +11,9 @@ from rollex.weights.index import FileIndex
 from rollex.weights.trees import Node, build_trees, choose_stripe_count
 
 CATCH_UP_STRIPE_COUNT = 4
-# A sender gets no more streams of a file once this share of them has been reported as failed.
+# In the choice of a replacement, a failed stream counts as this many unfinished ones.
+_FAILURE_WEIGHT = 4
+# A sender's rate is lowered if this share of its streams failed, beyond the median share.
 _SUSPECT_SHARE = 0.25
 # Bounds on how one version changes the rate at which the next one is planned.
 _MIN_RATE_FACTOR = 0.05
@@ -30,6 +34,7 @@ class Distribution:
         self._holders: dict[Node, None] = {}
         self._forwarders: set[tuple[Node, int]] = set()
         self._failed_parents: dict[Node, dict[int, list[Node]]] = {}
+        # Streams by sender, without the replacements of failed ones.
         self._assigned_counts: Counter[Node] = Counter()
         self._failure_counts: Counter[Node] = Counter()
 
@@ -42,6 +47,7 @@ class Distribution:
         for parents in self._parents.values():
             for stripe_index, parent in enumerate(parents):
                 self._add_stream(parent, stripe_index)
+            self._assigned_counts.update(parents)
         stripe_bytes = self.index.size / self.stripe_count
         self.expected_s = max(
             (
@@ -60,21 +66,14 @@ class Distribution:
             parents.append(self._choose_parent(receiver, stripe_index, ()))
             self._add_stream(parents[-1], stripe_index)
         self._parents[receiver] = parents
+        self._assigned_counts.update(parents)
         if receiver.bytes_per_s > 0:
             self.add_holder(receiver)
 
     def get_routes(self, receiver: Node, priority: Priority) -> list[Route]:
         """Return the routes of an attached worker; `priority` is that of a stripe it only reads."""
-        is_urgent = priority is not Priority.CATCH_UP
-        return [
-            _create_route(
-                parent,
-                Priority.FORWARDED
-                if is_urgent and (receiver, stripe_index) in self._forwarders
-                else priority,
-            )
-            for stripe_index, parent in enumerate(self._parents.get(receiver, ()))
-        ]
+        stripe_count = len(self._parents.get(receiver, ()))
+        return [self._get_route(receiver, index, priority) for index in range(stripe_count)]
 
     def replace_parent(self, receiver: Node, stripe_index: int, priority: Priority) -> Route | None:
         """Record a failure and return the next source, or None if the report is not valid."""
@@ -92,7 +91,7 @@ class Distribution:
         else:
             parents[stripe_index] = self._choose_parent(receiver, stripe_index, failed)
         self._add_stream(parents[stripe_index], stripe_index)
-        return _create_route(parents[stripe_index], priority)
+        return self._get_route(receiver, stripe_index, priority)
 
     def release_receiver(self, receiver: Node) -> None:
         """End the streams to a worker that has finished or left."""
@@ -118,10 +117,11 @@ class Distribution:
         if not self.expected_s:
             return
         stream_bytes_per_s = self.index.size / self.stripe_count / self.expected_s
+        excess_counts = self._count_excess_failures()
         for node in (*self._roots[1:], *self._holders):
-            if self._is_suspect(node):
-                assigned_count = self._assigned_counts[node]
-                success_share = 1 - self._failure_counts[node] / assigned_count
+            assigned_count = self._assigned_counts[node]
+            if excess_counts[node] > _SUSPECT_SHARE * assigned_count:
+                success_share = 1 - self._failure_counts[node] / max(1, assigned_count)
                 planned_rate = min(node.bytes_per_s, (assigned_count + 1) * stream_bytes_per_s)
                 node.bytes_per_s = planned_rate * max(success_share, _MIN_RATE_FACTOR)
             else:
@@ -131,23 +131,42 @@ class Distribution:
 
     def _add_stream(self, parent: Node, stripe_index: int) -> None:
         parent.stream_count += 1
-        self._assigned_counts[parent] += 1
         self._forwarders.add((parent, stripe_index))
 
-    def _is_suspect(self, node: Node) -> bool:
-        failure_count = self._failure_counts[node]
-        return failure_count > 0 and failure_count >= _SUSPECT_SHARE * self._assigned_counts[node]
+    def _get_route(self, receiver: Node, stripe_index: int, priority: Priority) -> Route:
+        if priority is Priority.NEWEST and (receiver, stripe_index) in self._forwarders:
+            priority = Priority.FORWARDED
+        parent = self._parents[receiver][stripe_index]
+        return Route(parent.url, not parent.is_root, priority)
+
+    def _count_excess_failures(self) -> Counter[Node]:
+        """Return each sender's failures beyond the median share, which a common cause explains."""
+        if not self._failure_counts:
+            return Counter()
+        fleet_share = statistics.median_low(
+            self._failure_counts[node] / count for node, count in self._assigned_counts.items()
+        )
+        return +Counter(
+            {
+                node: math.ceil(count - fleet_share * self._assigned_counts[node])
+                for node, count in self._failure_counts.items()
+            }
+        )
 
     def _choose_parent(self, receiver: Node, stripe_index: int, excluded: Sequence[Node]) -> Node:
+        failure_counts = self._count_excess_failures()
+
+        def compute_load(node: Node) -> float:
+            stream_count = node.stream_count + 1 + _FAILURE_WEIGHT * failure_counts.get(node, 0)
+            return stream_count / node.bytes_per_s
+
         candidates = [*self._roots, *(self._holders if receiver.uses_peers else ())]
-        candidates.sort(key=lambda node: (node.stream_count + 1) / node.bytes_per_s)
         return next(
             node
-            for node in candidates
+            for node in sorted(candidates, key=compute_load)
             if node is self._roots[0]
             or not (
                 node in excluded
-                or self._is_suspect(node)
                 or (not node.is_root and node.stream_count >= MAX_STREAMS_PER_PEER)
                 or self._depends_on(node, receiver, stripe_index)
             )
@@ -158,7 +177,3 @@ class Distribution:
         while node is not ancestor and node in self._parents:
             node = self._parents[node][stripe_index]
         return node is ancestor
-
-
-def _create_route(parent: Node, priority: Priority) -> Route:
-    return Route(parent.url, not parent.is_root, priority)

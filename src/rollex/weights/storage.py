@@ -150,6 +150,9 @@ class DiskStorage:
         path = weights.path
         if path and path.parent == self._directory and _VERSION_NAME.fullmatch(path.name):
             _delete_file(path)
+            # Unmapping a deleted 3 GB file takes 0.2 s, so a thread drops the last reference.
+            loop = asyncio.get_running_loop()
+            loop.call_soon(loop.run_in_executor, None, [weights].clear)
 
     def delete_download(self, index_digest: bytes) -> None:
         _delete_file(self._get_download_path(index_digest))

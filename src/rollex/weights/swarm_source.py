@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
-from collections.abc import Callable
+import time
+from collections.abc import AsyncIterator, Callable
 from typing import NamedTuple
 
 from prometheus_client import Counter
@@ -21,6 +23,7 @@ from rollex.protocol.swarm import (
     SwarmNotice,
     SwarmRequest,
 )
+from rollex.weights.deadlines import FileProgress, StreamProgress
 from rollex.weights.download import Download
 from rollex.weights.http_source import HttpSource
 from rollex.weights.index import FileIndex, decode_index
@@ -33,12 +36,7 @@ PUSH_TIMEOUT_S = 0.5
 REPLY_TIMEOUT_S = 2.0
 MAX_STORED_PLANS = 4
 
-# A source is replaced if it is silent for a third of the expected time, within these bounds...
-MIN_SILENCE_TIMEOUT_S = 1.5
-MAX_SILENCE_TIMEOUT_S = 5.0
-# ...or falls behind the pace at which the stripe takes twice the expected time, within these.
-MIN_STRIPE_TIMEOUT_S = 8.0
-MAX_STRIPE_TIMEOUT_S = 3600.0
+_DEADLINE_CHECK_INTERVAL_S = 0.5
 # After this many failed peer streams in a row, a firewall is the likely cause.
 MAX_CONSECUTIVE_PEER_FAILURES = 32
 
@@ -53,20 +51,13 @@ class _Connection(NamedTuple):
     send: Callable[[SwarmRequest], None]
 
 
-class _Transfer:
-    """One attempt at a file. Without an estimate, the first stripe to finish sets the pace."""
+class _Transfer(NamedTuple):
+    """One attempt at a file. `reroutes` holds the awaited replies by stripe index."""
 
-    def __init__(self, download: Download, stripe_count: int, expected_s: float | None) -> None:
-        self.download = download
-        self.stripe_count = stripe_count
-        self.expected_s = expected_s
-        self.reroutes: dict[int, asyncio.Future[Route]] = {}
-
-    def compute_deadline(self, started_at: float, now: float, received_share: float) -> float:
-        expected_s = MAX_STRIPE_TIMEOUT_S if self.expected_s is None else self.expected_s
-        silence_s = min(max(expected_s / 3, MIN_SILENCE_TIMEOUT_S), MAX_SILENCE_TIMEOUT_S)
-        stripe_s = min(max(2 * expected_s, MIN_STRIPE_TIMEOUT_S), MAX_STRIPE_TIMEOUT_S)
-        return min(now, started_at + stripe_s * received_share) + silence_s
+    download: Download
+    stripe_count: int
+    progress: FileProgress
+    reroutes: dict[int, asyncio.Future[Route]]
 
 
 class SwarmSource:
@@ -146,7 +137,9 @@ class SwarmSource:
         self._plans.pop(index_digest, None)
         self._unplanned_digest = None
         routes = plan.routes if plan else [Route("", False, Priority.CATCH_UP)]
-        transfer = _Transfer(download, len(routes), plan.expected_s if plan else None)
+        transfer = _Transfer(
+            download, len(routes), FileProgress(plan.expected_s if plan else None), {}
+        )
         self._transfer = transfer
         try:
             async with asyncio.TaskGroup() as group:
@@ -179,52 +172,46 @@ class SwarmSource:
         chunks = download.index.get_stripe(stripe_index, transfer.stripe_count)
         if not download.find_missing(chunks):
             return
-        loop = asyncio.get_running_loop()
-        started_at = loop.time()
-        reroute_count = 0
-        while route.url and not await self._try_source(transfer, chunks, route):
+        started_at = time.monotonic()
+        for attempt_index in itertools.count():
+            now, byte_count = time.monotonic(), download.index.count_bytes(chunks)
+            progress = StreamProgress(transfer.progress, byte_count, attempt_index, now, now)
+            if not route.url:
+                await self._open_source(route, progress).download_chunks(
+                    download, chunks, route.priority
+                )
+                break
+            if await self._try_source(download, chunks, route, progress):
+                break
             replacement = await self._request_reroute(transfer, stripe_index)
-            reroute_count += 1
-            if replacement is None or reroute_count > MAX_REROUTES_PER_STRIPE:
+            if replacement is None or attempt_index >= MAX_REROUTES_PER_STRIPE:
                 replacement = Route("", False, route.priority)
             route = replacement
-        if not route.url:
-            count_bytes = _RECEIVED_BYTES_BY_IS_PEER[False].inc
-            source = HttpSource(self._transport, self._get_gateway_url(), on_receive=count_bytes)
-            await source.download_chunks(download, chunks, route.priority)
-        if transfer.expected_s is None:
-            transfer.expected_s = loop.time() - started_at
+        transfer.progress.finish_stripe(time.monotonic() - started_at)
 
-    async def _try_source(self, transfer: _Transfer, chunks: range, route: Route) -> bool:
-        """Download from a relay or peer, and return whether it delivered everything in time."""
-        download = transfer.download
-        loop = asyncio.get_running_loop()
-        started_at = loop.time()
-        total_bytes = download.index.count_bytes(chunks)
-        received_bytes = 0
-        timeout = asyncio.timeout_at(transfer.compute_deadline(started_at, started_at, 0.0))
-
-        def extend_deadline(byte_count: int) -> None:
-            nonlocal received_bytes
-            received_bytes += byte_count
+    def _open_source(self, route: Route, progress: StreamProgress) -> HttpSource:
+        def record_read(byte_count: int) -> None:
+            progress.record_read(byte_count, time.monotonic())
             _RECEIVED_BYTES_BY_IS_PEER[route.is_peer].inc(byte_count)
-            if not timeout.expired():
-                share = received_bytes / total_bytes
-                timeout.reschedule(transfer.compute_deadline(started_at, loop.time(), share))
 
-        source = HttpSource(
-            self._transport, route.url, is_peer=route.is_peer, on_receive=extend_deadline
-        )
+        url = route.url or self._get_gateway_url()
+        return HttpSource(self._transport, url, is_peer=route.is_peer, on_receive=record_read)
+
+    async def _try_source(
+        self, download: Download, chunks: range, route: Route, progress: StreamProgress
+    ) -> bool:
+        """Download from a relay or peer, and return whether it delivered everything in time."""
+        source = self._open_source(route, progress)
         try:
-            async with timeout:
+            async with _enforce_deadline(progress):
                 await source.download_chunks(download, chunks, route.priority)
         except (RollexError, TimeoutError) as error:
             logger.debug("replacing source %s: %r", route.url, error)
-            if route.is_peer:
-                self._peer_failure_count = 0 if received_bytes else self._peer_failure_count + 1
             return False
-        if route.is_peer:
-            self._peer_failure_count = 0
+        finally:
+            if route.is_peer:
+                is_reached = progress.received_bytes > 0
+                self._peer_failure_count = 0 if is_reached else self._peer_failure_count + 1
         return True
 
     async def _request_reroute(self, transfer: _Transfer, stripe_index: int) -> Route | None:
@@ -240,3 +227,25 @@ class SwarmSource:
         if self._connection is None:
             raise UnavailableError("no gateway is connected")
         return self._connection.gateway_url
+
+
+@contextlib.asynccontextmanager
+async def _enforce_deadline(progress: StreamProgress) -> AsyncIterator[None]:
+    """Raise `TimeoutError` at the stream's deadline, which the other stripes' progress moves."""
+    loop = asyncio.get_running_loop()
+    timer: asyncio.TimerHandle
+
+    def check_deadline() -> None:
+        nonlocal timer
+        remaining_s = progress.compute_deadline() - time.monotonic()
+        if remaining_s <= 0:
+            timeout.reschedule(loop.time())
+        else:
+            timer = loop.call_later(min(remaining_s, _DEADLINE_CHECK_INTERVAL_S), check_deadline)
+
+    async with asyncio.timeout(None) as timeout:
+        timer = loop.call_later(_DEADLINE_CHECK_INTERVAL_S, check_deadline)
+        try:
+            yield
+        finally:
+            timer.cancel()

@@ -103,3 +103,15 @@ def test_inflated_offer_is_bounded_and_lasts_one_version() -> None:
     distribution.adjust_rates()
     assert liar.bytes_per_s < 5e6
     assert workers[1].bytes_per_s == 5e6
+
+
+def test_failures_across_the_fleet_neither_flood_the_gateway_nor_lower_rates() -> None:
+    distribution, gateway, workers = plan_fleet([5e6] * 40)
+    planned_count = gateway.stream_count
+    for worker in workers:
+        for stripe_index, route in enumerate(distribution.get_routes(worker, Priority.NEWEST)):
+            if route.is_peer:
+                distribution.replace_parent(worker, stripe_index, Priority.NEWEST)
+    distribution.adjust_rates()
+    assert gateway.stream_count < 2 * planned_count
+    assert {worker.bytes_per_s for worker in workers} == {5e6}

@@ -1,0 +1,56 @@
+"""Decides when a relay or peer is too slow, without blaming it for this machine's own link."""
+
+from dataclasses import dataclass
+
+# A source is replaced if it is silent for a third of the expected time, within these bounds...
+MIN_SILENCE_TIMEOUT_S = 1.5
+MAX_SILENCE_TIMEOUT_S = 5.0
+# ...or falls behind the pace at which the stripe takes twice the expected time, within these.
+MIN_STRIPE_TIMEOUT_S = 8.0
+MAX_STRIPE_TIMEOUT_S = 3600.0
+# If no other stripe arrives either, the cause is probably local or fleet-wide, and replacing
+# sources would only move their load to the gateway.
+_COMMON_SILENCE_FACTOR = 3.0
+
+
+@dataclass(slots=True)
+class FileProgress:
+    """What all stripes of a file share. Without an estimate, the first to finish sets the pace."""
+
+    expected_s: float | None
+    last_read_at: float = 0.0
+    has_finished_stripe: bool = False
+
+    def finish_stripe(self, elapsed_s: float) -> None:
+        self.has_finished_stripe = True
+        if self.expected_s is None:
+            self.expected_s = elapsed_s
+
+
+@dataclass(slots=True)
+class StreamProgress:
+    """One attempt at a stripe. Each earlier attempt doubles its timeouts."""
+
+    file: FileProgress
+    total_bytes: int
+    attempt_index: int
+    started_at: float
+    last_read_at: float
+    received_bytes: int = 0
+
+    def record_read(self, byte_count: int, now: float) -> None:
+        self.received_bytes += byte_count
+        self.last_read_at = self.file.last_read_at = now
+
+    def compute_deadline(self) -> float:
+        file = self.file
+        expected_s = MAX_STRIPE_TIMEOUT_S if file.expected_s is None else file.expected_s
+        backoff_factor = 2.0**self.attempt_index
+        silence_s = min(max(expected_s / 3, MIN_SILENCE_TIMEOUT_S), MAX_SILENCE_TIMEOUT_S)
+        stripe_s = min(max(2 * expected_s, MIN_STRIPE_TIMEOUT_S), MAX_STRIPE_TIMEOUT_S)
+        received_share = self.received_bytes / self.total_bytes
+        due_at = self.started_at + backoff_factor * stripe_s * received_share
+        late_since = min(self.last_read_at, due_at)
+        if not (file.has_finished_stripe or file.last_read_at > late_since + silence_s / 2):
+            silence_s *= _COMMON_SILENCE_FACTOR
+        return late_since + backoff_factor * silence_s
