@@ -36,11 +36,12 @@ class StackEnvironment(GeneratedEnvironment):
     def draw_problem(self, random: Random) -> Problem:
         program = random.choice(list(_find_shortest_programs().values()))
         inputs = ["".join(random.sample(_VALUES, _INPUT_DEPTH)) for _ in range(_TEST_COUNT)]
-        tests = [f"{stack}>{run_program(program, stack):_<{_MAX_OUTPUT_DEPTH}}" for stack in inputs]
-        return Problem(";".join(tests) + "=")
+        tests = [[stack, run_program(program, stack)] for stack in inputs]
+        prompt = ";".join(f"{before}>{after:_<{_MAX_OUTPUT_DEPTH}}" for before, after in tests)
+        return Problem(prompt + "=", tests)
 
     def write_solution(self, problem: Problem) -> str:
-        before, after = _parse_tests(problem.prompt)[0]
+        before, after = problem.prompt.partition(";")[0].rstrip("_").split(">")
         effect = "".join(_VALUES[before.index(value)] for value in after)
         return "".join(f"{operation} " for operation in _find_shortest_programs()[effect])
 
@@ -48,7 +49,7 @@ class StackEnvironment(GeneratedEnvironment):
         program = completion.split()
         if not 1 <= len(program) <= MAX_PROGRAM_LENGTH or not set(program) <= set(_OPERATIONS):
             return Score(0.0, ScoreStatus.UNPARSED)
-        tests = _parse_tests(problem.prompt)
+        tests = problem.reference
         return Score(float(all(run_program(program, before) == after for before, after in tests)))
 
 
@@ -61,10 +62,6 @@ def run_program(program: Sequence[str], stack: str) -> str | None:
         popped = stack[-pop_count:]
         stack = stack[:-pop_count] + "".join(popped[index] for index in pushed_indices)
     return stack
-
-
-def _parse_tests(prompt: str) -> list[list[str]]:
-    return [test.rstrip("_").split(">") for test in prompt.removesuffix("=").split(";")]
 
 
 @functools.cache
