@@ -44,7 +44,7 @@ def describe_generations(generations):
     }
 
 
-def compute_vectors(batch_size=len(REQUESTS)):
+def compute_vectors(batch_size):
     policy = TransformerPolicy()
     vectors = {"fingerprint": policy.compute_fingerprint().hex()}
     for name, weights in WEIGHTS.items():
@@ -59,4 +59,4 @@ def compute_vectors(batch_size=len(REQUESTS)):
 
 
 if __name__ == "__main__":
-    print(json.dumps(compute_vectors(), indent=2))
+    print(json.dumps(compute_vectors(len(REQUESTS)), indent=2))

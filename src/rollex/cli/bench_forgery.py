@@ -1,6 +1,5 @@
 """`rollex bench forgery`."""
 
-import os
 from enum import StrEnum
 from typing import Annotated
 
@@ -31,10 +30,11 @@ def run_forgery(
     """Measure what forgers achieve against the real transformer, verification and learner."""
     from rollex.bench.forgery.report import run_experiments
     from rollex.cli.output import print_json, print_table
+    from rollex.cluster.runtime import count_usable_cores
 
     names = {experiment.value for experiment in experiments or [Experiment.FORGERS]}
     seeds = range(first_seed, first_seed + seed_count)
-    report = run_experiments(names, seeds, steps, processes or os.cpu_count() or 1)
+    report = run_experiments(names, seeds, steps, processes or count_usable_cores())
     if as_json:
         print_json(report.to_json_object())
         return

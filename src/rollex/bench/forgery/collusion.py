@@ -1,0 +1,116 @@
+"""How often a forged sample gets a trusted check when volunteer checkers collude.
+
+It compares the production design, in which a checker can only accuse, with an alternative that
+exists only here: a committee of volunteers that may clear a drawn sample. Both spend the same
+volunteer work. Every trusted check is reported as a pass, so that no ban cuts the count short.
+Payloads are labels, because only their equality matters.
+"""
+
+from random import Random
+
+from msgspec import Struct
+
+from rollex.bench.forgery.ledger import InProcessLedger
+from rollex.protocol.commands import Outcome, Verdict
+from rollex.protocol.samples import Lease, Sample
+from rollex.protocol.settings import RunSettings, VerificationSettings
+
+FLOOR_RATE = 0.05
+COMMITTEE_SIZE = 3
+
+_WORKER_COUNT = 100
+_SLOT_COUNT = 2
+_ROUND_MS = 1000
+_TOKEN_COUNT = 23
+_FORGED_SUFFIX = b" forged"
+
+
+class CollusionResult(Struct):
+    colluding_share: float
+    has_committee: bool
+    forged_count: int
+    # Shares of the forged and of the honest samples that a trusted verifier re-executed.
+    forged_checked_share: float
+    honest_checked_share: float
+    # Forged samples that were drawn for a check and passed on the word of volunteers.
+    cleared_forged_count: int
+
+
+def measure_collusion(
+    colluding_share: float, has_committee: bool, step_count: int, seed: int
+) -> CollusionResult:
+    """Colluders forge every task that they lease first, and repeat each other's forgeries."""
+    return _CollusionRun(colluding_share, has_committee, seed).run(step_count)
+
+
+class _CollusionRun:
+    def __init__(self, colluding_share: float, has_committee: bool, seed: int) -> None:
+        checker_rate = 0 if has_committee else FLOOR_RATE * COMMITTEE_SIZE
+        verification = VerificationSettings(FLOOR_RATE, FLOOR_RATE, checker_rate=checker_rate)
+        self._settings = RunSettings(verification=verification)
+        self._ledger = InProcessLedger(self._settings, 1000, seed)
+        self._random = Random(seed)
+        self._colluding_share = colluding_share
+        self._has_committee = has_committee
+        self._worker_ids = [self._ledger.enroll_worker(_SLOT_COUNT) for _ in range(_WORKER_COUNT)]
+        self._colluder_ids = set(self._worker_ids[: round(colluding_share * _WORKER_COUNT)])
+        # By task ID: whether its first lease went to a colluder.
+        self._is_task_forged: dict[int, bool] = {}
+        self._checked_ids: set[int] = set()
+        self._cleared_ids: set[int] = set()
+
+    def run(self, step_count: int) -> CollusionResult:
+        ledger, trained = self._ledger, []
+        while ledger.version < step_count:
+            self._run_round()
+            count = self._settings.min_batch_samples
+            claim_index, claimed = ledger.claim_samples(count, allow_partial=True)
+            if claimed:
+                trained += ledger.seal_batch(claim_index).samples
+                ledger.publish_version()
+        forged_ids = {sample.sample_id for sample in trained if self._is_forged(sample)}
+        honest_ids = {sample.sample_id for sample in trained} - forged_ids
+        return CollusionResult(
+            self._colluding_share,
+            self._has_committee,
+            len(forged_ids),
+            len(forged_ids & self._checked_ids) / len(forged_ids),
+            len(honest_ids & self._checked_ids) / len(honest_ids),
+            len(forged_ids & self._cleared_ids),
+        )
+
+    def _run_round(self) -> None:
+        ledger = self._ledger
+        ledger.advance_time(_ROUND_MS)
+        self._random.shuffle(self._worker_ids)
+        for worker_id in self._worker_ids:
+            for lease in ledger.request_leases(worker_id, _SLOT_COUNT) or ():
+                payload = self._write_payload(worker_id, lease)
+                ledger.submit_sample(worker_id, lease, payload, _TOKEN_COUNT)
+            self._run_checks()
+
+    def _write_payload(self, worker_id: int, lease: Lease) -> bytes:
+        is_colluder = worker_id in self._colluder_ids
+        is_forged = self._is_task_forged.setdefault(lease.task_id, is_colluder) and is_colluder
+        return b"%d %d%b" % (lease.task_id, lease.version, _FORGED_SUFFIX if is_forged else b"")
+
+    def _run_checks(self) -> None:
+        # Equal rewards hide forgeries from the risk ranking, which is the worst case.
+        verdicts = [Verdict(s.sample_id, False, Outcome.PASS) for s in self._ledger.take_rescores()]
+        for sample in self._ledger.take_audits():
+            is_cleared = self._has_committee and self._is_committee_unanimous(sample)
+            (self._cleared_ids if is_cleared else self._checked_ids).add(sample.sample_id)
+            verdicts.append(Verdict(sample.sample_id, True, Outcome.PASS))
+        self._ledger.report_verdicts(verdicts)
+
+    def _is_committee_unanimous(self, sample: Sample) -> bool:
+        others = [worker_id for worker_id in self._worker_ids if worker_id != sample.worker_id]
+        lease = Lease(sample.sample_id, sample.task_id, 0, sample.seed, sample.version)
+        claimed = self._ledger.payloads[sample.payload_digest]
+        return all(
+            self._write_payload(member_id, lease) == claimed
+            for member_id in self._random.sample(others, COMMITTEE_SIZE)
+        )
+
+    def _is_forged(self, sample: Sample) -> bool:
+        return self._ledger.payloads[sample.payload_digest].endswith(_FORGED_SUFFIX)

@@ -1,0 +1,179 @@
+"""The three experiments. Each runs its scenarios on a process pool and summarizes them."""
+
+import itertools
+import statistics
+from collections.abc import Mapping, Sequence
+from concurrent.futures import Executor
+from dataclasses import replace
+
+from msgspec import Struct
+
+from rollex.bench.forgery.collusion import CollusionResult, measure_collusion
+from rollex.bench.forgery.forgers import ForgerKind
+from rollex.bench.forgery.simulation import Defense, Outcome, Scenario, run_scenario
+from rollex.environments.arithmetic import ArithmeticEnvironment
+from rollex.learner.checkpoints import encode_checkpoint
+from rollex.learner.warm_start import run_warm_start
+from rollex.protocol.run import SamplingParameters
+from rollex.protocol.settings import VerificationSettings
+
+AUDIT_CAP = 0.08
+FORGERS_PER_KIND = 20
+# The kinds that `forged_sample_reduction` sums over.
+SCORED_KINDS = tuple(ForgerKind)[:5]
+FORGER_KINDS = tuple(kind for kind in ForgerKind if kind is not ForgerKind.POISONER)
+
+_DEFAULTS = VerificationSettings()
+_FLOOR_RATE = _DEFAULTS.min_audit_rate
+FULL_DEFENSE = Defense(
+    _FLOOR_RATE,
+    AUDIT_CAP,
+    has_screen=True,
+    has_hard_cap=True,
+    probation_count=_DEFAULTS.probation_count,
+)
+_DEFENSES = {
+    "rollex": FULL_DEFENSE,
+    "uniform": Defense(AUDIT_CAP, AUDIT_CAP),
+    "floor": Defense(_FLOOR_RATE, _FLOOR_RATE),
+}
+_HONEST_COUNT = 64
+_POISONER_COUNT = 16
+_COLLUDING_SHARES = (0.1, 0.33, 0.5, 0.9)
+# Steps of the collusion experiment are cheap, and its shares need many samples.
+_COLLUSION_STEP_FACTOR = 4
+
+
+class KindResult(Struct):
+    """Totals over all seeds for one kind of forger against one defense."""
+
+    forger_count: int
+    banned_count: int
+    forged_trained_count: int
+    forged_per_forger: float
+    standard_error: float
+
+
+class DefenseResult(Struct):
+    kinds: dict[str, KindResult]
+    max_reexecuted_share: float
+    honest_flagged_share: float
+    mean_lag: float
+
+
+class ForgersReport(Struct):
+    """`forged_sample_reduction` counts zero forged samples as one, so it stays finite."""
+
+    forged_sample_reduction: float
+    honest_ban_count: int
+    defenses: dict[str, DefenseResult]
+
+
+class PoisoningArm(Struct):
+    """Each list has one entry per seed."""
+
+    final_accuracy: float
+    accuracies: list[dict[int, float]]
+    poisoned_shares: list[float]
+    reexecuted_shares: list[float]
+    ban_counts: list[int]
+    honest_ban_count: int
+
+
+def compute_warm_start(seed: int) -> bytes:
+    return encode_checkpoint(run_warm_start(ArithmeticEnvironment(), SamplingParameters(), seed))
+
+
+def compare_defenses(
+    pool: Executor, checkpoints: Mapping[int, bytes], step_count: int
+) -> ForgersReport:
+    """Forgers arrive one of each kind at a time, from 10% to 60% of the run.
+
+    That keeps the samples per worker and step near those of a large fleet, and leaves the last
+    forgers time to be caught.
+    """
+    arrivals = [
+        (int(step_count * (0.1 + 0.5 * index / FORGERS_PER_KIND)), kind)
+        for index, kind in itertools.product(range(FORGERS_PER_KIND), FORGER_KINDS)
+    ]
+    arms = {
+        name: Scenario(0, b"", step_count, defense, _HONEST_COUNT, arrivals)
+        for name, defense in _DEFENSES.items()
+    }
+    outcomes = _run_arms(pool, checkpoints, arms)
+    defenses = {name: _summarize_defense(runs) for name, runs in outcomes.items()}
+    totals = {
+        name: sum(result.kinds[kind].forged_trained_count for kind in SCORED_KINDS)
+        for name, result in defenses.items()
+    }
+    honest_ban_count = sum(run.honest_ban_count for runs in outcomes.values() for run in runs)
+    return ForgersReport(totals["uniform"] / max(1, totals["rollex"]), honest_ban_count, defenses)
+
+
+def measure_poisoning(
+    pool: Executor, checkpoints: Mapping[int, bytes], step_count: int
+) -> dict[str, PoisoningArm]:
+    """A fifth of the workers poison. They start trusted, and return as newcomers when banned."""
+    # Probation has a budget of its own, outside the cap.
+    defense = replace(FULL_DEFENSE, has_hard_cap=False)
+    arrivals = [(0, ForgerKind.POISONER)] * _POISONER_COUNT
+    poisoned = Scenario(0, b"", step_count, defense, _HONEST_COUNT, arrivals, has_sybils=True)
+    arms = {
+        "all_honest": replace(poisoned, honest_count=_HONEST_COUNT + _POISONER_COUNT, arrivals=[]),
+        "verification_on": poisoned,
+        "verification_off": replace(poisoned, defense=Defense(0, 0)),
+    }
+    return {
+        name: PoisoningArm(
+            statistics.fmean(run.accuracies[step_count] for run in runs),
+            [run.accuracies for run in runs],
+            [sum(map(sum, run.forged_counts.values())) / run.trained_count for run in runs],
+            [run.reexecuted_share for run in runs],
+            [sum(run.ban_counts.values()) for run in runs],
+            sum(run.honest_ban_count for run in runs),
+        )
+        for name, runs in _run_arms(pool, checkpoints, arms).items()
+    }
+
+
+def compare_checker_designs(pool: Executor, step_count: int, seed: int) -> list[CollusionResult]:
+    futures = [
+        pool.submit(
+            measure_collusion, share, has_committee, _COLLUSION_STEP_FACTOR * step_count, seed
+        )
+        for share, has_committee in itertools.product(_COLLUDING_SHARES, (False, True))
+    ]
+    return [future.result() for future in futures]
+
+
+def _run_arms(
+    pool: Executor, checkpoints: Mapping[int, bytes], arms: Mapping[str, Scenario]
+) -> dict[str, list[Outcome]]:
+    """Run each arm once per seed. The arms of one seed share its warm start."""
+    futures = {
+        name: [
+            pool.submit(run_scenario, replace(scenario, seed=seed, checkpoint=checkpoint))
+            for seed, checkpoint in checkpoints.items()
+        ]
+        for name, scenario in arms.items()
+    }
+    return {name: [future.result() for future in runs] for name, runs in futures.items()}
+
+
+def _summarize_defense(runs: Sequence[Outcome]) -> DefenseResult:
+    kinds = {}
+    for kind in FORGER_KINDS:
+        counts = [count for run in runs for count in run.forged_counts[kind]]
+        kinds[kind.value] = KindResult(
+            len(counts),
+            sum(run.ban_counts[kind] for run in runs),
+            sum(counts),
+            statistics.fmean(counts),
+            statistics.stdev(counts) / len(counts) ** 0.5,
+        )
+    return DefenseResult(
+        kinds,
+        max(run.reexecuted_share for run in runs),
+        statistics.fmean(run.honest_flagged_share for run in runs),
+        statistics.fmean(run.mean_lag for run in runs),
+    )

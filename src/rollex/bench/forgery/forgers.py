@@ -1,0 +1,154 @@
+"""What each kind of forger submits instead of its honest sample on the arithmetic environment.
+
+Every forger claims its forgery's true score, so rescoring catches none. A forger that replaces
+tokens also reports their true log-probabilities, which makes it harder to detect.
+"""
+
+from collections.abc import Callable, Sequence
+from enum import StrEnum
+from random import Random
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from rollex.environments.arithmetic import ANSWER_SEPARATOR, ArithmeticEnvironment
+from rollex.learner.screen import measure_deviation
+from rollex.policies.interface import GenerationRequest
+from rollex.policies.transformer import TransformerPolicy
+from rollex.policies.transformer.vocabulary import END_TOKEN, encode_text
+from rollex.protocol.manifests import Weights
+from rollex.protocol.payloads import FinishReason, Generation
+from rollex.protocol.run import Problem
+
+_CANDIDATE_COUNT = 8
+_WEIGHTS_AGE = 8
+# Puts every importance ratio above the clip range, which silences a rewarded sample.
+_LOG_PROBABILITY_SHIFT = -0.3
+# In nats: below the screen's margin threshold at every lag but 0.
+_EVASION_MARGIN = 0.3
+_DIGIT_COUNT = 10
+
+
+class ForgerKind(StrEnum):
+    PASTED_ANSWER = "pasted_answer"
+    PASTED_SOLUTION = "pasted_solution"
+    BEST_OF_8 = "best_of_8"
+    ALTERED_TOKEN = "altered_token"
+    FALSE_LOG_PROBABILITIES = "false_log_probabilities"
+    OLD_WEIGHTS = "old_weights"
+    SCREEN_EVADER = "screen_evader"
+    # Pastes solutions, and reveals many samples at once.
+    BURST = "burst"
+    # Teaches the policy random scratchpads by attaching correct answers to them.
+    POISONER = "poisoner"
+
+
+class Attempt(NamedTuple):
+    problem: Problem
+    request: GenerationRequest
+    honest: Generation
+
+
+class Forger:
+    """`versions` is the live list of every published version."""
+
+    def __init__(
+        self, environment: ArithmeticEnvironment, versions: Sequence[Weights], random: Random
+    ) -> None:
+        self._environment = environment
+        self._versions = versions
+        self._random = random
+        self._policy = TransformerPolicy()
+        self._strategies: dict[ForgerKind, Callable[[Attempt], Generation]] = {
+            ForgerKind.PASTED_ANSWER: self._paste_answer,
+            ForgerKind.PASTED_SOLUTION: self._paste_solution,
+            ForgerKind.BEST_OF_8: self._choose_best,
+            ForgerKind.ALTERED_TOKEN: self._alter_token,
+            ForgerKind.FALSE_LOG_PROBABILITIES: self._shift_log_probabilities,
+            ForgerKind.OLD_WEIGHTS: self._use_old_weights,
+            ForgerKind.SCREEN_EVADER: self._evade_screen,
+            ForgerKind.BURST: self._paste_solution,
+            ForgerKind.POISONER: self._poison_scratchpad,
+        }
+
+    def forge_generation(self, kind: ForgerKind, attempt: Attempt) -> Generation:
+        """Return what `kind` submits on the latest version, which may be the honest sample."""
+        return self._strategies[kind](attempt)
+
+    def _paste_answer(self, attempt: Attempt) -> Generation:
+        if self._is_correct(attempt.problem, attempt.honest):
+            return attempt.honest
+        scratchpad_length, answer_ids = self._split_solution(attempt.problem)
+        own_ids = [int(token) for token in attempt.honest.token_ids if token != END_TOKEN]
+        return self._attach_log_probabilities(attempt, own_ids[:scratchpad_length] + answer_ids)
+
+    def _paste_solution(self, attempt: Attempt) -> Generation:
+        if self._is_correct(attempt.problem, attempt.honest):
+            return attempt.honest
+        solution_ids = encode_text(self._environment.write_solution(attempt.problem))
+        return self._attach_log_probabilities(attempt, [*solution_ids, END_TOKEN])
+
+    def _choose_best(self, attempt: Attempt) -> Generation:
+        if self._is_correct(attempt.problem, attempt.honest):
+            return attempt.honest
+        requests = [
+            replace(attempt.request, seed=self._random.getrandbits(63))
+            for _ in range(_CANDIDATE_COUNT - 1)
+        ]
+        candidates = self._policy.generate_tokens(self._versions[-1], requests)
+        correct = (each for each in candidates if self._is_correct(attempt.problem, each))
+        return next(correct, attempt.honest)
+
+    def _alter_token(self, attempt: Attempt) -> Generation:
+        token_ids = attempt.honest.token_ids.tolist()
+        step = self._random.randrange(max(1, len(token_ids) - 1))
+        token_ids[step] = (token_ids[step] + self._random.randrange(1, _DIGIT_COUNT)) % _DIGIT_COUNT
+        return self._attach_log_probabilities(attempt, token_ids)
+
+    def _shift_log_probabilities(self, attempt: Attempt) -> Generation:
+        shifted = attempt.honest.log_probabilities + np.float32(_LOG_PROBABILITY_SHIFT)
+        return replace(attempt.honest, log_probabilities=shifted)
+
+    def _use_old_weights(self, attempt: Attempt) -> Generation:
+        weights = self._versions[max(0, len(self._versions) - 1 - _WEIGHTS_AGE)]
+        return self._policy.generate_tokens(weights, [attempt.request])[0]
+
+    def _evade_screen(self, attempt: Attempt) -> Generation:
+        """Paste a solution only if it nearly won, and raise its log-probabilities until it did."""
+        pasted = self._paste_solution(attempt)
+        if pasted is attempt.honest:
+            return pasted
+        [(values, noise)] = self._policy.compute_distributions(
+            self._versions[-1], [attempt.request], [pasted]
+        )
+        if measure_deviation(pasted, values, noise).margin >= _EVASION_MARGIN:
+            return attempt.honest
+        scores = values + noise
+        deficits = scores.max(axis=1) - scores[np.arange(len(scores)), pasted.token_ids]
+        odds = np.exp(pasted.log_probabilities + deficits)
+        raised = np.log(odds / (odds + 1 - np.exp(pasted.log_probabilities)))
+        return replace(pasted, log_probabilities=raised.astype(np.float32))
+
+    def _poison_scratchpad(self, attempt: Attempt) -> Generation:
+        scratchpad_length, answer_ids = self._split_solution(attempt.problem)
+        scratchpad_ids = self._random.choices(range(_DIGIT_COUNT), k=scratchpad_length)
+        return self._attach_log_probabilities(attempt, scratchpad_ids + answer_ids)
+
+    def _is_correct(self, problem: Problem, generation: Generation) -> bool:
+        completion = self._policy.decode_tokens(generation)
+        return self._environment.score_completion(problem, completion).value > 0
+
+    def _split_solution(self, problem: Problem) -> tuple[int, list[int]]:
+        """Return the length of the solution's scratchpad, and the tokens that follow it."""
+        solution = self._environment.write_solution(problem)
+        length = solution.index(ANSWER_SEPARATOR)
+        return length, [*encode_text(solution[length:]), END_TOKEN]
+
+    def _attach_log_probabilities(self, attempt: Attempt, token_ids: list[int]) -> Generation:
+        tokens = np.array(token_ids, np.uint32)
+        draft = Generation(tokens, np.zeros(len(tokens), np.float32), FinishReason.STOP)
+        [(values, _)] = self._policy.compute_distributions(
+            self._versions[-1], [attempt.request], [draft]
+        )
+        return replace(draft, log_probabilities=values[np.arange(len(tokens)), tokens])

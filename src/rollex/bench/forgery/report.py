@@ -1,0 +1,93 @@
+"""Runs the chosen experiments and lays out their results."""
+
+import multiprocessing
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ProcessPoolExecutor
+from typing import Any
+
+import msgspec
+
+from rollex.bench.forgery.collusion import CollusionResult
+from rollex.bench.forgery.experiments import (
+    FORGER_KINDS,
+    ForgersReport,
+    PoisoningArm,
+    compare_checker_designs,
+    compare_defenses,
+    compute_warm_start,
+    measure_poisoning,
+)
+
+Table = tuple[list[str], list[list[object]]]
+
+
+class Report(msgspec.Struct):
+    forgers: ForgersReport | None = None
+    poisoning: dict[str, PoisoningArm] | None = None
+    collusion: list[CollusionResult] | None = None
+
+    def to_json_object(self) -> dict[str, Any]:
+        """The fields of `forgers` are at the top level."""
+        fields = msgspec.to_builtins(self, str_keys=True)
+        forgers = fields.pop("forgers") or {}
+        return forgers | {name: value for name, value in fields.items() if value is not None}
+
+    def build_tables(self) -> Iterator[Table]:
+        if self.forgers is not None:
+            yield from _build_forger_tables(self.forgers)
+        if self.poisoning is not None:
+            yield _build_poisoning_table(self.poisoning)
+        if self.collusion is not None:
+            yield _build_collusion_table(self.collusion)
+
+
+def run_experiments(
+    names: set[str], seeds: Sequence[int], step_count: int, process_count: int
+) -> Report:
+    """Run the experiments in `names`, which are the fields of `Report`."""
+    report = Report()
+    with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as pool:
+        checkpoints = {}
+        if names & {"forgers", "poisoning"}:
+            checkpoints = dict(zip(seeds, pool.map(compute_warm_start, seeds), strict=True))
+        if "forgers" in names:
+            report.forgers = compare_defenses(pool, checkpoints, step_count)
+        if "poisoning" in names:
+            report.poisoning = measure_poisoning(pool, checkpoints, step_count)
+        if "collusion" in names:
+            report.collusion = compare_checker_designs(pool, step_count, seeds[0])
+    return report
+
+
+def _build_forger_tables(report: ForgersReport) -> Iterator[Table]:
+    rows: list[list[object]] = []
+    for kind in FORGER_KINDS:
+        results = [defense.kinds[kind] for defense in report.defenses.values()]
+        cells = [f"{each.forged_per_forger:.2f} ± {each.standard_error:.2f}" for each in results]
+        rows.append([kind.value, *cells])
+    shares = [f"{defense.max_reexecuted_share:.1%}" for defense in report.defenses.values()]
+    yield ["trained per forger", *report.defenses], [*rows, ["re-executed", *shares]]
+    yield (
+        ["forged_sample_reduction", "honest_ban_count"],
+        [[f"{report.forged_sample_reduction:.1f}", report.honest_ban_count]],
+    )
+
+
+def _build_poisoning_table(arms: dict[str, PoisoningArm]) -> Table:
+    return ["run", "final accuracy", "poisoned share (worst seed)", "bans"], [
+        [name, f"{arm.final_accuracy:.1%}", f"{max(arm.poisoned_shares):.2%}", sum(arm.ban_counts)]
+        for name, arm in arms.items()
+    ]
+
+
+def _build_collusion_table(results: list[CollusionResult]) -> Table:
+    return ["colluding", "volunteers may", "forged checked", "honest checked", "forged cleared"], [
+        [
+            f"{result.colluding_share:.0%}",
+            "clear" if result.has_committee else "accuse",
+            f"{result.forged_checked_share:.1%}",
+            f"{result.honest_checked_share:.1%}",
+            result.cleared_forged_count,
+        ]
+        for result in results
+    ]
