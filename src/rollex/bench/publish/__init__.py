@@ -1,0 +1,1 @@
+"""`rollex bench publish`: a full-size model is published and its learner restarted, under load."""

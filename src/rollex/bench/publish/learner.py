@@ -1,0 +1,92 @@
+"""A learner that changes a full-size model at random, and checkpoints it outside the ledger.
+
+Usage: python -m rollex.bench.publish.learner CONFIG_FILE OPTIONS_JSON. It appends one JSON line
+per version to `steps.jsonl` in its directory.
+"""
+
+import asyncio
+import sys
+import time
+from pathlib import Path
+
+import msgspec
+
+from rollex.bench.delta import ModelFile
+from rollex.cluster.clients import open_clients
+from rollex.cluster.config import load_config
+from rollex.cluster.runtime import run_event_loop, run_until_signal
+from rollex.learner.batches import ExternalCheckpoint, TrainerState
+from rollex.learner.client import LearnerClient
+from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
+from rollex.weights.download import map_file
+from rollex.weights.parallel import compute_weights_hash
+
+STEPS_FILE_NAME = "steps.jsonl"
+# Four times the default rate, so that a short run includes snapshots.
+SNAPSHOT_EVERY_VERSIONS = 4
+_CLAIM_INTERVAL_S = 0.5
+
+
+class LearnerOptions(msgspec.Struct, frozen=True):
+    directory: str
+    model_mb: float
+    changed_share: float
+    step_interval_s: float
+
+
+class StepRecord(msgspec.Struct, frozen=True):
+    version: int
+    sample_count: int
+    publish_s: float
+
+
+async def run_learner(config_path: Path, options: LearnerOptions) -> None:
+    model = ModelFile(round(options.model_mb * 1e6), options.changed_share)
+    directory = Path(options.directory)
+
+    def get_path(version: int) -> Path:
+        return directory / f"{version}.safetensors"
+
+    def create_state(version: int) -> TrainerState:
+        path = get_path(version)
+        model.write_version(version, path, get_path(version - 1) if version else None)
+        get_path(version - 2).unlink(missing_ok=True)
+        digest = compute_weights_hash(map_file(path))
+        return TrainerState(path, ExternalCheckpoint(path.as_uri(), digest))
+
+    config = load_config(config_path)
+    async with open_clients(config) as clients:
+        client = LearnerClient(
+            config.run,
+            clients.ledger,
+            clients.blobs,
+            snapshot_every_versions=SNAPSHOT_EVERY_VERSIONS,
+        )
+        await client.open_session(lambda: create_state(0))
+        await client.confirm_weights(get_path(client.step))
+        step_end = time.monotonic()
+        while True:
+            step_end += options.step_interval_s
+            state, sample_count = await asyncio.gather(
+                asyncio.to_thread(create_state, client.step + 1), _consume_samples(client, step_end)
+            )
+            started_at = time.monotonic()
+            version = await client.publish_version(state)
+            record = StepRecord(version, sample_count, round(time.monotonic() - started_at, 2))
+            with (directory / STEPS_FILE_NAME).open("ab") as file:
+                file.write(msgspec.json.encode(record) + b"\n")
+
+
+async def _consume_samples(client: LearnerClient, step_end: float) -> int:
+    sample_count = sum([len(batch.samples) async for batch in client.read_sealed_batches()])
+    while time.monotonic() < step_end:
+        claim = await client.claim_samples(MAX_SAMPLES_PER_COMMAND)
+        if claim.samples or claim.unreadable_sample_ids:
+            sample_count += len((await client.seal_batch(claim)).samples)
+        await asyncio.sleep(min(_CLAIM_INTERVAL_S, step_end - time.monotonic()))
+    return sample_count
+
+
+if __name__ == "__main__":
+    learner_options = msgspec.json.decode(sys.argv[2], type=LearnerOptions)
+    run_event_loop(run_until_signal(run_learner(Path(sys.argv[1]), learner_options)))
