@@ -10,7 +10,7 @@ def run_relay(
     upstream_urls: Annotated[
         list[str], typer.Option("--upstream", help="URL of a gateway or relay. Can be repeated.")
     ],
-    listen_address: Annotated[str, typer.Option("--listen", help="HOST:PORT.")] = "127.0.0.1:7480",
+    listen_address: Annotated[str, typer.Option("--listen", help="HOST:PORT.")] = "127.0.0.1:7490",
     cache_mb: Annotated[int, typer.Option(min=1, help="Memory for cached chunks.")] = 4096,
     egress_mbit_s: Annotated[
         float | None, typer.Option(min=0.001, help="Cap on the rate at which it sends.")

@@ -52,7 +52,7 @@ FAILED_STREAMS = Counter("rollex_weight_failed_streams", "Streams whose source h
 DELIVERY_SECONDS = Histogram(
     "rollex_weight_delivery_seconds",
     "Time from a version's announcement until a worker holds it",
-    buckets=(0.1, 0.25, 0.5, 1, 2, 4, 6, 8, 10, 15, 20, 30, 60),
+    buckets=(0.1, 0.25, 0.5, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 15, 20, 30, 60),
 )
 
 

@@ -69,7 +69,7 @@ def build_command(kind: str, port: int, upstream_url: str, directory: Path) -> l
         return [sys.executable, "-m", "rollex", "relay", *flags]
     nginx = shutil.which("nginx") or pytest.skip("nginx is not installed")
     site = NGINX_CONFIG.read_text()
-    site = site.replace("listen 7480", f"listen {LOOPBACK}:{port}")
+    site = site.replace("listen 7490", f"listen {LOOPBACK}:{port}")
     site = site.replace("https://gateway.example.org:7443", upstream_url)
     site = site.replace("/var/cache/nginx/rollex", f"{directory}/cache")
     paths = "".join(
