@@ -132,6 +132,13 @@ def decode_history_file(data: bytes) -> tuple[Header, list[Record]]:
     return header, records
 
 
+def replace_clock_offset(data: bytes, clock_offset_s: float, clock_error_s: float) -> bytes:
+    """Return the history file `data` with another host's clock as its reference."""
+    header = msgspec.msgpack.encode(Header(HISTORY_FORMAT, clock_offset_s, clock_error_s))
+    previous_size = len(next(_split_frames(data), b""))
+    return _SIZE.pack(len(header)) + header + data[_SIZE.size + previous_size :]
+
+
 def _split_frames(data: bytes) -> Iterator[memoryview]:
     view, offset = memoryview(data), 0
     while offset + _SIZE.size <= len(data):

@@ -1,0 +1,79 @@
+"""Promise 3: versions never go back, and a learner's restart neither replays nor loses."""
+
+from pathlib import Path
+
+import pytest
+
+from rollex.bench.faults.actions import LEARNER, ReplaceLearner
+from rollex.bench.history.records import Replay, Restore, Seal
+from rollex.bench.workload.faults import Trigger
+from rollex.cluster.exit_codes import ExitCode
+from tests.support.scenario import build_fault, open_loaded_scenario
+from tests.support.waiting import wait_until
+
+CADENCES = pytest.mark.parametrize(
+    ("checkpoint_every_steps", "claim_mode"),
+    [(1, "per_step"), (5, "per_step"), (1, "streaming"), (5, "streaming")],
+)
+
+
+def build_overrides(checkpoint_every_steps: int, claim_mode: str) -> dict[str, object]:
+    return {
+        "learner.checkpoint_every_steps": checkpoint_every_steps,
+        "learner.claim_mode": claim_mode,
+        "learner.step_interval_s": 0.2,
+    }
+
+
+@CADENCES
+async def test_learner_is_killed_at_each_point_of_a_step(
+    tmp_path: Path, checkpoint_every_steps: int, claim_mode: str
+) -> None:
+    overrides = build_overrides(checkpoint_every_steps, claim_mode)
+    async with open_loaded_scenario(tmp_path, **overrides) as scenario:
+        for trigger in (*Trigger, None):
+            async with scenario.apply_fault(build_fault("kill", "learner", trigger=trigger)):
+                pass
+            await scenario.wait_for_versions(2)
+        coverage = await scenario.check_promises()
+        history = scenario.read_history()
+        assert coverage.learner_count == len(Trigger) + 2
+        assert any(seal.is_recovered for seal in history.get_records(Seal))
+        assert [replay.version for replay in history.get_records(Replay)] == [
+            coverage.final_version
+        ]
+        restored_versions = [restore.version for restore in history.get_records(Restore)]
+        assert all(version % checkpoint_every_steps == 0 for version in restored_versions)
+
+
+@CADENCES
+async def test_paused_learner_is_replaced_and_fenced(
+    tmp_path: Path, checkpoint_every_steps: int, claim_mode: str
+) -> None:
+    overrides = build_overrides(checkpoint_every_steps, claim_mode)
+    async with open_loaded_scenario(tmp_path, **overrides) as scenario:
+        host = scenario.system.local_host
+        for trigger in (Trigger.AFTER_BATCH_READ, Trigger.AFTER_CHECKPOINT):
+            [pid] = host.get_node_pids()[LEARNER]
+            [replaced] = (process for process in host.list_processes() if process.pid == pid)
+            async with scenario.apply_fault(build_fault("pause", "learner", trigger=trigger)):
+                await scenario.perform_actions(ReplaceLearner(LEARNER))
+                await scenario.wait_for_versions(2)
+            await wait_until(lambda process=replaced: process.is_finished)
+            assert replaced.exit_code == ExitCode.REFUSED
+        await scenario.wait_for_versions()
+        assert (await scenario.check_promises()).learner_count == 3
+
+
+async def test_versions_do_not_go_back_when_everything_restarts(tmp_path: Path) -> None:
+    faults = [build_fault("kill", target) for target in ("learner", "gateway:all", "ledger:all")]
+    async with open_loaded_scenario(tmp_path, **build_overrides(5, "per_step")) as scenario:
+        await scenario.wait_for_versions(2)
+        async with (
+            scenario.apply_fault(faults[0]),
+            scenario.apply_fault(faults[1]),
+            scenario.apply_fault(faults[2]),
+        ):
+            pass
+        await scenario.wait_for_versions(3)
+        assert (await scenario.check_promises()).learner_count == 2
