@@ -242,3 +242,8 @@ def test_coverage_counts_unread_and_forged_samples() -> None:
     assert (coverage.acknowledged_count, coverage.unread_count) == (5, 1)
     assert (coverage.trained_count, coverage.trained_forged_count) == (2, 1)
     assert (coverage.caught_worker_count, coverage.final_version) == (1, 2)
+
+
+def test_failover_ignores_a_reveal_from_before_the_kill() -> None:
+    records = add_records(build_records(), Fault(32, 40, "kill", "ledger:leader", [0]))
+    assert measure_coverage(HistoryIndex(History(records.values()))).failover_times_s == [21]

@@ -1,5 +1,7 @@
 """How much a history put to the test: a run that does nothing violates no predicate."""
 
+import math
+
 from msgspec import Struct
 
 from rollex.bench.checker.bans import find_catches
@@ -22,6 +24,8 @@ class Coverage(Struct):
     learner_count: int
     fault_count: int
     quorum_outage_count: int
+    # For each kill of the leader, the time until a reveal that was sent after it is acknowledged.
+    failover_times_s: list[float]
 
 
 def measure_coverage(index: HistoryIndex) -> Coverage:
@@ -50,4 +54,20 @@ def measure_coverage(index: HistoryIndex) -> Coverage:
         learner_count=len(history.get_records(Restore)),
         fault_count=len(history.get_records(Fault)),
         quorum_outage_count=len(index.outages),
+        failover_times_s=_measure_failovers(index),
     )
+
+
+def _measure_failovers(index: HistoryIndex) -> list[float]:
+    times_s = []
+    for fault in index.history.get_records(Fault):
+        if (fault.kind, fault.target) == ("kill", "ledger:leader") and not fault.safety_only:
+            later_acknowledgements = (
+                call.returned_at
+                for call in index.acknowledgements.values()
+                if call.invoked_at > fault.invoked_at + fault.injection_s
+            )
+            times_s.append(
+                round(min(later_acknowledgements, default=math.inf) - fault.invoked_at, 3)
+            )
+    return times_s
