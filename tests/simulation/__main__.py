@@ -1,6 +1,8 @@
 """Runs many seeds on all cores: `python -m tests.simulation --seeds 1000`."""
 
 import argparse
+import contextlib
+import functools
 import multiprocessing
 import os
 import sys
@@ -8,14 +10,16 @@ import time
 import traceback
 from collections import Counter
 
+from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.simulation import run_seed
 
 _SEEDS_PER_TASK = 10
 
 
-def _try_seed(seed: int) -> tuple[int, Counter[str] | str]:
+def _try_seed(bug_name: str | None, seed: int) -> tuple[int, Counter[str] | str]:
     try:
-        return seed, run_seed(seed)
+        with PLANTED_BUGS[bug_name].plant() if bug_name else contextlib.nullcontext():
+            return seed, run_seed(seed)
     except Exception:
         return seed, traceback.format_exc(limit=-4)
 
@@ -25,6 +29,7 @@ def _parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seeds", type=int, default=1000, help="number of seeds")
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--processes", type=int, default=os.cpu_count())
+    parser.add_argument("--planted-bug", choices=PLANTED_BUGS, help="seeds should then fail")
     return parser.parse_args()
 
 
@@ -34,8 +39,9 @@ def main() -> int:
     event_counts: Counter[str] = Counter()
     seed_counts: Counter[str] = Counter()
     failure_count, started_at = 0, time.monotonic()
+    try_seed = functools.partial(_try_seed, arguments.planted_bug)
     with multiprocessing.Pool(arguments.processes) as pool:
-        for seed, result in pool.imap_unordered(_try_seed, seeds, _SEEDS_PER_TASK):
+        for seed, result in pool.imap_unordered(try_seed, seeds, _SEEDS_PER_TASK):
             if isinstance(result, str):
                 failure_count += 1
                 command = f"python -m tests.simulation --first-seed {seed} --seeds 1"

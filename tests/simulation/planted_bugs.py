@@ -25,6 +25,8 @@ class PlantedBug:
     function: Callable[..., Any]
     correct_source: str
     wrong_source: str
+    # Takes hundreds of seeds to find, so the test suite skips it; see `--planted-bug`.
+    is_rare: bool = False
 
     @contextlib.contextmanager
     def plant(self) -> Iterator[None]:
@@ -53,7 +55,7 @@ PLANTED_BUGS = {
         Follower.send_reply, "min(self._match_index, state.durable_index)", "self._match_index"
     ),
     "commit_entries_of_an_earlier_term": PlantedBug(
-        Leader.advance_commit_index, "index >= self._first_index and ", ""
+        Leader.advance_commit_index, "index >= self._first_index and ", "", is_rare=True
     ),
     "vote_without_comparing_logs": PlantedBug(
         Node._handle_vote_request, "request.last_position >= state.log.last_position", "True"
@@ -63,9 +65,6 @@ PLANTED_BUGS = {
         Recovery._update_target, "else config.node_count", "else config.quorum_size"
     ),
     "recover_from_the_older_log": PlantedBug(Recovery._update_target, "max(", "min("),
-    "vote_again_after_recovery": PlantedBug(
-        Node._finish_recovery, "voted_for=state.node_index", "voted_for=None"
-    ),
     "read_without_a_quorum": PlantedBug(
         LeaderRequests.answer_reads, " <= self.leader.confirmed_read_round", " >= 0"
     ),

@@ -1,0 +1,220 @@
+"""Three replicas and their stores in this process, on real sockets and files."""
+
+import asyncio
+import contextlib
+import os
+import shutil
+
+import pytest
+
+from rollex.cluster.ports import PortReservations
+from rollex.ledger.client import LedgerClient
+from rollex.ledger.replica import ReplicaOptions, run_replica
+from rollex.ledger.replica_protocol import REQUEST_HEADER, Method
+from rollex.ledger.store import StoreOptions, run_store
+from rollex.protocol.commands import CreateInvite, RevokeInvite, Tick
+from rollex.protocol.errors import Reason, RefusedError, UnavailableError
+from rollex.protocol.queries import GetRun, ListInvites
+from rollex.transport.client import RpcClient
+from rollex.transport.security import Security
+from tests.support.stores import NODE_INDEXES, SECURITY, FaultyDisk
+from tests.support.waiting import wait_until
+
+TIMEOUT_S = 60
+
+
+class Ledger:
+    def __init__(self, root):
+        self.ports = PortReservations()
+        addresses = [f"127.0.0.1:{self.ports.reserve_port()}" for _ in range(6)]
+        self.addresses, self._store_addresses = addresses[:3], addresses[3:]
+        self.options = [
+            ReplicaOptions(
+                index, root / str(index), root / "markers", address, self.addresses, SECURITY, 5000
+            )
+            for index, address in enumerate(self.addresses)
+        ]
+        self.disks = [FaultyDisk() for _ in NODE_INDEXES]
+        self.client = LedgerClient(self.addresses, SECURITY)
+        self.labels = set()
+        self.leader_task_indexes = set()
+        self.tasks = {}
+
+    def start(self, *indexes):
+        for index in indexes:
+            options = self.options[index]
+            replica = run_replica(options, self.disks[index], lambda i=index: self._lead(i))
+            store_options = StoreOptions(
+                index,
+                options.directory.with_suffix(".store"),
+                self._store_addresses[index],
+                self._store_addresses,
+                self.addresses,
+                SECURITY,
+            )
+            self.tasks[index] = list(map(asyncio.create_task, [replica, run_store(store_options)]))
+
+    async def stop(self, *indexes):
+        tasks = [task for index in indexes for task in self.tasks.pop(index)]
+        for task in tasks:
+            task.cancel()
+        for task in tasks:
+            with contextlib.suppress(asyncio.CancelledError):
+                await task
+
+    async def _lead(self, index):
+        self.leader_task_indexes.add(index)
+        try:
+            await asyncio.Future()
+        finally:
+            self.leader_task_indexes.remove(index)
+
+    async def write_invites(self, count):
+        labels = [os.urandom(16).hex() for _ in range(count)]
+        commands = [CreateInvite(label.encode(), label) for label in labels]
+        await asyncio.gather(*(self.client.submit(c, timeout_s=TIMEOUT_S) for c in commands))
+        self.labels.update(labels)
+
+    async def check_invites(self):
+        invites = await self.client.query(ListInvites(), timeout_s=TIMEOUT_S)
+        assert {invite.label for invite in invites} >= self.labels
+
+    async def wait_for_status(self, index, condition):
+        async with asyncio.timeout(TIMEOUT_S):
+            while True:
+                status = (await self.client.get_node_statuses())[index]
+                if status is not None and condition(status):
+                    return status
+                await asyncio.sleep(0.02)
+
+    async def list_nodes(self):
+        """Wait until all have rejoined. Return the leader's index, and then the others."""
+        for index in NODE_INDEXES:
+            status = await self.wait_for_status(index, lambda s: s.waiting_reason is None)
+        return sorted(NODE_INDEXES, key=lambda index: index != status.leader_index)
+
+
+@pytest.fixture
+async def ledger(tmp_path):
+    ledger = Ledger(tmp_path)
+    ledger.start(*NODE_INDEXES)
+    yield ledger
+    await ledger.client.close()
+    await ledger.stop(*list(ledger.tasks))
+    ledger.ports.close()
+
+
+async def test_client_and_leader_task_follow_the_new_leader(ledger):
+    await ledger.write_invites(10)
+    a, b, c = await ledger.list_nodes()
+    await wait_until(lambda: ledger.leader_task_indexes == {a})
+    await ledger.stop(a)
+    await ledger.write_invites(10)
+    await ledger.check_invites()
+    await wait_until(lambda: ledger.leader_task_indexes in ({b}, {c}))
+
+
+@pytest.mark.parametrize("is_empty", [False, True])
+async def test_lost_disk_loses_nothing_while_the_other_copy_is_away(ledger, tmp_path, is_empty):
+    await ledger.write_invites(50)
+    a, b, c = await ledger.list_nodes()
+    directory = ledger.options[b].directory
+    await ledger.stop(b)
+    shutil.copytree(directory, tmp_path / "old")
+    ledger.start(b)
+    await ledger.stop(c)
+    await ledger.write_invites(100)
+    await ledger.stop(a, b)
+    shutil.rmtree(directory)
+    if not is_empty:
+        shutil.move(tmp_path / "old", directory)
+
+    ledger.start(b, c)
+    await ledger.wait_for_status(b, lambda s: f"from node {a};" in (s.waiting_reason or ""))
+    with pytest.raises(UnavailableError, match="its disk may be old"):
+        await ledger.client.query(ListInvites(), timeout_s=2)
+    ledger.start(a)
+    await ledger.list_nodes()
+    await ledger.check_invites()
+
+
+async def test_two_nodes_resume_with_markers_or_once_trusted(ledger):
+    a, b, c = await ledger.list_nodes()
+    await ledger.stop(c)
+    await ledger.write_invites(100)
+    await ledger.stop(a, b)
+    ledger.start(b, c)
+    await ledger.check_invites()
+
+    await ledger.stop(b, c)
+    shutil.rmtree(ledger.options[b].marker_directory)
+    ledger.start(b, c)
+    for index in (b, c):
+        await ledger.wait_for_status(index, lambda status: status.role == "recovering")
+    await ledger.client.trust_disks()
+    await ledger.check_invites()
+
+
+async def test_replacement_gets_a_snapshot_even_if_the_leaders_file_is_corrupt(ledger):
+    await ledger.write_invites(200)
+    for index in NODE_INDEXES:
+        await ledger.wait_for_status(index, lambda status: status.snapshot_index > 0)
+    # After a restart, no entries before the snapshot are in memory.
+    await ledger.stop(*NODE_INDEXES)
+    ledger.start(*NODE_INDEXES)
+    a, b, c = await ledger.list_nodes()
+    await ledger.stop(c)
+    shutil.rmtree(ledger.options[c].directory)
+    for index in (a, b):
+        for path in ledger.options[index].directory.glob("snapshot-*.bin"):
+            path.write_bytes(b"corrupt")
+
+    ledger.start(c)
+    await ledger.wait_for_status(c, lambda s: s.role == "follower" and s.snapshot_index > 0)
+    await ledger.stop(a)
+    await ledger.check_invites()
+
+
+@pytest.mark.parametrize("operation", ["write", "sync"])
+async def test_failing_disks_acknowledge_nothing_and_rejoin(ledger, operation):
+    a, b, c = await ledger.list_nodes()
+    ledger.disks[a].failing_operation = operation
+    await ledger.write_invites(5)
+    status = await ledger.wait_for_status(a, lambda status: status.role != "leader")
+    assert "cannot write to its disk" in status.waiting_reason
+
+    ledger.disks[b].failing_operation = operation
+    with pytest.raises(UnavailableError):
+        await ledger.client.submit(Tick(), timeout_s=1)
+    ledger.disks[a].failing_operation = ledger.disks[b].failing_operation = None
+    await ledger.stop(c)
+    await ledger.write_invites(5)
+    await ledger.check_invites()
+
+
+async def test_long_poll_that_stays_unready_runs_at_its_deadline(ledger):
+    assert await ledger.client.query(GetRun(), wait_s=1.2, timeout_s=TIMEOUT_S) is None
+
+
+async def test_refusals_reach_the_client_and_malformed_requests_stay_out_of_the_log(ledger):
+    with pytest.raises(RefusedError) as refusal:
+        await ledger.client.submit(RevokeInvite(bytes(32)), timeout_s=TIMEOUT_S)
+    assert refusal.value.reason is Reason.NOT_FOUND
+
+    a, *_ = await ledger.list_nodes()
+    with contextlib.closing(RpcClient(ledger.addresses[a], SECURITY)) as client:
+        for method in (Method.SUBMIT, Method.QUERY, Method.PEER_MESSAGE):
+            for body in (b"", REQUEST_HEADER.pack(0, True) + b"\xc1"):
+                with pytest.raises(RefusedError) as refusal:
+                    await client.call(method, body)
+                assert refusal.value.reason is Reason.MALFORMED
+    await ledger.write_invites(1)
+
+
+async def test_wrong_secret_is_refused_instead_of_retried(ledger):
+    await ledger.list_nodes()
+    client = LedgerClient(ledger.addresses, Security(SECURITY.cluster_id, b"wrong"))
+    with pytest.raises(RefusedError) as refusal:
+        await client.submit(Tick(), timeout_s=TIMEOUT_S)
+    await client.close()
+    assert refusal.value.reason is Reason.UNAUTHENTICATED

@@ -1,0 +1,55 @@
+"""The fixed quick set of seeds, and proof that the simulator finds bugs."""
+
+from collections import Counter
+
+import pytest
+
+from tests.simulation.planted_bugs import PLANTED_BUGS
+from tests.simulation.simulation import run_seed
+from tests.simulation.world import ViolationError
+
+QUICK_SEED_COUNT = 100
+MAX_SEARCHED_SEED_COUNT = 1000
+RARE_PATHS = {
+    "ban between claim and seal",
+    "batch replayed after a restart",
+    "blob collected",
+    "blob repaired",
+    "crash during recovery",
+    "disk trusted",
+    "election by transfer",
+    "entries fetched",
+    "page archived",
+    "recovery ended after blob repair",
+    "recovery ended without the store",
+    "refused: fenced",
+    "refused: invalid_receipt",
+    "refused: stale",
+    "seal repeated",
+    "snapshot chunk fetched",
+    "snapshot installed",
+    "start from a snapshot",
+    "write retried on a full disk",
+}
+
+
+def test_quick_seeds_pass_and_reach_the_rare_paths():
+    counts = Counter()
+    for seed in range(QUICK_SEED_COUNT):
+        try:
+            counts += run_seed(seed)
+        except Exception as error:
+            error.add_note(f"seed {seed}")
+            raise
+    assert RARE_PATHS - set(counts) == set()
+
+
+def test_seed_determines_the_run():
+    assert run_seed(1) == run_seed(1) != run_seed(2)
+
+
+@pytest.mark.parametrize("name", [name for name, bug in PLANTED_BUGS.items() if not bug.is_rare])
+def test_planted_bug_is_found(name):
+    with PLANTED_BUGS[name].plant(), pytest.raises(ViolationError):
+        for seed in range(MAX_SEARCHED_SEED_COUNT):
+            run_seed(seed)

@@ -1,0 +1,192 @@
+"""The write-ahead log, snapshot files and marker, on real files."""
+
+import contextlib
+import errno
+import shutil
+import tempfile
+from pathlib import Path
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from rollex.consensus.durability import Record, Write
+from rollex.consensus.log import Entry, Snapshot
+from rollex.protocol.errors import CorruptDataError, RollexError
+from rollex.storage import write_ahead_log
+from rollex.storage.disk import Disk
+from rollex.storage.replica_storage import ReplicaStorage
+from rollex.storage.snapshot_files import CHUNK_BYTES, SnapshotFiles
+
+
+class ForgetfulDisk(Disk):
+    """Records which byte ranges are durable. A failed fsync forgets the dirty ones, like Linux."""
+
+    def __init__(self):
+        self.is_failing = False
+        self.synced_ranges = []
+        self._dirty_ranges = []
+
+    def write_at(self, descriptor, data, offset):
+        super().write_at(descriptor, data, offset)
+        self._dirty_ranges.append((offset, offset + len(data)))
+
+    def sync_file(self, descriptor):
+        dirty_ranges, self._dirty_ranges = self._dirty_ranges, []
+        if self.is_failing:
+            raise OSError(errno.EIO, "Input/output error")
+        self.synced_ranges += dirty_ranges
+
+
+def open_storage(root, disk=None, cluster_id=b"cluster"):
+    storage = ReplicaStorage(root / "data", root / "marker", cluster_id, disk or ForgetfulDisk())
+    return contextlib.closing(storage)
+
+
+def load_state(root):
+    with open_storage(root) as storage:
+        return storage.load_state()[0]
+
+
+def create_entries(term, count):
+    return [Entry(term, index, b"command %d" % index) for index in range(count)]
+
+
+def create_write(first_index, entries, snapshot=None, chunks=None, is_disk_current=True):
+    return Write(
+        Record(9, 1, snapshot or Snapshot(), first_index, entries), chunks, is_disk_current
+    )
+
+
+def perform_writes(root, *writes):
+    with open_storage(root) as storage:
+        storage.load_state()
+        for write in writes:
+            storage.delete_files(storage.perform_write(write))
+
+
+def test_new_directory_is_not_current(tmp_path):
+    state = load_state(tmp_path)
+    assert (state.term, state.entries, state.is_current) == (0, [], False)
+
+
+def test_later_records_replace_entries_across_restarts(tmp_path):
+    perform_writes(tmp_path, create_write(1, create_entries(1, 5)))
+    perform_writes(tmp_path, create_write(4, create_entries(2, 1)))
+    state = load_state(tmp_path)
+    assert state.entries == create_entries(1, 3) + create_entries(2, 1)
+    assert (state.term, state.voted_for, state.is_current) == (9, 1, True)
+
+
+def test_old_copy_is_not_current_even_after_it_has_grown(tmp_path):
+    perform_writes(tmp_path, create_write(1, create_entries(1, 1)))
+    shutil.copytree(tmp_path / "data", tmp_path / "copy")
+    perform_writes(tmp_path, create_write(2, create_entries(1, 1)))
+    shutil.rmtree(tmp_path / "data")
+    shutil.move(tmp_path / "copy", tmp_path / "data")
+
+    perform_writes(tmp_path, *[create_write(2, create_entries(1, 1), is_disk_current=False)] * 5)
+    assert not (tmp_path / "marker").exists()
+    assert not load_state(tmp_path).is_current
+
+
+@pytest.mark.parametrize("synced_count", [0, 2])
+def test_record_whose_fsync_failed_is_written_again_by_the_next_process(tmp_path, synced_count):
+    disk = ForgetfulDisk()
+    with open_storage(tmp_path, disk) as storage:
+        storage.load_state()
+        for index in range(synced_count):
+            storage.perform_write(create_write(index + 1, create_entries(1, 1)))
+        disk.is_failing = True
+        with pytest.raises(OSError, match="Input/output"):
+            storage.perform_write(create_write(synced_count + 1, create_entries(1, 1)))
+    (segment,) = (tmp_path / "data").iterdir()
+    content = segment.read_bytes()
+    synced_bytes = disk.synced_ranges[-1][1] if synced_count else 0
+
+    disk = ForgetfulDisk()
+    with open_storage(tmp_path, disk) as storage:
+        assert len(storage.load_state()[0].entries) == synced_count + 1
+        storage.perform_write(create_write(synced_count + 2, []))
+    assert disk.synced_ranges[0] == (synced_bytes, len(content))
+    assert segment.read_bytes() == content
+
+
+def test_failed_write_leaves_the_marker_and_succeeds_when_repeated(tmp_path):
+    disk, write = ForgetfulDisk(), create_write(2, create_entries(2, 1))
+    with open_storage(tmp_path, disk) as storage:
+        storage.load_state()
+        storage.perform_write(create_write(1, create_entries(1, 1)))
+        marker = (tmp_path / "marker").read_bytes()
+        disk.is_failing = True
+        with pytest.raises(OSError, match="Input/output"):
+            storage.perform_write(write)
+        assert (tmp_path / "marker").read_bytes() == marker
+        disk.is_failing = False
+        storage.perform_write(write)
+    assert disk.synced_ranges[0][1] == disk.synced_ranges[1][0]
+    assert [entry.term for entry in load_state(tmp_path).entries] == [1, 2]
+
+
+def test_snapshot_frees_older_segments_and_snapshots(tmp_path, monkeypatch):
+    monkeypatch.setattr(write_ahead_log, "SEGMENT_BYTES", 1)
+    writes = [create_write(index, create_entries(1, 1)) for index in range(1, 11)]
+    writes += [create_write(11, [], Snapshot(index, 1, 0, 1), [b"state"]) for index in (4, 8)]
+    perform_writes(tmp_path, *writes)
+    assert len(list((tmp_path / "data").glob("snapshot-*"))) == 1
+    assert len(list((tmp_path / "data").glob("log-*"))) == 4
+    state = load_state(tmp_path)
+    assert (state.snapshot.index, len(state.entries), state.is_current) == (8, 2, True)
+
+
+def test_snapshot_chunks_are_read_singly_and_checked(tmp_path):
+    files, chunks = SnapshotFiles(tmp_path, Disk()), [bytes([1]) * CHUNK_BYTES, b"rest"]
+    snapshot = Snapshot(5, 1, 0, files.write_snapshot(5, chunks))
+    assert files.read_chunks(snapshot) == chunks
+    (path,) = tmp_path.iterdir()
+    path.write_bytes(path.read_bytes()[:-1])
+    assert files.read_chunk(snapshot, 0) == chunks[0]
+    with pytest.raises(CorruptDataError, match="chunk 1"):
+        files.read_chunk(snapshot, 1)
+
+
+def test_directory_of_another_cluster_or_process_is_refused(tmp_path):
+    perform_writes(tmp_path, create_write(1, []))
+    with open_storage(tmp_path, cluster_id=b"other") as storage:
+        with pytest.raises(RollexError, match="belongs to cluster"):
+            storage.load_state()
+        with pytest.raises(RollexError, match="another replica"):
+            open_storage(tmp_path)
+
+
+def test_marker_inside_the_directory_is_refused(tmp_path):
+    with pytest.raises(RollexError, match="must be outside"):
+        ReplicaStorage(tmp_path, tmp_path / "marker", b"cluster", Disk())
+
+
+@settings(deadline=None, max_examples=150)
+@given(st.data())
+def test_damaged_file_gives_the_whole_state_or_one_that_is_not_current(data):
+    snapshot = Snapshot(2, 1, 0, 1)
+    with tempfile.TemporaryDirectory() as name:
+        root = Path(name)
+        perform_writes(root, create_write(1, create_entries(1, 4)))
+        perform_writes(root, create_write(5, create_entries(1, 2), snapshot, [b"state"]))
+        perform_writes(root, *(create_write(6, create_entries(t, 2), snapshot) for t in (2, 3)))
+        expected = load_state(root)
+
+        path = data.draw(st.sampled_from([*sorted(root.rglob("*.bin")), root / "marker"]))
+        content = path.read_bytes()
+        offset = data.draw(st.integers(0, len(content)))
+        replacement = data.draw(st.binary(max_size=16))
+        skipped_bytes = data.draw(st.sampled_from([0, len(replacement), len(content)]))
+        path.write_bytes(content[:offset] + replacement + content[offset + skipped_bytes :])
+
+        state = load_state(root)
+        assert state == expected or not state.is_current
+        # The directory can be written to again, and then holds what was written.
+        next_index = state.snapshot.index + len(state.entries) + 1
+        perform_writes(root, create_write(next_index, create_entries(4, 1), state.snapshot))
+        repaired = load_state(root)
+        assert repaired.entries == state.entries + create_entries(4, 1)
+        assert repaired.is_current
