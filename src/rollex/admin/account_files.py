@@ -1,11 +1,13 @@
 """Read a CSV or JSONL file with the columns account, machines and reputation."""
 
+import contextlib
 import csv
 import io
 import json
 import re
 import unicodedata
 from collections.abc import Iterator, Mapping
+from decimal import Decimal
 from pathlib import Path
 
 import msgspec
@@ -22,8 +24,9 @@ _COLUMN_ALIASES = {
     "prior_reputation": "reputation",
 }
 _COLUMNS = ("account", "machines", "reputation")
-# Counts are whole numbers, so a separator before exactly three digits can only group thousands.
-_COUNT_PATTERN = re.compile(r"\+?([0-9]+|[1-9][0-9]{0,2}(?:[,.'’_\s][0-9]{3})+)(?:[.,]00?)?")  # noqa: RUF001
+# Counts are whole numbers, so a separator before exactly three digits groups thousands.
+_GROUPED_PATTERN = re.compile(r"([1-9][0-9]{0,2}(?:[,.'\u2019 ][0-9]{3})+)(?:[.,]00?)?")
+_TOTAL_PATTERN = re.compile(r"(grand )?totals?:?|sum", re.IGNORECASE)
 
 _NumberedRecords = Iterator[tuple[int, Mapping[str, object]]]
 
@@ -49,17 +52,17 @@ def read_account_rows(path: Path, encoding: str = "utf-8-sig") -> list[AccountRo
         raise RollexError(f"cannot read {path}: {error}") from error
     except UnicodeError as error:
         raise RollexError(f"{path} is not {encoding} text; pass --encoding ({error})") from error
+    is_jsonl = path.suffix.lower() in (".jsonl", ".json") or text.lstrip().startswith("{")
     try:
-        return parse_account_rows(text)
+        return _parse_rows(_read_jsonl(text) if is_jsonl else _read_csv(text))
     except _RowError as error:
         raise RollexError(f"{path}:{error}") from error
 
 
-def parse_account_rows(text: str) -> list[AccountRow]:
-    is_jsonl = text.lstrip().startswith("{")
+def _parse_rows(records: _NumberedRecords) -> list[AccountRow]:
     line_numbers: dict[str, int] = {}
     rows = []
-    for line_number, record in _read_jsonl(text) if is_jsonl else _read_csv(text):
+    for line_number, record in records:
         try:
             row = _parse_record(record)
         except ValueError as error:
@@ -72,6 +75,11 @@ def parse_account_rows(text: str) -> list[AccountRow]:
         rows.append(row)
     if not rows:
         raise _RowError(1, "the file has no accounts")
+    *others, last = rows
+    if _TOTAL_PATTERN.fullmatch(last.name) and last.machine_count == sum(
+        r.machine_count for r in others
+    ):
+        raise _RowError(line_numbers[last.name], f"{last.name!r} is a row of totals; delete it")
     return rows
 
 
@@ -131,7 +139,11 @@ def _parse_record(record: Mapping[str, object]) -> AccountRow:
 
 def parse_account_name(value: object) -> str:
     """Return the name in the one Unicode form under which the ledger stores it."""
-    name = unicodedata.normalize("NFC", str(value).strip()) if type(value) in (str, int) else ""
+    name = (
+        unicodedata.normalize("NFC", " ".join(str(value).split()))
+        if type(value) in (str, int)
+        else ""
+    )
     try:
         msgspec.convert(name.encode().decode(), AccountName)
     except (msgspec.ValidationError, UnicodeError) as error:
@@ -140,8 +152,12 @@ def parse_account_name(value: object) -> str:
 
 
 def _parse_count(column: str, value: object) -> int:
-    match = _COUNT_PATTERN.fullmatch(str(value).strip())
-    digits = re.sub("[^0-9]", "", match[1]) if match else ""
-    if not digits or float(digits) > MAX_COUNT:
-        raise ValueError(f"{column} {value!r} is not a whole number from 0 to {MAX_COUNT}")
-    return int(digits)
+    text = unicodedata.normalize("NFKC", str(value)).strip()
+    if isinstance(value, str) and re.fullmatch(r"[1-9][0-9]{0,2}\.000", text):
+        raise ValueError(f"{column} {value!r} is ambiguous; write it without the point")
+    grouped = _GROUPED_PATTERN.fullmatch(text) if isinstance(value, str) else None
+    with contextlib.suppress(ArithmeticError):
+        count = Decimal(re.sub("[^0-9]", "", grouped[1]) if grouped else text.replace(",", "."))
+        if 0 <= count <= MAX_COUNT and count == count.to_integral_value():
+            return int(count)
+    raise ValueError(f"{column} {value!r} is not a whole number from 0 to {MAX_COUNT}")

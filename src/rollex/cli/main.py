@@ -1,5 +1,6 @@
 """The command tree, and the one place where errors become messages and exit codes."""
 
+import io
 import sys
 from collections.abc import Callable, Mapping
 from importlib.metadata import version
@@ -153,6 +154,9 @@ def create_app() -> typer.Typer:
 
 
 def main() -> None:
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        # Names are in any script, and a redirected list must be the same under every locale.
+        sys.stdout.reconfigure(encoding="utf-8")
     try:
         create_app()(prog_name="rollex")
     except (RollexError, ExceptionGroup) as raised:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import signal
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -148,7 +149,10 @@ class LocalCluster:
     ) -> Process:
         """Add a process, which `start` or a later `start_process` runs."""
         log_path = self.directory / "logs" / f"{name}.log"
-        process = Process(name, list(command), log_path, environment or {}, self._is_restarted)
+        # Workers honour a configured proxy even for loopback, where it cannot reach this cluster.
+        no_proxy = os.environ.get("no_proxy", os.environ.get("NO_PROXY", ""))
+        environment = {"no_proxy": f"{no_proxy},{LOOPBACK_HOST}".lstrip(","), **(environment or {})}
+        process = Process(name, list(command), log_path, environment, self._is_restarted)
         self.processes[name] = process
         return process
 

@@ -132,6 +132,8 @@ def write_host_directory(
     config = load_config(config_path)
     host_directory = config_path.parent / HOSTS_DIRECTORY_NAME / host
     output_directory = host_directory / "credentials"
+    if (output_directory / Credential.SIGNING_KEY).exists():
+        roles = [*roles, Role.GATEWAY]
     if certificate_directory is None:
         issue_certificate(
             config.credentials_directory,

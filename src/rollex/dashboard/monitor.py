@@ -129,8 +129,9 @@ class Monitor:
         center = sum(status.sample_counts[s.name.lower()] for s in SampleState if s.is_terminal)
         sample_ids = range(max(1, center - _SAMPLE_SEARCH_RADIUS), center + _SAMPLE_SEARCH_RADIUS)
         samples = await read_samples(self._clients.ledger, self._clients.blobs, sample_ids)
-        by_problem = {s.problem_index: s for s in samples if s and s.state is SampleState.CONSUMED}
-        latest = sorted(by_problem.values(), key=lambda s: -s.sample_id)[:SHOWN_SAMPLE_COUNT]
+        consumed = [s for s in reversed(samples) if s and s.state is SampleState.CONSUMED]
+        # Neighbouring IDs belong to one worker and one problem, so the shown ones are spaced out.
+        latest = consumed[:: max(1, len(consumed) // SHOWN_SAMPLE_COUNT)][:SHOWN_SAMPLE_COUNT]
         self._reporter = self._reporter or await SampleReporter.open(self._clients)
         return [
             {

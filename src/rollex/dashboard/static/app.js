@@ -15,7 +15,7 @@ const FATES = [
   ["abandoned", "abandoned", "violet"],
   ["rejected", "rejected", "red"],
   ["excluded", "banned", "red"],
-  ["idle", "idle", "gray"],
+  ["idle", "waiting for work", "gray"],
 ];
 
 const formatCount = new Intl.NumberFormat("en").format;
@@ -161,7 +161,7 @@ function renderTable(id, rows, emptyText, columns) {
 function renderSamples(samples) {
   renderTable("samples", samples, "No sample has been trained on yet.", [
     ["Sample", "number", (sample) => sample.sample_id],
-    ["Worker", "", (sample) => sample.worker_name],
+    ["Worker", "label", (sample) => sample.worker_name],
     ["Prompt", "code", (sample) => sample.prompt],
     ["Completion", "code", (sample) => sample.completion],
     ["Lag", "number", (sample) => sample.lag],
@@ -182,8 +182,8 @@ function renderLeaderboard(accounts) {
 function renderBans(bans) {
   renderTable("bans", bans, "Nobody is banned.", [
     ["Worker", "number", (ban) => ban.worker_id],
-    ["Account", "", (ban) => ban.account],
-    ["Cause", "", (ban) => ban.cause.replace("_", " ") + (ban.is_lifted ? " (lifted)" : "")],
+    ["Account", "label", (ban) => ban.account],
+    ["Cause", "label", (ban) => ban.cause.replace("_", " ") + (ban.is_lifted ? " (lifted)" : "")],
     ["Evidence", "", (ban) => (ban.evidence_sample_id ? `sample ${ban.evidence_sample_id}: ` : "") + ban.detail],
     ["At version", "number", (ban) => ban.version],
     ["Excluded", "number", (ban) => formatCount(ban.excluded_count)],
