@@ -19,6 +19,8 @@ class FeedRequest(Struct, frozen=True, array_like=True):
     # The position of the last update that the store applied.
     position: int | None
     completed_check_id: int | None
+    # See `Inventory.is_current`.
+    is_store_current: bool = False
 
 
 class FeedUpdate(Struct, frozen=True, array_like=True):
@@ -45,6 +47,8 @@ class BlobFeed:
     """Serves one store. `first_position` is random, below 2**62, to tell replica runs apart."""
 
     def __init__(self, node_index: int, first_position: int) -> None:
+        # As of the store's latest poll; False until there is one.
+        self.is_store_current = False
         self._node_index = node_index
         self._position = first_position
         self._check_id: int | None = None
@@ -67,6 +71,7 @@ class BlobFeed:
 
     def create_update(self, request: FeedRequest, table: BlobTable, time_ms: int) -> FeedUpdate:
         """Answer a poll from the applied state, which must contain committed entries only."""
+        self.is_store_current = request.is_store_current
         if self._check_id is not None and request.completed_check_id == self._check_id:
             self._check_id = None
             self._is_repaired = True

@@ -38,6 +38,7 @@ _update_decoder = msgspec.msgpack.Decoder(FeedUpdate)
 _READ_BYTES = Counter("rollex_store_read_bytes", "Bytes of blobs sent to clients and peers.")
 _CORRUPT_BLOBS = Counter("rollex_store_corrupt_blobs", "Local copies that failed verification.")
 _REGISTERED = Gauge("rollex_store_registered", "1 while the store can give receipts.")
+_CURRENT = Gauge("rollex_store_current", "1 once the repair of pinned blobs after a start is done.")
 _BLOBS = Gauge("rollex_store_blobs", "Blobs in the index.")
 _MISSING_BLOBS = Gauge("rollex_store_missing_blobs", "Live blobs without a verified local copy.")
 _BLOB_BYTES = Gauge("rollex_store_blob_bytes", "Size of the blobs in the index.")
@@ -180,6 +181,7 @@ class _Store:
         # These run on the metrics server's thread, and so copy each collection before iterating.
         directory = self._directory
         _REGISTERED.set_function(lambda: self._inventory.is_registered)
+        _CURRENT.set_function(lambda: self._inventory.is_current)
         _MISSING_BLOBS.set_function(lambda: self._inventory.missing_count)
         _BLOBS.set_function(lambda: len(directory.index))
         _BLOB_BYTES.set_function(lambda: sum(p.indexed_bytes for p in list(directory.packs)))

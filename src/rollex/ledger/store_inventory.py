@@ -82,12 +82,19 @@ class Inventory:
         """Whether `RegisterStore(node_index, incarnation)` must be submitted, again if need be."""
         return self.incarnation > 0 and not self.is_registered
 
+    @property
+    def is_current(self) -> bool:
+        """Whether this run has registered, and verified or fetched all that was pinned by then."""
+        return self.is_registered and not self._check_blockers
+
     def create_feed_request(self) -> FeedRequest:
-        return FeedRequest(self._position, None if self._check_blockers else self._check_id)
+        completed_check_id = None if self._check_blockers else self._check_id
+        return FeedRequest(self._position, completed_check_id, self.is_current)
 
     def apply_update(self, update: FeedUpdate, now_s: float) -> None:
         """Apply the answer to the latest `create_feed_request`."""
         self._position = update.position
+        was_registered = self.is_registered
         self._update_incarnation(update)
         # A restarted replica replays states that lack blobs which were already seen to be live.
         self._may_delete = update.time_ms > self._time_ms and update.incarnation == self.incarnation
@@ -101,7 +108,8 @@ class Inventory:
             self._remove_live(split_digests(update.deleted))
         self._add_live(changes, now_s + (0 if update.is_complete else REPAIR_DELAY_S))
 
-        if update.check_id not in (None, self._check_id) and update.incarnation == self.incarnation:
+        has_new_check = update.check_id not in (None, self._check_id)
+        if update.incarnation == self.incarnation and (has_new_check or not was_registered):
             self._check_id = update.check_id
             self._check_blockers = {digest for digest in self._missing if self._live[digest]}
             self._schedule_repairs(sorted(self._check_blockers), now_s)

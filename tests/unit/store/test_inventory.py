@@ -128,3 +128,17 @@ def test_repair_check_waits_for_registration_and_for_reachable_pinned_blobs() ->
     assert node.feed.is_repaired
     assert B not in node.inventory.take_repairs(now_s=6)
     assert node.inventory.take_repairs(now_s=6 + ABSENT_RETRY_DELAY_S) == [B]
+
+
+def test_store_is_current_only_after_it_has_verified_its_pinned_blobs() -> None:
+    node = Node([A])
+    node.table.pin(A, 1)
+    node.register_store()
+    node.poll_feed(3)
+    assert not node.feed.is_store_current
+
+    node.inventory.record_copies(node.inventory.take_repairs(now_s=1))
+    node.table.pin(B, 1)
+    node.poll_feed(4)
+
+    assert node.feed.is_store_current
