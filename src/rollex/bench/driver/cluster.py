@@ -18,8 +18,7 @@ from rollex.bench.faults.actions import LEARNER, VERIFIER
 from rollex.bench.faults.launcher import HostPaths
 from rollex.bench.faults.system import BenchSystem, build_config_overrides
 from rollex.bench.faults.topology import LEDGER_NODES
-from rollex.bench.history import files as _f
-from rollex.bench.history.files import FILE_SUFFIX
+from rollex.bench.history.files import FILE_SUFFIX, replace_clock_offset
 from rollex.bench.workload.loading import WorkloadError
 from rollex.bench.workload.schema import Workload
 from rollex.bench.workload.values import Table
@@ -116,7 +115,7 @@ async def _collect_files(parts: dict[str, RemotePart], paths: HostPaths) -> None
         for relative_path in await part.list_files():
             data = await part.read_file(relative_path)
             if relative_path.endswith(FILE_SUFFIX):
-                data = _f.replace_clock_offset(data, *offsets[host])
+                data = replace_clock_offset(data, *offsets[host])
             kind, _, name = relative_path.partition("/")
             directory = paths.history if kind == paths.history.name else paths.logs
             path = resolve_inside(directory / host, name)

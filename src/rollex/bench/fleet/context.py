@@ -28,6 +28,7 @@ from rollex.protocol.manifests import StoredFile, Weights
 from rollex.protocol.run import Problem
 from rollex.worker.link import create_ssl_context
 
+_CANCEL_INTERVAL_S = 1.0
 # The task table is a ring, far larger than the number of tasks that are open at once.
 _TASK_TABLE_SIZE = 2**22
 _TASK_ROW = np.dtype(
@@ -138,10 +139,11 @@ class FleetContext:
         return task
 
     async def close(self) -> None:
-        while self._background_tasks:
-            for task in self._background_tasks:
+        """End every other task of the process, even one that survives its first cancellation."""
+        while tasks := asyncio.all_tasks() - {asyncio.current_task()}:
+            for task in tasks:
                 task.cancel()
-            await asyncio.wait(self._background_tasks)
+            await asyncio.wait(tasks, timeout=_CANCEL_INTERVAL_S)
         self.egress.close()
 
     def _finish_task(self, task: asyncio.Task[None]) -> None:

@@ -171,7 +171,9 @@ class SimulatedMachine:
             self._worker = None
             self.observer.set_connected(False)
 
-    async def _get_runner(self, _description: RunDescription) -> Runner:
+    async def _get_runner(self, description: RunDescription) -> Runner:
+        # A workload has no size for the problem set, and scaled links would overcharge it.
+        self._context.problem_sets[description.problems] = self._context.problems
         return self._runner
 
     def _create_follower(self, on_weights: Callable[[Weights], None]) -> WeightFollower:

@@ -1,0 +1,105 @@
+import typing
+from pathlib import Path
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from rollex.bench.workload.adversaries import AdversaryKind
+from rollex.bench.workload.events import Event
+from rollex.bench.workload.faults import DiskState, FaultKind, Trigger
+from rollex.bench.workload.fleet import draw_fleet
+from rollex.bench.workload.loading import WorkloadError, load_workload
+from rollex.bench.workload.sample_model import build_run_settings
+from tests.support.workloads import SMOKE_PATH, WORKLOADS_DIRECTORY
+
+SHIPPED_PATHS = sorted(WORKLOADS_DIRECTORY.glob("*.toml"))
+
+
+@pytest.mark.parametrize("path", SHIPPED_PATHS, ids=lambda path: path.stem)
+def test_shipped_workload_loads_and_skips_no_entry(path: Path) -> None:
+    workload = load_workload(path)
+    assert workload.name == path.stem
+    assert draw_fleet(workload).skipped_entries == []
+
+
+def test_shipped_workloads_cover_every_event_adversary_and_fault() -> None:
+    workloads = [load_workload(path) for path in SHIPPED_PATHS]
+    faults = [fault for workload in workloads for fault in workload.faults]
+    assert {type(e) for w in workloads for e in w.events} == set(typing.get_args(Event))
+    assert {a.kind for w in workloads for a in w.adversaries} == set(AdversaryKind)
+    assert {fault.kind for fault in faults} == set(FaultKind)
+    assert {fault.disk for fault in faults} == set(DiskState)
+    assert {fault.trigger for fault in faults} == {None, *Trigger}
+
+
+@pytest.mark.parametrize(
+    ("override", "expected_text"),
+    [
+        ("sead=1", "sead"),
+        ("fleet.workers=5", "workers"),
+        ("pass.min_speed=1", "min_speed"),
+        ("fleet.new_account_share=1.5", "fleet.new_account_share"),
+        ("duration_s=nan", "duration_s"),
+        ("duration_s=inf", "duration_s"),
+        ("measure_until_s=51", "measure_until_s 51"),
+        ("fleet.account_count=61", "account_count 61"),
+        ("learner.max_batch_samples=1", "max_batch_samples 1"),
+        ("learner.claim_mode=eager", "learner.claim_mode"),
+        ("environment.ledger_node_count=5", "environment.ledger_node_count"),
+        ("samples.bytes_per_token=4", "samples.bytes_per_token"),
+        ("samples.tokens.min=20000", "samples.tokens"),
+        ("samples.tokens.max=1e9", "tokens.max"),
+        ("classes.0.share=0.1", "classes.share"),
+        ("classes.0.name=server", "classes.name"),
+        ("classes.0.upload_mbit_s.median=0", "upload_mbit_s"),
+        ("churn.sleep_rate_per_hour=1", "sleep_s"),
+        ("adversaries.0.kind=bribe", "adversaries[0].kind"),
+        ("adversaries.0.select=class:phone", "adversaries[0].select"),
+        ("adversaries.0.select=account_rank:31", "adversaries[0].select"),
+        ("faults.0.target=gateway:1", "faults[0].target"),
+        ("faults.0.target=ledger:fastest", "faults[0].target"),
+        ("faults.0.disk=old", "disk_age_s"),
+        ("faults.0.at_s=50", "faults[0].at_s"),
+        ('events=[{at_s=1, kind="flood"}]', "events[0].kind"),
+        ('events=[{at_s=1, kind="sleep"}]', "duration_s"),
+        ('events=[{at_s=1, kind="large_update", changed_share=0.5, factor=2}]', "factor"),
+        ("faults.7.at_s=1", "faults.7.at_s"),
+        ("seed", "KEY=VALUE"),
+    ],
+)
+def test_invalid_value_is_refused_by_name(override: str, expected_text: str) -> None:
+    with pytest.raises(WorkloadError) as raised:
+        load_workload(SMOKE_PATH, [override])
+    assert expected_text in str(raised.value)
+
+
+def test_overrides_reach_workload_keys_and_system_settings() -> None:
+    overrides = ["learner.max_lag=2", "classes.1.concurrency=7", "run.max_attempts=9"]
+    workload = load_workload(SMOKE_PATH, overrides)
+    settings = build_run_settings(workload)
+    assert (settings.max_lag, workload.classes[1].concurrency, settings.max_attempts) == (2, 7, 9)
+
+
+def test_unknown_system_setting_is_refused_by_name() -> None:
+    with pytest.raises(WorkloadError, match="max_tries"):
+        build_run_settings(load_workload(SMOKE_PATH, ["run.max_tries=9"]))
+
+
+def test_file_cannot_configure_the_system(tmp_path: Path) -> None:
+    path = tmp_path / "workload.toml"
+    path.write_text(SMOKE_PATH.read_text() + "\n[run]\nmax_attempts = 9\n")
+    with pytest.raises(WorkloadError, match="unknown key `run`"):
+        load_workload(path)
+
+
+@given(position=st.integers(0, SMOKE_PATH.stat().st_size), inserted=st.binary(max_size=4))
+def test_damaged_file_loads_or_raises_workload_error(
+    tmp_path_factory: pytest.TempPathFactory, position: int, inserted: bytes
+) -> None:
+    data, path = SMOKE_PATH.read_bytes(), tmp_path_factory.getbasetemp() / "damaged.toml"
+    path.write_bytes(data[:position] + inserted + data[position + 1 :])
+    try:
+        assert load_workload(path).classes
+    except WorkloadError as error:
+        assert str(path) in str(error)
