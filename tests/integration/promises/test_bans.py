@@ -1,11 +1,15 @@
 """Promise 4: once a worker is caught, none of its unconsumed samples is trained on."""
 
+import contextlib
+import time
 from pathlib import Path
 from random import Random
 
 import pytest
 
-from rollex.bench.history.records import Read
+from rollex.bench.checker import HistoryIndex
+from rollex.bench.history.records import Assignment, OperatorBan, Read
+from rollex.protocol.commands import AddBan, RemoveBan
 from rollex.protocol.errors import Reason, RefusedError
 from tests.support.scenario import build_fault, open_loaded_scenario, open_scenario
 
@@ -53,3 +57,41 @@ async def test_bans_race_seals(tmp_path: Path) -> None:
         coverage = await scenario.check_promises()
         assert coverage.caught_worker_count == cheat_count
         assert coverage.trained_before_catch_count > 0
+
+
+async def test_burst_of_forgeries_stops_at_the_first_draw(tmp_path: Path) -> None:
+    """Re-execution is slow, so the learner takes several steps before the first verdict."""
+    verification = {"probation_count": 0, "min_audit_rate": 0.3, "max_audit_rate": 0.3}
+    overrides = {"run.verification": verification, "environment.verifier_seconds_per_sample": 10}
+    async with open_loaded_scenario(tmp_path, **overrides) as scenario:
+        cheat = await scenario.connect_worker()
+        with contextlib.suppress(RefusedError):
+            await cheat.submit_samples(128, "tokens")
+        await scenario.wait_for_status(lambda status: status.banned_worker_count == 1)
+        await scenario.wait_for_versions()
+        await scenario.check_promises()
+        index = HistoryIndex(scenario.read_history())
+        forged_ids = {key for key, call in index.acknowledgements.items() if call.is_forged}
+        assignments = index.history.get_records(Assignment)
+        first_drawn_id = min(key for call in assignments for key in forged_ids & {*call.sample_ids})
+        assert all(key < first_drawn_id for key in forged_ids & index.trained_steps.keys())
+
+
+async def test_lifted_ban_restores_the_worker_but_not_its_samples(tmp_path: Path) -> None:
+    async with open_scenario(tmp_path) as scenario:
+        system, worker = scenario.system, await scenario.connect_worker()
+        await worker.submit_samples(HONEST_SAMPLE_COUNT)
+        for command in (AddBan(worker.worker_id, "by the operator"), RemoveBan(worker.worker_id)):
+            invoked_at = time.monotonic()
+            ban = await system.ledger.submit(command)
+            system.recorder.append(
+                OperatorBan(invoked_at, time.monotonic(), worker.worker_id, ban.is_lifted)
+            )
+        await worker.connect()
+        later = await worker.submit_samples(HONEST_SAMPLE_COUNT)
+        await scenario.wait_for_status(lambda s: s.sample_counts["verified"] == HONEST_SAMPLE_COUNT)
+        await scenario.start_learner()
+        await scenario.wait_for_versions()
+        await scenario.check_promises()
+        trained_ids = HistoryIndex(scenario.read_history()).trained_steps.keys()
+        assert trained_ids == {submission.lease.sample_id for submission in later}

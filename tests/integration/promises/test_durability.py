@@ -1,5 +1,6 @@
 """Promise 1: an acknowledged sample is durable on two of three nodes."""
 
+import contextlib
 from pathlib import Path
 
 import pytest
@@ -7,7 +8,8 @@ import pytest
 from rollex.bench.faults.actions import CopyDisk, KillNode, ReplaceDisk, StartNode
 from rollex.bench.faults.topology import LEDGER_NODES
 from rollex.protocol.errors import UnavailableError
-from rollex.protocol.queries import GetStatus
+from rollex.protocol.messages import Goodbye
+from rollex.protocol.queries import GetStatus, ReadSamples
 from tests.support.scenario import (
     Scenario,
     build_fault,
@@ -135,10 +137,9 @@ async def test_any_two_nodes_suffice_after_power_loss(tmp_path: Path, lost_index
     async with open_scenario(tmp_path, [POWER_LOSS], **overrides) as scenario:
         scenario.start_load()
         await wait_until(lambda: scenario.count_acknowledgements() >= 2 * SAMPLE_COUNT, 90)
-        power_loss = scenario.apply_fault(POWER_LOSS)
-        await power_loss.__aenter__()
-        async with scenario.apply_fault(lost_node):
-            await power_loss.__aexit__(None, None, None)
+        async with contextlib.AsyncExitStack() as stack:
+            async with scenario.apply_fault(POWER_LOSS):
+                await stack.enter_async_context(scenario.apply_fault(lost_node))
             survivors = [index for index in range(3) if index != lost_index]
             await scenario.wait_for_nodes(lambda status: status.waiting_reason, survivors)
 
@@ -151,3 +152,27 @@ async def test_any_two_nodes_suffice_after_power_loss(tmp_path: Path, lost_index
             await scenario.start_learner()
             await scenario.wait_for_versions(2)
             assert (await scenario.check_promises()).trained_count >= SAMPLE_COUNT
+
+
+async def test_archived_sample_survives_an_empty_disk_and_its_retry_is_acknowledged(
+    tmp_path: Path,
+) -> None:
+    overrides = {"samples.tokens": {"median": 16}, "learner.step_interval_s": 0.2}
+    async with open_loaded_scenario(tmp_path, **overrides) as scenario:
+        worker = await scenario.connect_worker()
+        [submission] = await worker.submit_samples(1)
+        await worker.send_message(Goodbye())
+        scenario.start_load(24)
+
+        async def is_archived() -> bool:
+            [entry] = await scenario.system.ledger.query(ReadSamples([submission.lease.sample_id]))
+            return isinstance(entry, bytes)
+
+        await poll_until(is_archived)
+        async with scenario.apply_fault(build_fault("kill", "ledger:0", disk="empty")):
+            pass
+        await scenario.wait_for_recovery()
+        await scenario.perform_actions(KillNode(B))
+        await worker.connect()
+        await worker.submit_sample(submission)
+        await scenario.check_promises()
