@@ -62,7 +62,10 @@ def run_worker(
 ) -> None:
     """Volunteer this machine. Ctrl-C finishes the current samples; a second one exits at once."""
     if context.invoked_subcommand is not None:
+        # `--data-dir` means the same before and after the subcommand.
+        context.default_map = {context.invoked_subcommand: {"data_directory": data_directory}}
         return
+    from rollex.weights.pacing import BYTES_PER_MBIT
     from rollex.worker.volunteer import VolunteerOptions, run_volunteer
 
     options = VolunteerOptions(
@@ -73,7 +76,7 @@ def run_worker(
         threads_per_slot=threads_per_slot,
         batch_size=batch_size,
         max_disk_bytes=max_disk_mb * 10**6,
-        max_upload_bytes_per_s=max_upload_mbit_s and max_upload_mbit_s * 10**6 / 8,
+        max_upload_bytes_per_s=max_upload_mbit_s and max_upload_mbit_s * BYTES_PER_MBIT,
         serves_weights=serve_weights,
         serve_port=serve_port,
         uses_peers=peers,

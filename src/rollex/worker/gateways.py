@@ -1,5 +1,6 @@
 """Which gateway to try next, after what delay, and with what timeouts."""
 
+import math
 import random
 import time
 from collections.abc import Sequence
@@ -25,6 +26,7 @@ class GatewayRotation:
 
     def __init__(self, gateway_urls: Sequence[str]) -> None:
         self._urls = random.sample(gateway_urls, len(gateway_urls))
+        self._blocked_until = dict.fromkeys(gateway_urls, -math.inf)
         self._short_backoff = Backoff(0.1, MAX_SHORT_OUTAGE_DELAY_S)
         self._long_backoff = Backoff(2 * MAX_SHORT_OUTAGE_DELAY_S, MAX_LONG_OUTAGE_DELAY_S)
         self._failing_since: float | None = None
@@ -56,8 +58,12 @@ class GatewayRotation:
             self._long_backoff.reset()
 
     def record_failure(self, *, is_timeout: bool, retry_after_s: float | None) -> float:
-        """Move to the next gateway, and return the delay before trying it."""
+        """Move to the next gateway, and return the delay before trying it.
+
+        `retry_after_s` binds only the gateway that asked for it.
+        """
         now = time.monotonic()
+        self._blocked_until[self.current_url] = now + draw_retry_after(retry_after_s)
         self._urls.append(self._urls.pop(0))
         if is_timeout:
             self._timeout_factor = min(2 * self.get_timeout_factor(), MAX_TIMEOUT_FACTOR)
@@ -66,4 +72,4 @@ class GatewayRotation:
             self._failing_since = now
         is_short = now - self._failing_since < SHORT_OUTAGE_S
         backoff = self._short_backoff if is_short else self._long_backoff
-        return max(backoff.draw_delay(), draw_retry_after(retry_after_s))
+        return max(backoff.draw_delay(), self._blocked_until[self.current_url] - now)

@@ -39,6 +39,7 @@ from rollex.worker.weights import WeightFollower
 MIN_RESEND_TIMEOUT_S = 1.0
 RESEND_LATENCY_FACTOR = 6.0
 MAX_PROBLEMS_RETRY_DELAY_S = 30.0
+CANCEL_REPEAT_INTERVAL_S = 1.0
 
 logger = logging.getLogger(__name__)
 
@@ -171,7 +172,7 @@ class Participant:
     def close(self) -> None:
         self.stop_leases()
         for task in self._tasks:
-            task.cancel()
+            _cancel_until_done(task)
 
     def _submit_payload(self, lease: Lease, weights: Weights, payload: bytes) -> None:
         submission = build_submission(
@@ -208,9 +209,7 @@ class Participant:
                 await self._machine.disk.save_highest_version(manifest.version)
                 self._highest_version = manifest.version
             self._observer.on_manifest(manifest)
-            if manifest.min_version > self._constraints.min_version:
-                self._constraints.min_version = manifest.min_version
-                self._scheduler.stop_stale_leases()
+            self._scheduler.handle_manifest(manifest)
             if not self._constraints.is_paused:
                 self._follower.follow_manifest(manifest)
 
@@ -236,3 +235,13 @@ class Participant:
                 break
         self._constraints.problems = problems
         self._scheduler.request_update()
+
+
+def _cancel_until_done(task: asyncio.Task[None]) -> None:
+    """Cancel `task`, and again if it goes on.
+
+    A task group whose child fails while it is cancelled raises the child's error instead, so a
+    download that loses its gateway at that moment would be retried for ever.
+    """
+    if task.cancel():
+        task.get_loop().call_later(CANCEL_REPEAT_INTERVAL_S, _cancel_until_done, task)

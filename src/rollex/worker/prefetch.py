@@ -9,6 +9,8 @@ from collections.abc import Iterable
 
 # Below this share of slot time, waiting for a lease is cheaper than holding one.
 MIN_WAIT_SHARE = 0.01
+# The share of slot time that goes stale for each version interval that leases spend queued.
+STALE_SHARE_PER_VERSION = 0.1
 # Requests go out this many latencies ahead, which covers the latency's variation.
 LATENCY_MARGIN = 2.0
 _SMOOTHING = 0.125
@@ -23,6 +25,18 @@ class Prefetcher:
         self._max_batch_count = slot_count * max_batches_per_slot
         self._mean_s = math.inf
         self._deviation_s = 0.0
+        self._newest_version: tuple[int, float] | None = None
+        self._version_interval_s = math.inf
+
+    def record_version(self, version: int, now: float) -> None:
+        """Add the time at which `version` was first known."""
+        if self._newest_version is not None:
+            previous_version, previous_time = self._newest_version
+            if version <= previous_version:
+                return
+            interval_s = (now - previous_time) / (version - previous_version)
+            self._version_interval_s = max(interval_s, _MIN_DURATION_S)
+        self._newest_version = version, now
 
     def record_duration(self, duration_s: float) -> None:
         """Add the time that a slot took for one batch."""
@@ -41,7 +55,10 @@ class Prefetcher:
         `start_times` are those of the running batches, oldest first.
         """
         wait_share = latency_s / self._mean_s
-        if wait_share < MIN_WAIT_SHARE:
+        # The less predictable the next free slot is, the longer a lease waits for it.
+        queue_time_s = self._deviation_s / self._slot_count
+        stale_share = STALE_SHARE_PER_VERSION * queue_time_s / self._version_interval_s
+        if wait_share < max(MIN_WAIT_SHARE, stale_share):
             return 0, math.inf
         # Little's law: the batches that start during one latency.
         target = min(

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 from rollex.execution.interface import Failure, Job, Runner
 from rollex.protocol.limits import MAX_LEASES_PER_SESSION, MAX_PAYLOAD_BYTES
-from rollex.protocol.manifests import Weights
+from rollex.protocol.manifests import Manifest, Weights
 from rollex.protocol.messages import Grant, Release, WaitReason
 from rollex.protocol.run import Problem
 from rollex.protocol.samples import Lease
@@ -26,6 +26,9 @@ from rollex.worker.submitter import Submitter
 # batches in a row it backs off.
 MAX_CONSECUTIVE_FAILURES = 3
 MAX_FAILURE_DELAY_S = 60.0
+
+# Under these holds a lease would be returned or fail. Under the others one more does no harm.
+_WITHDRAWING_HOLDS = (Hold.STOPPING, Hold.PAUSED, Hold.FAILING)
 
 
 @dataclass(slots=True)
@@ -99,8 +102,11 @@ class Scheduler:
             self._end_leases(grant.cancelled_sample_ids, LeaseEnd.CANCELLED)
         self.request_update()
 
-    def stop_stale_leases(self) -> None:
-        min_version = self._constraints.min_version
+    def handle_manifest(self, manifest: Manifest) -> None:
+        """Stop the leases that `manifest` makes stale."""
+        self._prefetcher.record_version(manifest.version, time.monotonic())
+        min_version = max(manifest.min_version, self._constraints.min_version)
+        self._constraints.min_version = min_version
         leases = [each.lease for each in self._slots.list_assignments()]
         stale_ids = [lease.sample_id for lease in leases if lease.version < min_version]
         self._end_leases(stale_ids, LeaseEnd.STALE)
@@ -189,7 +195,8 @@ class Scheduler:
         self._slots.start_batches()
         hold = self._find_hold(now)
         count = 0 if hold else self._count_missing_leases(now)
-        self.demander.set_demand(self._constraints.version, count, is_withdrawal=hold is not None)
+        is_withdrawal = hold in _WITHDRAWING_HOLDS
+        self.demander.set_demand(self._constraints.version, count, is_withdrawal=is_withdrawal)
         reason = hold or (self._wait_reason if self._slots.free_slot_count else None)
         if reason is not self._reported_reason:
             self._reported_reason = reason

@@ -8,7 +8,7 @@ import pytest
 from nacl.signing import SigningKey
 
 from rollex.protocol import commands
-from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.errors import Reason, RefusedError, UnavailableError
 from rollex.protocol.limits import SESSION_TIMEOUT_S
 from rollex.protocol.manifests import Manifest
 from rollex.protocol.messages import (
@@ -26,6 +26,7 @@ from rollex.protocol.messages import (
 )
 from rollex.protocol.samples import SampleState
 from rollex.protocol.signing import sign_document
+from rollex.weights.transport import HttpTransport
 from rollex.worker import session
 from rollex.worker.core import RunChangedError
 from rollex.worker.events import Hold, LeaseEnd
@@ -275,6 +276,25 @@ async def test_cloned_identity_and_disk_work_side_by_side_without_a_ban(cluster)
     await wait_until(lambda: cluster.state.state_counts[SampleState.VERIFIED] == 11)
     assert len(cluster.state.workers) == 1
     assert not cluster.state.bans
+
+
+async def test_worker_stops_although_a_download_fails_as_it_is_cancelled(cluster):
+    class FailingTransport(HttpTransport):
+        is_streaming = False
+
+        async def stream_body(self, url, priority, is_peer):
+            self.is_streaming = True
+            try:
+                yield await asyncio.Future()
+            finally:
+                raise UnavailableError("planted")
+
+    transport = FailingTransport()
+    volunteer = cluster.add_volunteer(transport=transport)
+    await volunteer.wait_until(lambda: transport.is_streaming)
+    volunteer.worker.stop()
+    await wait_until(volunteer.task.done)
+    assert volunteer.task.result() is None
 
 
 async def test_ban_ends_the_worker(cluster):

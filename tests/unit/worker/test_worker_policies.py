@@ -40,6 +40,24 @@ def test_lease_is_requested_shortly_before_its_slot_frees():
     assert prefetcher.plan_batches(0.25, [10, 11], 11.5) == (1, math.inf)
 
 
+@pytest.mark.parametrize(("version_interval_s", "expected_count"), [(2, 0), (30, 1)])
+def test_unpredictable_slot_prefetches_only_if_versions_change_slowly(
+    version_interval_s, expected_count
+):
+    prefetcher = create_prefetcher(1, 2.0)
+    for duration_s in [1, 3] * 20:
+        prefetcher.record_duration(duration_s)
+    for version in (0, 1, 1):
+        prefetcher.record_version(version, version * version_interval_s)
+    assert prefetcher.plan_batches(0.05, [0], 100) == (expected_count, math.inf)
+
+
+def test_retry_after_delays_only_the_gateway_that_asked():
+    rotation = GatewayRotation(["a", "b"])
+    assert rotation.record_failure(is_timeout=False, retry_after_s=100) < 1
+    assert rotation.record_failure(is_timeout=False, retry_after_s=None) > 50
+
+
 def test_prefetch_is_bounded_when_latency_dominates():
     assert create_prefetcher(3, 0.0).plan_batches(5, [], 0) == (6, math.inf)
 
