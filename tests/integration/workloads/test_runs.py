@@ -8,6 +8,7 @@ import json
 import random
 import subprocess
 from collections import defaultdict
+from itertools import pairwise
 from pathlib import Path
 
 import pytest
@@ -130,7 +131,7 @@ async def test_training_events_happen(tmp_path: Path) -> None:
     assert poisoned
     assert poisoned.isdisjoint(sample.task_id for sample in trained)
     times_s = list(run.publish_times_s.values())
-    assert max(b - a for a, b in zip(times_s[1:], times_s[2:], strict=False)) > 2.9
+    assert max(b - a for a, b in pairwise(times_s[1:])) > 2.9
     slow = [s for s in run.truth.samples if 9 <= s.leased_at_s < 11 and s.acknowledged_at_s]
     assert slow
     assert all((sample.ended_at_s or 0) - (sample.started_at_s or 0) > 1.5 for sample in slow)

@@ -13,8 +13,8 @@ from rollex.cluster.invites import create_invite
 
 # Established machines start with the reputation of this many honest samples.
 PRIOR_REPUTATION = 1000
-# Each fleet process stays near a third of a core, which keeps its scheduling delay low.
-MACHINES_PER_PROCESS = 400
+# All machines fetch a new version at once, and that burst sets a process's scheduling delay.
+MACHINES_PER_PROCESS = 200
 SAMPLES_PER_S_PER_PROCESS = 200
 # Off loopback, machines serve weights on consecutive ports from here, for a firewall to allow.
 FIRST_PEER_PORT = 8000

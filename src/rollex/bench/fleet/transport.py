@@ -22,6 +22,8 @@ from rollex.weights.transport import HttpTransport
 
 # A read is delivered in slices of this much link time, so that it can be forwarded as it arrives.
 _SLICE_S = 0.15
+# A shorter wait is not worth a timer. The link stays reserved, so its rate is not exceeded.
+_MIN_WAIT_S = 0.03
 # TCP, and the request up to its first byte of response.
 _REQUEST_ROUND_TRIPS = 2
 _CHUNKS_PATH_PART = "/chunks/"
@@ -79,7 +81,7 @@ class SimulatedTransport(HttpTransport):
 
         async def write_through_link(part: Bytes) -> None:
             end_at = self._access.uplink.reserve_weights(len(part) / self._byte_scale)
-            await asyncio.sleep(end_at - time.monotonic())
+            await _wait_for_link(end_at)
             await self._check_connection(outage_count)
             await write(bytes(byte ^ 1 for byte in part) if _IS_CORRUPTED.get() else part)
 
@@ -122,9 +124,14 @@ class SimulatedTransport(HttpTransport):
         else:
             self._truth.operator_bytes += byte_count
             end_at = max(end_at, self._context.egress.reserve_bytes(byte_count))
-        await asyncio.sleep(end_at - time.monotonic())
+        await _wait_for_link(end_at)
 
     async def _check_connection(self, outage_count: int) -> None:
         if self._access.outage_count != outage_count or not self._access.is_up:
             await self._access.wait_until_up()
             raise UnavailableError("the connection died in a network outage")
+
+
+async def _wait_for_link(end_at: float) -> None:
+    if (wait_s := end_at - time.monotonic()) > _MIN_WAIT_S:
+        await asyncio.sleep(wait_s)
