@@ -6,6 +6,7 @@ so there are no blob stores, signatures or payloads.
 
 import argparse
 import asyncio
+import contextlib
 import itertools
 import json
 import multiprocessing
@@ -15,13 +16,17 @@ import tempfile
 import time
 from pathlib import Path
 
+import msgspec
 import psutil
 import uvloop
 
 from rollex.cluster.ports import PortReservations
+from rollex.ledger.blob_feed import FEED_METHOD, FeedRequest, FeedUpdate
 from rollex.ledger.client import LedgerClient
 from rollex.ledger.replica import NODE_COUNT, ReplicaOptions, run_replica
+from rollex.ledger.store import FEED_INTERVAL_S
 from rollex.protocol import commands
+from rollex.protocol.errors import UnavailableError
 from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
 from rollex.protocol.manifests import StoredFile
 from rollex.protocol.messages import Commit, Demand
@@ -29,6 +34,7 @@ from rollex.protocol.operations import AttachSession, CommitSample, RequestLease
 from rollex.protocol.queries import GetFinishedPage
 from rollex.protocol.records import Run, RunDescription
 from rollex.protocol.settings import RunSettings
+from rollex.transport.client import RpcClient
 from rollex.transport.security import Security
 from tests.support.exchange import (
     NO_AUDITS,
@@ -162,6 +168,17 @@ class Load:
         return results
 
 
+async def complete_repair_checks(address: str) -> None:
+    """Stand in for the node's store, without which a recovering replica would not vote."""
+    client, request = RpcClient(address, SECURITY), FeedRequest(None, None)
+    while True:
+        with contextlib.suppress(UnavailableError):
+            reply = await client.call(FEED_METHOD, msgspec.msgpack.encode(request))
+            update = msgspec.msgpack.decode(reply, type=FeedUpdate)
+            request = FeedRequest(update.position, update.check_id)
+        await asyncio.sleep(FEED_INTERVAL_S)
+
+
 async def get_leader_status(ledger: LedgerClient):
     await ledger.submit(commands.Tick())
     return next(s for s in await ledger.get_node_statuses() if s and s.role == "leader")
@@ -210,6 +227,7 @@ async def run_benchmark(replicas: Replicas, arguments: argparse.Namespace) -> di
     load = Load(ledger, arguments)
     await load.create_run()
     roles = [load.run_verifier(), load.run_learner(), load.run_archiver()]
+    roles += map(complete_repair_checks, replicas.addresses)
     roles += [load.run_gateway(index + 1) for index in range(arguments.concurrency)]
     async with asyncio.TaskGroup() as group:
         tasks = [group.create_task(role) for role in roles]

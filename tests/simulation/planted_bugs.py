@@ -82,7 +82,7 @@ PLANTED_BUGS = {
         "self._hold_blobs(digests, 0)",
     ),
     "rejoin_before_blob_repair": PlantedBug(
-        ReplicaCore.run_timers, "self._feed.is_repaired", "True"
+        ReplicaCore.is_store_current.fget, " and self._feed.is_repaired", ""
     ),
     "seal_skips_the_ban": PlantedBug(
         bans._exclude_samples, "        else:", "        elif sample.state.name != 'CLAIMED':"

@@ -37,6 +37,7 @@ def draw_config(world: World, node_index: int) -> Config:
         max_append_bytes=choose([1, 600, 2**20]),
         max_inflight_bytes=choose([1500, 2**20]),
         max_uncommitted_bytes=choose([4000, 2**20]),
+        max_unapplied_bytes=choose([2000, 2**20]),
         trailing_log_bytes=choose([0, 3000, 2**20]),
     )
 

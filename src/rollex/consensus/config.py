@@ -33,6 +33,7 @@ class Config:
     # Sent to one follower and not yet fsynced there.
     max_inflight_bytes: int = 16 * 2**20
     max_uncommitted_bytes: int = 64 * 2**20
+    max_unapplied_bytes: int = 64 * 2**20
     # Kept in memory behind a snapshot, so that a follower that lags slightly needs no snapshot.
     trailing_log_bytes: int = 16 * 2**20
 

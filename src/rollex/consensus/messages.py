@@ -78,7 +78,7 @@ class Probe(_Message, frozen=True):
 class ProbeReply(_Message, frozen=True):
     incarnation: int
     last_position: Position
-    is_leader: bool
+    is_voter: bool
 
 
 class Fetch(_Message, frozen=True):

@@ -83,7 +83,7 @@ class Node:
     def receive(self, message: Message) -> None:
         state = self.state
         if isinstance(message, Probe):
-            answer_probe(state, message, is_leader=self.leader is not None)
+            answer_probe(state, message)
         elif isinstance(message, Fetch):
             answer_fetch(state, message)
         elif isinstance(message, ProbeReply | FetchReply):

@@ -10,10 +10,13 @@ from rollex.consensus.log import Position
 from rollex.consensus.messages import Append, Fetch, FetchReply, Probe, ProbeReply
 from rollex.consensus.state import State
 
+# The time, in election timeouts, that a quorum of peers gets to elect a leader on its own.
+ELECTION_WAIT_TIMEOUTS = 3
 
-def answer_probe(state: State, probe: Probe, *, is_leader: bool) -> None:
+
+def answer_probe(state: State, probe: Probe) -> None:
     position = state.log.last_position
-    reply = ProbeReply(state.node_index, state.term, probe.incarnation, position, is_leader)
+    reply = ProbeReply(state.node_index, state.term, probe.incarnation, position, state.is_voter)
     state.send(probe.sender, reply)
 
 
@@ -42,7 +45,9 @@ class Recovery:
         self._next_probe_at_ms = 0
         self._last_fetch: Fetch | None = None
         self._commit_index = state.commit_index
-        self._leader_active_at_ms: int | None = None
+        self._voter_indexes: set[int] = set()
+        # Until then, the other nodes are expected to commit without this one.
+        self._dispensable_until_ms = 0
 
     @property
     def silent_peer_indexes(self) -> list[int]:
@@ -57,10 +62,8 @@ class Recovery:
         """The store delays completion only while the other nodes commit without this one."""
         if not self.is_log_current:
             return False
-        if self.is_store_current or self._is_disk_trusted or self._leader_active_at_ms is None:
-            return True
-        idle_ms = self._state.now_ms - self._leader_active_at_ms
-        return idle_ms >= self._state.config.election_timeout_ms
+        is_needed = self._state.now_ms >= self._dispensable_until_ms
+        return self.is_store_current or self._is_disk_trusted or is_needed
 
     def trust_disk(self) -> None:
         """Settle for the replies of a quorum, which is safe unless one of its disks is old."""
@@ -71,8 +74,9 @@ class Recovery:
         """Call after each message from a leader."""
         state = self._state
         self._next_probe_at_ms = state.now_ms + state.config.election_timeout_ms
-        if state.commit_index > self._commit_index or self._leader_active_at_ms is None:
-            self._commit_index, self._leader_active_at_ms = state.commit_index, state.now_ms
+        if state.commit_index > self._commit_index:
+            self._commit_index = state.commit_index
+            self._dispensable_until_ms = state.now_ms + state.config.election_timeout_ms
 
     def send_probes(self) -> None:
         """Probe at the start, and again whenever neither a leader nor a fetch makes progress."""
@@ -85,8 +89,12 @@ class Recovery:
 
     def handle_probe_reply(self, reply: ProbeReply) -> None:
         self._peer_positions[reply.sender] = reply.last_position
-        if reply.is_leader and self._leader_active_at_ms is None:
-            self._leader_active_at_ms = self._state.now_ms
+        if reply.is_voter and reply.sender not in self._voter_indexes:
+            self._voter_indexes.add(reply.sender)
+            state = self._state
+            if len(self._voter_indexes) >= state.config.quorum_size:
+                wait_ms = ELECTION_WAIT_TIMEOUTS * state.config.election_timeout_ms
+                self._dispensable_until_ms = state.now_ms + wait_ms
         self._update_target()
         self._send_fetch(self._state.log.last_position)
 

@@ -113,6 +113,7 @@ class _Replica:
         )
         self._create_leader_coroutine = leader_task
         self._leader_task: tuple[Leader, asyncio.Task[None]] | None = None
+        self._batch_timer: asyncio.TimerHandle | None = None
         self._logged_condition = ""
 
     async def run(self) -> None:
@@ -189,6 +190,13 @@ class _Replica:
         self._persistence.start_write()
         if self._core.apply_entries():
             self._has_work.set()
+        elif self._batch_timer is None and (delay_ms := self._core.batch_delay_ms) > 0:
+            loop = asyncio.get_running_loop()
+            self._batch_timer = loop.call_later(delay_ms / 1000, self._end_batch_delay)
+
+    def _end_batch_delay(self) -> None:
+        self._batch_timer = None
+        self._has_work.set()
 
     async def _run_timers(self) -> None:
         while True:
@@ -215,7 +223,7 @@ class _Replica:
             role=describe_role(node),
             term=state.term,
             leader_index=node.leader_index,
-            waiting_reason=describe_waiting_reason(node, self._persistence.write_error),
+            waiting_reason=describe_waiting_reason(self._core, self._persistence.write_error),
             last_index=log.last_index,
             durable_index=state.durable_index,
             commit_index=state.commit_index,

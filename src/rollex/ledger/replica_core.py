@@ -26,6 +26,10 @@ MAX_APPLY_BYTES = 128 * 2**10
 # A new snapshot restarts a transfer of the previous one, so it waits until the log is this many
 # times its usual limit.
 MAX_SNAPSHOT_DEFERRAL = 4
+# Most of a replica's CPU time at moderate load is per batch, not per command. So after a burst,
+# batches begin at most this often (journal/replica-cpu.md).
+BATCH_INTERVAL_MS = 5
+BATCH_BURST_MS = 100
 
 _TICK = msgspec.msgpack.encode(Tick())
 
@@ -48,6 +52,19 @@ class ReplicaCore:
         self._is_repair_check_started = False
         self._requests: LeaderRequests | None = None
         self._next_tick_at_ms = 0
+        self._next_batch_at_ms = 0
+
+    @property
+    def batch_delay_ms(self) -> int:
+        """If positive, commands are waiting, and `advance_time` is due after this long."""
+        if self._requests is None or not self._requests.has_queued_commands:
+            return 0
+        return self._next_batch_at_ms - self.node.state.now_ms
+
+    @property
+    def is_store_current(self) -> bool:
+        """Whether the node's store has verified every pinned blob since either process started."""
+        return self._is_repair_check_started and self._feed.is_repaired
 
     def handle_call(self, call: Call) -> None:
         self._follow_leadership()
@@ -57,6 +74,9 @@ class ReplicaCore:
             self._requests.add_call(call, self.exchange)
 
     def create_feed_update(self, request: FeedRequest) -> FeedUpdate:
+        if request.position is None:
+            # The store has just started, so its disk is suspect again.
+            self._is_repair_check_started = False
         return self._feed.create_update(request, self.exchange.blobs, self.exchange.time_ms)
 
     def run_timers(self) -> None:
@@ -64,11 +84,11 @@ class ReplicaCore:
         if self._requests is not None:
             self._requests.release_held_calls(self.exchange)
         recovery = self.node.recovery
-        if recovery is None or recovery.target is None or not recovery.is_log_current:
-            return
-        if self._is_repair_check_started:
-            recovery.is_store_current = self._feed.is_repaired
-        elif self.applied_index >= recovery.target.log_index:
+        if recovery is not None:
+            recovery.is_store_current = self.is_store_current
+            if recovery.target is None or self.applied_index < recovery.target.log_index:
+                return
+        if not self._is_repair_check_started:
             self._feed.start_repair_check()
             self._is_repair_check_started = True
 
@@ -81,12 +101,21 @@ class ReplicaCore:
         # A commit needs this node's fsync, so commands lose nothing by waiting for the next one.
         if requests is None or state.is_writing:
             return
-        requests.propose_commands()
+        if requests.has_queued_commands and state.now_ms >= self._next_batch_at_ms:
+            earliest_ms = max(self._next_batch_at_ms, state.now_ms - BATCH_BURST_MS)
+            self._next_batch_at_ms = earliest_ms + BATCH_INTERVAL_MS
+            requests.propose_commands()
         if state.now_ms >= self._next_tick_at_ms and requests.leader.can_propose:
             self._next_tick_at_ms = state.now_ms + state.config.heartbeat_interval_ms
             requests.leader.propose(_TICK)
 
     def take_write(self) -> Write | None:
+        state = self.node.state
+        # A follower that applies too slowly withholds its fsyncs, so the leader stops sending.
+        if self.applied_index >= state.log.base_index:
+            backlog_bytes = state.log.count_bytes(self.applied_index, state.commit_index)
+            if backlog_bytes > state.config.max_unapplied_bytes:
+                return None
         write = self.node.take_write()
         if write is not None and write.snapshot_chunks is not None:
             self._restore_snapshot(write.record.snapshot, write.snapshot_chunks)

@@ -35,7 +35,7 @@ class NodeStatus(Struct, frozen=True):
     """One replica's own view, which needs no quorum.
 
     `role` is "leader", "follower", "candidate" or "recovering". `waiting_reason` says why the node
-    does not take part in a working quorum, and is None if it does.
+    is not fully in service, and is None if it is.
     """
 
     node_index: int

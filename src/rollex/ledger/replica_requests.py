@@ -51,6 +51,10 @@ class LeaderRequests:
         self._proposed: dict[int, Call] = {}
         self._reads: deque[tuple[int, Call]] = deque()
 
+    @property
+    def has_queued_commands(self) -> bool:
+        return bool(self._queued)
+
     def add_call(self, call: Call, exchange: Exchange) -> None:
         release_at_ms = self._state.now_ms + call.hold_ms
         if not self._release_call(call, release_at_ms, exchange):

@@ -2,6 +2,9 @@
 
 from rollex.consensus.node import Node
 from rollex.consensus.recovery import Recovery
+from rollex.ledger.replica_core import ReplicaCore
+
+_STORE_REASON = "its blob store is verifying and fetching the payloads that may still be trained on"
 
 
 def describe_role(node: Node) -> str:
@@ -12,15 +15,16 @@ def describe_role(node: Node) -> str:
     return "follower" if node.campaign is None else "candidate"
 
 
-def describe_waiting_reason(node: Node, write_error: OSError | None) -> str | None:
-    """Return why the node is not part of a working quorum, or None if it is."""
+def describe_waiting_reason(core: ReplicaCore, write_error: OSError | None) -> str | None:
+    """Return why the node is not fully in service, or None if it is."""
+    node = core.node
     if write_error is not None:
         return f"cannot write to its disk ({write_error}); it rejoins once that works"
     if node.recovery is not None:
         return _describe_recovery(node.recovery)
     if node.leader_index is None:
         return "no leader; an election needs one more node that has recovered"
-    return None
+    return None if core.is_store_current else _STORE_REASON
 
 
 def _describe_recovery(recovery: Recovery) -> str:
@@ -32,4 +36,4 @@ def _describe_recovery(recovery: Recovery) -> str:
         )
     if not recovery.is_log_current:
         return f"copying the log from its peers, up to index {recovery.target.log_index}"
-    return "its blob store is fetching the payloads that may still be trained on"
+    return _STORE_REASON

@@ -23,7 +23,7 @@ class Nodes:
         # Nodes whose writes do not complete.
         self.stalled = set()
         self.start(0, 1, 2)
-        self.run_for(1000)
+        self.run_for(5000)
         self.a = self.get_leader_index()
         self.b, self.c = (index for index in range(3) if index != self.a)
 
@@ -162,6 +162,21 @@ def test_store_delays_recovery_only_while_the_others_commit(nodes):
     nodes.run_for(3000)
     assert nodes.running[nodes.c].recovery is None
     assert nodes.commit(b"command")
+
+
+def test_lost_disk_waits_for_its_store_while_both_peers_can_elect_a_leader(nodes):
+    commit_on_a_and_b_only(nodes)
+    nodes.disks[nodes.b].image = Image()
+    nodes.start(nodes.a, nodes.b, nodes.c)
+    nodes.run_for(500)
+    for _ in range(25):
+        assert nodes.commit(b"command")
+    recovery = nodes.running[nodes.b].recovery
+    assert recovery.is_log_current
+
+    recovery.is_store_current = True
+    nodes.run_for(STEP_MS)
+    assert nodes.running[nodes.b].recovery is None
 
 
 def test_recovering_follower_is_not_part_of_a_quorum(nodes):
