@@ -58,7 +58,7 @@ def run_warm_start(
         ]
         # The probability of the exact solutions is free, and shows when sampling is worth its cost.
         solution_probability = np.exp(-loss * batch.completion_lengths.mean())
-        if step % _CHECK_EVERY_STEPS or solution_probability < target * 0.6:
+        if step % _CHECK_EVERY_STEPS or solution_probability < target / 3:
             continue
         accuracy = evaluator.measure_accuracy(build_weights(optimizer.quantize_parameters()))
         logger.info("warm start step %d: loss %.3f, accuracy %.3f", step, loss, accuracy)

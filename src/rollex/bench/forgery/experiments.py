@@ -8,7 +8,7 @@ from dataclasses import replace
 
 from msgspec import Struct
 
-from rollex.bench.forgery.collusion import CollusionResult, measure_collusion
+from rollex.bench.forgery.collusion import CheckerDesign, CollusionResult, measure_collusion
 from rollex.bench.forgery.forgers import ForgerKind
 from rollex.bench.forgery.simulation import Defense, Outcome, Scenario, run_scenario
 from rollex.environments.arithmetic import ArithmeticEnvironment
@@ -58,6 +58,7 @@ class DefenseResult(Struct):
     kinds: dict[str, KindResult]
     max_reexecuted_share: float
     honest_flagged_share: float
+    expired_share: float
     mean_lag: float
 
 
@@ -138,10 +139,8 @@ def measure_poisoning(
 
 def compare_checker_designs(pool: Executor, step_count: int, seed: int) -> list[CollusionResult]:
     futures = [
-        pool.submit(
-            measure_collusion, share, has_committee, _COLLUSION_STEP_FACTOR * step_count, seed
-        )
-        for share, has_committee in itertools.product(_COLLUDING_SHARES, (False, True))
+        pool.submit(measure_collusion, share, design, _COLLUSION_STEP_FACTOR * step_count, seed)
+        for share, design in itertools.product(_COLLUDING_SHARES, CheckerDesign)
     ]
     return [future.result() for future in futures]
 
@@ -175,5 +174,6 @@ def _summarize_defense(runs: Sequence[Outcome]) -> DefenseResult:
         kinds,
         max(run.reexecuted_share for run in runs),
         statistics.fmean(run.honest_flagged_share for run in runs),
+        statistics.fmean(run.expired_share for run in runs),
         statistics.fmean(run.mean_lag for run in runs),
     )

@@ -81,13 +81,15 @@ def _build_poisoning_table(arms: dict[str, PoisoningArm]) -> Table:
 
 
 def _build_collusion_table(results: list[CollusionResult]) -> Table:
-    return ["colluding", "volunteers may", "forged checked", "honest checked", "forged cleared"], [
+    headers = ["colluding", "design", "forged checked", "honest checked", "cleared", "checker work"]
+    return headers, [
         [
             f"{result.colluding_share:.0%}",
-            "clear" if result.has_committee else "accuse",
+            result.design.value,
             f"{result.forged_checked_share:.1%}",
             f"{result.honest_checked_share:.1%}",
             result.cleared_forged_count,
+            f"{result.volunteer_checks_per_sample:.1%}",
         ]
         for result in results
     ]

@@ -69,6 +69,7 @@ class Outcome:
     # Of acknowledged samples.
     reexecuted_share: float
     honest_flagged_share: float
+    expired_share: float
     mean_lag: float
     # Held-out accuracy by version.
     accuracies: dict[int, float]
@@ -213,6 +214,7 @@ class _Simulation:
             len(self._trained),
             self._audit_count / self._rescore_count,
             len(self._flagged_ids - forged_ids) / self._rescore_count,
+            self._ledger.get_status().sample_counts["expired"] / self._rescore_count,
             lag_sum / len(self._trained),
             accuracies,
         )

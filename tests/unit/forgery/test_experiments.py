@@ -1,0 +1,42 @@
+"""Short runs of the forgery benchmark. They are deterministic on one machine."""
+
+import pytest
+
+from rollex.bench.forgery.collusion import FLOOR_RATE, CheckerDesign, measure_collusion
+from rollex.bench.forgery.experiments import (
+    AUDIT_CAP,
+    FULL_DEFENSE,
+    SCORED_KINDS,
+    compute_warm_start,
+)
+from rollex.bench.forgery.forgers import ForgerKind
+from rollex.bench.forgery.simulation import Defense, Scenario, run_scenario
+
+
+def count_forged(outcome, kinds=tuple(ForgerKind)):
+    return sum(sum(outcome.forged_counts[kind]) for kind in kinds)
+
+
+@pytest.mark.timeout(600)
+def test_each_defense_against_trusted_forgers_of_every_kind():
+    """One test, because the warm start costs more than the three runs."""
+    checkpoint = compute_warm_start(0)
+    arrivals = [(2, kind) for kind in ForgerKind] * 2
+    spare, screened, unverified = (
+        run_scenario(Scenario(0, checkpoint, 8, defense, 48, arrivals))
+        for defense in (Defense(0.05, 1), FULL_DEFENSE, Defense(0, 0))
+    )
+    assert spare.honest_ban_count == screened.honest_ban_count == 0
+    assert count_forged(spare) == 0
+    assert screened.reexecuted_share < AUDIT_CAP + 0.002
+    assert 10 * count_forged(screened, SCORED_KINDS) < count_forged(unverified, SCORED_KINDS)
+    assert not any(unverified.ban_counts.values())
+
+
+def test_colluding_checkers_defeat_a_committee_but_not_the_floor():
+    accusing = measure_collusion(0.9, CheckerDesign.ACCUSE, 40, 0)
+    clearing = measure_collusion(0.9, CheckerDesign.COMMITTEE, 40, 0)
+    assert accusing.forged_checked_share >= FLOOR_RATE
+    assert accusing.cleared_forged_count == 0
+    assert clearing.forged_checked_share < FLOOR_RATE / 2
+    assert clearing.cleared_forged_count > 0
