@@ -11,7 +11,13 @@ from prometheus_client import REGISTRY
 
 from rollex.cluster.clients import Clients, open_clients
 from rollex.cluster.config import Config, is_loopback
-from rollex.cluster.credentials import Credential, load_public_context, load_secret, load_security
+from rollex.cluster.credentials import (
+    Credential,
+    load_client_context,
+    load_public_context,
+    load_secret,
+    load_security,
+)
 from rollex.cluster.locks import lock_directory
 from rollex.cluster.logs import configure_logging
 from rollex.cluster.monitoring import HEALTH_TIMEOUT_S, serve_admin_port
@@ -135,6 +141,9 @@ def run_gateway_process(config: Config, process_index: int = 0) -> None:
         signing_key=SigningKey(load_secret(config, Credential.SIGNING_KEY)),
         ssl_context=load_public_context(config),
         reuse_port=gateway.process_count > 1,
+        gateway_urls=gateway.urls,
+        # A supplied certificate is signed by a public CA, which the default context trusts.
+        client_context=None if gateway.certificate_file else load_client_context(config),
         weights=weight_options,
     )
 

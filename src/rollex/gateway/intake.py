@@ -1,6 +1,7 @@
 """The gateway's path to the ledger: payloads go to the stores, then operations to the log."""
 
 import asyncio
+import math
 import time
 from collections.abc import Callable
 from functools import partial
@@ -41,15 +42,22 @@ class IntakeQueue:
         self._reveals = Batcher(self._store_payloads, _MAX_PAYLOADS_PER_WRITE, _WRITE_INTERVAL_S)
         self._payload_bytes = 0
         self._waiting_since: float | None = None
+        self._answered_at = -math.inf
 
     @property
     def is_ledger_reachable(self) -> bool:
-        since = self._waiting_since
-        return since is None or time.monotonic() - since < _UNREACHABLE_AFTER_S
+        return self.get_stall_s() < _UNREACHABLE_AFTER_S
 
     @property
     def is_shedding_leases(self) -> bool:
         return self._get_load() >= _SHEDDING_SHARE
+
+    def get_stall_s(self) -> float:
+        """Return how long the command in progress has been unanswered."""
+        return 0.0 if self._waiting_since is None else time.monotonic() - self._waiting_since
+
+    def get_answer_age_s(self) -> float:
+        return time.monotonic() - self._answered_at
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -97,6 +105,6 @@ class IntakeQueue:
     async def _submit_operations(self, batch: list[tuple[Operation, OnResult]]) -> None:
         self._waiting_since = time.monotonic()
         results = await self._ledger.submit(Intake([operation for operation, _ in batch]))
-        self._waiting_since = None
+        self._waiting_since, self._answered_at = None, time.monotonic()
         for (_, on_result), result in zip(batch, results, strict=True):
             on_result(result)

@@ -1,11 +1,14 @@
 """The gateway process: accepts connections, bounds them, and announces versions."""
 
 import asyncio
+import contextlib
 import logging
 import ssl
 import time
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import chain
 
 import msgspec
 from aiohttp import web
@@ -16,6 +19,7 @@ from rollex.gateway.channel import Channel, create_frame_writer
 from rollex.gateway.context import GatewayContext, send_refusal
 from rollex.gateway.demands import WaitingLists
 from rollex.gateway.intake import IntakeQueue
+from rollex.gateway.isolation import REACHABILITY_PATH, IsolationMonitor
 from rollex.gateway.session import attach_worker, authenticate_worker, serve_worker
 from rollex.gateway.weights import WeightService, WeightServiceOptions
 from rollex.ledger.blob_client import BlobClient
@@ -26,6 +30,7 @@ from rollex.protocol.limits import MAX_SESSIONS_PER_WORKER
 from rollex.protocol.messages import PROTOCOL_VERSION, SESSION_PATH, Announcement, Hello, Refusal
 from rollex.protocol.queries import RunView
 from rollex.protocol.signing import sign_document
+from rollex.transport.http import serve_http
 
 logger = logging.getLogger(__name__)
 
@@ -33,10 +38,10 @@ logger = logging.getLogger(__name__)
 _IDLE_TIMEOUT_S = 60.0
 _MAX_UNAUTHENTICATED_CONNECTIONS = 8192
 _MAX_CONNECTIONS_PER_WORKER = 2 * MAX_SESSIONS_PER_WORKER
-_LISTEN_BACKLOG = 4096
 # Announcements are sent this many at a time, with acknowledgements in between.
 _ANNOUNCEMENTS_PER_BURST = 32
 _CHUNK_READ_TIMEOUT_S = 30.0
+_ISOLATED_DETAIL = "this gateway cannot reach the ledger, but another one can"
 
 
 @dataclass(frozen=True)
@@ -47,6 +52,9 @@ class GatewayOptions:
     signing_key: SigningKey
     ssl_context: ssl.SSLContext | None = None
     reuse_port: bool = False
+    # Every gateway of the cluster, and the context that trusts their certificates.
+    gateway_urls: Sequence[str] = ()
+    client_context: ssl.SSLContext | None = None
     weights: WeightServiceOptions = field(default_factory=WeightServiceOptions)
 
 
@@ -61,6 +69,9 @@ class _Gateway:
         self._ledger = ledger
         self._blobs = blobs
         self._intake = IntakeQueue(ledger, blobs)
+        self._isolation = IsolationMonitor(
+            self._intake, options.gateway_urls, options.client_context
+        )
         self._waiting_lists = WaitingLists()
         self._frame_writer = create_frame_writer()
         get_chunks = partial(
@@ -77,31 +88,26 @@ class _Gateway:
         app = web.Application()
         app.router.add_get(SESSION_PATH, self._handle_connection)
         app.router.add_get(r"/v{version:\d+}/session", _refuse_protocol_version)
+        app.router.add_get(REACHABILITY_PATH, self._isolation.handle_probe)
         app.add_routes(self._weights.create_routes())
-        runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)
-        await runner.setup()
         options = self._options
-        try:
-            await web.TCPSite(
-                runner,
-                options.host,
-                options.port,
-                ssl_context=options.ssl_context,
-                backlog=_LISTEN_BACKLOG,
-                reuse_port=options.reuse_port,
-            ).start()
+        async with (
+            serve_http(
+                app, options.host, options.port, options.ssl_context, reuse_port=options.reuse_port
+            ),
+            contextlib.AsyncExitStack() as stack,
+            asyncio.TaskGroup() as tasks,
+        ):
+            stack.push_async_callback(self._weights.close)
             logger.info("gateway listens on %s:%d", options.host, options.port)
-            async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self._intake.run())
-                tasks.create_task(self._frame_writer.run())
-                tasks.create_task(self._waiting_lists.admission.run())
-                tasks.create_task(self._waiting_lists.probation.run())
-                tasks.create_task(self._close_idle_connections())
-                async for view in watch_run(self._ledger):
-                    await self._announce_manifest(view, tasks)
-        finally:
-            await self._weights.close()
-            await runner.cleanup()
+            tasks.create_task(self._intake.run())
+            tasks.create_task(self._frame_writer.run())
+            tasks.create_task(self._waiting_lists.admission.run())
+            tasks.create_task(self._waiting_lists.probation.run())
+            tasks.create_task(self._isolation.run(self._refuse_all_connections))
+            tasks.create_task(self._close_idle_connections())
+            async for view in watch_run(self._ledger):
+                await self._announce_manifest(view, tasks)
 
     async def _announce_manifest(self, view: RunView, tasks: asyncio.TaskGroup) -> None:
         key, run = self._options.signing_key, view.run.description
@@ -125,10 +131,16 @@ class _Gateway:
 
     async def _handle_connection(self, request: web.Request) -> web.WebSocketResponse:
         channel = Channel(request, self._frame_writer)
-        await channel.socket.prepare(request)
+        try:
+            await channel.socket.prepare(request)
+        except ConnectionError:
+            # The client has left. Unlike other exceptions, this one is not logged as a fault.
+            raise web.HTTPBadRequest from None
         try:
             if self._context is None:
                 raise RefusedError(Reason.UNAVAILABLE, "the learner has not published version 0")
+            if self._isolation.is_isolated:
+                raise RefusedError(Reason.UNAVAILABLE, _ISOLATED_DETAIL)
             if hello := await self._authenticate(self._context, channel):
                 await self._serve(self._context, channel, hello, request.remote)
         except RefusedError as error:
@@ -164,6 +176,10 @@ class _Gateway:
             channels.remove(channel)
             if not channels:
                 del self._channels_by_key[hello.public_key]
+
+    def _refuse_all_connections(self) -> None:
+        for channel in (*self._unauthenticated, *chain(*self._channels_by_key.values())):
+            send_refusal(channel, Refusal(Reason.UNAVAILABLE, _ISOLATED_DETAIL))
 
     async def _close_idle_connections(self) -> None:
         while True:

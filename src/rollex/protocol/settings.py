@@ -39,10 +39,10 @@ class VerificationSettings(Struct, frozen=True, forbid_unknown_fields=True):
 
 class RetentionSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # Limits on payloads that are kept only for export.
-    payload_limit_mb: _Quantity = 2000
-    payload_age_hours: _Quantity = 24
+    payload_limit_mb: _Quantity = 2000.0
+    payload_age_hours: _Quantity = 24.0
     # Limit on old weights that are kept only to reproduce bans.
-    evidence_limit_mb: _Quantity = 8000
+    evidence_limit_mb: _Quantity = 8000.0
     # Disk space of each ledger node. Near it, retention shrinks first and then leases stop.
     disk_limit_mb: Annotated[float, Meta(gt=0, le=1e12)] | None = None
 

@@ -8,14 +8,19 @@ from aiohttp import web
 
 from rollex.protocol.errors import RollexError
 
-LISTEN_BACKLOG = 1024
+LISTEN_BACKLOG = 4096
 KEEPALIVE_TIMEOUT_S = 15.0
 _SHUTDOWN_TIMEOUT_S = 0.1
 
 
 @contextlib.asynccontextmanager
 async def serve_http(
-    app: web.Application, host: str | None, port: int, ssl_context: SSLContext | None = None
+    app: web.Application,
+    host: str | None,
+    port: int,
+    ssl_context: SSLContext | None = None,
+    *,
+    reuse_port: bool = False,
 ) -> AsyncIterator[int]:
     """Serve `app` and yield its port. A handler is cancelled if its client disconnects."""
     runner = web.AppRunner(
@@ -27,7 +32,14 @@ async def serve_http(
     )
     await runner.setup()
     try:
-        site = web.TCPSite(runner, host, port, ssl_context=ssl_context, backlog=LISTEN_BACKLOG)
+        site = web.TCPSite(
+            runner,
+            host,
+            port,
+            ssl_context=ssl_context,
+            backlog=LISTEN_BACKLOG,
+            reuse_port=reuse_port,
+        )
         try:
             await site.start()
         except OSError as error:

@@ -1,0 +1,70 @@
+"""Tells a gateway that is cut off from the ledger from an outage of the ledger itself.
+
+In an outage, workers should stay connected: moving them all only causes a storm of handshakes.
+But if another gateway does reach the ledger, they should move there at once.
+"""
+
+import asyncio
+import logging
+import ssl
+from collections.abc import Callable, Sequence
+
+import aiohttp
+from aiohttp import web
+
+from rollex.gateway.intake import IntakeQueue
+
+logger = logging.getLogger(__name__)
+
+REACHABILITY_PATH = "/v1/ledger-reachability"
+
+_POLL_INTERVAL_S = 0.2
+# Longer than an election, including the time that it takes to notice a silent leader.
+_STALL_S = 1.4
+_PROBE_TIMEOUT_S = 0.5
+# When an outage ends, another gateway may be answered a moment before this one.
+_CONFIRMATION_COUNT = 2
+
+
+class IsolationMonitor:
+    def __init__(
+        self, intake: IntakeQueue, gateway_urls: Sequence[str], ssl_context: ssl.SSLContext | None
+    ) -> None:
+        self._intake = intake
+        self._gateway_urls = gateway_urls
+        self._ssl_context = ssl_context
+        self._confirmation_count = 0
+
+    @property
+    def is_isolated(self) -> bool:
+        return self._confirmation_count >= _CONFIRMATION_COUNT
+
+    async def handle_probe(self, _request: web.Request) -> web.Response:
+        """Answer with the seconds since the ledger last answered this process."""
+        return web.Response(text=f"{self._intake.get_answer_age_s():.3f}")
+
+    async def run(self, on_isolation: Callable[[], None]) -> None:
+        connector = aiohttp.TCPConnector(ssl=self._ssl_context or True)
+        timeout = aiohttp.ClientTimeout(total=_PROBE_TIMEOUT_S)
+        async with aiohttp.ClientSession(connector=connector, timeout=timeout) as http:
+            while True:
+                await asyncio.sleep(_POLL_INTERVAL_S)
+                if self._intake.get_stall_s() < _STALL_S:
+                    self._confirmation_count = 0
+                    continue
+                was_isolated = self.is_isolated
+                probes = [_is_served(http, url) for url in self._gateway_urls]
+                is_confirmed = any(await asyncio.gather(*probes))
+                self._confirmation_count = self._confirmation_count + 1 if is_confirmed else 0
+                if self.is_isolated and not was_isolated:
+                    logger.warning("only other gateways reach the ledger; sending workers to them")
+                    on_isolation()
+
+
+async def _is_served(http: aiohttp.ClientSession, gateway_url: str) -> bool:
+    """Return whether the ledger has answered that gateway since this one stalled."""
+    try:
+        async with http.get(gateway_url.rstrip("/") + REACHABILITY_PATH) as response:
+            return float(await response.content.read(32)) < _STALL_S / 2
+    except (aiohttp.ClientError, TimeoutError, ValueError):
+        return False
