@@ -36,3 +36,12 @@ second for nothing. So the gateway keeps unmet demands in a queue and probes onl
 The first gateway did not read the socket while the ledger attached a session. During a quorum
 outage pings went unanswered, so every connecting worker would have judged the gateway dead and moved
 on, queueing one more attach each time. It now answers pings in that phase.
+
+## A gateway that is cut off alone
+
+To a worker, a gateway that has lost only its own route to the ledger looks like a quorum outage. In an
+outage the worker should stay, since 40,000 TLS handshakes at 5.4 ms each are 216 CPU-seconds. So it
+waited 10 to 18 s before it moved, against a recovery target of 3 s. Asking the ledger nodes does not
+separate the cases when none answers. Asking the other gateways does: after a stall of 1.4 s a gateway
+polls them, and if two polls in a row find one that the ledger has just answered, it refuses its
+connections. Two polls, because at the end of a real outage one gateway is always answered first.
