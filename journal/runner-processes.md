@@ -47,5 +47,20 @@ three in, or two each way when demands are shared by a batch. Apart from signing
 was above 3% of a profile, so I stopped there: 11,000 samples a second need 1.5 to 3.3 cores. The loop has
 no task or timer per submission, and revises its demand once per iteration of the event loop.
 
-The on-disk outbox adds 77 µs per sample. It is not fsynced: a checksum detects a torn file, and a
-sample that is not yet acknowledged can be generated again by anyone.
+## System time in a real run
+
+I first wrote every sample to the outbox at once, having timed a write and a delete at 77 µs. Beside a
+ledger that fsyncs on the same file system they cost far more. Now the outbox is flushed every 0.5 s
+and at exit, so most samples are acknowledged before they get a file. A crash loses at most the last
+0.5 s of unacknowledged samples, whose tasks are reissued. Files are not fsynced; a checksum detects a
+torn one.
+
+The children had a separate cost: glibc returned NumPy's temporaries to the kernel after every call.
+They now start with higher `MALLOC_MMAP_THRESHOLD_` and `MALLOC_TRIM_THRESHOLD_`.
+
+System CPU seconds of `rollex up --steps 25`, in three pairs of simultaneous runs at load 47:
+
+| Processes | Change | Before | After |
+|---|---|---|---|
+| The two workers | Delayed outbox | 9.0, 3.8, 1.6 | 0.7, 0.6, 0.6 |
+| All runner children | Allocator thresholds | 2.1, 1.8, 1.8 | 0.3, 0.4, 0.3 |

@@ -29,6 +29,11 @@ _THREAD_VARIABLES = (
     "MKL_NUM_THREADS",
     "VECLIB_MAXIMUM_THREADS",
 )
+# By default glibc returns NumPy's temporaries to the kernel, and faults them in on every call.
+_ALLOCATOR_DEFAULTS = {
+    "MALLOC_MMAP_THRESHOLD_": str(32 * 2**20),
+    "MALLOC_TRIM_THRESHOLD_": str(64 * 2**20),
+}
 _capabilities_decoder = msgspec.msgpack.Decoder(calls.Reply[calls.Capabilities])
 
 
@@ -58,11 +63,12 @@ class ChildProcess:
         """Replace the process by a new one, or raise `PluginError`."""
         await self.kill()
         started_at = time.monotonic()
+        thread_limits = dict.fromkeys(_THREAD_VARIABLES, str(self._thread_count))
         self._process = await asyncio.create_subprocess_exec(
             *(sys.executable, "-P", "-m", "rollex.execution.child", str(os.getpid())),
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
-            env=os.environ | dict.fromkeys(_THREAD_VARIABLES, str(self._thread_count)),
+            env={**_ALLOCATOR_DEFAULTS, **os.environ, **thread_limits},
         )
         self.send_request(self._setup, reply_count=1)
         try:

@@ -22,6 +22,8 @@ from rollex.worker.submission import Submission
 T = TypeVar("T")
 
 RECORD_FORMAT = 1
+# Most samples are acknowledged sooner than this, and so never cost a file.
+OUTBOX_FLUSH_INTERVAL_S = 0.5
 
 _CHECKSUM_BYTES = 16
 _SUBMISSION_NAME = re.compile(r"rollex-([0-9a-f]+)-\d+\.sample")
@@ -59,6 +61,8 @@ class DirectoryDisk:
         self._outbox_directory = directory / "outbox"
         self._outbox_directory.mkdir(parents=True, exist_ok=True)
         self._run_name = ""
+        self._unwritten: dict[int, Submission] = {}
+        self._flush_timer: asyncio.TimerHandle | None = None
         self._has_write_failed = False
 
     def open_run(self, run_id: bytes) -> tuple[int, list[Submission]]:
@@ -78,10 +82,24 @@ class DirectoryDisk:
             await asyncio.to_thread(replace_file, self._get_version_path(), encode_record(version))
 
     def save_submission(self, submission: Submission) -> None:
-        with self._tolerate_write_error():
-            self._get_submission_path(submission.sample_id).write_bytes(encode_record(submission))
+        self._unwritten[submission.sample_id] = submission
+        if self._flush_timer is None:
+            loop = asyncio.get_running_loop()
+            self._flush_timer = loop.call_later(OUTBOX_FLUSH_INTERVAL_S, self.flush_outbox)
+
+    def flush_outbox(self) -> None:
+        """Write the submissions that are only in memory. Call it before the process exits."""
+        if self._flush_timer is not None:
+            self._flush_timer.cancel()
+            self._flush_timer = None
+        submissions, self._unwritten = self._unwritten, {}
+        for sample_id, submission in submissions.items():
+            with self._tolerate_write_error():
+                self._get_submission_path(sample_id).write_bytes(encode_record(submission))
 
     def delete_submission(self, sample_id: int) -> None:
+        if self._unwritten.pop(sample_id, None):
+            return
         # A file that stays is submitted again at the next start, which is harmless.
         with contextlib.suppress(OSError):
             self._get_submission_path(sample_id).unlink()

@@ -18,7 +18,7 @@ class WorkerDisk(Protocol):
         """Return once `version` is durable."""
 
     def save_submission(self, submission: Submission) -> None:
-        """Add to the outbox. A power loss may lose the submission, but not corrupt it."""
+        """Add to the outbox. A crash soon after may lose the submission, but not corrupt it."""
 
     def delete_submission(self, sample_id: int) -> None: ...
 

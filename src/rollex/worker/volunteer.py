@@ -159,12 +159,13 @@ class _Volunteer:
 
     async def _run_worker(self, link: WebSocketLink) -> None:
         options, tracker = self._options, StatusTracker()
+        disk = DirectoryDisk(options.data_directory)
         worker = Worker(
             self._invite,
             self._key,
             self._build_worker_options(),
             link=link,
-            disk=DirectoryDisk(options.data_directory),
+            disk=disk,
             create_runner=partial(self._start_runner, options),
             create_follower=partial(self._create_follower, tracker),
             observer=tracker,
@@ -179,6 +180,7 @@ class _Volunteer:
             with _handle_signals(worker):
                 await worker.run()
         finally:
+            disk.flush_outbox()
             tracker.mark_stopped()
             for task in tasks:
                 task.cancel()

@@ -110,7 +110,7 @@ async def test_need_5_a_restart_resends_and_gets_the_original_receipt(cluster, t
     first.link.filter_sent = first.link.filter_received = lose_message
     await first.wait_for_running(2)
     first.permit_batches(2)
-    await first.wait_until(lambda: len(lost) >= 2)
+    await first.wait_until(lambda: len(lost) >= 2 and len(list(tmp_path.glob("outbox/*"))) == 2)
     await first.kill()
     intact_path, torn_path = sorted((tmp_path / "outbox").iterdir())
     torn_path.write_bytes(torn_path.read_bytes()[:100])

@@ -54,6 +54,7 @@ async def test_outbox_and_highest_version_are_kept_per_run(tmp_path):
     for submission in submissions:
         disk.save_submission(submission)
     disk.delete_submission(11)
+    disk.flush_outbox()
     await disk.save_highest_version(7)
     assert DirectoryDisk(tmp_path).open_run(RUN_ID) == (7, submissions[:2])
     assert DirectoryDisk(tmp_path).open_run(b"other") == (0, [])
@@ -68,7 +69,7 @@ def test_only_the_newest_problem_set_is_cached(tmp_path):
     assert (disk.load_problems(old_file), disk.load_problems(new_file)) == (None, problems)
 
 
-def test_full_disk_is_logged_once_and_does_not_stop_the_worker(tmp_path, monkeypatch, caplog):
+async def test_full_disk_is_logged_once_and_does_not_stop_the_worker(tmp_path, monkeypatch, caplog):
     def fail_write(path, data):
         raise OSError(errno.ENOSPC, "No space left on device")
 
@@ -76,6 +77,7 @@ def test_full_disk_is_logged_once_and_does_not_stop_the_worker(tmp_path, monkeyp
     disk = DirectoryDisk(tmp_path)
     for sample_id in (1, 2):
         disk.save_submission(create_submission(sample_id))
+        disk.flush_outbox()
         disk.delete_submission(sample_id)
     assert caplog.text.count("No space left") == 1
 
