@@ -16,4 +16,4 @@ class LearnerOptions(Struct, frozen=True, forbid_unknown_fields=True, kw_only=Tr
     seed: Annotated[int, Meta(ge=0)] = 0
     learning_rate: Annotated[float, Meta(gt=0, le=1)] = 5e-4
     # Share of honest samples that the seeded screen may send to re-execution. 0 turns it off.
-    screen_rate: Annotated[float, Meta(ge=0, le=1)] = 0.02
+    screen_rate: Annotated[float, Meta(ge=0, le=1)] = 0.015

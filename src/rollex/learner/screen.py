@@ -84,7 +84,7 @@ class SeededScreen:
     def __init__(
         self,
         measure_deviations: Callable[[Sequence[TrainingSample]], Sequence[Deviation]],
-        honest_flag_rate: float = 0.02,
+        honest_flag_rate: float = 0.015,
     ) -> None:
         self._measure_deviations = measure_deviations
         self._honest_flag_rate = honest_flag_rate
