@@ -98,11 +98,12 @@ def _lease_new_tasks(state: State, session: Session, version: int, count: int) -
 
 
 def _lease_from(state: State, session: Session, version: int, group: Group, limit: int) -> int:
-    """Lease all open tasks of the group, however few the session asked for."""
-    task_ids = list(group.open_task_ids)
+    """Lease the session's even share of the group, so that no group waits on one machine."""
+    share = -(-state.settings.group_size // len(state.sessions))
+    task_ids = group.open_task_ids[: min(share, limit)]
     for task_id in task_ids:
         hold_lease(state, session, create_sample(state, session, task_id, version))
-    return min(len(task_ids), limit)
+    return len(task_ids)
 
 
 def _is_suitable(state: State, session: Session, group: Group) -> bool:
