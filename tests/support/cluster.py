@@ -1,39 +1,119 @@
 """Real clusters for tests, and the `rollex` command as a user runs it."""
 
 import asyncio
+import contextlib
 import json
 import subprocess
-from collections.abc import AsyncIterator
+import sys
+from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 from typing import Any
 
-import pytest
+import numpy as np
+import psutil
+import safetensors.numpy
 
 from rollex.cluster.local import LocalCluster
 from rollex.cluster.supervisor import ROLLEX_COMMAND
-from rollex.protocol.queries import GetStatus, Status
+from rollex.cluster.trainer import connect_learner
+from rollex.learner.batches import TrainerState, TrainingSample
+from rollex.protocol.queries import GetStatus, ListWorkers, Status
+
+# Only turns a hang into a failure.
+WAIT_TIMEOUT_S = 120.0
+POLL_INTERVAL_S = 0.1
+BATCH_SAMPLE_COUNT = 16
+# The synthetic plug-ins need no warm start.
+SYNTHETIC_RUN = {
+    "run.policy": {"name": "synthetic", "options": {"median_tokens": 20}},
+    "run.environment": {"name": "synthetic"},
+    "run.group_size": 2,
+    "run.min_batch_samples": BATCH_SAMPLE_COUNT,
+    "run.max_batch_samples": BATCH_SAMPLE_COUNT,
+}
 
 
-@pytest.fixture
-async def cluster(tmp_path: Path) -> AsyncIterator[LocalCluster]:
+@contextlib.asynccontextmanager
+async def open_cluster(directory: Path, **overrides: Any) -> AsyncIterator[LocalCluster]:
     """Three ledger nodes, a gateway and a verifier, with no learner and no worker."""
-    async with LocalCluster(tmp_path / "cluster") as started:
-        yield started
+    async with LocalCluster(directory, overrides=SYNTHETIC_RUN | overrides) as cluster:
+        yield cluster
 
 
-async def get_status(cluster: LocalCluster) -> Status:
-    """Also fails the test, with the process's log, if a process has failed."""
-    cluster.check_processes()
-    return await cluster.ledger.query(GetStatus(), timeout_s=60)
+async def start_worker(cluster: LocalCluster, name: str, account: str, cheat: str = "") -> None:
+    """Start the shipped worker, or a cheat, under the name and the account that are given."""
+    process_name = f"worker-{len(cluster.processes)}"
+    command = [sys.executable, "-m", "rollex.bench.cheats", cheat]
+    cluster.add_worker(
+        process_name,
+        await cluster.create_invite(account),
+        [f"--name={name}", "--cores=1"],
+        command if cheat else [*ROLLEX_COMMAND, "worker"],
+    )
+    cluster.start_process(process_name)
 
 
-async def run_rollex(*arguments: object, exit_code: int = 0) -> subprocess.CompletedProcess[str]:
+def build_trainer_state(version: int) -> TrainerState:
+    weights = safetensors.numpy.save({"weights": np.full(64, version, np.uint16)})
+    return TrainerState(weights, f"checkpoint {version}".encode(), {"accuracy": version / 100})
+
+
+async def train_steps(config_path: Path, step_count: int) -> list[TrainingSample]:
+    """Resume or create the run, publish `step_count` versions and return what was trained on."""
+    samples = []
+    async with asyncio.timeout(WAIT_TIMEOUT_S), connect_learner(config_path) as client:
+        resume = await client.open_session(lambda: build_trainer_state(0))
+        assert resume.checkpoint == build_trainer_state(client.step).checkpoint
+        for _ in range(step_count):
+            async for batch in client.stream_batches():
+                samples += batch.samples
+            await client.publish_version(build_trainer_state(client.step + 1))
+    return samples
+
+
+async def poll_until(get_value: Callable[[], Awaitable[Any]]) -> Any:
+    """Return the first true value."""
+    async with asyncio.timeout(WAIT_TIMEOUT_S):
+        while not (value := await get_value()):
+            await asyncio.sleep(POLL_INTERVAL_S)
+    return value
+
+
+async def wait_for_status(cluster: LocalCluster, condition: Callable[[Status], object]) -> Status:
+    async def get_matching_status() -> Status | None:
+        cluster.check_processes()
+        status = await cluster.ledger.query(GetStatus())
+        return status if condition(status) else None
+
+    return await poll_until(get_matching_status)
+
+
+async def find_worker_id(cluster: LocalCluster, account: str) -> int:
+    [worker] = [w for w in await cluster.ledger.query(ListWorkers()) if w.account == account]
+    return worker.worker_id
+
+
+async def run_rollex(
+    *arguments: object, exit_code: int | None = 0
+) -> subprocess.CompletedProcess[str]:
+    """Run the command to its end. With `exit_code` None, any exit code is accepted."""
     command = [*ROLLEX_COMMAND, *map(str, arguments)]
-    result = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
-    assert result.returncode == exit_code, result.stdout + result.stderr
+    result = await asyncio.to_thread(
+        subprocess.run, command, capture_output=True, encoding="utf-8", timeout=3 * WAIT_TIMEOUT_S
+    )
+    assert exit_code in (None, result.returncode), result.stdout + result.stderr
+    assert "Traceback" not in result.stderr
     return result
 
 
-async def run_rollex_json(*arguments: object, exit_code: int = 0) -> Any:
+async def run_rollex_json(*arguments: object, exit_code: int | None = 0) -> Any:
     result = await run_rollex(*arguments, "--json", exit_code=exit_code)
     return json.loads(result.stdout.splitlines()[-1])
+
+
+def is_running(process: psutil.Process) -> bool:
+    """An orphan stays a zombie until init collects it, which a container's init may never do."""
+    try:
+        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False

@@ -1,0 +1,56 @@
+import shutil
+
+from rollex.cluster.config import LEDGER_NODE_COUNT
+from rollex.protocol.queries import GetRun
+from tests.support.cluster import (
+    BATCH_SAMPLE_COUNT,
+    find_worker_id,
+    run_rollex,
+    run_rollex_json,
+    start_worker,
+    train_steps,
+    wait_for_status,
+)
+
+
+async def test_a_restore_continues_with_the_same_workers_credit_and_evidence(cluster, tmp_path):
+    flags, backup = ["--config", cluster.directory], tmp_path / "backup.tar"
+    await train_steps(cluster.config_path, 0)
+    await start_worker(cluster, "forger", "mallory", cheat="forge-tokens")
+    await wait_for_status(cluster, lambda status: status.banned_worker_count)
+    await start_worker(cluster, "laptop", "ana")
+    await train_steps(cluster.config_path, 2)
+    await run_rollex("backup", "create", backup, "--index=1", *flags)
+    assert backup.stat().st_mode & 0o077 == 0
+    await train_steps(cluster.config_path, 3)
+    lost_view = await cluster.ledger.query(GetRun())
+
+    restore = ["backup", "restore", backup, "--index=0", *flags]
+    assert "are running" in (await run_rollex(*restore, exit_code=1)).stderr
+    roles = ["gateway-0", "verifier-0", *(f"ledger-{index}" for index in range(LEDGER_NODE_COUNT))]
+    for name in roles:
+        await cluster.stop_process(name)
+    assert "move it away" in (await run_rollex(*restore, exit_code=1)).stderr
+    # Node 2 keeps its disk and its marker, with a longer log than the backup's.
+    for name in ("ledger-0", "ledger-1"):
+        shutil.rmtree(cluster.get_data_directory(name))
+    cut = tmp_path / "cut.tar"
+    cut.write_bytes(backup.read_bytes()[: backup.stat().st_size // 2])
+    result = await run_rollex("backup", "restore", cut, "--index=0", *flags, exit_code=1)
+    assert "not an intact rollex backup" in result.stderr
+    await run_rollex(*restore)
+    for name in roles:
+        cluster.start_process(name)
+
+    await cluster.wait_for_quorum()
+    view = await cluster.ledger.query(GetRun())
+    assert (lost_view.manifest.version, view.manifest.version) == (5, 2)
+    assert view.manifest.run_id != lost_view.manifest.run_id
+    # The worker has kept running, and has seen version 5.
+    assert len(await train_steps(cluster.config_path, 2)) == 2 * BATCH_SAMPLE_COUNT
+    credit = {
+        a["name"]: a["consumed_count"] for a in await run_rollex_json("account", "list", *flags)
+    }
+    assert credit == {"mallory": 0, "ana": 4 * BATCH_SAMPLE_COUNT}
+    result = await run_rollex("ban", "verify", await find_worker_id(cluster, "mallory"), *flags)
+    assert "Reproduced" in result.stdout

@@ -1,0 +1,171 @@
+"""The procedures of docs/operations.md, with loopback addresses as the machines."""
+
+import asyncio
+import contextlib
+import json
+import signal
+import sys
+
+import aiohttp
+import pytest
+
+from rollex.cluster.config import load_config
+from rollex.cluster.credentials import load_client_context
+from rollex.cluster.monitoring import load_admin_token
+from rollex.cluster.ports import PortReservations
+from rollex.cluster.supervisor import ROLLEX_COMMAND, Process, Supervisor
+from tests.support.cluster import poll_until, run_rollex, run_rollex_json, train_steps
+
+pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="needs all of 127.0.0.0/8")
+
+LEDGER_HOSTS = ["127.0.0.2", "127.0.0.3", "127.0.0.4"]
+FRONT_HOST = "127.0.0.5"
+NEW_HOST = "127.0.0.6"
+
+
+class Fleet:
+    def __init__(self, directory, supervisor):
+        self.directory = directory
+        self.supervisor = supervisor
+
+    def start_role(self, host, role, *arguments):
+        machine = self.directory.parent / host
+        (machine / "memory").mkdir(parents=True, exist_ok=True)
+        flags = [
+            f"--config={self.directory / 'hosts' / host}",
+            f"--set=listen_host={host}",
+            f"--set=data_directory={machine}",
+            f"--set=ledger.marker_directory={machine / 'memory'}",
+        ]
+        self.start_command(f"{host}-{role}", role, *flags, *arguments)
+
+    def start_command(self, name, *arguments):
+        log_path = self.directory.parent / f"{name}.log"
+        self.supervisor.start_process(Process(name, [*ROLLEX_COMMAND, *arguments], log_path))
+
+    async def stop_role(self, host, role, signal_number=signal.SIGTERM):
+        process = self.supervisor.processes[f"{host}-{role}"]
+        await self.supervisor.stop_processes([process], signal_number)
+        return process.exit_code
+
+    async def run_command(self, *arguments, exit_code=0):
+        return await run_rollex(*arguments, "--config", self.directory, exit_code=exit_code)
+
+    async def get_status(self):
+        return await run_rollex_json("status", "--config", self.directory, exit_code=None)
+
+    async def wait_until_healthy(self, host, role):
+        async def is_healthy():
+            result = await self.run_command("health", role, "--host", host, exit_code=None)
+            return result.returncode == 0
+
+        await poll_until(is_healthy)
+
+
+@pytest.fixture
+async def fleet(tmp_path):
+    with contextlib.closing(PortReservations()) as ports:
+        values = {
+            f"ledger.{part}_addresses": [f"{host}:{ports.reserve_port()}" for host in LEDGER_HOSTS]
+            for part in ("replica", "store")
+        }
+        for key in ("replica", "store", "verifier", "gateway"):
+            values[f"admin.{key}_port"] = ports.reserve_port()
+        values |= {"gateway.port": ports.reserve_port(), "gateway.process_count": 2}
+        values |= {"run.policy.name": "synthetic", "run.environment.name": "synthetic"}
+        values |= {"run.min_batch_samples": 8, "run.max_batch_samples": 8}
+        await run_rollex(
+            "init",
+            tmp_path / "fleet",
+            *(f"--ledger={host}" for host in LEDGER_HOSTS),
+            f"--gateway={FRONT_HOST}",
+            *(f"--set={key}={json.dumps(value)}" for key, value in values.items()),
+        )
+        supervisor = Supervisor()
+        supervisor.open()
+        try:
+            started = Fleet(tmp_path / "fleet", supervisor)
+            for host in LEDGER_HOSTS:
+                started.start_role(host, "ledger")
+            for host in LEDGER_HOSTS:
+                await started.wait_until_healthy(host, "ledger")
+            yield started
+        finally:
+            await supervisor.close()
+            for path in tmp_path.glob("*.log"):
+                print(f"--- {path.name}", *path.read_text().splitlines()[-15:], sep="\n")
+
+
+async def test_training_runs_over_tls_and_admin_ports_need_the_token(fleet, tmp_path):
+    fleet.start_role(FRONT_HOST, "gateway")
+    fleet.start_role(FRONT_HOST, "verifier", "--processes=1")
+    invite = (await fleet.run_command("invite", "create")).stdout.strip()
+    fleet.start_command(
+        "worker", "worker", f"--invite={invite}", f"--data-dir={tmp_path}/w", "--cores=1"
+    )
+    assert len(await train_steps(fleet.directory, 2)) == 16
+    await fleet.wait_until_healthy(FRONT_HOST, "gateway")
+    await fleet.wait_until_healthy(FRONT_HOST, "verifier")
+
+    config = load_config(fleet.directory)
+    ports = {
+        f"{LEDGER_HOSTS[0]}:{config.admin.replica_port}": "rollex_replica_term",
+        f"{LEDGER_HOSTS[0]}:{config.admin.store_port}": "rollex_store_blobs",
+        f"{FRONT_HOST}:{config.admin.gateway_port + 1}": "rollex_connected_workers",
+        f"{FRONT_HOST}:{config.admin.verifier_port}": "rollex_verdicts_total",
+    }
+    valid = {"Authorization": f"Bearer {load_admin_token(config)}"}
+    connector = aiohttp.TCPConnector(ssl=load_client_context(config))
+    async with aiohttp.ClientSession(connector=connector) as http:
+        for address, metric in ports.items():
+            async with http.get(f"https://{address}/metrics", headers=valid) as response:
+                assert metric in await response.text()
+            for path in ("metrics", "health"):
+                for headers in ({}, {"Authorization": "Bearer " + "0" * 64}):
+                    async with http.get(f"https://{address}/{path}", headers=headers) as response:
+                        assert response.status == 401
+
+    assert await fleet.stop_role(FRONT_HOST, "gateway") == 0
+    for line in (tmp_path / f"{LEDGER_HOSTS[0]}-ledger.log").read_text().splitlines():
+        assert json.loads(line).keys() >= {"time", "level", "role", "message"}
+    (fleet.directory / "credentials" / "cluster-secret").write_text("00" * 32)
+    assert "unauthenticated" in (await fleet.run_command("invite", "list", exit_code=1)).stderr
+
+
+async def test_a_dead_machine_is_replaced_under_another_name(fleet):
+    await train_steps(fleet.directory, 0)
+    await fleet.stop_role(LEDGER_HOSTS[2], "ledger", signal.SIGKILL)
+    await fleet.run_command("invite", "create", "--label=while one node was dead")
+
+    await fleet.run_command("ledger", "replace", 2, NEW_HOST)
+    fleet.start_role(NEW_HOST, "ledger")
+    for host in LEDGER_HOSTS[:2]:
+        assert await fleet.stop_role(host, "ledger") == 0
+        fleet.start_role(host, "ledger")
+        await fleet.wait_until_healthy(host, "ledger")
+    await fleet.wait_until_healthy(NEW_HOST, "ledger")
+
+    await fleet.stop_role(LEDGER_HOSTS[0], "ledger", signal.SIGKILL)
+    assert "while one node was dead" in (await fleet.run_command("invite", "list")).stdout
+    await train_steps(fleet.directory, 0)
+
+
+async def test_two_rebooted_nodes_wait_until_their_disks_are_trusted(fleet, tmp_path):
+    await fleet.run_command("invite", "create", "--label=before the outage")
+    await asyncio.gather(*(fleet.stop_role(host, "ledger") for host in LEDGER_HOSTS))
+    for marker in tmp_path.glob("*/memory/*"):
+        marker.unlink()
+    for host in LEDGER_HOSTS[:2]:
+        fleet.start_role(host, "ledger")
+
+    async def list_waiting_nodes():
+        status = await fleet.get_status()
+        assert not status["has_quorum"]
+        return all(status["nodes"][:2]) and status["nodes"][:2]
+
+    assert all("--trust-disk" in n["waiting_reason"] for n in await poll_until(list_waiting_nodes))
+    result = await fleet.run_command("health", "ledger", "--host", LEDGER_HOSTS[0], exit_code=1)
+    assert "its disk may be old" in result.stdout
+    await fleet.run_command("ledger", "recover", exit_code=2)
+    await fleet.run_command("ledger", "recover", "--trust-disk")
+    assert "before the outage" in (await fleet.run_command("invite", "list")).stdout

@@ -1,0 +1,77 @@
+import contextlib
+import io
+import tarfile
+
+from hypothesis import given
+from hypothesis import strategies as st
+
+from rollex.admin.backup_file import BackupWriter, read_backup
+from rollex.exchange.backups import begin_restored_run, reduce_to_backup
+from rollex.protocol.blobs import compute_digest
+from rollex.protocol.errors import CorruptDataError
+from rollex.protocol.queries import GetBatch
+from rollex.protocol.settings import VerificationSettings
+from rollex.storage.blob_batch import PUBLIC_FLAG
+from tests.support.exchange import Harness, check_invariants
+
+STATE = b"encoded state"
+BLOBS = {b"weights": True, b"checkpoint": False}
+
+
+def encode_backup():
+    buffer = io.BytesIO()
+    with tarfile.open(fileobj=buffer, mode="w") as archive:
+        writer = BackupWriter(archive, STATE)
+        for data, is_public in BLOBS.items():
+            writer.add_blob(compute_digest(data), data, is_public=is_public)
+    return buffer.getvalue()
+
+
+def decode_backup(directory, data):
+    (directory / "backup.tar").write_bytes(data)
+    with read_backup(directory / "backup.tar") as (state, blobs):
+        return state, {bytes(blob.data): bool(blob.flags & PUBLIC_FLAG) for blob in blobs}
+
+
+def test_a_backup_file_round_trips(tmp_path):
+    assert decode_backup(tmp_path, encode_backup()) == (STATE, BLOBS)
+
+
+@given(st.integers(0, 4500), st.binary(max_size=8), st.booleans())
+def test_a_damaged_file_never_yields_wrong_content(tmp_path_factory, offset, damage, is_cut):
+    data = encode_backup()
+    data = data[:offset] + damage + (b"" if is_cut else data[offset + len(damage) :])
+    with contextlib.suppress(CorruptDataError):
+        state, blobs = decode_backup(tmp_path_factory.getbasetemp(), data)
+        assert state == STATE
+        assert blobs.items() <= BLOBS.items()
+
+
+def test_a_backup_ends_work_in_flight_and_keeps_what_the_checkpoint_does_not_cover():
+    harness = Harness(verification=VerificationSettings(probation_count=0, min_audit_rate=0.5))
+    volunteer = harness.join()
+    for has_checkpoint in (True, False):
+        volunteer.submit_samples(4)
+        harness.advance_time(3)
+        harness.verify_all()
+        harness.verify_all()
+        sealed = harness.consume()
+        harness.publish(has_checkpoint=has_checkpoint)
+    volunteer.submit_samples(6)
+    harness.rescore_all()
+    harness.claim(max_count=1)
+    volunteer.commit(volunteer.take_lease())
+    state = harness.state
+    credit = state.workers[volunteer.worker_id].consumed_count
+
+    reduce_to_backup(state)
+    begin_restored_run(state, b"new run", epoch=1000)
+
+    check_invariants(state)
+    assert all(sample.state.is_terminal for sample in state.samples.values())
+    assert (state.sessions, state.audits, state.blobs.retained) == ({}, {}, {})
+    assert state.workers[volunteer.worker_id].consumed_count == credit == 8
+    assert harness.exchange.query(GetBatch(1, 0)).samples == sealed
+    assert {sample.payload_digest for sample in sealed} <= state.blobs.pinned.keys()
+    assert state.run.description.run_id == b"new run"
+    assert harness.open_session().epoch > 1000

@@ -1,0 +1,152 @@
+import contextlib
+import re
+from pathlib import Path
+
+import msgspec
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from rollex.cluster.config import (
+    Config,
+    ConfigError,
+    load_config,
+    parse_assignments,
+    parse_config,
+    read_overrides,
+)
+from rollex.cluster.config_writer import update_config_file, write_derived_config
+
+MINIMAL = """\
+# The operator's note: Größe 大小.
+[ledger]
+replica_addresses = ["127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"]
+store_addresses = ["127.0.0.1:4", "127.0.0.1:5", "127.0.0.1:6"]
+
+[gateway]
+urls = ["http://127.0.0.1:7"]
+
+[run]
+max_lag = 2
+"""
+PATH = Path("/etc/example/rollex.toml")
+
+
+def list_dotted_keys(struct_type, prefix=""):
+    for field in msgspec.structs.fields(struct_type):
+        yield prefix + field.name
+        if isinstance(field.type, type) and issubclass(field.type, msgspec.Struct):
+            yield from list_dotted_keys(field.type, f"{prefix}{field.name}.")
+
+
+@pytest.fixture
+def path(tmp_path):
+    (tmp_path / "rollex.toml").write_text(MINIMAL, encoding="utf-8")
+    return tmp_path / "rollex.toml"
+
+
+def test_flags_override_the_file_and_the_file_overrides_defaults(path):
+    assert load_config(path).run.max_lag == 2
+    config = load_config(path.parent, parse_assignments(["run.max_lag=1", "log.level=debug"]))
+    assert (config.run.max_lag, config.log.level, config.run.group_size) == (1, "debug", 8)
+
+
+def test_relative_paths_start_at_the_file(path):
+    config = load_config(path, {"credentials_directory": "/keys"})
+    assert config.data_directory == path.parent / "data"
+    assert config.credentials_directory == Path("/keys")
+
+
+def test_byte_order_mark_crlf_and_blank_lines_change_nothing(path):
+    expected = load_config(path)
+    path.write_bytes(MINIMAL.replace("\n", "\r\n\r\n").encode("utf-8-sig"))
+    assert load_config(path) == expected
+    assert update_config_file(path, {"run.max_lag": 2}) == expected == load_config(path)
+
+
+@pytest.mark.parametrize(
+    ("overrides", "message"),
+    [
+        ({"run.max_lagg": 1}, "unknown key run.max_lagg"),
+        ({"ledgr.node_index": 1}, "unknown key ledgr"),
+        ({"run.max_lag": -1}, "run.max_lag = -1: expected `int` >= 0"),
+        ({"run.max_lag": "four"}, "run.max_lag = 'four'"),
+        ({"run.max_lag.x": 1}, "max_lag is not a table"),
+        ({"run.policy.options": {}}, "missing key run.policy.name"),
+        ({"run.sampling.temperature": float("nan")}, "run.sampling.temperature = nan"),
+        ({"run.verification.min_audit_rate": 0.049}, "min_audit_rate 0.049 is below 0.05"),
+        ({"run.min_batch_samples": 300}, "max_batch_samples 256 is below min_batch_samples 300"),
+        ({"ledger.node_index": 3}, "ledger.node_index = 3"),
+        ({"ledger.store_addresses": ["a:1"]}, "ledger.store_addresses = ['a:1']"),
+        ({"ledger.store_addresses": ["a", "b", "c"]}, "address 'a' is not host:port"),
+        (
+            {"ledger.store_addresses": ["127.0.0.1:1", "b:1", "c:1"]},
+            "'127.0.0.1:1' is listed twice",
+        ),
+        ({"ledger.store_addresses": ["a:1", "b:1", "c:1"]}, "tls must be true, because host 'a'"),
+        ({"listen_host": "0.0.0.0"}, "tls must be true"),
+        ({"gateway.urls": ["http://example.org"]}, "off loopback the scheme must be https"),
+        ({"gateway.urls": ["example.org"]}, "is not https://HOST"),
+        ({"gateway.key_file": "key.pem"}, "must be set together"),
+        ({"data_directory": 3}, "data_directory = 3"),
+        ({"format": 2}, "format = 2"),
+    ],
+)
+def test_invalid_values_are_refused_by_name(overrides, message):
+    with pytest.raises(ConfigError, match=re.escape(message)):
+        parse_config(MINIMAL, PATH, overrides)
+
+
+def test_unreadable_files_are_named(path):
+    with pytest.raises(ConfigError, match=r"missing\.toml does not exist"):
+        load_config(path.with_name("missing.toml"))
+    path.write_text("[run\n")
+    with pytest.raises(ConfigError, match=r"not valid TOML.*line 1"):
+        load_config(path)
+    path.write_text(MINIMAL, encoding="utf-16")
+    with pytest.raises(ConfigError, match="UTF-8"):
+        load_config(path)
+
+
+def test_an_update_keeps_comments_and_an_invalid_one_changes_nothing(path):
+    update_config_file(path, {"run.verification.probation_count": 5})
+    text = path.read_text(encoding="utf-8")
+    assert "Größe 大小" in text
+    assert load_config(path).run.verification.probation_count == 5
+    with pytest.raises(ConfigError):
+        update_config_file(path, {"run.max_lag": 99})
+    assert path.read_text(encoding="utf-8") == text
+
+
+def test_a_derived_file_means_the_same_in_another_directory(path):
+    config = load_config(path, {"learner.steps": 3})
+    derived_path = path.parent / "processes" / "learner.toml"
+    write_derived_config(derived_path, config, {"learner.steps": None})
+    assert load_config(derived_path) == load_config(path)
+
+
+def test_a_partial_file_replaces_a_plugin_as_a_whole(path, tmp_path):
+    update_config_file(path, {"run.policy": {"name": "a", "options": {"size": 1}}})
+    partial_path = tmp_path / "partial.toml"
+    partial_path.write_text('[run]\ngroup_size = 4\n[run.policy]\nname = "b"\n')
+    run = load_config(path, read_overrides(partial_path)).run
+    assert (run.policy.name, run.policy.options, run.group_size, run.max_lag) == ("b", {}, 4, 2)
+
+
+toml_values = st.recursive(
+    st.booleans() | st.integers() | st.floats() | st.text(max_size=12),
+    lambda values: st.lists(values, max_size=3) | st.dictionaries(st.text(max_size=4), values),
+    max_leaves=4,
+)
+
+
+@given(st.dictionaries(st.sampled_from(list(list_dotted_keys(Config))), toml_values, max_size=3))
+def test_any_value_gives_a_configuration_or_a_typed_error(overrides):
+    with contextlib.suppress(ConfigError):
+        assert isinstance(parse_config(MINIMAL, PATH, overrides), Config)
+
+
+def test_every_key_is_documented():
+    text = (Path(__file__).parents[3] / "docs" / "configuration.md").read_text(encoding="utf-8")
+    names = {key.rpartition(".")[2] for key in list_dotted_keys(Config)}
+    assert [name for name in names if not re.search(rf"`[^`]*\b{name}\b[^`]*`", text)] == []

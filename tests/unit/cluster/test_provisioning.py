@@ -1,0 +1,110 @@
+import shutil
+import stat
+
+import pytest
+
+from rollex.cluster.certificates import generate_authority, issue_certificate
+from rollex.cluster.config import ConfigError, load_config
+from rollex.cluster.credentials import Role, load_security
+from rollex.cluster.invites import InviteEncoder
+from rollex.cluster.provisioning import (
+    Topology,
+    create_distributed_cluster,
+    create_local_cluster,
+    replace_ledger_host,
+)
+from rollex.protocol.invites import decode_invite
+
+HOSTS = {Role.LEDGER: ["a", "b", "10.0.0.3"], Role.GATEWAY: ["front"], Role.LEARNER: ["trainer"]}
+COMMON_FILES = {"cluster-id", "cluster-secret", "admin-token", "ca-certificate.pem"}
+HOST_FILES = COMMON_FILES | {"certificate.pem", "key.pem"}
+
+
+def list_credentials(directory):
+    return {path.name for path in (directory / "credentials").iterdir()}
+
+
+def test_each_host_gets_only_the_credentials_of_its_roles(tmp_path):
+    create_distributed_cluster(tmp_path, Topology(HOSTS), {})
+    assert list_credentials(tmp_path) == COMMON_FILES | {"signing-key", "invite-key", "ca-key.pem"}
+    assert list_credentials(tmp_path / "hosts/front") == HOST_FILES | {"signing-key"}
+    assert list_credentials(tmp_path / "hosts/a") == HOST_FILES
+    assert list_credentials(tmp_path / "hosts/trainer") == HOST_FILES
+    modes = {stat.S_IMODE(path.stat().st_mode) for path in tmp_path.glob("**/credentials/*")}
+    assert modes == {0o600}
+    assert len({path.read_bytes() for path in tmp_path.glob("hosts/*/credentials/key.pem")}) == 5
+
+
+def test_a_host_directory_works_wherever_it_is_copied(tmp_path):
+    create_distributed_cluster(tmp_path / "fleet", Topology(HOSTS), {"run.max_lag": 2})
+    shutil.move(tmp_path / "fleet/hosts/b", tmp_path / "etc")
+    shutil.rmtree(tmp_path / "fleet")
+    config = load_config(tmp_path / "etc")
+    assert (config.tls, config.ledger.node_index, config.run.max_lag) == (True, 1, 2)
+    assert load_security(config, is_server=True).server_context is not None
+
+
+def test_an_existing_cluster_is_never_overwritten(tmp_path):
+    create_local_cluster(tmp_path)
+    secret = (tmp_path / "credentials/cluster-secret").read_bytes()
+    (tmp_path / "rollex.toml").unlink()
+    with pytest.raises(ConfigError, match="credentials exists"):
+        create_local_cluster(tmp_path)
+    assert (tmp_path / "credentials/cluster-secret").read_bytes() == secret
+
+
+@pytest.mark.parametrize(
+    ("hosts", "message"),
+    [
+        ({Role.LEDGER: ["a", "b"]}, "3 different hosts"),
+        ({Role.LEDGER: ["a", "b", "b"]}, "3 different hosts"),
+        ({Role.GATEWAY: []}, "--gateway"),
+        ({Role.GATEWAY: ["front:443"]}, "without a port"),
+        ({Role.LEARNER: ["../x"]}, "not a DNS name"),
+    ],
+)
+def test_impossible_topologies_are_refused(hosts, message):
+    with pytest.raises(ConfigError, match=message):
+        Topology(HOSTS | hosts)
+
+
+def test_supplied_certificates_are_used_and_checked_first(tmp_path):
+    supplied, topology = tmp_path / "supplied", Topology(HOSTS)
+    generate_authority(supplied)
+    with pytest.raises(ConfigError, match=r"a\.pem"):
+        create_distributed_cluster(tmp_path / "fleet", topology, {}, supplied)
+    for host in topology.get_roles_by_host():
+        issue_certificate(supplied, supplied, [host])
+        (supplied / "certificate.pem").rename(supplied / f"{host}.pem")
+        (supplied / "key.pem").rename(supplied / f"{host}.key")
+    create_distributed_cluster(tmp_path / "fleet", topology, {}, supplied)
+    installed = tmp_path / "fleet/hosts/front/credentials"
+    assert (installed / "certificate.pem").read_bytes() == (supplied / "front.pem").read_bytes()
+    assert "ca-key.pem" not in list_credentials(tmp_path / "fleet")
+
+
+def test_invites_carry_the_ca_unless_the_gateway_has_a_public_certificate(tmp_path):
+    config = create_distributed_cluster(tmp_path, Topology(HOSTS), {})
+    invite = decode_invite(InviteEncoder(config).encode_token(b"token"))
+    assert invite.gateway_urls == ["https://front:7443"]
+    assert invite.ca_certificate
+    config = load_config(tmp_path, {"gateway.certificate_file": "c", "gateway.key_file": "k"})
+    assert decode_invite(InviteEncoder(config).encode_token(b"token")).ca_certificate is None
+
+
+def test_replacing_a_node_updates_every_configuration(tmp_path):
+    create_distributed_cluster(tmp_path, Topology(HOSTS), {})
+    with pytest.raises(ConfigError, match="listed twice"):
+        replace_ledger_host(tmp_path / "rollex.toml", 1, "a", None)
+    directory = replace_ledger_host(tmp_path / "rollex.toml", 1, "new", None)
+    assert load_config(directory).ledger.node_index == 1
+    assert load_config(tmp_path / "hosts/a").ledger.node_index == 0
+    for path in tmp_path.glob("**/rollex.toml"):
+        assert load_config(path).ledger.store_addresses == ["a:7401", "new:7401", "10.0.0.3:7401"]
+
+
+def test_a_damaged_secret_is_named(tmp_path):
+    config = create_local_cluster(tmp_path)
+    (tmp_path / "credentials/cluster-secret").write_text("abc\n")
+    with pytest.raises(ConfigError, match="cluster-secret is not 64 hexadecimal digits"):
+        load_security(config)
