@@ -184,10 +184,12 @@ class Scenario:
         await self.stop_load()
         await self.system.finish()
         index = HistoryIndex(self.read_history())
-        assert find_violations(index) == []
+        violations = find_violations(index)
+        assert not violations, violations[:10]
         coverage = measure_coverage(index)
-        assert coverage.unread_count == 0
-        assert [name for name, log in self.read_logs().items() if "Traceback" in log] == []
+        assert coverage.unread_count == 0, coverage
+        for name, log in self.read_logs().items():
+            assert "Traceback" not in log, f"{name} logged an unhandled exception"
         return coverage
 
 

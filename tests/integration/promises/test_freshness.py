@@ -1,5 +1,6 @@
 """Promise 2: only verified, fresh samples are trained on, each at most once."""
 
+import asyncio
 from pathlib import Path
 
 import pytest
@@ -9,6 +10,7 @@ from rollex.protocol.errors import Reason, RefusedError
 from tests.support.scenario import build_fault, open_loaded_scenario, open_scenario
 
 MAX_LAG = 4
+REPLY_LOSS_S = 1.0
 
 
 async def test_nothing_is_trained_while_the_verifier_is_down(tmp_path: Path) -> None:
@@ -75,4 +77,19 @@ async def test_lost_replies_train_no_sample_twice(tmp_path: Path) -> None:
             async with scenario.apply_fault(fault):
                 await scenario.wait_for_acknowledgements(60)
                 await scenario.wait_for_versions(2)
+        await scenario.check_promises()
+
+
+async def test_every_client_resends_after_all_its_replies_were_lost(tmp_path: Path) -> None:
+    """The connections stay open and answer pings, so only a timeout per call can notice."""
+    faults = [
+        build_fault("drop_responses", "ledger:all", trigger=trigger)
+        for trigger in (None, "after_batch_read")
+    ]
+    async with open_loaded_scenario(tmp_path, faults) as scenario:
+        for fault in faults:
+            async with scenario.apply_fault(fault):
+                await asyncio.sleep(REPLY_LOSS_S)
+            await scenario.wait_for_acknowledgements()
+            await scenario.wait_for_versions(2)
         await scenario.check_promises()
