@@ -157,7 +157,11 @@ class LocalCluster:
         return process
 
     def add_role(
-        self, name: str, arguments: Sequence[str], values: Mapping[str, Any] | None = None
+        self,
+        name: str,
+        arguments: Sequence[str],
+        values: Mapping[str, Any] | None = None,
+        environment: Mapping[str, str] | None = None,
     ) -> Process:
         """Add `rollex ARGUMENTS`, such as ["learner"], with its own configuration file.
 
@@ -171,7 +175,7 @@ class LocalCluster:
             **(values or {}),
         }
         config_flag = f"--config={self.get_config_path(name)}"
-        return self.add_process(name, [*ROLLEX_COMMAND, *arguments, config_flag])
+        return self.add_process(name, [*ROLLEX_COMMAND, *arguments, config_flag], environment)
 
     def add_worker(
         self,

@@ -20,6 +20,8 @@ from rollex.protocol.queries import GetStatus, ListBans, Status
 
 POLL_INTERVAL_S = 0.5
 _POLL_TIMEOUT_S = 2.0
+# Keeps glibc from returning NumPy's temporaries to the kernel, which cost 5 s of the demo's CPU.
+_LEARNER_ENVIRONMENT = {"MALLOC_MMAP_THRESHOLD_": str(2**25), "MALLOC_TRIM_THRESHOLD_": str(2**26)}
 _CHEAT_COMMAND = (sys.executable, "-P", "-m", "rollex.bench.cheats")
 
 _logger = logging.getLogger(__name__)
@@ -59,7 +61,7 @@ class LocalRun:
             if options.has_learner:
                 # An absolute target, so that a restarted learner does not count from the start.
                 values = {"learner.steps": None, "learner.until_version": last_version}
-                cluster.add_role("learner", ["learner"], values)
+                cluster.add_role("learner", ["learner"], values, _LEARNER_ENVIRONMENT)
                 cluster.start_process("learner")
             invite = await cluster.create_invite()
             self._start_workers(cluster, invite)

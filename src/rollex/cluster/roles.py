@@ -112,8 +112,8 @@ def run_store_process(config: Config, disk: Disk | None = None) -> None:
         await run_store(options, disk)
 
     async def check_health(_clients: Clients) -> None:
-        if not REGISTRY.get_sample_value("rollex_store_registered"):
-            raise UnavailableError("the store has not registered with the ledger")
+        if not REGISTRY.get_sample_value("rollex_store_current"):
+            raise UnavailableError("the store is registering or repairing its pinned blobs")
 
     # The lock is beside the store's directory, whose content only `disk` may change.
     with lock_directory(options.directory.parent, "store.lock"):

@@ -1,0 +1,129 @@
+import re
+import shutil
+
+import aiohttp
+import pytest
+from playwright.async_api import async_playwright, expect
+
+from rollex.admin.health import find_health_problem
+from rollex.cluster.config import load_config
+from rollex.cluster.monitoring import load_admin_token
+from rollex.protocol.commands import AddBan
+from tests.support.cluster import (
+    BATCH_SAMPLE_COUNT,
+    WAIT_TIMEOUT_S,
+    find_worker_id,
+    open_cluster,
+    poll_until,
+    start_worker,
+    train_steps,
+)
+
+BROWSER = next(
+    filter(None, map(shutil.which, ["chromium", "chromium-browser", "google-chrome"])), None
+)
+BROWSER_FLAGS = ["--disable-background-networking", "--disable-component-update", "--disable-gpu"]
+NAME = "<b id=injected>laptop</b>"
+ACCOUNT = "<img id=injected src=x onerror=alert(1)>"
+REASON = "</td><script id=injected>alert(1)</script>"
+PROMPT = "<i id=injected>1+1</i>"
+
+expect.set_options(timeout=WAIT_TIMEOUT_S * 1000)
+
+
+async def start_dashboard(cluster, public="leaderboard"):
+    cluster.add_role("dashboard", ["dashboard"], {"dashboard.public": public})
+    cluster.start_process("dashboard")
+    config = load_config(cluster.get_config_path("dashboard"))
+
+    async def is_serving():
+        return not await find_health_problem(config, "127.0.0.1", config.admin.dashboard_port)
+
+    await poll_until(is_serving)
+    return f"http://127.0.0.1:{config.dashboard.port}/"
+
+
+@pytest.fixture
+async def page():
+    if BROWSER is None:
+        pytest.skip("no Chromium or Chrome on PATH")
+    async with async_playwright() as playwright:
+        browser = await playwright.chromium.launch(executable_path=BROWSER, args=BROWSER_FLAGS)
+        yield await browser.new_page()
+        await browser.close()
+
+
+async def test_the_page_is_live_self_contained_and_shows_markup_as_text(page, tmp_path):
+    problems = tmp_path / "problems.jsonl"
+    problems.write_text(f'{{"question": "{PROMPT}", "answer": "#### 2"}}\n')
+    environment = {"name": "math", "options": {"path": str(problems)}}
+    async with open_cluster(tmp_path / "cluster", **{"run.environment": environment}) as cluster:
+        url = await start_dashboard(cluster)
+        requested_urls, errors = [], []
+        page.on("request", lambda request: requested_urls.append(request.url))
+        page.on("pageerror", lambda error: errors.append(error))
+
+        await page.goto(url)
+        await expect(page.locator("#leaderboard")).to_have_text("No account has credit yet.")
+        await expect(page.locator("#samples")).to_be_hidden()
+        await page.fill("#token", "wrong")
+        await page.click("text=Sign in")
+        await expect(page.locator("#connection")).to_have_text("wrong admin token")
+
+        await page.goto(f"{url}#token={load_admin_token(cluster.config)}")
+        await expect(page.locator("#connection")).to_have_text("waiting for version 0")
+        assert page.url == url
+        await start_worker(cluster, NAME, ACCOUNT)
+        await train_steps(cluster.config_path, 3)
+        await cluster.ledger.submit(AddBan(await find_worker_id(cluster, ACCOUNT), REASON))
+
+        await expect(page.locator("#figures")).to_contain_text(
+            f"trained on{3 * BATCH_SAMPLE_COUNT}"
+        )
+        await expect(page.locator("#learning-chart circle")).to_have_count(3 + 4)
+        await expect(page.locator("#efficiency-chart")).to_contain_text("trained on")
+        await expect(page.locator("#leaderboard")).to_contain_text(ACCOUNT)
+        await expect(page.locator("#samples")).to_contain_text(NAME)
+        await expect(page.locator("#samples")).to_contain_text(PROMPT)
+        await expect(page.locator("#bans")).to_contain_text(REASON)
+        assert await page.locator("#injected").count() == 0
+        assert not re.search("NaN|undefined|Infinity", await page.content())
+
+        for name in ("ledger-0", "ledger-1"):
+            await cluster.stop_process(name)
+        await expect(page.locator("#connection")).to_have_text("no quorum")
+        await expect(page.locator("#nodes")).to_contain_text("ledger 0 · unreachable")
+        await expect(page.locator("#bans")).to_contain_text(REASON)
+        assert errors == []
+        assert [each for each in requested_urls if not each.startswith(url)] == []
+
+
+async def test_only_the_configured_documents_are_public(cluster):
+    await train_steps(cluster.config_path, 0)
+    expected = {"nothing": [401, 401], "leaderboard": [200, 401], "everything": [200, 200]}
+    assert cluster.config.dashboard.public == "leaderboard"
+    async with aiohttp.ClientSession() as http:
+        for public, expected_codes in expected.items():
+            url = await start_dashboard(cluster, public)
+            codes = [(await http.get(f"{url}api/{n}")).status for n in ("leaderboard", "overview")]
+            assert codes == expected_codes
+            await cluster.stop_process("dashboard")
+
+
+async def test_the_admin_port_has_the_metrics_of_the_whole_cluster(cluster):
+    await start_worker(cluster, "laptop", "ana")
+    await train_steps(cluster.config_path, 1)
+    await start_dashboard(cluster)
+    headers = {"Authorization": f"Bearer {load_admin_token(cluster.config)}"}
+    async with aiohttp.ClientSession(headers=headers) as http:
+
+        async def read_metrics():
+            response = await http.get(
+                f"http://127.0.0.1:{cluster.admin_ports['dashboard']}/metrics"
+            )
+            text = await response.text()
+            return "rollex_cluster_has_quorum 1" in text and text
+
+        text = await poll_until(read_metrics)
+    assert "rollex_cluster_version 1.0" in text
+    assert f'rollex_cluster_samples{{state="consumed"}} {BATCH_SAMPLE_COUNT}.0' in text
