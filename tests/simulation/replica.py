@@ -101,8 +101,16 @@ class SimulatedReplica:
                 cluster.send_peer_message(peer_index, complete_message)
         if (write := core.take_write()) is not None:
             self.world.schedule(0, self._begin_write, write)
-        if core.apply_entries():
+        # The process may receive more messages before it applies.
+        if self.world.random.random() < 0.05:
+            self.world.schedule(1, self._apply_late)
+        elif core.apply_entries():
             self._schedule_processing()
+
+    def _apply_late(self) -> None:
+        if self.is_alive and self.world.now >= self.paused_until:
+            self._cluster.oracle.observe_node(self)
+            self.core.apply_entries()
 
     def _attach_chunk(self, message: Message) -> Message | None:
         if isinstance(message, FetchReply):

@@ -93,7 +93,7 @@ def _get_time_ms() -> int:
 
 
 class _Replica:
-    """Handlers only feed the core. `_process_effects` then acts once for all that they did."""
+    """Handlers only feed the core. `_run_effects` then acts once for all that they did."""
 
     def __init__(
         self, options: ReplicaOptions, storage: ReplicaStorage, leader_task: LeaderTask | None
@@ -177,20 +177,21 @@ class _Replica:
         while True:
             await self._has_work.wait()
             self._has_work.clear()
-            self._process_effects()
-            # Lets the event loop read its sockets even if there is more work at once.
-            if self._has_work.is_set():
+            self._start_effects()
+            if self._core.applied_index < self._node.state.commit_index:
+                # The messages and the write leave only when this task yields. They must not wait
+                # for the state machine, and nor must the sockets between two slices.
                 await asyncio.sleep(0)
+            if self._core.apply_entries():
+                self._has_work.set()
 
-    def _process_effects(self) -> None:
+    def _start_effects(self) -> None:
         self._core.advance_time(_get_time_ms())
         for peer_index, message in self._node.take_messages():
             if (complete_message := self._persistence.attach_chunk(message)) is not None:
                 self._peers.send_message(peer_index, complete_message)
         self._persistence.start_write()
-        if self._core.apply_entries():
-            self._has_work.set()
-        elif self._batch_timer is None and (delay_ms := self._core.batch_delay_ms) > 0:
+        if self._batch_timer is None and (delay_ms := self._core.batch_delay_ms) > 0:
             loop = asyncio.get_running_loop()
             self._batch_timer = loop.call_later(delay_ms / 1000, self._end_batch_delay)
 

@@ -126,6 +126,7 @@ class ReplicaCore:
 
         Any exception but a refusal propagates, since the state may then differ from the others'.
         """
+        self._follow_leadership()
         state, requests = self.node.state, self._requests
         has_more_work = False
         # The state is below `base_index` from the arrival of a snapshot until `take_write`.
