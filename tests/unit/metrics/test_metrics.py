@@ -217,8 +217,9 @@ def test_ack_latency_leaves_out_quorum_outages_and_recovery_limits() -> None:
     assert run.build_report().metrics["ack_p99_ms"] == pytest.approx(99)
 
 
-def test_unanswered_reveal_counts_until_the_end_of_the_run() -> None:
+def test_unanswered_reveal_counts_until_the_end_of_the_run_unless_its_machine_left() -> None:
     run = RunBuilder()
+    run.add_sample(run.add_machine(departs_at_s=11.001), step=1, acknowledged_at_s=None)
     run.add_sample(run.add_machine(), revealed_at_s=190.0, acknowledged_at_s=None)
     assert run.build_report().metrics["ack_p99_ms"] == 10_000
 

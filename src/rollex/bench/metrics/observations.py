@@ -105,11 +105,13 @@ class Observations:
         """Whether the lease repeated another worker's sample, which its worker cannot tell."""
         return self.final_states.get(sample.sample_id) == "duplicate"
 
+    def has_departed(self, sample: SampleTruth) -> bool:
+        return self.machines[sample.machine_index].departs_at_s < self.workload.duration_s
+
     def is_abandoned(self, sample: SampleTruth) -> bool:
         """Whether the machine left for good before the sample was acknowledged or refused."""
-        has_left = self.machines[sample.machine_index].departs_at_s < self.workload.duration_s
         is_unanswered = sample.acknowledged_at_s is None and not sample.refusal
-        return has_left and is_unanswered and not self.is_trained(sample)
+        return self.has_departed(sample) and is_unanswered and not self.is_trained(sample)
 
 
 def divide(numerator: float, denominator: float) -> float | None:

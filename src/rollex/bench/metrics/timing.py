@@ -144,7 +144,7 @@ def list_delivery_times_s(run: Observations) -> list[float]:
 def _expects_acknowledgement(run: Observations, sample: SampleTruth) -> bool:
     if sample.acknowledged_at_s is not None:
         return True
-    return not (sample.refusal or run.is_abandoned(sample))
+    return not (sample.refusal or run.has_departed(sample))
 
 
 def _tabulate_submissions(run: Observations) -> tuple[NDArray[np.float64], NDArray[np.int64]]:
