@@ -189,6 +189,8 @@ class State(Struct):
 
     # Verification. Queues map a sample ID to the time at which it was added.
     verifiers: dict[int, Verifier] = {}
+    # The last `sequence` of each verifier that timed out, oldest first.
+    expired_verifier_sequences: dict[int, int] = {}
     rescore_queue: dict[int, int] = {}
     audits: dict[int, Audit] = {}
     audit_queues: list[dict[int, int]] = field(default_factory=lambda: [{} for _ in AuditKind])

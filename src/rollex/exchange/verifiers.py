@@ -22,6 +22,7 @@ from rollex.protocol.samples import Sample
 
 _VERIFIER_TIMEOUT_MS = 5_000
 _MAX_CHECK_ERRORS = 3
+_REMEMBERED_VERIFIER_COUNT = 1024
 
 
 def has_checks(state: State, command: TakeChecks) -> bool:
@@ -35,7 +36,11 @@ def has_checks(state: State, command: TakeChecks) -> bool:
 
 
 def take_checks(state: State, command: TakeChecks) -> Checks:
-    verifier = state.verifiers.setdefault(command.verifier_id, Verifier(command.capacity, 0))
+    verifier = state.verifiers.get(command.verifier_id)
+    if verifier is None:
+        # A delayed duplicate must assign nothing, since nobody waits for its reply.
+        sequence = state.expired_verifier_sequences.pop(command.verifier_id, -1)
+        verifier = state.verifiers[command.verifier_id] = Verifier(command.capacity, 0, sequence)
     verifier.last_seen_ms = state.time_ms
     if command.sequence > verifier.sequence:
         verifier.sequence = command.sequence
@@ -76,6 +81,10 @@ def expire_verifiers(state: State) -> None:
         if state.time_ms - verifier.last_seen_ms <= _VERIFIER_TIMEOUT_MS:
             continue
         del state.verifiers[verifier_id]
+        sequences = state.expired_verifier_sequences
+        sequences[verifier_id] = verifier.sequence
+        if len(sequences) > _REMEMBERED_VERIFIER_COUNT:
+            del sequences[next(iter(sequences))]
         for sample_id in verifier.rescore_ids:
             if _find_unscored_sample(state, sample_id) is not None:
                 state.rescore_queue[sample_id] = state.time_ms

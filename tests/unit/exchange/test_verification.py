@@ -137,6 +137,16 @@ def test_verifiers_share_the_queue_and_take_over_from_a_silent_one():
     assert get_ids(harness.take_checks().rescores) == [1, 2, 3]
 
 
+def test_delayed_duplicate_from_a_timed_out_verifier_assigns_nothing():
+    harness = Harness()
+    command = TakeChecks(7, 0, 1, rescore_count=3, audit_count=0)
+    harness.apply(command)
+    harness.join().submit_samples(1)
+    harness.advance_time(6)
+    assert harness.apply(command).rescores == []
+    assert get_ids(harness.take_checks().rescores) == [1]
+
+
 def test_idle_verifiers_reexecute_everything():
     harness = Harness(verification=VerificationSettings(probation_count=0))
     harness.join().submit_samples(100)
