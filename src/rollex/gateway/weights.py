@@ -46,6 +46,8 @@ MAX_CONCURRENT_PROBES = 64
 ASSUMED_EGRESS_BYTES_PER_S = 125e6
 # Acknowledgements wait for at most this many plans.
 _PLANS_PER_BURST = 32
+# A new worker's plan waits this long for its probe, so that those who join with it can use it.
+_PROBE_WAIT_S = 1.0
 
 SERVING_PEERS = Gauge("rollex_weight_serving_peers", "Workers that passed the reachability probe")
 FAILED_STREAMS = Counter("rollex_weight_failed_streams", "Streams whose source had to be replaced")
@@ -82,7 +84,8 @@ class Member(Node):
     host: str | None
     send: Callable[[SwarmNotice], None]
     held_version: int | None = None
-    has_offered: bool = False
+    snapshot_digest: bytes | None = None
+    probe: asyncio.Task[None] | None = None
     is_awaiting_plan: bool = False
     # The files that it was last planned into, oldest first. It downloads one at a time.
     distributions: deque[Distribution] = field(default_factory=deque)
@@ -147,6 +150,7 @@ class WeightService:
         del self._members[member]
         if member.bytes_per_s > 0:
             SERVING_PEERS.dec()
+        self._set_snapshot(member, None)
         for distribution in member.distributions:
             distribution.release_receiver(member)
             distribution.remove_holder(member)
@@ -160,9 +164,9 @@ class WeightService:
                     DELIVERY_SECONDS.observe(time.monotonic() - self._announced_at)
                 member.held_version = request.version
                 member.uses_peers = request.uses_peers
-            case ServeOffer() if not member.has_offered:
-                member.has_offered = True
-                self._start_task(self._accept_offer(member, request))
+                self._set_snapshot(member, request.snapshot_digest)
+            case ServeOffer() if member.probe is None:
+                member.probe = self._start_task(self._accept_offer(member, request))
             case PlanRequest() if not member.is_awaiting_plan:
                 if artifact := self._artifacts.get(request.index_digest):
                     member.is_awaiting_plan = True
@@ -209,6 +213,8 @@ class WeightService:
         index_digest = artifact.file.index_digest
         try:
             index = await self._cache.fetch_index(index_digest)
+            if member.probe is not None and not member.probe.done():
+                await asyncio.wait([member.probe], timeout=_PROBE_WAIT_S)
         finally:
             member.is_awaiting_plan = False
         if member not in self._members or index_digest not in self._artifacts:
@@ -216,9 +222,18 @@ class WeightService:
         if index_digest not in self._distributions:
             self._distributions[index_digest] = Distribution(self._roots, index)
         distribution = self._distributions[index_digest]
+        if artifact.base_version is None:
+            for holder in self._members:
+                if holder.snapshot_digest == index_digest and holder.bytes_per_s > 0:
+                    distribution.add_holder(holder)
         _track_distribution(member, distribution)
         distribution.add_receiver(member)
         self._send_plan(member, artifact, distribution, encode_index(index))
+
+    def _set_snapshot(self, member: Member, index_digest: bytes | None) -> None:
+        previous, member.snapshot_digest = member.snapshot_digest, index_digest
+        if previous != index_digest and previous in self._distributions:
+            self._distributions[previous].remove_holder(member)
 
     def _send_plan(
         self, member: Member, artifact: Artifact, distribution: Distribution, encoded_index: bytes
@@ -264,10 +279,11 @@ class WeightService:
     def _is_newest_delta(self, artifact: Artifact) -> bool:
         return artifact.version == self._version and artifact.base_version == self._version - 1
 
-    def _start_task(self, coroutine: Coroutine[None, None, None]) -> None:
+    def _start_task(self, coroutine: Coroutine[None, None, None]) -> asyncio.Task[None]:
         task = asyncio.create_task(coroutine)
         self._tasks.add(task)
         task.add_done_callback(self._finish_task)
+        return task
 
     def _finish_task(self, task: asyncio.Task[None]) -> None:
         self._tasks.discard(task)

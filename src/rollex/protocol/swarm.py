@@ -23,7 +23,7 @@ StripeIndex = Annotated[int, Meta(ge=0, lt=MAX_STRIPE_COUNT)]
 
 
 class Priority(IntEnum):
-    """The order in which a sender at its rate limit serves streams, lowest value first."""
+    """A sender at its rate limit gives most of the rate to the streams with the lowest value."""
 
     # The receiver forwards this stripe to others.
     FORWARDED = 0
@@ -40,10 +40,14 @@ class Route(Struct, frozen=True, array_like=True, gc=False):
 
 
 class WeightsHeld(Struct, frozen=True, array_like=True, tag="weights_held"):
-    """The newest version on the worker, and whether it can download from other volunteers."""
+    """The newest version on the worker, and whether it can download from other volunteers.
+
+    `snapshot_digest` is the index digest of a snapshot that the worker keeps in order to serve it.
+    """
 
     version: Natural | None
     uses_peers: bool
+    snapshot_digest: Digest | None = None
 
 
 class ServeOffer(Struct, frozen=True, array_like=True, tag="serve_offer"):

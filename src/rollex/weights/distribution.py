@@ -30,8 +30,9 @@ class Distribution:
         self.expected_s: float | None = None
         self._roots = roots
         self._parents: dict[Node, list[Node]] = {}
-        # Serving workers that have the file or are downloading it; a dict for its stable order.
-        self._holders: dict[Node, None] = {}
+        # Serving workers that have the file or are downloading it. One that joined by itself
+        # forwards a single stripe until it has finished, or each would add a level to every tree.
+        self._holders: dict[Node, int | None] = {}
         self._forwarders: set[tuple[Node, int]] = set()
         self._failed_parents: dict[Node, dict[int, list[Node]]] = {}
         # Streams by sender, without the replacements of failed ones.
@@ -68,7 +69,7 @@ class Distribution:
         self._parents[receiver] = parents
         self._assigned_counts.update(parents)
         if receiver.bytes_per_s > 0:
-            self.add_holder(receiver)
+            self._holders[receiver] = min(range(self.stripe_count), key=self._sum_stripe_rate)
 
     def get_routes(self, receiver: Node, priority: Priority) -> list[Route]:
         """Return the routes of an attached worker; `priority` is that of a stripe it only reads."""
@@ -98,8 +99,11 @@ class Distribution:
         for parent in self._parents.pop(receiver, ()):
             parent.stream_count -= 1
         self._failed_parents.pop(receiver, None)
+        if receiver in self._holders:
+            self.add_holder(receiver)
 
     def add_holder(self, node: Node) -> None:
+        """Let `node` send any stripe."""
         self._holders[node] = None
 
     def remove_holder(self, node: Node) -> None:
@@ -133,6 +137,10 @@ class Distribution:
         parent.stream_count += 1
         self._forwarders.add((parent, stripe_index))
 
+    def _sum_stripe_rate(self, stripe_index: int) -> float:
+        holders = self._holders.items()
+        return sum(node.bytes_per_s for node, stripe in holders if stripe == stripe_index)
+
     def _get_route(self, receiver: Node, stripe_index: int, priority: Priority) -> Route:
         if priority is Priority.NEWEST and (receiver, stripe_index) in self._forwarders:
             priority = Priority.FORWARDED
@@ -160,7 +168,10 @@ class Distribution:
             stream_count = node.stream_count + 1 + _FAILURE_WEIGHT * failure_counts.get(node, 0)
             return stream_count / node.bytes_per_s
 
-        candidates = [*self._roots, *(self._holders if receiver.uses_peers else ())]
+        candidates = list(self._roots)
+        if receiver.uses_peers:
+            stripes = (None, stripe_index)
+            candidates += [node for node, stripe in self._holders.items() if stripe in stripes]
         return next(
             node
             for node in sorted(candidates, key=compute_load)

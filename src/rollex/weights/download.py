@@ -20,6 +20,13 @@ class Download:
         self._is_present = bytearray(index.chunk_count)
         self._chunks_added = asyncio.Event()
 
+    @classmethod
+    def wrap_file(cls, index_digest: bytes, index: FileIndex, buffer: Buffer) -> "Download":
+        """Return a finished download of a file that the caller has and has checked."""
+        download = Download(index_digest, index, buffer)
+        download._is_present = bytearray(b"\x01" * index.chunk_count)
+        return download
+
     @property
     def present_share(self) -> float:
         return self._is_present.count(1) / max(1, self.index.chunk_count)

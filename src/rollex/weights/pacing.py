@@ -1,8 +1,7 @@
 """Sends bulk bytes at a capped rate, in short bursts, with the urgent streams first."""
 
 import asyncio
-import heapq
-import itertools
+from collections import deque
 from collections.abc import Awaitable, Callable
 from typing import TypeAlias
 
@@ -13,9 +12,8 @@ Write: TypeAlias = Callable[[Bytes], Awaitable[None]]
 
 BYTES_PER_MBIT = 1e6 / 8
 
-# A write queues as if it had arrived this much later. No stream starves, so a receiver can tell
-# a busy sender from a dead one.
-_QUEUE_PENALTIES_S = {Priority.FORWARDED: 0.0, Priority.NEWEST: 0.5, Priority.CATCH_UP: 2.0}
+# Busy priorities divide the rate in these proportions, however many streams each has.
+_WEIGHTS = {Priority.FORWARDED: 64, Priority.NEWEST: 16, Priority.CATCH_UP: 1}
 # One write is the most that bulk traffic adds to the queue ahead of a sample. It lasts
 # `_WRITE_S`, unless that is too few bytes to be worth a system call.
 _WRITE_S = 0.005
@@ -38,8 +36,10 @@ class Pacer:
             self._write_bytes = max(1, int(write_bytes))
         # When the bytes granted so far will have left the link.
         self._idle_at = 0.0
-        self._waiters: list[tuple[float, int, int, asyncio.Future[None]]] = []
-        self._sequence = itertools.count()
+        self._queues: dict[Priority, deque[tuple[int, asyncio.Future[None]]]] = {}
+        # Start-time fair queueing: the weighted bytes granted to each priority, and to the last.
+        self._virtual_times = dict.fromkeys(Priority, 0.0)
+        self._virtual_now = 0.0
 
     async def send_bytes(self, write: Write, data: Bytes, priority: Priority) -> None:
         view = memoryview(data)
@@ -55,17 +55,18 @@ class Pacer:
 
     async def _wait_for_turn(self, byte_count: int, priority: Priority) -> None:
         loop = asyncio.get_running_loop()
-        now = loop.time()
-        if not self._waiters and self._idle_at <= now + _WRITE_S / 2:
+        if not self._queues and self._idle_at <= loop.time() + _WRITE_S / 2:
             self.reserve_bytes(byte_count)
             # A write to a fast reader never suspends, and would hold the event loop.
             await asyncio.sleep(0)
             return
-        if not self._waiters:
+        if not self._queues:
             loop.call_at(self._idle_at, self._grant_turns)
+        if priority not in self._queues:
+            self._queues[priority] = deque()
+            self._virtual_times[priority] = max(self._virtual_times[priority], self._virtual_now)
         turn: asyncio.Future[None] = loop.create_future()
-        order = now + _QUEUE_PENALTIES_S[priority]
-        heapq.heappush(self._waiters, (order, next(self._sequence), byte_count, turn))
+        self._queues[priority].append((byte_count, turn))
         await turn
 
     def _grant_turns(self) -> None:
@@ -73,10 +74,15 @@ class Pacer:
         now = loop.time()
         self._idle_at = max(self._idle_at, now - _MAX_CATCH_UP_S)
         # Timers have a resolution of one millisecond.
-        while self._waiters and self._idle_at <= now + 0.001:
-            _, _, byte_count, turn = heapq.heappop(self._waiters)
+        while self._queues and self._idle_at <= now + 0.001:
+            priority = min(sorted(self._queues), key=self._virtual_times.__getitem__)
+            byte_count, turn = self._queues[priority].popleft()
+            if not self._queues[priority]:
+                del self._queues[priority]
             if not turn.cancelled():
                 turn.set_result(None)
                 self._idle_at += byte_count * self._seconds_per_byte
-        if self._waiters:
+                self._virtual_now = self._virtual_times[priority]
+                self._virtual_times[priority] += byte_count / _WEIGHTS[priority]
+        if self._queues:
             loop.call_at(self._idle_at, self._grant_turns)

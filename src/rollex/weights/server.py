@@ -82,7 +82,7 @@ class ChunkServer:
         priority = _PRIORITIES.get(request.headers.get("Priority", ""), Priority.CATCH_UP)
         response = web.StreamResponse(headers=_IMMUTABLE)
         response.content_length = index.count_bytes(chunks)
-        loop = asyncio.get_running_loop()
+        loop, is_started = asyncio.get_running_loop(), False
         stream = self._source.stream_chunks(index_digest, index, chunks, priority)
         try:
             async with asyncio.timeout(STREAM_TIMEOUT_S) as timeout, aclosing(stream):
@@ -93,7 +93,11 @@ class ChunkServer:
                     timeout.reschedule(loop.time() + STREAM_TIMEOUT_S)
 
                 await response.prepare(request)
+                # The first byte never waits for bulk traffic, so it shows that the source is up.
                 async for data in stream:
+                    if priority is Priority.CATCH_UP and not is_started:
+                        await self._send_body(write, data[:1], Priority.FORWARDED)
+                        data, is_started = memoryview(data)[1:], True
                     await self._send_body(write, data, priority)
         except (RollexError, OSError) as error:
             # The body is shorter than its Content-Length, so no cache stores it.

@@ -137,18 +137,24 @@ class SwarmSource:
         self._plans.pop(index_digest, None)
         self._unplanned_digest = None
         routes = plan.routes if plan else [Route("", False, Priority.CATCH_UP)]
-        transfer = _Transfer(
-            download, len(routes), FileProgress(plan.expected_s if plan else None), {}
-        )
-        self._transfer = transfer
+        is_catch_up = routes[0].priority is Priority.CATCH_UP
+        progress = FileProgress(plan.expected_s if plan else None, is_catch_up)
+        transfer = self._transfer = _Transfer(download, len(routes), progress, {})
+        # A task group or `gather` would drop a cancellation that coincides with a stripe's error.
+        tasks = [
+            asyncio.create_task(self._download_stripe(transfer, stripe_index, route))
+            for stripe_index, route in enumerate(routes)
+        ]
         try:
-            async with asyncio.TaskGroup() as group:
-                for stripe_index, route in enumerate(routes):
-                    group.create_task(self._download_stripe(transfer, stripe_index, route))
-        except* (RollexError, OSError) as errors:
-            raise errors.exceptions[0] from None
+            await asyncio.wait(tasks, return_when=asyncio.FIRST_EXCEPTION)
         finally:
             self._transfer = None
+            for task in tasks:
+                task.cancel()
+            results = await asyncio.gather(*tasks, return_exceptions=True)
+        for result in results:
+            if isinstance(result, Exception):
+                raise result
         self.send_request(FileReceived(index_digest))
 
     async def _obtain_plan(self, index_digest: bytes) -> DownloadPlan | None:
@@ -219,7 +225,8 @@ class SwarmSource:
         transfer.reroutes[stripe_index] = reply
         self.send_request(SourceFailed(transfer.download.index_digest, stripe_index))
         try:
-            return await asyncio.wait_for(reply, REPLY_TIMEOUT_S)
+            async with asyncio.timeout(REPLY_TIMEOUT_S):
+                return await reply
         except TimeoutError:
             return None
 

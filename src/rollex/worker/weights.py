@@ -17,6 +17,7 @@ from rollex.protocol.swarm import (
     WeightsHeld,
 )
 from rollex.transport.backoff import Backoff
+from rollex.weights.download import Download
 from rollex.weights.files import fetch_file
 from rollex.weights.peer import PeerServer
 from rollex.weights.storage import Storage
@@ -28,6 +29,8 @@ logger = logging.getLogger(__name__)
 
 MIN_RETRY_DELAY_S = 0.25
 MAX_RETRY_DELAY_S = 15.0
+# Two retained versions, a leased one, the next one and the snapshot.
+_COPIES_TO_SERVE_SNAPSHOT = 5
 
 
 class FollowerOptions(Struct, frozen=True, kw_only=True):
@@ -55,7 +58,7 @@ class WeightFollower:
         self.transport = transport
         self._options = options
         self._on_weights = on_weights
-        self._peer_server = PeerServer(transport, lambda digest: self.store.get_download(digest))
+        self._peer_server = PeerServer(transport, self._get_served_file)
         self._source = SwarmSource(transport, self._peer_server.notify_download_started)
         self.store: WeightStore = WeightStore(
             self._source,
@@ -66,6 +69,8 @@ class WeightFollower:
         self._manifest: Manifest | None = None
         self._usable_version: int | None = None
         self._offer: ServeOffer | None = None
+        # The pinned version that is served to workers without weights, and its file.
+        self._snapshot: tuple[int, Download] | None = None
         self._has_news = asyncio.Event()
 
     async def run(self) -> None:
@@ -77,7 +82,8 @@ class WeightFollower:
             retry_delay_s = None
             while True:
                 with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(self._has_news.wait(), retry_delay_s)
+                    async with asyncio.timeout(retry_delay_s):
+                        await self._has_news.wait()
                 self._has_news.clear()
                 try:
                     await self._catch_up()
@@ -146,8 +152,37 @@ class WeightFollower:
             if weights is not None and weights.version >= manifest.min_version:
                 self._announce_weights(weights)
             if weights is not None and weights.version == manifest.version:
+                await self._keep_snapshot(manifest)
                 return
             await self.store.advance_toward(manifest, manifest.version)
+
+    async def _keep_snapshot(self, manifest: Manifest) -> None:
+        """Serve the newest snapshot from the copy of its version that deltas have built here."""
+        snapshots = [artifact for artifact in manifest.artifacts if artifact.base_version is None]
+        if self._offer is None or not snapshots:
+            return
+        artifact = max(snapshots, key=lambda snapshot: snapshot.version)
+        required_bytes = _COPIES_TO_SERVE_SNAPSHOT * artifact.file.size
+        is_kept = self._snapshot is not None and self._snapshot[0] == artifact.version
+        if is_kept or required_bytes > (self._options.max_cache_bytes or required_bytes):
+            return
+        if (weights := self.store.pin_version(artifact.version)) is None:
+            return
+        index_digest = artifact.file.index_digest
+        try:
+            index = await self._source.get_gateway_source().fetch_index(index_digest)
+        except RollexError:
+            self.store.unpin_version(artifact.version)
+            raise
+        if self._snapshot is not None:
+            self.store.unpin_version(self._snapshot[0])
+        self._snapshot = artifact.version, Download.wrap_file(index_digest, index, weights.buffer)
+        self._report_held_version()
+
+    def _get_served_file(self, index_digest: bytes) -> Download | None:
+        if self._snapshot is not None and self._snapshot[1].index_digest == index_digest:
+            return self._snapshot[1]
+        return self.store.get_download(index_digest)
 
     def _announce_weights(self, weights: Weights) -> None:
         if self._usable_version is None or weights.version > self._usable_version:
@@ -157,4 +192,5 @@ class WeightFollower:
 
     def _report_held_version(self) -> None:
         uses_peers = self._options.uses_peers and self._source.can_reach_peers
-        self._source.send_request(WeightsHeld(self._usable_version, uses_peers))
+        snapshot_digest = None if self._snapshot is None else self._snapshot[1].index_digest
+        self._source.send_request(WeightsHeld(self._usable_version, uses_peers, snapshot_digest))

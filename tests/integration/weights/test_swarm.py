@@ -8,6 +8,7 @@ import pytest
 from aiohttp import web
 
 from rollex.gateway.weights import WeightServiceOptions
+from rollex.protocol.errors import UnavailableError
 from rollex.protocol.swarm import Priority, ServeOffer
 from rollex.weights import swarm_source
 from rollex.weights.pacing import Write
@@ -124,6 +125,37 @@ async def test_late_joiners_get_the_snapshot_from_earlier_ones(swarm: Swarm) -> 
         swarm.add_worker()
     await swarm.wait_for_newest()
     assert peer.sent_bytes > 0
+
+
+async def test_peer_serves_a_snapshot_that_it_built_from_deltas(swarm: Swarm) -> None:
+    peer = CountingPeer()
+    await add_fleet(swarm, [peer], leaf_count=0)
+    await swarm.publish_version()
+    await swarm.chain.add_snapshot()
+    snapshot = swarm.chain.artifacts[-1]
+    for _ in range(4):
+        await swarm.publish_version(changed_share=0.0)
+        await swarm.wait_for_newest()
+        await wait_until(
+            lambda: swarm.workers[0].member.snapshot_digest == snapshot.file.index_digest
+        )
+    swarm.add_worker()
+    await swarm.wait_for_newest()
+    assert peer.sent_bytes > snapshot.file.size / 5
+    assert swarm.workers[0].follower.store.pin_version(0) is None
+
+
+async def test_follower_that_is_cancelled_while_its_download_fails_stops(swarm: Swarm) -> None:
+    class FailingTransport(HttpTransport):
+        def stream_body(
+            self, url: str, priority: Priority, is_peer: bool
+        ) -> AsyncGenerator[bytes, None]:
+            if not worker.task.cancelling():
+                worker.task.cancel()
+            raise UnavailableError("the link is down")
+
+    worker = swarm.add_worker(FailingTransport())
+    await wait_until(worker.task.cancelled)
 
 
 async def test_identical_deltas_of_consecutive_versions_are_each_planned(swarm: Swarm) -> None:

@@ -109,15 +109,15 @@ class Origin:
         with contextlib.ExitStack() as stack:
             seeds = []
             if method is Method.LIBTORRENT:
-                session = TorrentSession(torrent, self._path.parent, is_seed=True)
+                session = TorrentSession(torrent, self._path.parent, self._own_host, is_seed=True)
                 stack.callback(session.close)
                 seeds = [(self._own_host, await session.wait_until_listening())]
             self._round_trips_ms.clear()
-            sent_bytes = _count_sent_bytes()
+            sent_bytes = _count_sent_bytes(self._own_host)
             started_at = time.monotonic()
             self._start_clients(method, stored_file, seeds)
             times_s = await self._collect_times(started_at)
-            sent_bytes = _count_sent_bytes() - sent_bytes
+            sent_bytes = _count_sent_bytes(self._own_host) - sent_bytes
             finished_s = [time_s for time_s in times_s if time_s is not None]
             result = TrialResult(
                 method,
@@ -141,7 +141,9 @@ class Origin:
             client.behaviour, client.ready, client.finished_at = behaviour, None, None
             client.is_stopped = False
             client.member = self.service.add_worker(client.host, partial(_send_notice, client))
-            prepare = Prepare(method, behaviour, self._scenario, digest, stored_file, torrent)
+            prepare = Prepare(
+                method, client.host, behaviour, self._scenario, digest, stored_file, torrent
+            )
             client.channel.send_message(prepare)
         await _wait_until(lambda: all(map(_is_prepared, self._clients)), "prepare")
         return stored_file, torrent
@@ -230,12 +232,18 @@ def _send_notice(client: _Client, notice: SwarmNotice) -> None:
 
 
 def _is_prepared(client: _Client) -> bool:
-    is_being_probed = client.member and client.member.has_offered and not client.member.url
+    is_being_probed = client.member and client.member.probe and not client.member.url
     return client.ready is not None and not is_being_probed
 
 
-def _count_sent_bytes() -> int:
-    return sum(device.bytes_sent for device in psutil.net_io_counters(pernic=True).values())
+def _count_sent_bytes(host: str) -> int:
+    """Return the counter of the network device that has the address `host`."""
+    counters = psutil.net_io_counters(pernic=True)
+    return sum(
+        counters[device].bytes_sent
+        for device, addresses in psutil.net_if_addrs().items()
+        if any(address.address == host for address in addresses)
+    )
 
 
 async def _wait_until(condition: Callable[[], bool], action: str) -> None:

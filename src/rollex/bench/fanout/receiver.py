@@ -137,7 +137,11 @@ class Receiver:
             if is_corrupting:
                 path.write_bytes(os.urandom(prepare.stored_file.size))
             session = TorrentSession(
-                prepare.torrent, path.parent, is_seed=is_corrupting, is_reachable=is_reachable
+                prepare.torrent,
+                path.parent,
+                prepare.observed_host,
+                is_seed=is_corrupting,
+                is_reachable=is_reachable,
             )
 
             async def fetch(start: Start) -> Buffer:

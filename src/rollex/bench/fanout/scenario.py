@@ -92,6 +92,7 @@ class Prepare(Struct, tag=True):
     """Everything that precedes the clock. `torrent` is libtorrent's metadata."""
 
     method: Method
+    observed_host: str
     behaviour: Behaviour
     scenario: Scenario
     file_digest: bytes

@@ -12,7 +12,6 @@ PIECE_BYTES = 64 * 1024
 _POLL_INTERVAL_S = 0.01
 
 _SETTINGS = {
-    "listen_interfaces": "0.0.0.0:0",
     "enable_dht": False,
     "enable_lsd": False,
     "enable_upnp": False,
@@ -53,10 +52,20 @@ class TorrentSession:
     """One torrent in `directory`. A seed serves the file that is there, without checking it."""
 
     def __init__(
-        self, torrent: bytes, directory: Path, *, is_seed: bool, is_reachable: bool = True
+        self,
+        torrent: bytes,
+        directory: Path,
+        host: str,
+        *,
+        is_seed: bool,
+        is_reachable: bool = True,
     ) -> None:
         libtorrent = import_libtorrent()
-        settings = _SETTINGS | {"enable_incoming_tcp": is_reachable, "disable_hash_checks": is_seed}
+        settings = _SETTINGS | {
+            "listen_interfaces": f"{host}:0",
+            "enable_incoming_tcp": is_reachable,
+            "disable_hash_checks": is_seed,
+        }
         self._session = libtorrent.session(settings)
         # Treat private addresses as the internet, without libtorrent's privileges for a LAN.
         peer_classes = libtorrent.ip_filter()
