@@ -29,6 +29,8 @@ from rollex.transport.security import Security
 from rollex.transport.server import Request, RpcServer
 
 FEED_INTERVAL_S = 0.05
+# The timeout grows after each failure, because the next update is then the whole table.
+FEED_TIMEOUTS_S = (1.0, 8.0)
 REGISTRATION_TIMEOUT_S = 2.0
 CONCURRENT_REPAIR_COUNT = 3
 MAX_START_RETRY_DELAY_S = 1.0
@@ -145,14 +147,18 @@ class _Store:
     async def _follow_feed(self) -> None:
         options = self._options
         replica = RpcClient(options.replica_addresses[options.node_index], options.security)
+        timeouts = Backoff(*FEED_TIMEOUTS_S)
         with contextlib.closing(replica):
             while True:
                 request = msgspec.msgpack.encode(self._inventory.create_feed_request())
                 try:
-                    reply = await replica.call(FEED_METHOD, request)
+                    reply = await replica.call(
+                        FEED_METHOD, request, timeout_s=timeouts.draw_delay()
+                    )
                 except (RefusedError, UnavailableError) as error:
                     _logger.debug("no feed update: %s", error)
                 else:
+                    timeouts.reset()
                     self._inventory.apply_update(_update_decoder.decode(reply), time.monotonic())
                     self._directory.remove_blobs(self._inventory.collect_garbage())
                 await asyncio.sleep(FEED_INTERVAL_S)

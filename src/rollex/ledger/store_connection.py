@@ -9,11 +9,12 @@ import asyncio
 import time
 from collections.abc import Sequence
 from enum import IntEnum
+from functools import partial
 
 import msgspec
 
 from rollex.protocol.blobs import Receipt
-from rollex.protocol.errors import RollexError, UnavailableError
+from rollex.protocol.errors import UnavailableError
 from rollex.storage.blob_batch import COUNT, Blob, decode_batch, decode_count
 from rollex.transport.client import RpcClient
 from rollex.transport.frames import Buffer
@@ -23,6 +24,11 @@ MAX_DIGESTS_PER_GET = 1024
 # Bounds the memory that a slow or paused store can hold in one client.
 MAX_UNANSWERED_BYTES = 32 * 2**20
 SILENCE_TIMEOUT_S = 4.0
+# A reply is given up after the minimum, plus a multiple of the mean latency, plus the time to
+# send the request. Late replies still raise the mean, so a slow store is not flooded with retries.
+MIN_REPLY_TIMEOUT_S = 1.0
+REPLY_TIMEOUT_LATENCY_FACTOR = 3
+MIN_SEND_BYTES_PER_S = 8 * 2**20
 PROBE_INTERVAL_S = 0.5
 LATENCY_SMOOTHING = 0.25
 
@@ -34,13 +40,19 @@ class StoreMethod(IntEnum):
     GET = 2
 
 
+class _Call(msgspec.Struct, gc=False):
+    started_at: float
+    expires_at: float
+    byte_count: int
+
+
 class StoreConnection:
     """Calls raise RefusedError or UnavailableError. A cancelled call still counts as load."""
 
     def __init__(self, address: str, security: Security) -> None:
         self._client = RpcClient(address, security, silence_timeout_s=SILENCE_TIMEOUT_S)
-        # Unanswered calls to their (start time, request size), oldest first.
-        self._calls: dict[asyncio.Future[memoryview], tuple[float, int]] = {}
+        # Unanswered calls that have not expired, oldest first.
+        self._calls: dict[asyncio.Future[memoryview], _Call] = {}
         self._unanswered_bytes = 0
         self._mean_latency_s = 0.0
         self._last_call_at = 0.0
@@ -49,8 +61,9 @@ class StoreConnection:
         """Return the seconds that a call is expected to take."""
         if not self._client.is_connected:
             return SILENCE_TIMEOUT_S
-        for started_at, _ in self._calls.values():
-            return max(self._mean_latency_s, time.monotonic() - started_at)
+        self._forget_expired_calls()
+        for call in self._calls.values():
+            return max(self._mean_latency_s, time.monotonic() - call.started_at)
         return self._mean_latency_s
 
     def refresh_latency(self) -> None:
@@ -61,11 +74,12 @@ class StoreConnection:
 
     async def put_batch(self, parts: Sequence[Buffer]) -> Receipt:
         """Store the blobs of an encoded batch."""
+        self._forget_expired_calls()
         if self._unanswered_bytes > MAX_UNANSWERED_BYTES:
             raise UnavailableError(
                 f"{self._client.address}: more than {MAX_UNANSWERED_BYTES} bytes are unanswered"
             )
-        reply = await asyncio.shield(self._start_call(StoreMethod.PUT, parts))
+        reply = await self._call(StoreMethod.PUT, parts)
         return _receipt_decoder.decode(reply)
 
     async def fetch_blobs(
@@ -73,7 +87,7 @@ class StoreConnection:
     ) -> tuple[int, list[Blob]]:
         """Return how many of the first `digests` were answered, and the intact blobs found."""
         request = bytes([required_flags]) + b"".join(digests[:MAX_DIGESTS_PER_GET])
-        reply = await asyncio.shield(self._start_call(StoreMethod.GET, [request]))
+        reply = await self._call(StoreMethod.GET, [request])
         answered_count = decode_count(reply)
         blobs = decode_batch(reply[COUNT.size :])
         if answered_count == 0 or not all(blob.is_intact() for blob in blobs):
@@ -83,18 +97,39 @@ class StoreConnection:
     def close(self) -> None:
         self._client.close()
 
+    async def _call(self, method: int, parts: Sequence[Buffer]) -> memoryview:
+        future = self._start_call(method, parts)
+        timeout_s = self._calls[future].expires_at - time.monotonic()
+        await asyncio.wait([future], timeout=timeout_s)
+        if not future.done():
+            raise UnavailableError(f"{self._client.address}: no reply within {timeout_s:.1f} s")
+        return future.result()
+
     def _start_call(self, method: int, parts: Sequence[Buffer]) -> asyncio.Future[memoryview]:
         future = self._client.start_call(method, *parts)
         byte_count = sum(map(len, parts))
-        self._last_call_at = time.monotonic()
-        self._calls[future] = (self._last_call_at, byte_count)
+        timeout_s = (
+            MIN_REPLY_TIMEOUT_S
+            + REPLY_TIMEOUT_LATENCY_FACTOR * self._mean_latency_s
+            + byte_count / MIN_SEND_BYTES_PER_S
+        )
+        self._last_call_at = now = time.monotonic()
+        self._calls[future] = _Call(now, now + timeout_s, byte_count)
         self._unanswered_bytes += byte_count
-        future.add_done_callback(self._finish_call)
+        future.add_done_callback(partial(self._finish_call, now))
         return future
 
-    def _finish_call(self, future: asyncio.Future[memoryview]) -> None:
-        started_at, byte_count = self._calls.pop(future)
-        self._unanswered_bytes -= byte_count
-        if not isinstance(future.exception(), RollexError):
+    def _finish_call(self, started_at: float, future: asyncio.Future[memoryview]) -> None:
+        self._forget_call(future)
+        if future.exception() is None:
             latency_s = time.monotonic() - started_at
             self._mean_latency_s += LATENCY_SMOOTHING * (latency_s - self._mean_latency_s)
+
+    def _forget_expired_calls(self) -> None:
+        now = time.monotonic()
+        while self._calls and self._calls[oldest := next(iter(self._calls))].expires_at < now:
+            self._forget_call(oldest)
+
+    def _forget_call(self, future: asyncio.Future[memoryview]) -> None:
+        if call := self._calls.pop(future, None):
+            self._unanswered_bytes -= call.byte_count

@@ -13,6 +13,7 @@ from rollex.protocol.blobs import SAMPLE_RECEIPT_LIFETIME_MS, Upload, compute_di
 from rollex.protocol.errors import Reason, RefusedError, UnavailableError
 from rollex.storage import pack_directory, pack_writer
 from rollex.storage.blob_batch import create_blob, encode_batch
+from rollex.transport.server import Request
 from tests.support.stores import NODE_INDEXES, SECURITY, StoreCluster, listen_silently
 from tests.support.waiting import wait_until
 
@@ -109,6 +110,27 @@ async def test_one_failed_store_blocks_no_call(
             upload = await cluster.client.put_blobs(blobs, timeout_s=3)
             assert get_receipt_nodes(upload) == {1, 2}
             assert await cluster.client.get_blobs(cluster.pin_upload(upload), timeout_s=3) == blobs
+
+
+async def test_lost_replies_are_retried(
+    cluster: StoreCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(store_connection, "MIN_REPLY_TIMEOUT_S", 0.2)
+    monkeypatch.setattr(store_connection, "MAX_UNANSWERED_BYTES", 1000)
+    blobs = create_blobs(3)
+    digests = await store_everywhere(cluster, blobs)
+    with monkeypatch.context() as patch:
+        patch.setattr(Request, "reply", lambda *_: None)
+        put = asyncio.create_task(cluster.client.put_blobs(create_blobs(3), timeout_s=30))
+        get = asyncio.create_task(cluster.client.get_blobs(digests, timeout_s=30))
+        done, _ = await asyncio.wait([put, get], timeout=0.5)
+        assert not done
+
+    assert await get == blobs
+    digests = cluster.pin_upload(await put)
+    cluster.unpin_blobs(digests)
+    cluster.time_ms += 2 * SAMPLE_RECEIPT_LIFETIME_MS
+    await cluster.wait_for_copies(0, digests, 0)
 
 
 async def test_absence_is_reported_only_by_all_stores(cluster: StoreCluster) -> None:
