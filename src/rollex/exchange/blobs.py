@@ -25,6 +25,10 @@ class BlobState(IntEnum):
     PINNED = 2
 
 
+# Reading a member through its class costs as much as three calls.
+_DELETED, _KEPT, _PINNED = BlobState
+
+
 class BlobTable(Struct, dict=True):
     """Replicated state. A blob is live while it is in `pinned`, `retained` or `permanent`.
 
@@ -47,7 +51,7 @@ class BlobTable(Struct, dict=True):
 
     def __post_init__(self) -> None:
         # Not a field: it is local to one replica, and no snapshot contains it.
-        self._changed_digests: list[bytes] | None = None
+        self._changes: dict[bytes, BlobState] | None = None
 
     def register_store(self, node_index: int, incarnation: int) -> None:
         """Supersede the node's earlier receipts. A delayed older registration has no effect."""
@@ -117,21 +121,22 @@ class BlobTable(Struct, dict=True):
 
     def get_state(self, digest: bytes) -> BlobState:
         if digest in self.pinned:
-            return BlobState.PINNED
+            return _PINNED
         if digest in self.retained or digest in self.permanent:
-            return BlobState.KEPT
-        return BlobState.DELETED
+            return _KEPT
+        return _DELETED
 
-    def take_changes(self) -> list[bytes] | None:
-        """Return the digests whose state may have changed since the previous call.
+    def take_changes(self) -> dict[bytes, BlobState] | None:
+        """Return the state of each blob that has changed since the previous call.
 
         None means that they are unknown: this is the first call, or there were too many.
         """
-        changed_digests, self._changed_digests = self._changed_digests, []
-        return changed_digests
+        changes, self._changes = self._changes, {}
+        return changes
 
     def _record_change(self, digest: bytes) -> None:
-        if self._changed_digests is not None:
-            self._changed_digests.append(digest)
-            if len(self._changed_digests) > MAX_TRACKED_CHANGES:
-                self._changed_digests = None
+        # The state is looked up now, while the blob's entries are in the CPU's cache.
+        if self._changes is not None:
+            self._changes[digest] = self.get_state(digest)
+            if len(self._changes) > MAX_TRACKED_CHANGES:
+                self._changes = None

@@ -4,8 +4,6 @@ The store polls. Each update holds the changes since the previous one, or the wh
 store missed an update. The feed also carries the check that gates a recovering node's rejoin.
 """
 
-from collections.abc import Iterable
-
 from msgspec import Struct
 
 from rollex.exchange.blobs import BlobState, BlobTable
@@ -19,8 +17,6 @@ class FeedRequest(Struct, frozen=True, array_like=True):
     # The position of the last update that the store applied.
     position: int | None
     completed_check_id: int | None
-    # See `Inventory.is_current`.
-    is_store_current: bool = False
 
 
 class FeedUpdate(Struct, frozen=True, array_like=True):
@@ -47,8 +43,6 @@ class BlobFeed:
     """Serves one store. `first_position` is random, below 2**62, to tell replica runs apart."""
 
     def __init__(self, node_index: int, first_position: int) -> None:
-        # As of the store's latest poll; False until there is one.
-        self.is_store_current = False
         self._node_index = node_index
         self._position = first_position
         self._check_id: int | None = None
@@ -71,36 +65,26 @@ class BlobFeed:
 
     def create_update(self, request: FeedRequest, table: BlobTable, time_ms: int) -> FeedUpdate:
         """Answer a poll from the applied state, which must contain committed entries only."""
-        self.is_store_current = request.is_store_current
         if self._check_id is not None and request.completed_check_id == self._check_id:
             self._check_id = None
             self._is_repaired = True
-        changed_digests = table.take_changes() if request.position == self._position else None
-        groups: dict[BlobState, Iterable[bytes]]
-        if changed_digests is None:
-            table.take_changes()
-            groups = {
-                BlobState.PINNED: table.pinned,
-                BlobState.KEPT: [*table.retained, *table.permanent],
-                BlobState.DELETED: [],
-            }
+        changes = table.take_changes()
+        is_complete = changes is None or request.position != self._position
+        groups: dict[BlobState, list[bytes]] = {state: [] for state in BlobState}
+        if changes is None or is_complete:
+            groups[BlobState.PINNED] += table.pinned
+            groups[BlobState.KEPT] += [*table.retained, *table.permanent]
         else:
-            groups = dict(_group_by_state(table, changed_digests))
+            for digest, state in changes.items():
+                groups[state].append(digest)
         self._position += 1
         return FeedUpdate(
             position=self._position,
             time_ms=time_ms,
             incarnation=table.incarnations.get(self._node_index, 0),
-            is_complete=changed_digests is None,
+            is_complete=is_complete,
             pinned=b"".join(groups[BlobState.PINNED]),
             kept=b"".join(groups[BlobState.KEPT]),
             deleted=b"".join(groups[BlobState.DELETED]),
             check_id=self._check_id,
         )
-
-
-def _group_by_state(table: BlobTable, digests: list[bytes]) -> dict[BlobState, list[bytes]]:
-    groups: dict[BlobState, list[bytes]] = {state: [] for state in BlobState}
-    for digest in digests:
-        groups[table.get_state(digest)].append(digest)
-    return groups

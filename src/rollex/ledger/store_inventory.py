@@ -88,8 +88,7 @@ class Inventory:
         return self.is_registered and not self._check_blockers
 
     def create_feed_request(self) -> FeedRequest:
-        completed_check_id = None if self._check_blockers else self._check_id
-        return FeedRequest(self._position, completed_check_id, self.is_current)
+        return FeedRequest(self._position, None if self._check_blockers else self._check_id)
 
     def apply_update(self, update: FeedUpdate, now_s: float) -> None:
         """Apply the answer to the latest `create_feed_request`."""

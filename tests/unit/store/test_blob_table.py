@@ -84,7 +84,7 @@ def test_snapshot_omits_tracked_changes() -> None:
 
     assert snapshot == msgspec.msgpack.encode(unfollowed)
     assert restored == followed
-    assert (restored.take_changes(), followed.take_changes()) == (None, [b"a"])
+    assert (restored.take_changes(), followed.take_changes()) == (None, {b"a": BlobState.PINNED})
 
 
 def test_tracked_changes_are_bounded(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -135,10 +135,10 @@ def test_store_is_current_only_after_it_has_verified_its_pinned_blobs() -> None:
     node.table.pin(A, 1)
     node.register_store()
     node.poll_feed(3)
-    assert not node.feed.is_store_current
+    assert not node.inventory.is_current
 
     node.inventory.record_copies(node.inventory.take_repairs(now_s=1))
     node.table.pin(B, 1)
     node.poll_feed(4)
 
-    assert node.feed.is_store_current
+    assert node.inventory.is_current
