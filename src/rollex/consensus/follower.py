@@ -2,7 +2,7 @@
 
 from rollex.consensus.log import Position
 from rollex.consensus.messages import Append, AppendReply, SnapshotChunk
-from rollex.consensus.state import State
+from rollex.consensus.state import InconsistentLogError, State
 
 
 class Follower:
@@ -19,6 +19,7 @@ class Follower:
     def handle_append(self, append: Append) -> None:
         state = self._state
         self.heard_at_ms = state.now_ms
+        self._check_position(append.previous)
         match_index = state.accept_append(append)
         # The reply to new entries can wait for their fsync. Any other reply is needed now.
         if match_index is None or not append.entries or append.read_round > self._read_round:
@@ -32,6 +33,7 @@ class Follower:
     def handle_chunk(self, chunk: SnapshotChunk) -> None:
         self.heard_at_ms = self._state.now_ms
         self._is_reply_due = True
+        self._check_position(Position(chunk.snapshot.term, chunk.snapshot.index))
         match_index = self._state.accept_chunk(chunk)
         if match_index is not None:
             self._record_match(match_index, match_index)
@@ -56,6 +58,10 @@ class Follower:
         self._reported_durable_index = durable_index
         self._conflict_hint = None
         self._is_reply_due = False
+
+    def _check_position(self, position: Position) -> None:
+        if self._state.contradicts_commit(position):
+            raise InconsistentLogError(position.log_index, self._state.commit_index)
 
     def _record_match(self, match_index: int, leader_commit_index: int) -> None:
         state = self._state

@@ -135,6 +135,6 @@ class Recovery:
         """The source's log may predate entries that this node has since had from a leader."""
         state, previous_index = self._state, append.previous.log_index
         index = min(state.commit_index, previous_index + len(append.entries))
-        if index <= max(previous_index, state.log.base_index - 1):
-            return False
-        return append.entries[index - previous_index - 1].term != state.log.get_entry(index).term
+        return index > previous_index and state.contradicts_commit(
+            Position(append.entries[index - previous_index - 1].term, index)
+        )

@@ -4,10 +4,18 @@ from rollex.consensus.config import Config
 from rollex.consensus.durability import DurableState, Record, Write
 from rollex.consensus.log import Log, Position, Snapshot
 from rollex.consensus.messages import Append, Message, SnapshotChunk
+from rollex.protocol.errors import RollexError
 
 
-class InconsistentLogError(Exception):
-    """A leader contradicts a committed entry, which only an old but trusted disk can cause."""
+class InconsistentLogError(RollexError):
+    """The leader's log contradicts an entry that this node knows to be committed."""
+
+    def __init__(self, index: int, commit_index: int) -> None:
+        super().__init__(
+            f"the leader's log differs from this node's at index {index}, although commit_index "
+            f"is {commit_index}. The other nodes have lost data, as after `--trust-disk` with an "
+            "old disk. Move this node's data directory away and start it again"
+        )
 
 
 class State:
@@ -95,6 +103,13 @@ class State:
     def find_conflict_hint(self, position: Position) -> Position:
         return self.log.get_position(max(self.log.find_possible_match(position), self.commit_index))
 
+    def contradicts_commit(self, position: Position) -> bool:
+        """Whether a log that contains `position` must differ from this node's committed log."""
+        log, (term, index) = self.log, position
+        if index < log.base_index:
+            return term > log.get_entry(log.base_index).term
+        return index <= self.commit_index and term != log.get_entry(index).term
+
     def accept_append(self, append: Append) -> int | None:
         """Return the index up to which the log now equals the sender's, or None if unknown."""
         log, entries, index = self.log, append.entries, append.previous.log_index
@@ -143,9 +158,7 @@ class State:
 
     def _truncate_after(self, index: int) -> None:
         if index < self.commit_index:
-            raise InconsistentLogError(
-                f"a peer replaces entry {index + 1}, but commit_index is {self.commit_index}"
-            )
+            raise InconsistentLogError(index + 1, self.commit_index)
         self.log.truncate_after(index)
         self._written_index = min(self._written_index, index)
         self._pending_durable_index = min(self._pending_durable_index, index)

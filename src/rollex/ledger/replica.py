@@ -114,6 +114,7 @@ class _Replica:
         self._create_leader_coroutine = leader_task
         self._leader_task: tuple[Leader, asyncio.Task[None]] | None = None
         self._batch_timer: asyncio.TimerHandle | None = None
+        self._failure: Exception | None = None
         self._logged_condition = ""
 
     async def run(self) -> None:
@@ -134,6 +135,8 @@ class _Replica:
                 self._tasks.create_task(self._persistence.run_snapshots())
                 self._tasks.create_task(self._run_timers())
                 self._tasks.create_task(self._run_effects())
+        except* RollexError as group:
+            raise group.exceptions[0] from None
         finally:
             server.close()
             self._peers.close()
@@ -157,7 +160,11 @@ class _Replica:
 
     def _handle_peer_message(self, request: Request) -> None:
         message = self._peers.receive_message(request)
-        self._node.receive(message)
+        try:
+            self._node.receive(message)
+        except Exception as error:
+            # The server would only close the connection, and the node's state is now unknown.
+            self._failure = error
         self._has_work.set()
 
     def _handle_get_status(self, request: Request) -> None:
@@ -186,6 +193,8 @@ class _Replica:
                 self._has_work.set()
 
     def _start_effects(self) -> None:
+        if self._failure is not None:
+            raise self._failure
         self._core.advance_time(_get_time_ms())
         for peer_index, message in self._node.take_messages():
             if (complete_message := self._persistence.attach_chunk(message)) is not None:
