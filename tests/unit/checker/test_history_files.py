@@ -10,7 +10,13 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from rollex.bench.history.files import Header, Recorder, decode_history_file, read_history
+from rollex.bench.history.files import (
+    Header,
+    Recorder,
+    decode_history_file,
+    read_history,
+    replace_clock_offset,
+)
 from rollex.bench.history.records import Ban, Result, Seal
 from rollex.protocol.errors import CorruptDataError, RollexError
 
@@ -45,6 +51,13 @@ def test_files_are_merged_on_the_reference_clock(tmp_path: Path) -> None:
     history = read_history(tmp_path)
     assert history.get_records(Ban) == [Ban(3, 3, 1), Ban(5, 5, 0)]
     assert history.clock_error_s == 0.5
+
+
+def test_clock_offset_can_be_replaced_after_the_run(tmp_path: Path) -> None:
+    with contextlib.closing(Recorder(tmp_path, "fleet")) as recorder:
+        recorder.append(Ban(5, 6, 0))
+    data = replace_clock_offset(recorder.path.read_bytes(), 10, 0.25)
+    assert decode_history_file(data) == (Header(1, 10, 0.25), [Ban(15, 16, 0)])
 
 
 def test_missing_history_is_named(tmp_path: Path) -> None:

@@ -20,8 +20,8 @@ from rollex.bench.faults.topology import LEDGER_NODES, get_node_index
 from rollex.bench.workload.faults import Trigger
 from rollex.bench.workload.schema import Workload
 from rollex.cluster.config import load_config
-from rollex.cluster.credentials import load_security
 from rollex.cluster.ports import PortReservations
+from rollex.cluster.roles import build_replica_options
 from rollex.cluster.supervisor import Process, Supervisor, signal_group
 
 POLL_INTERVAL_S = 0.005
@@ -165,9 +165,8 @@ class NodeHost:
 
     def _delete_marker(self, node: str) -> None:
         if node in LEDGER_NODES:
-            cluster_id = load_security(self._config).cluster_id
-            marker_name = f"{cluster_id.hex()}-{get_node_index(node)}.marker"
-            (self._config.ledger.marker_directory / marker_name).unlink(missing_ok=True)
+            options = build_replica_options(self._config, get_node_index(node))
+            options.marker_path.unlink(missing_ok=True)
 
 
 def _copy_live_directory(source: Path, destination: Path) -> None:

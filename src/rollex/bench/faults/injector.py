@@ -49,8 +49,8 @@ class Injector:
         self._kill_counts: Counter[str] = Counter()
         self._pause_counts: Counter[str] = Counter()
         self._condition_values: dict[tuple[str, str], list[float]] = defaultdict(list)
-        # Keeps a restart from interleaving with another fault's change to the same disk.
-        self._process_lock = asyncio.Lock()
+        # Keeps two faults from changing one disk at the same time.
+        self._disk_lock = asyncio.Lock()
         self._trigger_lock = asyncio.Lock()
 
     async def run_faults(self, started_at: float) -> None:
@@ -176,7 +176,7 @@ class Injector:
         self._kill_counts.update(nodes)
         await self.perform_actions(map(actions.KillNode, nodes))
         try:
-            async with self._process_lock:
+            async with self._disk_lock:
                 if fault.kind is FaultKind.POWER_LOSS:
                     await self.perform_actions(map(actions.DropUnsyncedWrites, nodes))
                 if fault.disk is not DiskState.INTACT:

@@ -21,6 +21,7 @@ from rollex.bench.faults.proxy import Route, run_proxy
 from rollex.bench.roles.conditions import LinkConditions, NodeConditions
 from rollex.bench.workload.faults import FaultKind
 from rollex.bench.workload.schema import Workload
+from rollex.cluster import roles
 from rollex.cluster.config import Config, load_config
 from rollex.cluster.runtime import run_event_loop
 from rollex.storage.disk import Disk
@@ -64,9 +65,7 @@ def get_journal_directory(node_directory: Path) -> Path:
 
 
 def run_role(spec: RoleSpec) -> None:
-    # Each process imports only its own role, which keeps restarts as fast as in production.
-    from rollex.cluster import roles
-
+    """Each process imports only its own role, which keeps restarts as fast as in production."""
     if spec.cores:
         os.sched_setaffinity(0, spec.cores)
     paths = HostPaths(Path(spec.directory))
