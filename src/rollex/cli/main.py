@@ -2,7 +2,7 @@
 
 import io
 import sys
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from importlib.metadata import version
 from typing import Annotated
 
@@ -16,6 +16,7 @@ from rollex.cli import (
     bench_delta,
     bench_fanout,
     bench_forgery,
+    bench_publish,
     bench_run,
     bench_saturate,
     doctor,
@@ -30,13 +31,76 @@ from rollex.cli import (
 )
 from rollex.protocol.errors import RollexError
 
-_Commands = Mapping[str, Callable[..., None]]
-
-_START = "Get started"
-_VOLUNTEER = "Volunteer"
-_ROLES = "Run one role"
-_ADMINISTRATION = "Administer a cluster"
-_MEASUREMENT = "Measure"
+# By help panel. A name with a space is a subcommand.
+_COMMANDS: dict[str, dict[str, Callable[..., None]]] = {
+    "Get started": {"up": up.run_local_cluster, "init": provisioning.init_cluster},
+    "Volunteer": {
+        "worker": worker.run_worker,
+        "worker status": worker.show_worker_status,
+        "worker pause": worker.pause_worker,
+        "worker resume": worker.resume_worker,
+        "doctor": doctor.run_doctor,
+        "identity show": identity.show_identity,
+        "identity export": identity.export_identity,
+        "identity import": identity.import_identity,
+    },
+    "Run one role": {
+        "ledger": roles.run_ledger,
+        "ledger replica": roles.run_replica,
+        "ledger store": roles.run_store,
+        "ledger recover": status.recover_ledger,
+        "ledger replace": provisioning.replace_ledger_node,
+        "gateway": roles.run_gateway,
+        "relay": relay.run_relay,
+        "verifier": roles.run_verifier,
+        "learner": roles.run_learner,
+        "dashboard": roles.run_dashboard,
+    },
+    "Administer a cluster": {
+        "status": status.show_status,
+        "health": status.check_health,
+        "host add": provisioning.add_host,
+        "account import": accounts.import_account_file,
+        "account list": accounts.list_accounts,
+        "account machines": accounts.list_machines,
+        "invite create": accounts.create_invite,
+        "invite list": accounts.list_invites,
+        "invite revoke": accounts.revoke_invite,
+        "ban list": bans.list_bans,
+        "ban add": bans.add_ban,
+        "ban remove": bans.remove_ban,
+        "ban verify": bans.verify_ban,
+        "ban report": bans.report_ban,
+        "backup create": backups.create_backup,
+        "backup restore": backups.restore_backup,
+        "sample show": samples.show_sample,
+        "export": samples.export_consumed_samples,
+    },
+    "Measure": {
+        "bench run": bench_run.run_workload_file,
+        "bench part": bench_run.run_part,
+        "bench check": bench_check.run_check,
+        "bench delta": bench_delta.run_delta,
+        "bench fanout": bench_fanout.run_fanout,
+        "bench fanout-origin": bench_fanout.run_fanout_origin,
+        "bench fanout-receiver": bench_fanout.run_fanout_receiver,
+        "bench forgery": bench_forgery.run_forgery,
+        "bench publish": bench_publish.run_publish,
+        "bench saturate": bench_saturate.run_saturate,
+    },
+}
+_GROUP_DESCRIPTIONS = {
+    "worker": "Volunteer this machine: rollex worker --invite CODE.",
+    "identity": "Back up and restore this machine's key.",
+    "ledger": "Run a ledger node, or repair one.",
+    "host": "Provision machines.",
+    "account": "Import and list accounts.",
+    "invite": "Create, list and revoke invites.",
+    "ban": "List, add, lift and explain bans.",
+    "backup": "Back up and restore the ledger.",
+    "sample": "Trace samples.",
+    "bench": "Benchmarks and the history checker.",
+}
 
 
 def create_app() -> typer.Typer:
@@ -47,109 +111,22 @@ def create_app() -> typer.Typer:
         pretty_exceptions_enable=False,
         rich_markup_mode="markdown",
     )
-
-    def add_commands(panel: str, commands: _Commands) -> None:
-        for name, function in commands.items():
-            app.command(name, rich_help_panel=panel)(function)
-
-    def add_group(panel: str, name: str, help_text: str, commands: _Commands) -> typer.Typer:
-        group = typer.Typer(help=help_text)
-        for command_name, function in commands.items():
-            group.command(command_name)(function)
-        app.add_typer(group, name=name, rich_help_panel=panel)
-        return group
-
-    add_commands(_START, {"up": up.run_local_cluster, "init": provisioning.init_cluster})
-    worker_commands: _Commands = {
-        "status": worker.show_worker_status,
-        "pause": worker.pause_worker,
-        "resume": worker.resume_worker,
-    }
-    worker_help = "Volunteer this machine: rollex worker --invite CODE."
-    worker_group = add_group(_VOLUNTEER, "worker", worker_help, worker_commands)
-    worker_group.callback(invoke_without_command=True)(worker.run_worker)
-    add_commands(_VOLUNTEER, {"doctor": doctor.run_doctor})
-    identity_commands: _Commands = {
-        "show": identity.show_identity,
-        "export": identity.export_identity,
-        "import": identity.import_identity,
-    }
-    add_group(_VOLUNTEER, "identity", "Back up and restore this machine's key.", identity_commands)
-    add_commands(
-        _ROLES,
-        {
-            "gateway": roles.run_gateway,
-            "relay": relay.run_relay,
-            "verifier": roles.run_verifier,
-            "learner": roles.run_learner,
-            "dashboard": roles.run_dashboard,
-        },
-    )
-    ledger_commands: _Commands = {
-        "replica": roles.run_replica,
-        "store": roles.run_store,
-        "recover": status.recover_ledger,
-        "replace": provisioning.replace_ledger_node,
-    }
-    ledger = add_group(_ROLES, "ledger", "Run a ledger node, or repair one.", ledger_commands)
-    ledger.callback(invoke_without_command=True)(roles.run_ledger)
-    add_commands(_ADMINISTRATION, {"status": status.show_status, "health": status.check_health})
-    add_group(_ADMINISTRATION, "host", "Provision machines.", {"add": provisioning.add_host})
-    add_group(
-        _ADMINISTRATION,
-        "account",
-        "Import and list accounts.",
-        {
-            "import": accounts.import_account_file,
-            "list": accounts.list_accounts,
-            "machines": accounts.list_machines,
-        },
-    )
-    add_group(
-        _ADMINISTRATION,
-        "invite",
-        "Create, list and revoke invites.",
-        {
-            "create": accounts.create_invite,
-            "list": accounts.list_invites,
-            "revoke": accounts.revoke_invite,
-        },
-    )
-    add_group(
-        _ADMINISTRATION,
-        "ban",
-        "List, add, lift and explain bans.",
-        {
-            "list": bans.list_bans,
-            "add": bans.add_ban,
-            "remove": bans.remove_ban,
-            "verify": bans.verify_ban,
-            "report": bans.report_ban,
-        },
-    )
-    backup_commands: _Commands = {
-        "create": backups.create_backup,
-        "restore": backups.restore_backup,
-    }
-    add_group(_ADMINISTRATION, "backup", "Back up and restore the ledger.", backup_commands)
-    add_group(_ADMINISTRATION, "sample", "Trace samples.", {"show": samples.show_sample})
-    add_commands(_ADMINISTRATION, {"export": samples.export_consumed_samples})
-    add_group(
-        _MEASUREMENT,
-        "bench",
-        "Benchmarks and the history checker.",
-        {
-            "run": bench_run.run_workload_file,
-            "part": bench_run.run_part,
-            "check": bench_check.run_check,
-            "delta": bench_delta.run_delta,
-            "fanout": bench_fanout.run_fanout,
-            "fanout-origin": bench_fanout.run_fanout_origin,
-            "fanout-receiver": bench_fanout.run_fanout_receiver,
-            "forgery": bench_forgery.run_forgery,
-            "saturate": bench_saturate.run_saturate,
-        },
-    )
+    groups: dict[str, typer.Typer] = {}
+    for panel, commands in _COMMANDS.items():
+        for full_name, function in commands.items():
+            name, _, subcommand = full_name.partition(" ")
+            if name not in _GROUP_DESCRIPTIONS:
+                app.command(name, rich_help_panel=panel)(function)
+                continue
+            if name not in groups:
+                groups[name] = typer.Typer(
+                    help=_GROUP_DESCRIPTIONS[name], no_args_is_help=name not in commands
+                )
+                app.add_typer(groups[name], name=name, rich_help_panel=panel)
+            if subcommand:
+                groups[name].command(subcommand)(function)
+            else:
+                groups[name].callback(invoke_without_command=True)(function)
     return app
 
 

@@ -40,7 +40,7 @@ PROGRESS_INTERVAL_S = 10.0
 # Lets the acknowledgement of the last consumed sample reach its worker.
 SETTLING_TIME_S = 1.0
 _DISCARDED_STATES = ("rejected", "expired", "excluded")
-_OVERRIDES: dict[str, Any] = {
+OVERRIDES: dict[str, Any] = {
     "run.policy": {"name": "synthetic", "options": {"median_tokens": TOKENS_PER_SAMPLE}},
     "run.environment": {"name": "synthetic"},
     "run.sampling.max_tokens": TOKENS_PER_SAMPLE,
@@ -72,7 +72,7 @@ class IntakeResult(msgspec.Struct, frozen=True):
     cpu_cores: dict[str, float]
 
 
-class _Reading(msgspec.Struct, frozen=True):
+class Reading(msgspec.Struct, frozen=True):
     time_s: float
     term: int
     cpu_seconds: dict[str, float]
@@ -83,19 +83,19 @@ async def measure_intake(options: SaturateOptions, directory: Path) -> IntakeRes
         directory,
         gateway_count=options.gateway_count,
         verifier_count=options.verifier_count,
-        overrides=_OVERRIDES,
+        overrides=OVERRIDES,
     ) as cluster:
         consumed = SampleLog(bytearray())
         client = LearnerClient(cluster.config.run, cluster.ledger, cluster.blobs)
         try:
             async with asyncio.TaskGroup() as tasks:
                 learner = tasks.create_task(run_learner(client, consumed))
-                result_paths = await _start_load(cluster, options)
+                result_paths = await start_load(cluster, options)
                 await _wait_for_load(cluster, options.identity_count, consumed)
                 await _watch_cluster(cluster, options.warmup_s, consumed)
-                start = await _take_reading(cluster)
+                start = await take_reading(cluster)
                 await _watch_cluster(cluster, options.duration_s, consumed)
-                end = await _take_reading(cluster)
+                end = await take_reading(cluster)
                 learner.cancel()
         except* RollexError as errors:
             raise errors.exceptions[0] from None
@@ -107,7 +107,7 @@ async def measure_intake(options: SaturateOptions, directory: Path) -> IntakeRes
     return _summarize_run(logs, consumed, start, end, status)
 
 
-async def _start_load(cluster: LocalCluster, options: SaturateOptions) -> dict[str, Path]:
+async def start_load(cluster: LocalCluster, options: SaturateOptions) -> dict[str, Path]:
     """Start the load processes once the run exists. Return each one's result file by name."""
     while await cluster.ledger.query(GetRun(), wait_s=1, timeout_s=START_TIMEOUT_S) is None:
         cluster.check_processes()
@@ -132,7 +132,8 @@ async def _start_load(cluster: LocalCluster, options: SaturateOptions) -> dict[s
         result_paths[name] = cluster.directory / f"{name}.result"
         own = [each for each, i in zip(identities, process_indexes, strict=True) if i == index]
         plan_path = cluster.directory / f"{name}.json"
-        plan_path.write_bytes(msgspec.json.encode(LoadPlan(own, str(result_paths[name]))))
+        plan = LoadPlan(own, str(result_paths[name]), options.downloads_weights)
+        plan_path.write_bytes(msgspec.json.encode(plan))
         module = "rollex.bench.saturate.load"
         cluster.add_process(name, [sys.executable, "-P", "-m", module, str(plan_path)])
         cluster.start_process(name)
@@ -165,7 +166,7 @@ async def _watch_cluster(cluster: LocalCluster, duration_s: float, consumed: Sam
         _logger.info("%.0f samples/s consumed", rate_per_s)
 
 
-async def _take_reading(cluster: LocalCluster) -> _Reading:
+async def take_reading(cluster: LocalCluster) -> Reading:
     statuses = await cluster.ledger.get_node_statuses()
     cpu_seconds = defaultdict(float, learner=time.process_time())
     for name, process in cluster.processes.items():
@@ -174,11 +175,11 @@ async def _take_reading(cluster: LocalCluster) -> _Reading:
             for member in (root, *root.children()):
                 cpu_seconds[name.partition("-")[0]] += sum(member.cpu_times()[:4])
     term = max((status.term for status in statuses if status is not None), default=0)
-    return _Reading(time.monotonic(), term, cpu_seconds)
+    return Reading(time.monotonic(), term, cpu_seconds)
 
 
 def _summarize_run(
-    logs: list[SampleLog], consumed_log: SampleLog, start: _Reading, end: _Reading, status: Status
+    logs: list[SampleLog], consumed_log: SampleLog, start: Reading, end: Reading, status: Status
 ) -> IntakeResult:
     acknowledged, consumed = merge_records(logs), merge_records([consumed_log])
     error_count = (

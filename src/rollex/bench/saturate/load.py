@@ -16,6 +16,7 @@ from pathlib import Path
 import msgspec
 from nacl.signing import SigningKey
 
+from rollex.bench.saturate.follower import HashOnlyFollower
 from rollex.bench.saturate.options import Identity, LoadPlan
 from rollex.bench.saturate.records import SampleLog
 from rollex.cluster.runtime import run_event_loop, run_until_signal
@@ -107,11 +108,13 @@ class AcknowledgementObserver(Observer):
 async def run_load(plan: LoadPlan) -> None:
     observer = AcknowledgementObserver()
     link = WebSocketLink()
+    follower_type = WeightFollower if plan.downloads_weights else HashOnlyFollower
     create_disk = partial(MemoryDisk, {})
     try:
         async with asyncio.TaskGroup() as tasks:
             for identity in plan.identities:
-                tasks.create_task(_create_worker(identity, link, create_disk(), observer).run())
+                worker = _create_worker(identity, link, create_disk(), observer, follower_type)
+                tasks.create_task(worker.run())
                 await asyncio.sleep(START_INTERVAL_S)
     finally:
         Path(plan.result_path).write_bytes(msgspec.msgpack.encode(observer.log))
@@ -119,7 +122,11 @@ async def run_load(plan: LoadPlan) -> None:
 
 
 def _create_worker(
-    identity: Identity, link: WebSocketLink, disk: MemoryDisk, observer: Observer
+    identity: Identity,
+    link: WebSocketLink,
+    disk: MemoryDisk,
+    observer: Observer,
+    follower_type: type[WeightFollower],
 ) -> Worker:
     async def create_runner(run: RunDescription) -> PacedRunner:
         return PacedRunner(identity, run)
@@ -133,7 +140,7 @@ def _create_worker(
         disk=disk,
         create_runner=create_runner,
         create_follower=partial(
-            WeightFollower, MemoryStorage(), HttpTransport(), FollowerOptions(uses_peers=False)
+            follower_type, MemoryStorage(), HttpTransport(), FollowerOptions(uses_peers=False)
         ),
         observer=observer,
     )

@@ -21,6 +21,7 @@ class SaturateOptions(Struct, frozen=True, kw_only=True):
     core_count: int
     directory: Path
     nats_server_path: Path | None
+    downloads_weights: bool = True
 
     @property
     def load_process_count(self) -> int:
@@ -49,6 +50,7 @@ class LoadPlan(Struct, frozen=True):
 
     identities: list[Identity]
     result_path: str
+    downloads_weights: bool
 
 
 def compute_weights(identity_count: int) -> list[float]:
