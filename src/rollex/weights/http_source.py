@@ -3,10 +3,11 @@
 from collections.abc import AsyncGenerator, Callable
 from contextlib import aclosing
 
-from rollex.protocol.blobs import compute_digest
+from blake3 import blake3
+
 from rollex.protocol.errors import CorruptDataError, UnavailableError
 from rollex.protocol.swarm import Priority
-from rollex.weights.index import MAX_INDEX_BYTES, FileIndex, decode_index
+from rollex.weights.index import DIGEST_BYTES, MAX_INDEX_BYTES, FileIndex, decode_index
 from rollex.weights.parallel import Bytes
 from rollex.weights.sources import ChunkSource
 from rollex.weights.transport import HttpTransport
@@ -47,28 +48,29 @@ class HttpSource(ChunkSource):
         self, index_digest: bytes, index: FileIndex, chunks: range, priority: Priority
     ) -> AsyncGenerator[Bytes, None]:
         path = f"{index_digest.hex()}/chunks/{chunks.start}-{chunks.stop}"
-        pending = bytearray()
+        pending, missing_bytes = bytearray(), index.count_bytes(chunks)
         async with aclosing(self._open_stream(path, priority)) as stream:
             async for data in stream:
                 if self._on_receive is not None:
                     self._on_receive(len(data))
                 pending += data
-                if len(pending) > index.count_bytes(chunks):
+                if len(pending) > missing_bytes:
                     raise CorruptDataError(f"{self._base_url} sent more than the requested chunks")
-                is_last_read = len(pending) == index.count_bytes(chunks)
-                run = chunks if is_last_read else chunks[: len(pending) // index.chunk_size]
-                if not run:
+                run_bytes = len(pending)
+                if run_bytes < missing_bytes:
+                    run_bytes -= run_bytes % index.chunk_size
+                if run_bytes == 0:
                     continue
-                body = memoryview(pending)[: index.count_bytes(run)]
-                pending = pending[len(body) :]
+                run = chunks[: index.count_chunks(run_bytes)]
+                body, pending = memoryview(pending)[:run_bytes], pending[run_bytes:]
                 valid_run = _find_valid_prefix(index, run, body)
                 if valid_run:
-                    yield body[: index.count_bytes(valid_run)]
+                    yield body[: len(valid_run) * index.chunk_size]
                 if valid_run != run:
                     raise CorruptDataError(
                         f"{self._base_url} sent wrong bytes for chunk {valid_run.stop}"
                     )
-                chunks = chunks[len(run) :]
+                chunks, missing_bytes = chunks[len(run) :], missing_bytes - run_bytes
         if chunks:
             raise UnavailableError(f"{self._base_url} stopped before chunk {chunks.start}")
 
@@ -79,7 +81,8 @@ class HttpSource(ChunkSource):
 
 def _find_valid_prefix(index: FileIndex, run: range, body: memoryview) -> range:
     size = index.chunk_size
-    for chunk_index, offset in enumerate(range(0, len(body), size), run.start):
-        if compute_digest(body[offset : offset + size]) != index.get_digest(chunk_index):
-            return range(run.start, chunk_index)
-    return run
+    digests = [blake3(body[start : start + size]).digest() for start in range(0, len(body), size)]
+    if b"".join(digests) == index.digests[run.start * DIGEST_BYTES : run.stop * DIGEST_BYTES]:
+        return run
+    is_valid = map(bytes.__eq__, digests, map(index.get_digest, run))
+    return run[: list(is_valid).index(False)]

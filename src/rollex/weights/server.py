@@ -19,7 +19,7 @@ from rollex.weights.sources import ChunkSource
 logger = logging.getLogger(__name__)
 
 MAX_STREAMS_PER_PROCESS = 16_384
-# A stream ends if its source or its reader makes no progress for this long.
+# A stream ends if its source or its reader makes no progress for one to two times this.
 STREAM_TIMEOUT_S = 30.0
 _IMMUTABLE = {"Cache-Control": "public, max-age=31536000, immutable"}
 _UNCACHEABLE = {"Cache-Control": "no-store", "Retry-After": "1"}
@@ -85,12 +85,14 @@ class ChunkServer:
         loop, is_started = asyncio.get_running_loop(), False
         stream = self._source.stream_chunks(index_digest, index, chunks, priority)
         try:
-            async with asyncio.timeout(STREAM_TIMEOUT_S) as timeout, aclosing(stream):
+            async with asyncio.timeout(2 * STREAM_TIMEOUT_S) as timeout, aclosing(stream):
 
                 async def write(data: Bytes) -> None:
                     await response.write(data)
                     SENT_BYTES.inc(len(data))
-                    timeout.reschedule(loop.time() + STREAM_TIMEOUT_S)
+                    # Moving a timer costs as much as a small write.
+                    if (timeout.when() or 0) < loop.time() + STREAM_TIMEOUT_S:
+                        timeout.reschedule(loop.time() + 2 * STREAM_TIMEOUT_S)
 
                 await response.prepare(request)
                 # The first byte never waits for bulk traffic, so it shows that the source is up.

@@ -15,6 +15,7 @@ from rollex.bench.fanout.origin import TrialResult, run_origin
 from rollex.bench.fanout.receiver import run_receiver
 from rollex.bench.fanout.report import summarize_trials
 from rollex.bench.fanout.scenario import Method, Scenario, load_scenario
+from rollex.bench.publish.run import PublishOptions, measure_publishing
 from rollex.cluster.ports import PortReservations
 from rollex.protocol.errors import RollexError
 
@@ -38,6 +39,16 @@ async def test_delta_benchmark_reports_a_size_near_the_bound(tmp_path: Path) -> 
     result = await measure_delta(tmp_path, 10_000_000, changed_share=0.01, repeat_count=2)
     assert result.entropy_bound_mb < result.delta_mb < 1.05 * result.entropy_bound_mb
     assert len(result.publish) == len(result.apply) == 2
+
+
+async def test_publish_benchmark_continues_after_the_learner_restarts(tmp_path: Path) -> None:
+    options = PublishOptions(
+        model_mb=3, step_count=4, step_interval_s=2, rate_per_s=20, identity_count=4
+    )
+    (tmp_path / "models").mkdir()
+    result = await measure_publishing(options, tmp_path / "ledger", tmp_path / "models")
+    assert [step.version for step in result.steps[:5]] == [1, 2, 3, 4, 5]
+    assert sum(step.sample_count for step in result.steps) > 0
 
 
 @pytest.mark.parametrize("variant", ["unreachable", "leaving", "corrupting"])
