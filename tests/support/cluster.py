@@ -5,7 +5,7 @@ import contextlib
 import json
 import subprocess
 import sys
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 from typing import Any
 
@@ -18,10 +18,8 @@ from rollex.cluster.supervisor import ROLLEX_COMMAND
 from rollex.cluster.trainer import connect_learner
 from rollex.learner.batches import TrainerState, TrainingSample
 from rollex.protocol.queries import GetStatus, ListWorkers, Status
+from tests.support.scenario import WAIT_TIMEOUT_S, poll_until
 
-# Only turns a hang into a failure.
-WAIT_TIMEOUT_S = 120.0
-POLL_INTERVAL_S = 0.1
 BATCH_SAMPLE_COUNT = 16
 # The synthetic plug-ins need no warm start.
 SYNTHETIC_RUN = {
@@ -69,14 +67,6 @@ async def train_steps(config_path: Path, step_count: int) -> list[TrainingSample
                 samples += batch.samples
             await client.publish_version(build_trainer_state(client.step + 1))
     return samples
-
-
-async def poll_until(get_value: Callable[[], Awaitable[Any]]) -> Any:
-    """Return the first true value."""
-    async with asyncio.timeout(WAIT_TIMEOUT_S):
-        while not (value := await get_value()):
-            await asyncio.sleep(POLL_INTERVAL_S)
-    return value
 
 
 async def wait_for_status(cluster: LocalCluster, condition: Callable[[Status], object]) -> Status:

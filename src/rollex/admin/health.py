@@ -25,5 +25,7 @@ async def find_health_problem(config: Config, host: str, port: int) -> str | Non
             return f"{url} answered {response.status} {response.reason}"
     except TimeoutError:
         return f"{url} did not answer within {timeout.total:g} s"
+    except aiohttp.ClientConnectorError as error:
+        return f"{url} is unreachable: {error.os_error}"
     except aiohttp.ClientError as error:
-        return f"{url} is unreachable: {error}"
+        return f"{url} did not answer: {error}"

@@ -109,7 +109,7 @@ def _describe_run(status: "Status | None") -> dict[str, object]:
     metrics = ", ".join(f"{name} {value:.4g}" for name, value in status.latest_metrics.items())
     counts = ", ".join(f"{count} {state}" for state, count in status.sample_counts.items() if count)
     return {
-        "version": "none; no learner has started" if status.version is None else status.version,
+        "version": "none published yet" if status.version is None else status.version,
         "checkpoint": status.checkpoint_version,
         "metrics": metrics or None,
         "workers": f"{status.online_worker_count} online, {status.enrolled_worker_count} "

@@ -17,6 +17,7 @@ from rollex.protocol.settings import RunSettings
 from rollex.transport.addresses import MAX_PORT, parse_address
 
 CONFIG_FILE_NAME = "rollex.toml"
+DEFAULT_MARKER_DIRECTORY = Path("/dev/shm")
 LEDGER_NODE_COUNT = 3
 LOOPBACK_HOST = "127.0.0.1"
 MIN_AUDIT_RATE = 0.05
@@ -43,7 +44,7 @@ class LedgerConfig(_Table, frozen=True):
     # The index of this machine in both lists.
     node_index: Annotated[int, Meta(ge=0, lt=LEDGER_NODE_COUNT)] | None = None
     # Must be memory-backed, so that a marker cannot outlive the page cache that it vouches for.
-    marker_directory: Path = Path("/dev/shm")
+    marker_directory: Path = DEFAULT_MARKER_DIRECTORY
 
     def __post_init__(self) -> None:
         addresses = self.replica_addresses + self.store_addresses

@@ -22,8 +22,8 @@ tls = false
 
 [gateway]
 
-# The learner stores this table in the ledger, so only the learner's copy has an effect.
 [run]
+# The learner stores this table in the ledger, so only the learner's copy has an effect.
 """
 
 

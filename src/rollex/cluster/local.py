@@ -87,6 +87,7 @@ class LocalCluster:
 
     async def start(self) -> None:
         """Start every process, set `ledger` and `blobs`, and wait for a quorum."""
+        self._delete_markers()
         self._supervisor.open()
         self.ledger = create_ledger_client(self.config)
         self.blobs = create_blob_client(self.config)
@@ -113,9 +114,7 @@ class LocalCluster:
                     )
             finally:
                 await self._supervisor.close()
-            # The three nodes start together, so they recover from each other without markers.
-            for node_index in range(LEDGER_NODE_COUNT):
-                self.get_marker_path(node_index).unlink(missing_ok=True)
+            self._delete_markers()
 
     async def wait_for_quorum(self, timeout_s: float = START_TIMEOUT_S) -> None:
         deadline_s = asyncio.get_running_loop().time() + timeout_s
@@ -235,6 +234,11 @@ class LocalCluster:
     def read_log(self, name: str) -> str:
         log_path = self.processes[name].log_path
         return log_path.read_text(errors="replace") if log_path and log_path.exists() else ""
+
+    def _delete_markers(self) -> None:
+        """The three nodes start together, so they recover from each other without markers."""
+        for node_index in range(LEDGER_NODE_COUNT):
+            self.get_marker_path(node_index).unlink(missing_ok=True)
 
     def _prepare_config(self, gateway_count: int, overrides: Mapping[str, Any]) -> Config:
         """Store the overrides and the ports. A port is kept if it is free, so invites last."""

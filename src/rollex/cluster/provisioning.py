@@ -10,6 +10,7 @@ from urllib.parse import urlsplit
 from rollex.cluster.certificates import generate_authority, issue_certificate
 from rollex.cluster.config import (
     CONFIG_FILE_NAME,
+    DEFAULT_MARKER_DIRECTORY,
     LEDGER_NODE_COUNT,
     LOOPBACK_HOST,
     Config,
@@ -77,6 +78,9 @@ def create_local_cluster(directory: Path, overrides: Mapping[str, Any] | None = 
         # The default, one per core, is for a machine that runs nothing else.
         "verifier.process_count": 1,
     }
+    if not DEFAULT_MARKER_DIRECTORY.is_dir():
+        # Safe off memory only because `LocalCluster` deletes the markers before it starts.
+        values["ledger.marker_directory"] = "markers"
     config = _create_operator_directory(directory, {**values, **(overrides or {})})
     generate_authority(config.credentials_directory)
     issue_certificate(config.credentials_directory, config.credentials_directory, [])

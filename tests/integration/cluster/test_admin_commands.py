@@ -6,13 +6,13 @@ import pyarrow.parquet
 from rollex.protocol.queries import ListWorkers
 from tests.support.cluster import (
     BATCH_SAMPLE_COUNT,
-    WAIT_TIMEOUT_S,
     run_rollex,
     run_rollex_json,
     start_worker,
     train_steps,
     wait_for_status,
 )
+from tests.support.scenario import WAIT_TIMEOUT_S
 from tests.support.waiting import wait_until
 
 

@@ -22,7 +22,7 @@ async def test_a_restore_continues_with_the_same_workers_credit_and_evidence(clu
     await train_steps(cluster.config_path, 2)
     await run_rollex("backup", "create", backup, "--index=1", *flags)
     assert backup.stat().st_mode & 0o077 == 0
-    await train_steps(cluster.config_path, 3)
+    await train_steps(cluster.config_path, 6)
     lost_view = await cluster.ledger.query(GetRun())
 
     restore = ["backup", "restore", backup, "--index=0", *flags]
@@ -44,13 +44,13 @@ async def test_a_restore_continues_with_the_same_workers_credit_and_evidence(clu
 
     await cluster.wait_for_quorum()
     view = await cluster.ledger.query(GetRun())
-    assert (lost_view.manifest.version, view.manifest.version) == (5, 2)
+    assert (lost_view.manifest.version, view.manifest.version) == (8, 2)
     assert view.manifest.run_id != lost_view.manifest.run_id
-    # The worker has kept running, and has seen version 5.
-    assert len(await train_steps(cluster.config_path, 2)) == 2 * BATCH_SAMPLE_COUNT
+    # The worker has kept running, and its cache holds only versions that no longer exist.
+    assert len(await train_steps(cluster.config_path, 4)) == 4 * BATCH_SAMPLE_COUNT
     credit = {
         a["name"]: a["consumed_count"] for a in await run_rollex_json("account", "list", *flags)
     }
-    assert credit == {"mallory": 0, "ana": 4 * BATCH_SAMPLE_COUNT}
+    assert credit == {"mallory": 0, "ana": 6 * BATCH_SAMPLE_COUNT}
     result = await run_rollex("ban", "verify", await find_worker_id(cluster, "mallory"), *flags)
     assert "Reproduced" in result.stdout

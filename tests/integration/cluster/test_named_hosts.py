@@ -14,7 +14,8 @@ from rollex.cluster.credentials import load_client_context
 from rollex.cluster.monitoring import load_admin_token
 from rollex.cluster.ports import PortReservations
 from rollex.cluster.supervisor import ROLLEX_COMMAND, Process, Supervisor
-from tests.support.cluster import poll_until, run_rollex, run_rollex_json, train_steps
+from tests.support.cluster import run_rollex, run_rollex_json, train_steps
+from tests.support.scenario import poll_until
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="needs all of 127.0.0.0/8")
 

@@ -12,13 +12,8 @@ import pytest
 from rollex.cluster.config import load_config
 from rollex.cluster.supervisor import ROLLEX_COMMAND
 from rollex.cluster.trainer import connect_learner
-from tests.support.cluster import (
-    WAIT_TIMEOUT_S,
-    is_running,
-    poll_until,
-    run_rollex,
-    run_rollex_json,
-)
+from tests.support.cluster import is_running, run_rollex, run_rollex_json
+from tests.support.scenario import WAIT_TIMEOUT_S, poll_until
 from tests.support.waiting import wait_until
 
 SMALL_STEPS = ["--set=run.min_batch_samples=32", "--set=run.max_batch_samples=32"]

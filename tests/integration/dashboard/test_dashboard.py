@@ -11,13 +11,12 @@ from rollex.cluster.monitoring import load_admin_token
 from rollex.protocol.commands import AddBan
 from tests.support.cluster import (
     BATCH_SAMPLE_COUNT,
-    WAIT_TIMEOUT_S,
     find_worker_id,
     open_cluster,
-    poll_until,
     start_worker,
     train_steps,
 )
+from tests.support.scenario import WAIT_TIMEOUT_S, poll_until
 
 BROWSER = next(
     filter(None, map(shutil.which, ["chromium", "chromium-browser", "google-chrome"])), None

@@ -8,13 +8,13 @@ from rollex.protocol.queries import ReadSamples
 from tests.support.cluster import (
     find_worker_id,
     open_cluster,
-    poll_until,
     run_rollex,
     run_rollex_json,
     start_worker,
     train_steps,
     wait_for_status,
 )
+from tests.support.scenario import poll_until
 
 
 async def test_a_ban_for_fraud_records_who_why_and_evidence_that_reproduces(cluster):

@@ -90,7 +90,7 @@ function renderFigures(run, shares) {
   const figures = [
     ["Version", run.version ?? "–", `checkpoint at ${run.checkpoint_version ?? "–"}`],
     ["Held-out accuracy", formatPercent(run.latest_metrics.accuracy), `from ${formatPercent(run.initial_metrics.accuracy)}`],
-    ["Token efficiency", formatPercent(shares?.trained), "of offered slot time"],
+    ["Token efficiency", formatPercent(shares?.trained), `${formatPercent(shares?.idle)} waiting for work`],
     ["Samples trained on", formatCount(run.sample_counts.consumed), `${formatCompact(totals.consumed_token_count)} tokens`],
     ["Re-executed", formatPercent(auditShare), `verifiers online: ${run.verifier_count}`],
     ["Workers online", formatCount(run.online_worker_count), `${formatCount(run.banned_worker_count)} banned`],

@@ -1,0 +1,63 @@
+# Backup and restore
+
+## Problem
+
+Three replicas survive the loss of one machine, not of a site. The operator needs a backup that does
+not stop the cluster, and a restore that the existing fleet can rejoin.
+
+## Options
+
+The first two were rejected by reading the code that they would meet, and were not built.
+
+1. **Archive a stopped node's directory.** It takes a node out of the quorum for the whole copy. It
+   is also incomplete: a blob is acknowledged on two of three stores, so any one store can lack it.
+   And the restore would deadlock the fleet. A worker stores the highest version that it has seen of
+   a run and refuses lower ones; the restored learner needs their samples to get back to that version.
+2. **Ask the leader for its state.** Encoding it would block the leader's event loop, and a state can
+   be larger than one frame.
+3. **Replay a copy of one replica's files, and read blobs through the client** (chosen). A copy of a
+   live directory is no worse than the directory after a power loss, which the loader already handles.
+   The copy is replayed only up to an index that the node had reported as committed and durable.
+   Blobs come from whichever store has them.
+
+## Copying blobs that are being deleted
+
+The live state names the last 64 deltas, and every publication deletes the oldest, so a copy of
+everything would nearly always lose that race. `reduce_to_backup` first ends all work in flight and
+drops every blob except the route to the newest version, the checkpoint, the batches that it does
+not cover, the problems, the evidence and the archive pages. The checkpoint, which is replaced
+soonest, is copied first. A missing blob restarts the backup, up to five times, and is never skipped.
+A model whose checkpoint cannot be read within one checkpoint interval (or the 300 s for which a
+store keeps a new upload, if that is longer) therefore needs an external checkpoint.
+
+A backup of the demo at version 48, taken while it trained, was 3.5 MB.
+
+## Restoring
+
+A restore gives out version numbers and sample IDs again, with other content. That is a different
+run, and it gets a new run ID. Workers already handle a change of run: they keep their identity, so
+accounts, reputation and credit carry over. Signatures in ban evidence bind the old ID, which the
+evidence now records.
+
+The restore writes one node, and the other two recover from it by the ordinary rules. The first plan
+kept the backup's term and log index. But a node whose old disk was left in place would then have a
+longer log with a matching prefix, and the restored node would append that log to a state which
+differs from the one that it was written for. The restored snapshot instead takes its term and index
+from the wall clock, so it is newer than any earlier disk of the cluster. `test_backup.py` leaves one
+node's disk and marker in place, and keeps a worker running that has seen a later version. The price
+is a ten-digit term in `rollex status`.
+
+## What the run on separate machines found
+
+docs/operations.md was followed on seven virtual machines with two cores each, while a worker trained:
+deployment, account import, a rolling restart, `ban verify`, export, a backup, destroying a ledger
+machine and replacing it under another name (18 s, with both restarts), a restore, and `recover
+--trust-disk`. The machines had no systemd, so the units were only checked with `systemd-analyze
+verify`, and host directories were copied without `scp`.
+
+Everything worked except that training did not resume after the restore, from version 352 to 117. The
+worker rejoined, but its cache keeps "the two newest versions", which were 351 and 352 of the lost run,
+so it deleted version 117 as soon as no lease pinned it, and then returned every lease. The test on one
+machine had passed, and still did with a gap of 18 versions: the eviction needs a moment with no
+lease. The cache now deletes versions above the manifest's. With that change and the same cache
+directory, a worker resumed at once.
