@@ -28,10 +28,6 @@ class Leader:
         return self._state.commit_index >= self._first_index
 
     @property
-    def is_transferring(self) -> bool:
-        return self._transfer is not None
-
-    @property
     def can_propose(self) -> bool:
         state = self._state
         uncommitted_bytes = state.log.count_bytes(state.commit_index, state.log.last_index)
