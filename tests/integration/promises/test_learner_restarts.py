@@ -22,6 +22,8 @@ def build_overrides(checkpoint_every_steps: int, claim_mode: str) -> dict[str, o
         "learner.checkpoint_every_steps": checkpoint_every_steps,
         "learner.claim_mode": claim_mode,
         "learner.step_interval_s": 0.2,
+        # Not a whole number of groups, and fewer than the workers supply.
+        "learner.max_batch_samples": 15,
     }
 
 

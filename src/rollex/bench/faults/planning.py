@@ -1,5 +1,6 @@
 """Plans the processes of one machine: their roles, cores, ports and proxies."""
 
+import math
 import os
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
@@ -8,7 +9,9 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
-from rollex.bench.faults.actions import FLEET
+from msgspec.structs import replace
+
+from rollex.bench.faults.actions import FLEET, VERIFIER
 from rollex.bench.faults.launcher import ProxySpec, RoleSpec
 from rollex.bench.faults.proxy import Route
 from rollex.bench.faults.topology import (
@@ -16,12 +19,16 @@ from rollex.bench.faults.topology import (
     Link,
     find_lossy_links,
     find_proxied_links,
+    get_added_rtt_ms,
     get_node_index,
 )
 from rollex.bench.workload.schema import Workload
 from rollex.cluster.config import LOOPBACK_HOST, Config
 from rollex.cluster.ports import PortReservations
 from rollex.transport.addresses import format_address
+
+# One process saturates a core at about 4,600 checks a second.
+SLOTS_PER_VERIFIER = 1500
 
 
 class ProcessPlanner:
@@ -48,7 +55,8 @@ class ProcessPlanner:
 
     def plan_node(self, node: str) -> dict[str, RoleSpec]:
         """Return the node's processes by name. They share `cores_per_node` cores."""
-        core_count = self._workload.environment.cores_per_node
+        workload = self._workload
+        core_count = workload.environment.cores_per_node
         cores = sorted(set(islice(self._cores, core_count)))
         values: dict[str, Any] = {}
         if node in LEDGER_NODES:
@@ -57,6 +65,12 @@ class ProcessPlanner:
         elif node.startswith("gateway"):
             values["gateway.port"] = self._route_gateway(node)
             roles = {f"{node}.{number}": "gateway" for number in range(core_count)}
+        elif node == VERIFIER:
+            environment = workload.environment
+            count = min(core_count, math.ceil(environment.verifier_slots / SLOTS_PER_VERIFIER))
+            share = replace(environment, verifier_slots=environment.verifier_slots // count)
+            workload = replace(workload, environment=share)
+            roles = {f"{node}.{number}": node for number in range(count)}
         else:
             roles = {node: node}
         values |= {
@@ -65,7 +79,7 @@ class ProcessPlanner:
         return {
             name: RoleSpec(
                 str(self._directory),
-                self._workload,
+                workload,
                 role,
                 node,
                 str(self._config_path),
@@ -105,7 +119,7 @@ class ProcessPlanner:
         return dialed_addresses
 
     def _add_route(self, port_kind: str, link: Link, listen_address: str, address: str) -> None:
-        rtt_ms = self._workload.environment.ledger_rtt_ms if link.source in LEDGER_NODES else 0
+        rtt_ms = get_added_rtt_ms(self._workload) if link.source in LEDGER_NODES else 0
         self._routes[port_kind].append(
             Route(
                 *link,

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from rollex.bench.faults.actions import FLEET, LEARNER, VERIFIER
 from rollex.bench.workload.faults import Fault, FaultKind
-from rollex.bench.workload.schema import Workload
+from rollex.bench.workload.schema import Topology, Workload
 from rollex.cluster.config import LEDGER_NODE_COUNT
 
 LEDGER_NODES = [f"ledger-{index}" for index in range(LEDGER_NODE_COUNT)]
@@ -61,6 +61,12 @@ def list_reply_links(workload: Workload, node: str) -> list[Link]:
     return [Link(FLEET, node)]
 
 
+def get_added_rtt_ms(workload: Workload) -> float:
+    """Between separate machines, the real network supplies `ledger_rtt_ms`."""
+    environment = workload.environment
+    return environment.ledger_rtt_ms if environment.topology is Topology.SINGLE_HOST else 0.0
+
+
 def find_lossy_links(workload: Workload) -> set[Link]:
     return {
         link
@@ -74,7 +80,7 @@ def find_lossy_links(workload: Workload) -> set[Link]:
 def find_proxied_links(workload: Workload) -> set[Link]:
     """A proxy costs time, so only the links with a delay or a fault have one."""
     links = find_lossy_links(workload)
-    if workload.environment.ledger_rtt_ms > 0:
+    if get_added_rtt_ms(workload) > 0:
         links.update(Link(*pair) for pair in permutations(LEDGER_NODES, 2))
     for fault in workload.faults:
         if fault.kind is FaultKind.PARTITION:

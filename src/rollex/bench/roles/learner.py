@@ -126,7 +126,7 @@ class BenchLearner:
             await self._wait_for_minimum(interval_s, MAX_SAMPLES_PER_COMMAND)
             while (vacancy_count := self._count_vacancies()) and not self._conditions.is_finishing:
                 max_count = min(vacancy_count, MAX_SAMPLES_PER_COMMAND)
-                if await self._seal_samples(max_count) + self._options.group_size <= max_count:
+                if self._is_drained(await self._seal_samples(max_count), max_count):
                     break
         self._stop_at_trigger(Trigger.AFTER_BATCH_READ)
         return time.monotonic() + interval_s
@@ -153,7 +153,7 @@ class BenchLearner:
             if sample_count:
                 self._stop_at_trigger(Trigger.AFTER_BATCH_READ)
             # The next batch is read while this one is trained on.
-            is_drained = sample_count + options.group_size <= max_count
+            is_drained = self._is_drained(sample_count, max_count)
             next_claim_at = min(claimed_at + claim_interval_s, ends_at) if is_drained else 0
             await self._sleep_until(max(training_starts_at, next_claim_at))
         if missing_count := self._count_missing_samples():
@@ -195,6 +195,10 @@ class BenchLearner:
     def _accumulate_batch(self, batch: Batch) -> None:
         self._sample_ids += [sample.record.sample_id for sample in batch.samples]
         self._payload_digests += [compute_digest(sample.payload) for sample in batch.samples]
+
+    def _is_drained(self, sample_count: int, max_count: int) -> bool:
+        """Whether a claim for `max_count` that gave `sample_count` took every whole group."""
+        return sample_count == 0 or sample_count + self._options.group_size <= max_count
 
     def _count_missing_samples(self) -> int:
         return max(0, self._options.min_batch_samples - len(self._sample_ids))
