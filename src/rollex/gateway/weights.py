@@ -186,7 +186,7 @@ class WeightService:
 
     async def _plan_fleet(self, artifact: Artifact) -> None:
         index_digest = artifact.file.index_digest
-        index = await self._cache.fetch_index(index_digest)
+        index = await self._cache.fetch_listed_index(index_digest)
         if index_digest not in self._artifacts:
             return
         if index_digest in self._distributions:
@@ -212,7 +212,7 @@ class WeightService:
     async def _plan_member(self, member: Member, artifact: Artifact) -> None:
         index_digest = artifact.file.index_digest
         try:
-            index = await self._cache.fetch_index(index_digest)
+            index = await self._cache.fetch_listed_index(index_digest)
             if member.probe is not None and not member.probe.done():
                 await asyncio.wait([member.probe], timeout=_PROBE_WAIT_S)
         finally:

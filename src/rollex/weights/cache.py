@@ -18,6 +18,8 @@ from rollex.weights.sources import ChunkSource, choose_run_length
 MAX_CONCURRENT_FETCHES = 32
 MAX_FETCH_BYTES = 16 * 1024 * 1024
 MAX_CACHED_INDEXES = 128
+# Bounds the load that requests for made-up digests put on the upstream.
+MAX_PENDING_INDEXES = 16
 _ENTRY_OVERHEAD_BYTES = 200
 
 # An error is the future's result, because nobody may be waiting for it.
@@ -41,6 +43,13 @@ class ChunkCache(ChunkSource):
         self._tasks: set[asyncio.Task[Any]] = set()
 
     async def fetch_index(self, index_digest: bytes) -> FileIndex:
+        is_known = index_digest in self._indexes or index_digest in self._pending_indexes
+        if not is_known and len(self._pending_indexes) >= MAX_PENDING_INDEXES:
+            raise UnavailableError(f"{MAX_PENDING_INDEXES} other indexes are being fetched")
+        return await self.fetch_listed_index(index_digest)
+
+    async def fetch_listed_index(self, index_digest: bytes) -> FileIndex:
+        """Fetch an index that a manifest lists, however many others are being fetched."""
         if index_digest in self._indexes:
             self._indexes.move_to_end(index_digest)
             return self._indexes[index_digest]

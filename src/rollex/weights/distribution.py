@@ -34,6 +34,7 @@ class Distribution:
         # forwards a single stripe until it has finished, or each would add a level to every tree.
         self._holders: dict[Node, int | None] = {}
         self._forwarders: set[tuple[Node, int]] = set()
+        # Kept after a release, so that asking for a new plan buys no further reports.
         self._failed_parents: dict[Node, dict[int, list[Node]]] = {}
         # Streams by sender, without the replacements of failed ones.
         self._assigned_counts: Counter[Node] = Counter()
@@ -98,7 +99,6 @@ class Distribution:
         """End the streams to a worker that has finished or left."""
         for parent in self._parents.pop(receiver, ()):
             parent.stream_count -= 1
-        self._failed_parents.pop(receiver, None)
         if receiver in self._holders:
             self.add_holder(receiver)
 

@@ -68,7 +68,7 @@ class ChunkServer:
         except (RefusedError, CorruptDataError) as error:
             raise web.HTTPNotFound(headers=_UNCACHEABLE, text="unknown file") from error
         except RollexError as error:
-            logger.warning("index %s is unavailable: %s", index_digest.hex(), error)
+            logger.debug("index %s is unavailable: %s", index_digest.hex(), error)
             raise web.HTTPServiceUnavailable(headers=_UNCACHEABLE) from error
 
     async def _send_chunks(

@@ -11,7 +11,7 @@ from rollex.protocol.blobs import compute_digest
 from rollex.protocol.errors import CorruptDataError, RefusedError
 from rollex.protocol.swarm import Priority
 from rollex.weights import publisher
-from rollex.weights.cache import ChunkCache
+from rollex.weights.cache import MAX_PENDING_INDEXES, ChunkCache
 from rollex.weights.files import MAX_PUT_BYTES, fetch_file, store_file
 from rollex.weights.index import INDEX_FORMAT, FileIndex, decode_index, encode_index
 from rollex.weights.pacing import Pacer
@@ -74,6 +74,31 @@ async def test_cache_does_not_remember_a_failure() -> None:
         await fetch_file(cache, stored_file)
     await blobs.put_blobs([b"chunk"])
     assert await fetch_file(cache, stored_file) == b"chunk"
+
+
+async def test_unknown_digests_neither_flood_the_upstream_nor_block_a_listed_file() -> None:
+    blobs = CountingBlobs()
+    stored_file, _ = await store_file(blobs.put_blobs, b"chunk")
+    cache = ChunkCache(blobs.source, 10**6)
+    *_, index = await asyncio.gather(
+        *(cache.fetch_index(bytes([number]) * 32) for number in range(100)),
+        cache.fetch_listed_index(stored_file.index_digest),
+        return_exceptions=True,
+    )
+    assert isinstance(index, FileIndex)
+    assert blobs.read_counts.total() == MAX_PENDING_INDEXES + 1
+
+
+async def test_pacer_shares_its_rate_by_priority_however_many_streams_each_has() -> None:
+    pacer, order = Pacer(bytes_per_s=1e6), []
+
+    async def write(data: Bytes) -> None:
+        order.append(Priority(data[0]))
+
+    pacer.reserve_bytes(200_000)
+    priorities = [Priority.CATCH_UP] * 100 + [Priority.NEWEST] * 32
+    await asyncio.gather(*(pacer.send_bytes(write, bytes([p]), p) for p in priorities))
+    assert order[:34].count(Priority.CATCH_UP) == 2
 
 
 async def test_pacer_serves_the_more_urgent_stream_first() -> None:

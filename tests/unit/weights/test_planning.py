@@ -90,6 +90,9 @@ def test_reports_end_at_the_gateway_and_further_ones_are_ignored() -> None:
     assert routes[-2] is not None
     assert routes[-2].url == ""
     assert routes[-1] is None
+    distribution.release_receiver(workers[0])
+    distribution.add_receiver(workers[0])
+    assert distribution.replace_parent(workers[0], 0, Priority.NEWEST) is None
 
 
 def test_inflated_offer_is_bounded_and_lasts_one_version() -> None:
