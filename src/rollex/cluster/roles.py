@@ -140,7 +140,7 @@ def run_gateway_process(config: Config, process_index: int = 0) -> None:
         port=gateway.port,
         signing_key=SigningKey(load_secret(config, Credential.SIGNING_KEY)),
         ssl_context=load_public_context(config),
-        reuse_port=gateway.process_count > 1,
+        process_count=gateway.process_count,
         gateway_urls=gateway.urls,
         # A supplied certificate is signed by a public CA, which the default context trusts.
         client_context=None if gateway.certificate_file else load_client_context(config),

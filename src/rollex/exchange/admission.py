@@ -1,12 +1,15 @@
 """Admission control: issue only the work that can be verified, stored and trained on in time."""
 
+from rollex.exchange.lifecycle import COMMITTED, LEASED, VERIFIED
 from rollex.exchange.state import AuditKind, State
 from rollex.protocol.messages import WaitReason
 
 # The rest of `disk_limit_mb` is for the log, snapshots and garbage that awaits collection.
-_BLOB_SHARE_OF_DISK = 0.75
+_BLOB_SHARE_OF_DISK = 0.8
 # Payloads that are kept only for export give way well before leases have to stop.
-_RETAINED_SHARE_OF_BLOBS = 0.75
+_RETAINED_SHARE_OF_BLOBS = 0.5
+# Verified samples may wait for the rest of their groups within this share.
+_WAITING_SHARE_OF_BLOBS = 0.125
 _MIN_VERIFICATION_DELAY_MS = 5_000
 
 
@@ -20,7 +23,9 @@ def find_admission_block(state: State) -> WaitReason | None:
         return WaitReason.LEARNER_BUSY
     if state.is_verification_behind:
         return WaitReason.VERIFIERS_BUSY
-    if state.blobs.pinned_bytes >= get_blob_limit_bytes(state):
+    if settings.retention.disk_limit_mb and _estimate_needed_bytes(state) >= get_blob_limit_bytes(
+        state
+    ):
         return WaitReason.DISK_FULL
     return None
 
@@ -40,6 +45,13 @@ def count_probation_vacancies(state: State) -> int:
 def get_blob_limit_bytes(state: State) -> float:
     disk_limit_mb = state.settings.retention.disk_limit_mb
     return float("inf") if disk_limit_mb is None else disk_limit_mb * 1e6 * _BLOB_SHARE_OF_DISK
+
+
+def count_excess_waiting_samples(state: State) -> float:
+    """Return how many samples of incomplete groups must be consumed now to save disk space."""
+    waiting_count = state.state_counts[VERIFIED] - state.complete_sample_count
+    limit_bytes = get_blob_limit_bytes(state) * _WAITING_SHARE_OF_BLOBS
+    return waiting_count - limit_bytes / max(1.0, state.mean_payload_size)
 
 
 def enforce_retention(state: State) -> None:
@@ -74,3 +86,10 @@ def update_pace(state: State) -> None:
     # One long outage of the learner must not stretch every timeout that follows the pace.
     elapsed_ms = min(state.time_ms - step.started_at_ms, 4 * state.step_duration_ms)
     state.step_duration_ms = max(100, (state.step_duration_ms + elapsed_ms) // 2)
+
+
+def _estimate_needed_bytes(state: State) -> float:
+    """Count the payloads of open leases too: they arrive whether or not more are granted."""
+    lease_count = state.state_counts[LEASED] + state.state_counts[COMMITTED]
+    blobs = state.blobs
+    return blobs.pinned_bytes + blobs.permanent_bytes + lease_count * state.mean_payload_size

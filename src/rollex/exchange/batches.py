@@ -3,6 +3,7 @@
 import copy
 from collections.abc import Iterator
 
+from rollex.exchange.admission import count_excess_waiting_samples
 from rollex.exchange.archive import release_sample
 from rollex.exchange.audits import start_audit
 from rollex.exchange.leases import discard_sample
@@ -133,8 +134,13 @@ def _iterate_candidate_groups(state: State, allow_partial: bool) -> Iterator[tup
                 yield state.get_group(sample.task_id), False
     for group_id in state.complete_groups:
         yield state.groups[group_id], False
-    if allow_partial:
-        yield from ((group, True) for group in state.groups.values() if group.verified_ids)
+    excess_count = count_excess_waiting_samples(state)
+    for group in state.groups.values():
+        if excess_count <= 0 and not allow_partial:
+            return
+        if group.verified_ids and group.group_id not in state.complete_groups:
+            yield group, excess_count <= 0
+            excess_count -= len(group.verified_ids)
 
 
 def _consume_samples(state: State, samples: list[Sample]) -> Batch:

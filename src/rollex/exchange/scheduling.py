@@ -32,20 +32,18 @@ def request_leases(state: State, operation: RequestLeases) -> Grant:
     renew_session(state, session)
     session.version = demand.version
 
-    missing_count = demand.count - len(_list_new_leases(state, session, demand.last_sample_id))
-    wait_reason = _grant_leases(state, session, missing_count) if missing_count > 0 else None
     cancelled_ids, session.cancelled_ids = session.cancelled_ids, []
-    leases = _list_new_leases(state, session, demand.last_sample_id)
+    if demand.count == 0:
+        return Grant([], cancelled_ids, None)
+
+    # Leases whose grant was lost are sent again, and count toward the demand.
+    unseen = [state.samples[key] for key in session.leases if key > demand.last_sample_id]
+    samples = [sample for sample in unseen if sample.state is LEASED]
+    first_id, missing_count = state.last_sample_id + 1, demand.count - len(samples)
+    wait_reason = _grant_leases(state, session, missing_count) if missing_count > 0 else None
+    samples += map(state.samples.__getitem__, range(first_id, state.last_sample_id + 1))
+    leases = [Lease(s.sample_id, s.task_id, s.problem_index, s.seed, s.version) for s in samples]
     return Grant(leases, cancelled_ids, wait_reason)
-
-
-def _list_new_leases(state: State, session: Session, last_sample_id: int) -> list[Lease]:
-    samples = [state.samples[key] for key in session.leases if key > last_sample_id]
-    return [
-        Lease(sample.sample_id, sample.task_id, sample.problem_index, sample.seed, sample.version)
-        for sample in samples
-        if sample.state is LEASED
-    ]
 
 
 def _grant_leases(state: State, session: Session, count: int) -> WaitReason | None:

@@ -174,6 +174,9 @@ class State(Struct):
     audits_per_step: int = 0
     probation_lease_count: int = 0
     is_verification_behind: bool = False
+    # Moving averages over the whole fleet.
+    mean_payload_size: float = 0.0
+    fleet_loss_rate: float = 0.0
 
     # Samples. `samples` also holds terminal ones until their page is archived.
     samples: dict[int, Sample] = {}

@@ -12,7 +12,9 @@ from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.operations import CommitSample, RevealSample
 from rollex.protocol.samples import Sample, get_page_index
 
-_AVERAGING_WEIGHT = 0.25
+# Weights of a new value in moving averages.
+_DEFAULT_WEIGHT = 1 / 4
+_FLEET_WEIGHT = 1 / 512
 
 
 def commit_sample(state: State, operation: CommitSample) -> None:
@@ -61,6 +63,7 @@ def reveal_sample(state: State, operation: RevealSample) -> None:
     sample.payload_digest, sample.payload_size = operation.payload_digest, operation.payload_size
     sample.salt, sample.token_count = operation.salt, operation.token_count
     set_sample_state(state, sample, ACKNOWLEDGED)
+    state.mean_payload_size = _average(state.mean_payload_size, sample.payload_size, _FLEET_WEIGHT)
     worker.acknowledged_count += 1
     state.totals.acknowledged_count += 1
     if sample.session_id:
@@ -121,5 +124,5 @@ def _win_task(state: State, sample: Sample) -> None:
     )
 
 
-def _average(previous: float, value: float) -> float:
-    return previous + _AVERAGING_WEIGHT * (value - previous) if previous else value
+def _average(previous: float, value: float, weight: float = _DEFAULT_WEIGHT) -> float:
+    return previous + weight * (value - previous) if previous else float(value)

@@ -9,6 +9,9 @@ from rollex.exchange.state import Session, State, Worker
 # Losing every lease at once, as in a sleep, stays below this; withholding failures exceeds it.
 _THROTTLE_LOSS_RATE = 0.25
 _RECOVERED_LOSS_RATE = 0.1
+# When the whole fleet loses this share, the cause is on the operator's side.
+_OUTAGE_LOSS_RATE = 0.12
+_MIN_FLEET_WINDOW = 256
 _MAX_THROTTLE_LEVEL = 10
 _MAX_PAUSE_MS = 600_000
 # A worker cannot slow its detection further by declaring more slots than this.
@@ -18,6 +21,11 @@ _INITIAL_LEASE_LIMIT = 64
 
 
 def record_lease_outcome(state: State, worker: Worker, session: Session, *, is_lost: bool) -> None:
+    state.fleet_loss_rate += (is_lost - state.fleet_loss_rate) / max(
+        state.slot_count / 4, _MIN_FLEET_WINDOW
+    )
+    if is_lost and state.fleet_loss_rate > _OUTAGE_LOSS_RATE:
+        return
     weight = 1 / (4 + 4 * min(session.slot_count, _MAX_AVERAGED_SLOTS))
     worker.loss_rate += weight * (is_lost - worker.loss_rate)
     if worker.loss_rate < _RECOVERED_LOSS_RATE:

@@ -19,8 +19,10 @@ from rollex.transport.batcher import Batcher
 OnResult: TypeAlias = Callable[[OperationResult], None]
 _PendingReveal: TypeAlias = tuple[RevealSample, bytes, OnResult]
 
-_COMMAND_INTERVAL_S = 0.004
-_WRITE_INTERVAL_S = 0.004
+# Each command and each write has a fixed cost on every ledger node, so their rate is bounded for
+# one process and for all gateway processes together.
+_MIN_INTERVAL_S = 0.006
+_CLUSTER_INTERVAL_S = 0.0006
 _CONCURRENT_WRITES = 2
 _MAX_PAYLOADS_PER_WRITE = 256
 _MAX_QUEUED_OPERATIONS = 100_000
@@ -33,13 +35,12 @@ _UNREACHABLE_AFTER_S = 2.0
 class IntakeQueue:
     """Submits operations in order, one command at a time, and retries until the ledger answers."""
 
-    def __init__(self, ledger: LedgerClient, blobs: BlobClient) -> None:
+    def __init__(self, ledger: LedgerClient, blobs: BlobClient, process_count: int = 1) -> None:
+        interval_s = max(_MIN_INTERVAL_S, process_count * _CLUSTER_INTERVAL_S)
         self._ledger = ledger
         self._blobs = blobs
-        self._operations = Batcher(
-            self._submit_operations, MAX_SAMPLES_PER_COMMAND, _COMMAND_INTERVAL_S
-        )
-        self._reveals = Batcher(self._store_payloads, _MAX_PAYLOADS_PER_WRITE, _WRITE_INTERVAL_S)
+        self._operations = Batcher(self._submit_operations, MAX_SAMPLES_PER_COMMAND, interval_s)
+        self._reveals = Batcher(self._store_payloads, _MAX_PAYLOADS_PER_WRITE, interval_s)
         self._payload_bytes = 0
         self._waiting_since: float | None = None
         self._answered_at = -math.inf

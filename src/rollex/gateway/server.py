@@ -51,7 +51,8 @@ class GatewayOptions:
     # The operator's key, which signs the run description and manifests.
     signing_key: SigningKey
     ssl_context: ssl.SSLContext | None = None
-    reuse_port: bool = False
+    # Processes that share the port.
+    process_count: int = 1
     # Every gateway of the cluster, and the context that trusts their certificates.
     gateway_urls: Sequence[str] = ()
     client_context: ssl.SSLContext | None = None
@@ -68,7 +69,8 @@ class _Gateway:
         self._options = options
         self._ledger = ledger
         self._blobs = blobs
-        self._intake = IntakeQueue(ledger, blobs)
+        process_count = len(options.gateway_urls) * options.process_count
+        self._intake = IntakeQueue(ledger, blobs, process_count)
         self._isolation = IsolationMonitor(
             self._intake, options.gateway_urls, options.client_context
         )
@@ -93,7 +95,11 @@ class _Gateway:
         options = self._options
         async with (
             serve_http(
-                app, options.host, options.port, options.ssl_context, reuse_port=options.reuse_port
+                app,
+                options.host,
+                options.port,
+                options.ssl_context,
+                reuse_port=options.process_count > 1,
             ),
             contextlib.AsyncExitStack() as stack,
             asyncio.TaskGroup() as tasks,

@@ -159,7 +159,8 @@ class ClaimSamples(Command[list[Sample]]):
     """Reserves up to `max_count` verified samples under a new, increasing `claim_index`.
 
     It takes samples in their last fresh step, then whole groups, oldest first, and then, if
-    `allow_partial`, the rest. A long poll waits until `min_count` samples can be taken.
+    `allow_partial` or the disk limit is near, the rest.
+    A long poll waits until `min_count` samples can be taken.
     """
 
     result_type = list[Sample]

@@ -177,6 +177,17 @@ def test_one_sleep_does_not_throttle(slot_count):
     assert len(volunteer.request_grant(slot_count).leases) == slot_count
 
 
+def test_outage_that_ages_out_every_lease_leaves_the_fleet_unthrottled():
+    harness = Harness(max_lag=1, max_batch_samples=1000)
+    fleet = [harness.join(slot_count=1) for _ in range(200)]
+    for _ in range(6):
+        for volunteer in fleet:
+            volunteer.take_lease()
+        harness.publish(2)
+        harness.advance_time()
+    assert not any(worker.throttle_level for worker in harness.state.workers)
+
+
 def test_invites_can_be_limited_and_revoked():
     harness = Harness()
     harness.apply(CreateInvite(hash_text("single"), "single", max_uses=1))

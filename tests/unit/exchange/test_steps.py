@@ -6,6 +6,7 @@ import pytest
 from rollex.protocol.commands import AddSnapshot, OpenSession, PublishVersion, SealBatch
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import GetBatch, GetRun
+from rollex.protocol.settings import RetentionSettings
 from tests.support.exchange import Harness, create_artifact, create_publication, hash_text
 
 
@@ -64,6 +65,16 @@ def test_incomplete_group_waits_until_its_last_fresh_step():
     late = harness.seal(harness.claim()[0])
     assert (late.statistics[0].count, late.statistics[0].mean) == (4, 0.75)
     assert harness.exchange.query(GetBatch(2, 0)).statistics == early.statistics
+
+
+def test_incomplete_groups_do_not_wait_when_the_disk_is_small():
+    # A tenth of the disk holds ten payloads of 800 bytes.
+    harness = Harness(group_size=2, retention=RetentionSettings(disk_limit_mb=0.08))
+    volunteer, _ = harness.join(), harness.join()
+    for lease in volunteer.request_grant(14).leases:
+        volunteer.submit(lease)
+    harness.verify_all()
+    assert [sample.task_id for sample in harness.consume()] == [0, 2, 4, 6]
 
 
 def test_group_is_split_only_to_reach_min_count():
