@@ -65,7 +65,6 @@ def test_shipped_workloads_cover_every_event_adversary_and_fault() -> None:
         ('events=[{at_s=1, kind="sleep"}]', "duration_s"),
         ('events=[{at_s=1, kind="large_update", changed_share=0.5, factor=2}]', "factor"),
         ("faults.7.at_s=1", "faults.7.at_s"),
-        ("seed", "KEY=VALUE"),
     ],
 )
 def test_invalid_value_is_refused_by_name(override: str, expected_text: str) -> None:

@@ -165,7 +165,7 @@ def _list_void_reasons(run: Observations, skipped_entries: list[str]) -> list[st
     delay_ms = max(run.truth.scheduling_delays_p99_ms, default=0.0)
     if delay_ms > MAX_SCHEDULING_DELAY_P99_MS:
         reasons.append(
-            f"the p99 scheduling delay of a fleet process is {delay_ms:.0f} ms, "
+            f"the p99 scheduling delay of a fleet process is {delay_ms:.1f} ms, "
             f"above {MAX_SCHEDULING_DELAY_P99_MS:.0f} ms"
         )
     return reasons

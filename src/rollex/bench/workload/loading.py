@@ -8,10 +8,10 @@ from typing import Any
 import msgspec
 
 from rollex.bench.workload.schema import Workload
-from rollex.protocol.errors import RollexError
+from rollex.cluster.config import ConfigError, parse_assignments
 
 
-class WorkloadError(RollexError):
+class WorkloadError(ConfigError):
     """A workload file or an override is invalid."""
 
 
@@ -27,31 +27,21 @@ def load_workload(path: Path, overrides: Sequence[str] = ()) -> Workload:
         raise WorkloadError(f"cannot read workload {path}: {error}") from error
     if "run" in document:
         raise WorkloadError(f"{path}: unknown key `run`; pass system settings with --set")
-    for override in overrides:
-        _apply_override(document, override)
+    for key, value in parse_assignments(overrides).items():
+        _apply_override(document, key, value)
     try:
         return msgspec.convert(document, Workload)
     except msgspec.ValidationError as error:
         raise WorkloadError(f"{path}: {error}".replace("`$.", "`")) from error
 
 
-def _apply_override(document: dict[str, Any], override: str) -> None:
-    key, separator, text = override.partition("=")
-    if not separator:
-        raise WorkloadError(f"override {override!r} is not of the form KEY=VALUE")
-    *parents, name = key.strip().split(".")
+def _apply_override(document: dict[str, Any], key: str, value: Any) -> None:
+    """Unlike a configuration's, a workload's keys can index arrays of tables."""
+    *parents, name = key.split(".")
     table: Any = document
     try:
         for parent in parents:
             table = table[int(parent)] if isinstance(table, list) else table.setdefault(parent, {})
-        table[int(name) if isinstance(table, list) else name] = _parse_value(text)
+        table[int(name) if isinstance(table, list) else name] = value
     except (AttributeError, IndexError, TypeError, ValueError) as error:
-        raise WorkloadError(f"override {override!r} names no table or entry") from error
-
-
-def _parse_value(text: str) -> Any:
-    """Parse a TOML value. Any other text is a string, so strings need no shell quoting."""
-    try:
-        return tomllib.loads(f"value = {text}")["value"]
-    except tomllib.TOMLDecodeError:
-        return text.strip()
+        raise WorkloadError(f"--set {key} names no table or entry") from error
