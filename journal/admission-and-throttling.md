@@ -1,0 +1,50 @@
+# Admission control and throttling
+
+## How many tasks to admit
+
+By Little's law, n steps' worth of unfinished tasks gives a mean lag of n. The limit is (K + 1) / 2
+steps' worth, which leaves half the window for long samples. It counts unfinished tasks, which are
+replicated state, so there is no counter to restore after a restart.
+
+"A step's worth" starts at the learner's declared `max_batch_samples` and follows what it takes.
+
+- **First version:** if no claim emptied the queue during a step, set the estimate to what was consumed.
+  A unit test of something else failed: after one step with no claim, the estimate fell to the minimum
+  and leases stopped. Growing back by a quarter per step would have taken Beacon six steps. A learner
+  restart could have caused that.
+- **Now:** shrink only if complete groups are left over at the publication, and then only halfway.
+
+In `collusion`, where the learner takes less than the fleet offers, goodput is 1.03 million an hour of
+a possible 1.08, and 99.5% of finished honest samples are trained on.
+
+## A deadlock that the design allowed
+
+A lease lives while heartbeats arrive and its version is fresh. Versions advance only when the learner
+gets samples. So workers that take every admitted task and only send heartbeats would stop the run for
+ever. A lease is now also reopened after twice the usual window in ledger time. Its holder is not told
+to stop, and still wins if it reveals first.
+
+## Throttling
+
+I first planned strikes: one per lost lease, forgiven by deliveries. On paper that punishes a 16-slot
+server sixteen times for one sleep. The rule is instead a moving average of the share of leases lost,
+with weight 1 / (4 + 4 × slots). Losing every slot's lease once gives at most 0.22, under the
+threshold of 0.25. Withholding failures tends to 0.5. In `collusion`, with 5% withholders and 2% seed
+grinders, reward bias is 0.004. Without a defense the withholders alone would cause about 0.013.
+
+**What I missed:** the operator's own outages. In a random-fault run a store bug hung one gateway's
+reveals for 90 s, and 4,099 leases aged out. Afterwards acknowledgements stayed at 32 a second of the
+usual 190 for half a minute, and 10 of 151 honest workers were still throttled three minutes later.
+Now a loss is not held against a worker while the whole fleet's loss rate is over 12%. The price is
+that an attacker with a quarter of all leases could hide in that, until the operator revokes it.
+
+## Disk
+
+The `registry` workload has 7 GB of disk per node for 74 MB/s of samples: 95 s. A sample waited about
+45 s for its group and up to 30 s for a checkpoint. The first run filled the disks at 100 s and stalled
+for a minute. Admission had counted only stored payloads, but 86,000 open leases bring another 1.4 GB
+whether or not more are granted. Two changes:
+
+- Admission counts open leases at the mean payload size.
+- When samples that wait for their groups take a tenth of the disk, claims release the oldest
+  incomplete groups. Those members get a baseline from fewer samples, so a larger disk is better.
