@@ -1,11 +1,10 @@
 """Serves chunks, and plans their distribution among the workers of one gateway process."""
 
 import asyncio
+import collections
 import ipaddress
 import logging
-import random
 import time
-from collections import deque
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass, field
 
@@ -30,8 +29,8 @@ from rollex.protocol.swarm import (
     WeightsHeld,
 )
 from rollex.weights.cache import ChunkCache
-from rollex.weights.distribution import Distribution
-from rollex.weights.index import encode_index
+from rollex.weights.distribution import CATCH_UP_STRIPE_COUNT, SNAPSHOT_STRIPE_COUNT, Distribution
+from rollex.weights.index import FileIndex, encode_index
 from rollex.weights.pacing import Pacer
 from rollex.weights.peer import probe_peer
 from rollex.weights.server import MAX_STREAMS_PER_PROCESS, ChunkServer
@@ -88,7 +87,7 @@ class Member(Node):
     probe: asyncio.Task[None] | None = None
     is_awaiting_plan: bool = False
     # The files that it was last planned into, oldest first. It downloads one at a time.
-    distributions: deque[Distribution] = field(default_factory=deque)
+    distributions: list[Distribution] = field(default_factory=list)
 
 
 class WeightService:
@@ -112,7 +111,9 @@ class WeightService:
         self._artifacts: dict[bytes, Artifact] = {}
         self._distributions: dict[bytes, Distribution] = {}
         self._last_planned: Distribution | None = None
-        self._rng = random.Random()
+        # Snapshots yield to deltas on every uplink, so they do not count in the choice for a delta.
+        self._delta_loads: collections.Counter[Node] = collections.Counter()
+        self._snapshot_loads: collections.Counter[Node] = collections.Counter()
         self._probe_transport = HttpTransport()
         self._probe_slots = asyncio.Semaphore(MAX_CONCURRENT_PROBES)
         self._tasks: set[asyncio.Task[None]] = set()
@@ -135,7 +136,7 @@ class WeightService:
         self._version = manifest.version
         self._announced_at = time.monotonic()
         for artifact in manifest.artifacts:
-            if self._is_newest_delta(artifact):
+            if self._choose_priority(artifact) is Priority.NEWEST:
                 self._start_task(self._plan_fleet(artifact))
 
     def add_worker(self, host: str | None, send: Callable[[SwarmNotice], None]) -> Member:
@@ -196,13 +197,13 @@ class WeightService:
         receivers = [
             member for member in self._members if member.held_version == artifact.base_version
         ]
-        distribution = Distribution(self._roots, index)
-        distribution.plan_fleet(receivers, self._rng)
+        distribution = self._create_distribution(artifact, index)
+        distribution.plan_fleet(receivers)
         self._distributions[index_digest] = self._last_planned = distribution
         for member in receivers:
             _track_distribution(member, distribution)
         # Senders hear first, so that they are ready when their children connect.
-        receivers.sort(key=lambda member: -member.stream_count)
+        receivers.sort(key=lambda member: -self._delta_loads[member])
         encoded_index = encode_index(index)
         for count, member in enumerate(receivers, 1):
             self._send_plan(member, artifact, distribution, encoded_index)
@@ -220,7 +221,7 @@ class WeightService:
         if member not in self._members or index_digest not in self._artifacts:
             return
         if index_digest not in self._distributions:
-            self._distributions[index_digest] = Distribution(self._roots, index)
+            self._distributions[index_digest] = self._create_distribution(artifact, index)
         distribution = self._distributions[index_digest]
         if artifact.base_version is None:
             for holder in self._members:
@@ -230,6 +231,11 @@ class WeightService:
         distribution.add_receiver(member)
         self._send_plan(member, artifact, distribution, encode_index(index))
 
+    def _create_distribution(self, artifact: Artifact, index: FileIndex) -> Distribution:
+        if artifact.base_version is None:
+            return Distribution(self._roots, index, self._snapshot_loads, SNAPSHOT_STRIPE_COUNT)
+        return Distribution(self._roots, index, self._delta_loads, CATCH_UP_STRIPE_COUNT)
+
     def _set_snapshot(self, member: Member, index_digest: bytes | None) -> None:
         previous, member.snapshot_digest = member.snapshot_digest, index_digest
         if previous != index_digest and previous in self._distributions:
@@ -238,18 +244,16 @@ class WeightService:
     def _send_plan(
         self, member: Member, artifact: Artifact, distribution: Distribution, encoded_index: bytes
     ) -> None:
-        is_newest = self._is_newest_delta(artifact)
-        priority = Priority.NEWEST if is_newest else Priority.CATCH_UP
+        priority = self._choose_priority(artifact)
         if routes := distribution.get_routes(member, priority):
-            expected_s = distribution.expected_s if is_newest else None
+            expected_s = distribution.expected_s if priority is Priority.NEWEST else None
             member.send(DownloadPlan(artifact.file.index_digest, encoded_index, routes, expected_s))
 
     def _replace_source(self, member: Member, report: SourceFailed) -> None:
         distribution = self._distributions.get(report.index_digest)
         if distribution is None:
             return
-        is_newest = self._is_newest_delta(self._artifacts[report.index_digest])
-        priority = Priority.NEWEST if is_newest else Priority.CATCH_UP
+        priority = self._choose_priority(self._artifacts[report.index_digest])
         if route := distribution.replace_parent(member, report.stripe_index, priority):
             FAILED_STREAMS.inc()
             member.send(Reroute(report.index_digest, report.stripe_index, route))
@@ -276,8 +280,10 @@ class WeightService:
             for distribution in member.distributions:
                 distribution.add_holder(member)
 
-    def _is_newest_delta(self, artifact: Artifact) -> bool:
-        return artifact.version == self._version and artifact.base_version == self._version - 1
+    def _choose_priority(self, artifact: Artifact) -> Priority:
+        if artifact.base_version is None:
+            return Priority.SNAPSHOT
+        return Priority.NEWEST if artifact.version == self._version else Priority.CATCH_UP
 
     def _start_task(self, coroutine: Coroutine[None, None, None]) -> asyncio.Task[None]:
         task = asyncio.create_task(coroutine)
@@ -303,4 +309,4 @@ def _track_distribution(member: Member, distribution: Distribution) -> None:
         member.distributions.remove(distribution)
     member.distributions.append(distribution)
     if len(member.distributions) > SERVED_FILE_COUNT:
-        member.distributions.popleft().remove_holder(member)
+        member.distributions.pop(0).remove_holder(member)

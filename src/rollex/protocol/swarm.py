@@ -28,7 +28,9 @@ class Priority(IntEnum):
     # The receiver forwards this stripe to others.
     FORWARDED = 0
     NEWEST = 1
+    # An older delta.
     CATCH_UP = 2
+    SNAPSHOT = 3
 
 
 class Route(Struct, frozen=True, array_like=True, gc=False):

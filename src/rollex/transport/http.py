@@ -9,7 +9,7 @@ from aiohttp import web
 from rollex.protocol.errors import RollexError
 
 LISTEN_BACKLOG = 4096
-KEEPALIVE_TIMEOUT_S = 15.0
+KEEPALIVE_TIMEOUT_S = 60.0
 _SHUTDOWN_TIMEOUT_S = 0.1
 
 

@@ -8,8 +8,8 @@ MAX_SILENCE_TIMEOUT_S = 5.0
 # ...or falls behind the pace at which the stripe takes twice the expected time, within these.
 MIN_STRIPE_TIMEOUT_S = 8.0
 MAX_STRIPE_TIMEOUT_S = 3600.0
-# A catch-up stream that has begun can pause while its source passes on a new version.
-CATCH_UP_SILENCE_TIMEOUT_S = 20.0
+# A snapshot's stream that has begun can pause while its source passes on a new version.
+SNAPSHOT_SILENCE_TIMEOUT_S = 20.0
 # If no other stripe arrives either, the cause is probably local or fleet-wide, and replacing
 # sources would only move their load to the gateway.
 _COMMON_SILENCE_FACTOR = 3.0
@@ -20,7 +20,7 @@ class FileProgress:
     """What all stripes of a file share. Without an estimate, the first to finish sets the pace."""
 
     expected_s: float | None
-    is_catch_up: bool = False
+    is_snapshot: bool = False
     last_read_at: float = 0.0
     has_finished_stripe: bool = False
 
@@ -50,8 +50,8 @@ class StreamProgress:
         expected_s = MAX_STRIPE_TIMEOUT_S if file.expected_s is None else file.expected_s
         backoff_factor = 2.0**self.attempt_index
         silence_s = min(max(expected_s / 3, MIN_SILENCE_TIMEOUT_S), MAX_SILENCE_TIMEOUT_S)
-        if file.is_catch_up and self.received_bytes:
-            silence_s = CATCH_UP_SILENCE_TIMEOUT_S
+        if file.is_snapshot and self.received_bytes:
+            silence_s = SNAPSHOT_SILENCE_TIMEOUT_S
         stripe_s = min(max(2 * expected_s, MIN_STRIPE_TIMEOUT_S), MAX_STRIPE_TIMEOUT_S)
         received_share = self.received_bytes / self.total_bytes
         due_at = self.started_at + backoff_factor * stripe_s * received_share

@@ -1,7 +1,6 @@
 """A gateway's record of who receives one file from whom, and the repair of failed routes."""
 
 import math
-import random
 import statistics
 from collections import Counter
 from collections.abc import Sequence
@@ -10,7 +9,8 @@ from rollex.protocol.swarm import MAX_REROUTES_PER_STRIPE, MAX_STREAMS_PER_PEER,
 from rollex.weights.index import FileIndex
 from rollex.weights.trees import Node, build_trees, choose_stripe_count
 
-CATCH_UP_STRIPE_COUNT = 4
+CATCH_UP_STRIPE_COUNT = 2
+SNAPSHOT_STRIPE_COUNT = 4
 # In the choice of a replacement, a failed stream counts as this many unfinished ones.
 _FAILURE_WEIGHT = 4
 # A sender's rate is lowered if this share of its streams failed, beyond the median share.
@@ -21,11 +21,18 @@ _RECOVERY_FACTOR = 1.5
 
 
 class Distribution:
-    """The trees of one file. `roots[0]` is the gateway, the source of last resort."""
+    """The trees of one file. `roots[0]` is the gateway, the source of last resort.
 
-    def __init__(self, roots: Sequence[Node], index: FileIndex) -> None:
+    `loads` counts each sender's unfinished streams, and is shared by the files that compete with
+    each other for uplinks.
+    """
+
+    def __init__(
+        self, roots: Sequence[Node], index: FileIndex, loads: Counter[Node], stripe_count: int
+    ) -> None:
         self.index = index
-        self.stripe_count = max(1, min(CATCH_UP_STRIPE_COUNT, index.chunk_count))
+        self.stripe_count = max(1, min(stripe_count, index.chunk_count))
+        self._loads = loads
         # Known only if the whole fleet was planned at once.
         self.expected_s: float | None = None
         self._roots = roots
@@ -40,12 +47,12 @@ class Distribution:
         self._assigned_counts: Counter[Node] = Counter()
         self._failure_counts: Counter[Node] = Counter()
 
-    def plan_fleet(self, receivers: Sequence[Node], rng: random.Random) -> None:
+    def plan_fleet(self, receivers: Sequence[Node]) -> None:
         """Plan receivers that all start now. Call it before any other method."""
         peers = [node for node in receivers if node.bytes_per_s > 0 and node.uses_peers]
         self.stripe_count = choose_stripe_count(len(peers), len(receivers), self.index.chunk_count)
         self._holders = dict.fromkeys(peers)
-        self._parents = build_trees(self._roots, receivers, self.stripe_count, rng)
+        self._parents = build_trees(self._roots, receivers, self.stripe_count)
         for parents in self._parents.values():
             for stripe_index, parent in enumerate(parents):
                 self._add_stream(parent, stripe_index)
@@ -86,7 +93,7 @@ class Distribution:
         if len(failed) > MAX_REROUTES_PER_STRIPE:
             return None
         failed.append(parents[stripe_index])
-        failed[-1].stream_count -= 1
+        self._end_stream(failed[-1])
         self._failure_counts[failed[-1]] += 1
         if len(failed) > MAX_REROUTES_PER_STRIPE:
             parents[stripe_index] = self._roots[0]
@@ -98,7 +105,7 @@ class Distribution:
     def release_receiver(self, receiver: Node) -> None:
         """End the streams to a worker that has finished or left."""
         for parent in self._parents.pop(receiver, ()):
-            parent.stream_count -= 1
+            self._end_stream(parent)
         if receiver in self._holders:
             self.add_holder(receiver)
 
@@ -134,8 +141,13 @@ class Distribution:
                 )
 
     def _add_stream(self, parent: Node, stripe_index: int) -> None:
-        parent.stream_count += 1
+        self._loads[parent] += 1
         self._forwarders.add((parent, stripe_index))
+
+    def _end_stream(self, parent: Node) -> None:
+        self._loads[parent] -= 1
+        if self._loads[parent] == 0:
+            del self._loads[parent]
 
     def _sum_stripe_rate(self, stripe_index: int) -> float:
         holders = self._holders.items()
@@ -165,7 +177,7 @@ class Distribution:
         failure_counts = self._count_excess_failures()
 
         def compute_load(node: Node) -> float:
-            stream_count = node.stream_count + 1 + _FAILURE_WEIGHT * failure_counts.get(node, 0)
+            stream_count = self._loads[node] + 1 + _FAILURE_WEIGHT * failure_counts.get(node, 0)
             return stream_count / node.bytes_per_s
 
         candidates = list(self._roots)
@@ -178,7 +190,7 @@ class Distribution:
             if node is self._roots[0]
             or not (
                 node in excluded
-                or (not node.is_root and node.stream_count >= MAX_STREAMS_PER_PEER)
+                or (not node.is_root and self._loads[node] >= MAX_STREAMS_PER_PEER)
                 or self._depends_on(node, receiver, stripe_index)
             )
         )

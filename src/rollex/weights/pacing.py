@@ -13,7 +13,7 @@ Write: TypeAlias = Callable[[Bytes], Awaitable[None]]
 BYTES_PER_MBIT = 1e6 / 8
 
 # Busy priorities divide the rate in these proportions, however many streams each has.
-_WEIGHTS = {Priority.FORWARDED: 64, Priority.NEWEST: 16, Priority.CATCH_UP: 1}
+_WEIGHTS = {Priority.FORWARDED: 64, Priority.NEWEST: 16, Priority.CATCH_UP: 8, Priority.SNAPSHOT: 1}
 # One write is the most that bulk traffic adds to the queue ahead of a sample. It lasts
 # `_WRITE_S`, unless that is too few bytes to be worth a system call.
 _WRITE_S = 0.005

@@ -47,7 +47,7 @@ class ChunkSource(ABC):
         """Yield all of `chunks` in order, as they become available, in runs of whole chunks."""
 
     async def complete_download(self, download: Download) -> None:
-        await self.download_chunks(download, range(download.index.chunk_count), Priority.CATCH_UP)
+        await self.download_chunks(download, range(download.index.chunk_count), Priority.NEWEST)
 
     async def download_chunks(self, download: Download, chunks: range, priority: Priority) -> None:
         """Write those of `chunks` that are missing."""

@@ -104,6 +104,10 @@ class WeightStore:
 
     def discard_conflicts(self, manifest: Manifest) -> None:
         """Delete held versions whose hash differs from the manifest's, as after another run."""
+        # These would count as the newest, and displace this run's versions.
+        for version in self._versions.keys() - self._pin_counts.keys():
+            if version > manifest.version:
+                self._delete_version(version)
         for artifact in manifest.artifacts:
             held = self._versions.get(artifact.version)
             if held is not None and held.weights_hash != artifact.weights_hash:

@@ -73,6 +73,7 @@ class SwarmSource:
         # The file whose plan has just timed out in `fetch_index`.
         self._unplanned_digest: bytes | None = None
         self._transfer: _Transfer | None = None
+        self._stripe_tasks: list[asyncio.Task[None]] = []
         self._peer_failure_count = 0
 
     @property
@@ -85,6 +86,10 @@ class SwarmSource:
         return None if self._transfer is None else self._transfer.download
 
     def connect(self, gateway_url: str, send: Callable[[SwarmRequest], None]) -> None:
+        """Abort the transfer in progress: its streams may have died with the last connection."""
+        for task in self._stripe_tasks:
+            task.cancel()
+        self._transport.expire_connections()
         self._connection = _Connection(gateway_url, send)
         self._transport.add_gateway(gateway_url)
         self._peer_failure_count = 0
@@ -137,24 +142,26 @@ class SwarmSource:
         self._plans.pop(index_digest, None)
         self._unplanned_digest = None
         routes = plan.routes if plan else [Route("", False, Priority.CATCH_UP)]
-        is_catch_up = routes[0].priority is Priority.CATCH_UP
-        progress = FileProgress(plan.expected_s if plan else None, is_catch_up)
+        is_snapshot = routes[0].priority is Priority.SNAPSHOT
+        progress = FileProgress(plan.expected_s if plan else None, is_snapshot)
         transfer = self._transfer = _Transfer(download, len(routes), progress, {})
         # A task group or `gather` would drop a cancellation that coincides with a stripe's error.
-        tasks = [
+        tasks = self._stripe_tasks = [
             asyncio.create_task(self._download_stripe(transfer, stripe_index, route))
             for stripe_index, route in enumerate(routes)
         ]
         try:
             await asyncio.wait(tasks, return_when=asyncio.FIRST_EXCEPTION)
         finally:
-            self._transfer = None
+            self._transfer, self._stripe_tasks = None, []
             for task in tasks:
                 task.cancel()
             results = await asyncio.gather(*tasks, return_exceptions=True)
         for result in results:
             if isinstance(result, Exception):
                 raise result
+        if download.find_missing(range(download.index.chunk_count)):
+            raise UnavailableError("the download was interrupted by a new gateway connection")
         self.send_request(FileReceived(index_digest))
 
     async def _obtain_plan(self, index_digest: bytes) -> DownloadPlan | None:

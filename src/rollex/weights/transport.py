@@ -16,7 +16,8 @@ from rollex.weights.parallel import Bytes
 
 CONNECT_TIMEOUT_S = 10.0
 READ_TIMEOUT_S = 30.0
-_IDLE_CONNECTION_TIMEOUT_S = 5.0
+# Longer than a step, so that a gateway does not pay for TLS handshakes with every version.
+_IDLE_CONNECTION_TIMEOUT_S = 45.0
 _READ_BUFFER_BYTES = 1024 * 1024
 
 
@@ -42,11 +43,16 @@ class HttpTransport:
         self._gateway_prefixes: tuple[str, ...] = ()
         self._pacer = Pacer(upload_bytes_per_s)
         self._session: aiohttp.ClientSession | None = None
+        self._is_session_expired = False
         self._servers = contextlib.AsyncExitStack()
 
     def add_gateway(self, base_url: str) -> None:
         """Authenticate the URLs under `base_url` with `ssl`."""
         self._gateway_prefixes = tuple({*self._gateway_prefixes, f"{base_url}/"})
+
+    def expire_connections(self) -> None:
+        """Close all outbound connections at the next request, as after a sleep or an outage."""
+        self._is_session_expired = True
 
     async def stream_body(
         self, url: str, priority: Priority, is_peer: bool
@@ -57,6 +63,9 @@ class HttpTransport:
             # The next version is planned with other peers.
             headers["Connection"] = "close"
         ssl = self._ssl if url.startswith(self._gateway_prefixes) else True
+        if self._is_session_expired:
+            self._is_session_expired = False
+            await self._close_session()
         try:
             # Without redirects, no source can direct this machine at a third party.
             async with self._get_session().get(
@@ -87,9 +96,12 @@ class HttpTransport:
 
     async def close(self) -> None:
         await self._servers.aclose()
-        if self._session is not None:
-            await self._session.close()
-            self._session = None
+        await self._close_session()
+
+    async def _close_session(self) -> None:
+        session, self._session = self._session, None
+        if session is not None:
+            await session.close()
 
     def _get_session(self) -> aiohttp.ClientSession:
         if self._session is None:

@@ -7,7 +7,6 @@ input before its uplink is full, and the trees are two levels deep unless the ro
 
 import heapq
 import math
-import random
 from collections import Counter, deque
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -29,8 +28,6 @@ class Node:
     offered_bytes_per_s: float = 0.0
     bytes_per_s: float = 0.0
     uses_peers: bool = True
-    # Unfinished streams that the node sends, over all files.
-    stream_count: int = 0
 
 
 def choose_stripe_count(peer_count: int, receiver_count: int, chunk_count: int) -> int:
@@ -41,7 +38,7 @@ def choose_stripe_count(peer_count: int, receiver_count: int, chunk_count: int) 
 
 
 def build_trees(
-    roots: Sequence[Node], receivers: Sequence[Node], stripe_count: int, rng: random.Random
+    roots: Sequence[Node], receivers: Sequence[Node], stripe_count: int
 ) -> dict[Node, list[Node]]:
     """Return each receiver's parent in each stripe."""
     parents: dict[Node, list[Node]] = {receiver: [] for receiver in receivers}
@@ -64,7 +61,7 @@ def build_trees(
     for streams, forwarders in zip(
         stripe_roots, _assign_stripes(peer_streams, required_counts), strict=True
     ):
-        for child, parent in _build_tree(streams, forwarders, members, rng):
+        for child, parent in _build_tree(streams, forwarders, members):
             parents[child].append(parent)
     return parents
 
@@ -100,7 +97,7 @@ def _assign_stripes(peer_streams: Counter[Node], required_counts: list[int]) -> 
 
 
 def _build_tree(
-    root_streams: list[Node], forwarders: Counter[Node], members: list[Node], rng: random.Random
+    root_streams: list[Node], forwarders: Counter[Node], members: list[Node]
 ) -> list[tuple[Node, Node]]:
     """Return (child, parent) pairs, with the largest forwarders nearest to the roots."""
     free_streams = deque(root_streams)
@@ -108,6 +105,6 @@ def _build_tree(
     for forwarder, stream_count in forwarders.most_common():
         edges.append((forwarder, free_streams.popleft()))
         free_streams.extend([forwarder] * stream_count)
+    # In a stable order, so that the same workers reuse their connections to the roots.
     leaves = [member for member in members if member not in forwarders]
-    rng.shuffle(leaves)
     return edges + list(zip(leaves, free_streams, strict=True))

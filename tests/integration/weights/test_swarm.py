@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncGenerator, AsyncIterator
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -15,7 +16,7 @@ from rollex.weights.pacing import Write
 from rollex.weights.parallel import Bytes
 from rollex.weights.peer import probe_peer
 from rollex.weights.storage import DiskStorage
-from rollex.weights.transport import HttpTransport
+from rollex.weights.transport import READ_TIMEOUT_S, HttpTransport
 from tests.support.waiting import wait_until
 from tests.support.weights import LOOPBACK, Swarm, VersionChain, open_swarm, serve_routes
 
@@ -82,7 +83,6 @@ async def test_peers_carry_most_of_a_version_and_the_ledger_sends_it_once(swarm:
     await swarm.wait_for_newest()
     assert sum(peer.sent_bytes for peer in peers) > 10 * swarm.chain.artifacts[-1].file.size
     assert set(swarm.chain.read_counts.values()) == {1}
-    await wait_until(lambda: all(worker.member.stream_count == 0 for worker in swarm.workers))
 
 
 @pytest.mark.parametrize("fault", [CorruptingPeer, StallingPeer, TricklingPeer, VanishingPeer])
@@ -174,6 +174,21 @@ async def test_worker_without_plans_downloads_from_the_gateway(
     worker.follower.connect(swarm.url, lambda request: None)
     await swarm.wait_for_newest()
     assert worker.plans == []
+
+
+async def test_reconnecting_abandons_streams_that_died_silently(swarm: Swarm) -> None:
+    requests = []
+
+    async def never_answer(request: web.Request) -> web.Response:
+        requests.append(request)
+        return await asyncio.Future()
+
+    gateway_url = swarm.url
+    async with serve_routes([web.get("/{path:.*}", never_answer)]) as swarm.url:
+        worker = swarm.add_worker()
+        await wait_until(lambda: requests)
+        worker.follower.connect(gateway_url, partial(swarm.service.handle_request, worker.member))
+        await wait_until(lambda: worker.installed, timeout_s=READ_TIMEOUT_S / 2)
 
 
 async def test_older_manifest_is_ignored(swarm: Swarm) -> None:

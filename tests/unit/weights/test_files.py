@@ -96,9 +96,9 @@ async def test_pacer_shares_its_rate_by_priority_however_many_streams_each_has()
         order.append(Priority(data[0]))
 
     pacer.reserve_bytes(200_000)
-    priorities = [Priority.CATCH_UP] * 100 + [Priority.NEWEST] * 32
+    priorities = [Priority.SNAPSHOT] * 100 + [Priority.NEWEST] * 32
     await asyncio.gather(*(pacer.send_bytes(write, bytes([p]), p) for p in priorities))
-    assert order[:34].count(Priority.CATCH_UP) == 2
+    assert order[:34].count(Priority.SNAPSHOT) == 2
 
 
 async def test_pacer_serves_the_more_urgent_stream_first() -> None:

@@ -1,4 +1,3 @@
-import random
 from collections import Counter
 
 from hypothesis import given
@@ -23,11 +22,13 @@ def create_node(name: str, rate: float, *, is_root: bool = False, uses_peers: bo
     )
 
 
-def plan_fleet(peer_rates: list[float]) -> tuple[Distribution, Node, list[Node]]:
+def plan_fleet(
+    peer_rates: list[float], loads: Counter[Node] | None = None
+) -> tuple[Distribution, Node, list[Node]]:
     gateway = create_node("", 25e6, is_root=True)
     workers = [create_node(f"peer-{index}", rate) for index, rate in enumerate(peer_rates)]
-    distribution = Distribution([gateway], INDEX)
-    distribution.plan_fleet(workers, random.Random(0))
+    distribution = Distribution([gateway], INDEX, Counter() if loads is None else loads, 2)
+    distribution.plan_fleet(workers)
     return distribution, gateway, workers
 
 
@@ -50,7 +51,7 @@ def test_every_stripe_of_every_receiver_leads_to_a_root(
 ) -> None:
     roots = [create_node("", rate, is_root=True) for rate in root_rates]
     receivers = [create_node("", rate, uses_peers=uses_peers) for rate, uses_peers in workers]
-    parents = build_trees(roots, receivers, stripe_count, random.Random(0))
+    parents = build_trees(roots, receivers, stripe_count)
     assert_rooted(parents)
     for receiver in receivers:
         assert len(parents[receiver]) == stripe_count
@@ -68,7 +69,8 @@ def test_plan_of_a_mixed_fleet_is_near_the_fluid_bound() -> None:
 
 @given(st.lists(st.tuples(st.integers(0, 11), st.integers(0, 15)), max_size=100))
 def test_replacing_parents_never_creates_a_cycle(reports: list[tuple[int, int]]) -> None:
-    distribution, gateway, workers = plan_fleet([5e6] * 12)
+    loads: Counter[Node] = Counter()
+    distribution, gateway, workers = plan_fleet([5e6] * 12, loads)
     for worker_index, stripe_index in reports:
         distribution.replace_parent(workers[worker_index], stripe_index, Priority.NEWEST)
     nodes = {node.url: node for node in (gateway, *workers)}
@@ -77,8 +79,9 @@ def test_replacing_parents_never_creates_a_cycle(reports: list[tuple[int, int]])
         for worker in workers
     }
     assert_rooted(parents)
-    stream_counts = Counter(parent for stripes in parents.values() for parent in stripes)
-    assert all(node.stream_count == stream_counts[node] for node in nodes.values())
+    assert loads == Counter(parent for stripes in parents.values() for parent in stripes)
+    distribution.close()
+    assert not loads
 
 
 def test_reports_end_at_the_gateway_and_further_ones_are_ignored() -> None:
@@ -96,9 +99,10 @@ def test_reports_end_at_the_gateway_and_further_ones_are_ignored() -> None:
 
 
 def test_inflated_offer_is_bounded_and_lasts_one_version() -> None:
-    distribution, _, workers = plan_fleet([1e12] + [5e6] * 99)
+    loads: Counter[Node] = Counter()
+    distribution, _, workers = plan_fleet([1e12] + [5e6] * 99, loads)
     liar = workers[0]
-    assert liar.stream_count == MAX_STREAMS_PER_PEER
+    assert loads[liar] == MAX_STREAMS_PER_PEER
     for worker in workers:
         for stripe_index, route in enumerate(distribution.get_routes(worker, Priority.NEWEST)):
             if route.url == liar.url:
@@ -109,12 +113,13 @@ def test_inflated_offer_is_bounded_and_lasts_one_version() -> None:
 
 
 def test_failures_across_the_fleet_neither_flood_the_gateway_nor_lower_rates() -> None:
-    distribution, gateway, workers = plan_fleet([5e6] * 40)
-    planned_count = gateway.stream_count
+    loads: Counter[Node] = Counter()
+    distribution, gateway, workers = plan_fleet([5e6] * 40, loads)
+    planned_count = loads[gateway]
     for worker in workers:
         for stripe_index, route in enumerate(distribution.get_routes(worker, Priority.NEWEST)):
             if route.is_peer:
                 distribution.replace_parent(worker, stripe_index, Priority.NEWEST)
     distribution.adjust_rates()
-    assert gateway.stream_count < 2 * planned_count
+    assert loads[gateway] < 2 * planned_count
     assert {worker.bytes_per_s for worker in workers} == {5e6}

@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 from rollex.protocol.errors import CorruptDataError, RefusedError, UnavailableError
+from rollex.protocol.manifests import Weights
 from rollex.weights import sources
 from rollex.weights.routes import find_cheapest_route
 from rollex.weights.sources import BlobSource
@@ -120,6 +121,14 @@ async def test_restart_keeps_intact_versions_and_deletes_damaged_ones(
     await restarted.load()
     assert list_versions(tmp_path) == [4]
     await read_version(restarted, chain, 5)
+
+
+async def test_higher_versions_of_another_run_do_not_displace_this_one(chain: VersionChain) -> None:
+    store = WeightStore(chain.source, MemoryStorage())
+    for version in (8, 9):
+        store.add_version(Weights(version, bytes(32), b""))
+    await read_version(store, chain, 5)
+    assert store.pin_version(5) is not None
 
 
 async def test_base_from_another_run_is_never_built_upon(chain: VersionChain) -> None:
