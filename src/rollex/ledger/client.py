@@ -3,7 +3,7 @@
 import asyncio
 import functools
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any, TypeVar, cast
 
 import msgspec
@@ -27,10 +27,14 @@ from rollex.transport.security import Security
 
 R = TypeVar("R")
 
-# A request is sent again after this time. The time doubles with each attempt, so that a leader
-# that is only slow is not flooded with duplicates.
-INITIAL_REPLY_TIMEOUT_S = 1.0
-MAX_REPLY_TIMEOUT_S = 8.0
+# A request is sent again after a multiple of the usual latency of its type, within these bounds.
+# The delay doubles with each attempt, so that a leader that is only slow is not flooded.
+RESEND_LATENCY_FACTOR = 4
+MIN_RESEND_DELAY_S = 0.1
+MAX_RESEND_DELAY_S = 8.0
+LATENCY_SMOOTHING = 0.125
+# One long outage must not slow down the resends that follow it.
+MAX_LATENCY_SAMPLE_S = 1.0
 STATUS_TIMEOUT_S = 1.0
 SILENCE_TIMEOUT_S = 2.0
 INITIAL_POLL_INTERVAL_S = 0.01
@@ -56,8 +60,9 @@ class LedgerClient:
             for address in addresses
         ]
         self._leader: RpcClient | None = None
-        self._previous_leader: RpcClient | None = None
-        self._search_lock = asyncio.Lock()
+        self._last_leader: RpcClient | None = None
+        self._search: asyncio.Task[RefusedError | None] | None = None
+        self._latencies_s: dict[type, float] = {}
         self._node_conditions = dict.fromkeys(addresses, "no reply")
 
     async def submit(
@@ -84,6 +89,8 @@ class LedgerClient:
         return await self._call_every_node(Method.TRUST_DISK)
 
     async def close(self) -> None:
+        if self._search is not None:
+            self._search.cancel()
         for node in self._nodes:
             node.close()
 
@@ -94,10 +101,9 @@ class LedgerClient:
         wait_s: float,
         timeout_s: float | None,
     ) -> object:
-        body = msgspec.msgpack.encode(request)
         try:
             async with asyncio.timeout(timeout_s):
-                result = await self._call_until_done(method, body, time.monotonic() + wait_s)
+                result = await self._call_until_done(method, request, time.monotonic() + wait_s)
         except TimeoutError:
             conditions = "; ".join(map(": ".join, self._node_conditions.items()))
             raise UnavailableError(
@@ -106,60 +112,94 @@ class LedgerClient:
             ) from None
         return decode_message(_get_decoder(request.result_type), result)
 
-    async def _call_until_done(self, method: Method, body: bytes, wait_until: float) -> memoryview:
-        reply_timeout_s = INITIAL_REPLY_TIMEOUT_S
+    async def _call_until_done(
+        self, method: Method, request: Command[Any] | Query[Any], wait_until: float
+    ) -> memoryview:
+        body = msgspec.msgpack.encode(request)
         backoff = Backoff(INITIAL_POLL_INTERVAL_S, MAX_POLL_INTERVAL_S)
         while True:
             leader = self._leader or await self._find_leader()
             remaining_ms = max(0.0, (wait_until - time.monotonic()) * 1000)
             hold_ms = int(min(remaining_ms, MAX_HOLD_MS))
             header = REQUEST_HEADER.pack(hold_ms, remaining_ms <= MAX_HOLD_MS)
+            send = functools.partial(leader.start_call, method, header, body)
             try:
-                async with asyncio.timeout(reply_timeout_s + hold_ms / 1000):
-                    reply = await leader.start_call(method, header, body)
-            except TimeoutError:
-                reply_timeout_s = min(2 * reply_timeout_s, MAX_REPLY_TIMEOUT_S)
-                self._forget_leader(leader)
-                continue
+                reply = await self._resend_until_reply(send, type(request), hold_ms / 1000)
             except UnavailableError:
                 reply = memoryview(NOT_LEADER)
             outcome = bytes(reply[:1])
             if outcome == DONE:
                 return reply[1:]
-            if outcome == NOT_LEADER:
-                self._forget_leader(leader)
+            if outcome == NOT_LEADER and self._leader is leader:
+                self._leader = None
             if outcome != NOT_READY:
                 await backoff.sleep()
 
-    def _forget_leader(self, leader: RpcClient) -> None:
-        if self._leader is leader:
-            self._leader, self._previous_leader = None, leader
+    async def _resend_until_reply(
+        self, send: Callable[[], asyncio.Future[memoryview]], request_type: type, hold_s: float
+    ) -> memoryview:
+        """Return the first reply to any attempt. A change of leader fails all of them."""
+        latency_s = self._latencies_s.get(request_type, MIN_RESEND_DELAY_S)
+        delay_s = max(MIN_RESEND_DELAY_S, RESEND_LATENCY_FACTOR * latency_s)
+        sent_at: dict[asyncio.Future[memoryview], float] = {}
+        try:
+            while True:
+                sent_at[send()] = time.monotonic()
+                timeout_s = hold_s + min(delay_s, MAX_RESEND_DELAY_S)
+                done, _ = await asyncio.wait(
+                    sent_at, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED
+                )
+                if done:
+                    break
+                delay_s *= 2
+                self._start_search()
+            attempt = min(done, key=sent_at.__getitem__)
+            reply = attempt.result()
+        finally:
+            for future in sent_at:
+                future.cancel()
+        # The latency of a held request is known only to exceed this.
+        sample_s = min(max(0.0, time.monotonic() - sent_at[attempt] - hold_s), MAX_LATENCY_SAMPLE_S)
+        self._latencies_s[request_type] = latency_s + LATENCY_SMOOTHING * (sample_s - latency_s)
+        return reply
 
     async def _find_leader(self) -> RpcClient:
-        async with self._search_lock:
-            if self._leader is None:
-                self._leader = await self._search_nodes()
-                if self._previous_leader and self._previous_leader is not self._leader:
-                    # Fails the calls that still wait there, which then come to the new leader.
-                    self._previous_leader.close()
-            return self._leader
+        while self._leader is None:
+            # Unlike a plain await, this does not cancel the shared search with the caller.
+            (search,), _ = await asyncio.wait([self._start_search()])
+            if search.cancelled():
+                raise UnavailableError("the ledger client is closed")
+            if (refusal := search.result()) is not None:
+                raise refusal
+        return self._leader
 
-    async def _search_nodes(self) -> RpcClient:
-        """Return the first node that reports itself as the leader, which a paused one cannot."""
+    def _start_search(self) -> asyncio.Task[RefusedError | None]:
+        if self._search is None or self._search.done():
+            self._search = asyncio.create_task(self._search_nodes())
+        return self._search
+
+    async def _search_nodes(self) -> RefusedError | None:
+        """Adopt the first node that reports itself as the leader, which a paused one cannot.
+
+        Return the refusal if most nodes refuse this client.
+        """
         tasks = [asyncio.create_task(self._wait_until_leader(node)) for node in self._nodes]
+        results = asyncio.as_completed(tasks)
         refusal_count = 0
         try:
-            for next_result in asyncio.as_completed(tasks):
-                result = await next_result
-                if isinstance(result, RpcClient):
-                    return result
+            while isinstance(result := await next(results), RefusedError):
                 refusal_count += 1
                 if 2 * refusal_count > len(tasks):
-                    raise result
+                    return result
         finally:
             for task in tasks:
                 task.cancel()
-        raise UnavailableError("no ledger address is configured")
+        self._leader = result
+        if self._last_leader is not None and self._last_leader is not result:
+            # Fails the calls that still wait there, which then come to the new leader.
+            self._last_leader.close()
+        self._last_leader = result
+        return None
 
     async def _wait_until_leader(self, node: RpcClient) -> RpcClient | RefusedError:
         backoff = Backoff(INITIAL_POLL_INTERVAL_S, MAX_POLL_INTERVAL_S)

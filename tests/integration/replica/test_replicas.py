@@ -5,19 +5,21 @@ import contextlib
 import os
 import shutil
 
+import msgspec
 import pytest
 
 from rollex.cluster.ports import PortReservations
 from rollex.consensus.state import InconsistentLogError
 from rollex.ledger.client import LedgerClient
 from rollex.ledger.replica import ReplicaOptions, run_replica
-from rollex.ledger.replica_protocol import REQUEST_HEADER, Method
+from rollex.ledger.replica_protocol import DONE, REQUEST_HEADER, Method, NodeStatus
 from rollex.ledger.store import StoreOptions, run_store
 from rollex.protocol.commands import CreateInvite, RevokeInvite, Tick
 from rollex.protocol.errors import Reason, RefusedError, UnavailableError
 from rollex.protocol.queries import GetRun, ListInvites
 from rollex.transport.client import RpcClient
 from rollex.transport.security import Security
+from rollex.transport.server import RpcServer
 from tests.support.stores import NODE_INDEXES, SECURITY, FaultyDisk
 from tests.support.waiting import wait_until
 
@@ -232,6 +234,28 @@ async def test_refusals_reach_the_client_and_malformed_requests_stay_out_of_the_
                     await client.call(method, body)
                 assert refusal.value.reason is Reason.MALFORMED
     await ledger.write_invites(1)
+
+
+@pytest.mark.parametrize("answered_attempt", [0, 2])
+async def test_client_resends_and_accepts_the_reply_to_any_attempt(answered_attempt):
+    requests = []
+
+    def handle_submit(request):
+        requests.append(request)
+        if len(requests) == 3:
+            requests[answered_attempt].reply(DONE, msgspec.msgpack.encode(None))
+
+    handlers = {Method.SUBMIT: handle_submit, Method.GET_NODE_STATUS: report_leadership}
+    with contextlib.closing(RpcServer(SECURITY, handlers)) as server:
+        client = LedgerClient([await server.listen("127.0.0.1:0")], SECURITY)
+        await client.submit(Tick(), timeout_s=TIMEOUT_S)
+        await client.close()
+    assert len({bytes(request.body) for request in requests}) == 1
+
+
+def report_leadership(request):
+    status = NodeStatus(0, "leader", 1, 0, None, *[0] * 9)
+    request.reply(msgspec.msgpack.encode(status))
 
 
 async def test_wrong_secret_is_refused_instead_of_retried(ledger):
