@@ -76,6 +76,10 @@ class MemoryLedger:
         await self._wait_until_ready(query, wait_s)
         return _copy_result(query, self.exchange.query(query))
 
+    async def get_node_statuses(self):
+        """No leader answers. Gateways ask only while their commands are unanswered."""
+        return [None] * 3
+
     async def advance_time(self, seconds):
         self.time_ms += int(1000 * seconds)
         await self.submit(commands.Tick())

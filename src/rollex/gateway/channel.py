@@ -42,6 +42,7 @@ class Channel:
         )
         self.last_received_at = time.monotonic()
         self.is_closed = False
+        self.offers_weights = False
         self._transport = request.transport
         self._writer = writer
         self._is_flushed: asyncio.Future[None] = asyncio.get_running_loop().create_future()

@@ -13,6 +13,7 @@ import aiohttp
 from aiohttp import web
 
 from rollex.gateway.intake import IntakeQueue
+from rollex.ledger.client import LedgerClient
 
 logger = logging.getLogger(__name__)
 
@@ -22,14 +23,20 @@ _POLL_INTERVAL_S = 0.2
 # Longer than an election, including the time that it takes to notice a silent leader.
 _STALL_S = 1.4
 _PROBE_TIMEOUT_S = 0.5
+_LEADER_TIMEOUT_S = 0.3
 # When an outage ends, another gateway may be answered a moment before this one.
 _CONFIRMATION_COUNT = 2
 
 
 class IsolationMonitor:
     def __init__(
-        self, intake: IntakeQueue, gateway_urls: Sequence[str], ssl_context: ssl.SSLContext | None
+        self,
+        ledger: LedgerClient,
+        intake: IntakeQueue,
+        gateway_urls: Sequence[str],
+        ssl_context: ssl.SSLContext | None,
     ) -> None:
+        self._ledger = ledger
         self._intake = intake
         self._gateway_urls = gateway_urls
         self._ssl_context = ssl_context
@@ -54,11 +61,21 @@ class IsolationMonitor:
                     continue
                 was_isolated = self.is_isolated
                 probes = [_is_served(http, url) for url in self._gateway_urls]
-                is_confirmed = any(await asyncio.gather(*probes))
+                has_leader, *are_served = await asyncio.gather(self._probe_leader(), *probes)
+                is_confirmed = any(are_served) and not has_leader
                 self._confirmation_count = self._confirmation_count + 1 if is_confirmed else 0
                 if self.is_isolated and not was_isolated:
                     logger.warning("only other gateways reach the ledger; sending workers to them")
                     on_isolation()
+
+    async def _probe_leader(self) -> bool:
+        """A leader that answers is only overloaded, and moving workers would add to its load."""
+        try:
+            async with asyncio.timeout(_LEADER_TIMEOUT_S):
+                statuses = await self._ledger.get_node_statuses()
+        except TimeoutError:
+            return False
+        return any(status is not None and status.role == "leader" for status in statuses)
 
 
 async def _is_served(http: aiohttp.ClientSession, gateway_url: str) -> bool:

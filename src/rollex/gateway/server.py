@@ -15,6 +15,7 @@ from aiohttp import web
 from nacl.signing import SigningKey
 
 from rollex.gateway import metrics
+from rollex.gateway.announcements import Announcer
 from rollex.gateway.channel import Channel, create_frame_writer
 from rollex.gateway.context import GatewayContext, send_refusal
 from rollex.gateway.demands import WaitingLists
@@ -38,8 +39,6 @@ logger = logging.getLogger(__name__)
 _IDLE_TIMEOUT_S = 60.0
 _MAX_UNAUTHENTICATED_CONNECTIONS = 8192
 _MAX_CONNECTIONS_PER_WORKER = 2 * MAX_SESSIONS_PER_WORKER
-# Announcements are sent this many at a time, with acknowledgements in between.
-_ANNOUNCEMENTS_PER_BURST = 32
 _CHUNK_READ_TIMEOUT_S = 30.0
 _ISOLATED_DETAIL = "this gateway cannot reach the ledger, but another one can"
 
@@ -72,8 +71,9 @@ class _Gateway:
         process_count = len(options.gateway_urls) * options.process_count
         self._intake = IntakeQueue(ledger, blobs, process_count)
         self._isolation = IsolationMonitor(
-            self._intake, options.gateway_urls, options.client_context
+            ledger, self._intake, options.gateway_urls, options.client_context
         )
+        self._announcer = Announcer()
         self._waiting_lists = WaitingLists()
         self._frame_writer = create_frame_writer()
         get_chunks = partial(
@@ -130,10 +130,9 @@ class _Gateway:
         announcement = Announcement(sign_document(key, view.manifest))
         context.announcement = msgspec.msgpack.encode(announcement)
         self._weights.announce_manifest(view.manifest)
-        for count, channel in enumerate(list(self._attached), start=1):
-            channel.send_frame(context.announcement)
-            if count % _ANNOUNCEMENTS_PER_BURST == 0:
-                await asyncio.sleep(0.001)
+        await self._announcer.send_announcement(
+            context.announcement, view.manifest.version, self._attached
+        )
 
     async def _handle_connection(self, request: web.Request) -> web.WebSocketResponse:
         channel = Channel(request, self._frame_writer)

@@ -35,6 +35,7 @@ from rollex.protocol.operations import (
     ReleaseLeases,
 )
 from rollex.protocol.signing import verify_challenge
+from rollex.protocol.swarm import ServeOffer
 
 # A commit, a reveal and their retries, for each lease that a reconnecting worker holds.
 _CREDITS_PER_HELD_LEASE = 4
@@ -112,6 +113,7 @@ async def serve_worker(
                 case Hello():
                     raise RefusedError(Reason.MALFORMED, "hello was sent twice")
                 case _:
+                    channel.offers_weights |= isinstance(message, ServeOffer)
                     context.weights.handle_request(member, message)
     finally:
         demands.close()

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from types import SimpleNamespace
 
 import pytest
 from aiohttp import web
@@ -16,6 +17,13 @@ from tests.support.waiting import wait_until
 class SwitchableLedger:
     def __init__(self):
         self.is_reachable = asyncio.Event()
+        # Whether a leader answers status requests while commands wait.
+        self.is_overloaded = False
+
+    async def get_node_statuses(self):
+        if not self.is_overloaded:
+            await self.is_reachable.wait()
+        return [SimpleNamespace(role="leader"), None, None]
 
     async def submit(self, command):
         await self.is_reachable.wait()
@@ -26,7 +34,7 @@ class SwitchableLedger:
 async def run_gateway(gateway_urls, on_isolation):
     ledger = SwitchableLedger()
     intake = IntakeQueue(ledger, blobs=None)
-    monitor = IsolationMonitor(intake, gateway_urls, None)
+    monitor = IsolationMonitor(ledger, intake, gateway_urls, None)
 
     def submit_next(_result=None):
         intake.submit_operation(DetachSession(0, 1), submit_next)
@@ -52,7 +60,12 @@ async def test_only_an_isolated_gateway_sends_its_workers_away():
         await wait_until(lambda: intake.get_stall_s() > 2.5)
         assert isolated_names == []
 
+        ledger.is_overloaded = True
         other_ledger.is_reachable.set()
+        await wait_until(lambda: intake.get_stall_s() > 4.5)
+        assert isolated_names == []
+
+        ledger.is_overloaded = False
         await wait_until(lambda: monitor.is_isolated)
         assert isolated_names == ["first"]
 

@@ -1,0 +1,40 @@
+"""Spreads the announcement of a version over time.
+
+Every worker that hears of a version requests it at once. Unpaced, those requests delay a second's
+worth of acknowledgements, although the downloads then queue for bandwidth anyway
+(journal/publication-burst.md).
+"""
+
+import asyncio
+import time
+from collections.abc import Collection
+
+from rollex.gateway.channel import Channel
+
+INTERVAL_PER_WORKER_S = 0.004
+# Bounds the delay for the last worker when steps are short or workers are many.
+MAX_SHARE_OF_STEP = 0.1
+_WORKERS_PER_BURST = 4
+
+
+class Announcer:
+    def __init__(self) -> None:
+        self._version = -1
+        self._version_seen_at = time.monotonic()
+        self._step_s = 0.0
+
+    async def send_announcement(
+        self, frame: bytes, version: int, channels: Collection[Channel]
+    ) -> None:
+        """Workers that serve weights hear first, since the others download from them."""
+        started_at = time.monotonic()
+        if version > self._version:
+            self._step_s = started_at - self._version_seen_at
+            self._version, self._version_seen_at = version, started_at
+        max_interval_s = MAX_SHARE_OF_STEP * self._step_s / max(1, len(channels))
+        interval_s = min(INTERVAL_PER_WORKER_S, max_interval_s)
+        ordered = sorted(channels, key=lambda channel: not channel.offers_weights)
+        for count, channel in enumerate(ordered, start=1):
+            channel.send_frame(frame)
+            if count % _WORKERS_PER_BURST == 0:
+                await asyncio.sleep(started_at + count * interval_s - time.monotonic())
