@@ -233,7 +233,7 @@ def test_recovery_starts_at_the_fault_or_at_the_end_of_the_outage() -> None:
         is_slow = any(span.contains_time(ready_at_s) for span in slow_spans)
         run.add_submission(machine, ready_at_s, 1.1 if is_slow else 0.9)
     run.add_record(records.Fault, 20, 40, "kill", "ledger:0", [0])
-    run.add_record(records.Fault, 50, 60, "kill", "ledger:all", [0, 1, 2])
+    run.add_record(records.Fault, 50, 60, "kill", "ledger:all", [0, 1, 2], False, 0.1)
     run.add_record(records.Fault, 80, 90, "pause", "ledger:1", [1], True)
     report = run.build_report()
     assert list(report.details["recovery_s"].values()) == pytest.approx([4.9, 1.9])

@@ -29,6 +29,8 @@ from rollex.protocol.queries import GetStatus
 # Between announcing time 0 and reaching it.
 START_DELAY_S = 1.0
 PROGRESS_INTERVAL_S = 1.0
+# A status query costs the leader time per worker, so a large fleet is polled less often.
+STATUS_INTERVAL_PER_WORKER_S = 0.00025
 # How long after its nominal end the last fault may still wait for its trigger.
 FAULT_GRACE_S = 30.0
 
@@ -92,10 +94,12 @@ class _Run:
         window = Interval(workload.measure_from_s, workload.measure_until_s)
         await asyncio.gather(*(p.begin_run(self._started_at, window) for p in deployment.parts))
         self._enter_phase("running")
+        ends_at = self._started_at + workload.duration_s
         try:
             async with asyncio.TaskGroup() as group:
                 group.create_task(self._inject_faults(deployment))
-                while time.monotonic() < self._started_at + workload.duration_s:
+                group.create_task(self._poll_status(deployment, ends_at))
+                while time.monotonic() < ends_at:
                     await asyncio.gather(
                         self._poll_progress(deployment), asyncio.sleep(PROGRESS_INTERVAL_S)
                     )
@@ -147,11 +151,17 @@ class _Run:
         counts = await asyncio.gather(*(part.get_progress() for part in deployment.fleet_parts))
         progress.connected_count = sum(each.connected_count for each in counts)
         progress.acknowledged_count = sum(each.acknowledged_count for each in counts)
-        with contextlib.suppress(UnavailableError):
-            ledger = deployment.system.ledger
-            status = await ledger.query(GetStatus(), timeout_s=PROGRESS_INTERVAL_S)
-            progress.version = status.version or 0
-            for task_id, _ in status.closed_tasks:
-                self._task_close_times_s.setdefault(task_id, time.monotonic() - self._started_at)
         progress.time_s = max(0.0, time.monotonic() - self._started_at)
         self._on_progress(progress)
+
+    async def _poll_status(self, deployment: Deployment, ends_at: float) -> None:
+        worker_count = self._workload.fleet.worker_count
+        interval_s = max(PROGRESS_INTERVAL_S, STATUS_INTERVAL_PER_WORKER_S * worker_count)
+        while time.monotonic() < ends_at:
+            with contextlib.suppress(UnavailableError):
+                status = await deployment.system.ledger.query(GetStatus(), timeout_s=interval_s)
+                self._progress.version = status.version or 0
+                time_s = time.monotonic() - self._started_at
+                for task_id, _ in status.closed_tasks:
+                    self._task_close_times_s.setdefault(task_id, time_s)
+            await asyncio.sleep(min(interval_s, ends_at - time.monotonic()))

@@ -12,6 +12,8 @@ from rollex.storage.disk import Disk
 
 # The replica and the store share one capacity, so each measures the other's files this often.
 USAGE_REFRESH_INTERVAL_S = 0.1
+# With many files it measures less often, since a real disk costs the node no such time.
+MAX_MEASURING_CPU_SHARE = 0.01
 
 
 class FaultyDisk(Disk):
@@ -78,13 +80,16 @@ class FaultyDisk(Disk):
             self._used_bytes += added_bytes
 
     def _measure_usage(self) -> int:
-        if time.monotonic() >= self._usage_expires_at:
+        started_at = time.monotonic()
+        if started_at >= self._usage_expires_at:
+            started_cpu_s = time.thread_time()
             used_bytes = 0
             for path in self._directory.rglob("*"):
                 with contextlib.suppress(FileNotFoundError):
                     used_bytes += path.stat().st_size if path.is_file() else 0
             self._used_bytes = used_bytes
-            self._usage_expires_at = time.monotonic() + USAGE_REFRESH_INTERVAL_S
+            interval_s = (time.thread_time() - started_cpu_s) / MAX_MEASURING_CPU_SHARE
+            self._usage_expires_at = started_at + max(USAGE_REFRESH_INTERVAL_S, interval_s)
         return self._used_bytes
 
 

@@ -30,8 +30,8 @@ def list_ack_latencies_ms(run: Observations) -> list[float]:
     recovery_limit_s = run.workload.criteria.max_recovery_s or 0.0
     exemptions = _list_service_outages(run)
     for fault in run.history.get_records(Fault):
-        start_s = _get_recovery_start_s(run, fault)
-        exemptions.append(Interval(start_s, start_s + recovery_limit_s))
+        end_s = _get_recovery_start_s(run, fault) + recovery_limit_s
+        exemptions.append(Interval(run.get_interval(fault).start_s, end_s))
     exemptions = merge_intervals(exemptions)
     return [
         1000 * ((sample.acknowledged_at_s or run.workload.duration_s) - sample.revealed_at_s)
@@ -189,5 +189,6 @@ def _list_service_outages(run: Observations) -> list[Interval]:
 def _get_recovery_start_s(run: Observations, fault: Fault) -> float:
     """Return the fault's start or, if it removes the quorum, the end of that outage."""
     start_s = run.get_interval(fault).start_s
+    in_force_at_s = fault.invoked_at + fault.injection_s - run.start_time
     outages = _list_service_outages(run)
-    return next((outage.end_s for outage in outages if outage.contains_time(start_s)), start_s)
+    return next((each.end_s for each in outages if each.contains_time(in_force_at_s)), start_s)

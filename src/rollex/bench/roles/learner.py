@@ -33,6 +33,8 @@ from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
 # A streaming learner that has trained on all that was ready claims this often.
 CLAIMS_PER_STEP = 60
 MIN_CLAIM_INTERVAL_S = 0.02
+# With one claim at a time, the ledger's latency would bound the training rate.
+MAX_CONCURRENT_CLAIMS = 4
 # Short of `min_batch_samples` for this share of a step, the learner takes incomplete groups.
 GROUP_TIMEOUT_SHARE = 0.1
 # Bounds the delay with which the learner notices the start and the end of the run.
@@ -138,7 +140,7 @@ class BenchLearner:
         samples_per_s = options.max_batch_samples / interval_s
         claim_interval_s = max(interval_s / CLAIMS_PER_STEP, MIN_CLAIM_INTERVAL_S)
         seal_size = max(options.group_size, math.ceil(2 * samples_per_s * claim_interval_s))
-        seal_size = min(seal_size, MAX_SAMPLES_PER_COMMAND)
+        seal_size = min(seal_size, MAX_CONCURRENT_CLAIMS * MAX_SAMPLES_PER_COMMAND)
         # The time at which training on the samples that are sealed so far ends.
         busy_until = time.monotonic() + len(self._sample_ids) / samples_per_s
         while not self._conditions.is_finishing:
@@ -182,15 +184,23 @@ class BenchLearner:
     async def _seal_samples(
         self, max_count: int, min_count: int = 0, wait_s: float = 0, allow_partial: bool = False
     ) -> int:
-        """Claim, read and seal one batch, and return its size."""
-        claim = await self._client.claim_samples(
-            max_count, min_count=min_count, wait_s=wait_s, allow_partial=allow_partial
+        """Claim, read and seal up to `max_count` samples, and return their number."""
+        claims = await asyncio.gather(
+            *(
+                self._client.claim_samples(
+                    max_count - offset,
+                    min_count=max(0, min_count - offset),
+                    wait_s=wait_s,
+                    allow_partial=allow_partial,
+                )
+                for offset in range(0, max_count, MAX_SAMPLES_PER_COMMAND)
+            )
         )
-        if not (claim.samples or claim.unreadable_sample_ids):
-            return 0
-        batch = await self._client.seal_batch(claim)
-        self._accumulate_batch(batch)
-        return len(batch.samples)
+        previous_count = len(self._sample_ids)
+        for claim in claims:
+            if claim.samples or claim.unreadable_sample_ids:
+                self._accumulate_batch(await self._client.seal_batch(claim))
+        return len(self._sample_ids) - previous_count
 
     def _accumulate_batch(self, batch: Batch) -> None:
         self._sample_ids += [sample.record.sample_id for sample in batch.samples]
