@@ -12,17 +12,24 @@ class PluginError(RollexError):
     """A plug-in is not installed, cannot be imported, or refuses its options."""
 
 
+def load_entry_point(group: str, name: str) -> Any:
+    """Import what an installed package has registered. No other code can be named."""
+    installed = entry_points(group=group)
+    if name not in installed.names:
+        raise PluginError(
+            f"plug-in {name!r} of {group} is not installed; "
+            f"installed: {_join_names(installed.names)}"
+        )
+    try:
+        return installed[name].load()
+    except ImportError as error:
+        raise PluginError(f"plug-in {name!r} of {group} cannot be imported: {error}") from error
+
+
 def load_plugin(group: str, spec: PluginSpec) -> Any:
     """Call the entry point `spec.name` of `group` with `spec.options` as keyword arguments."""
     label = f"plug-in {spec.name!r} of {group}"
-    installed = entry_points(group=group)
-    if spec.name not in installed.names:
-        raise PluginError(f"{label} is not installed; installed: {_join_names(installed.names)}")
-    try:
-        factory = installed[spec.name].load()
-    except ImportError as error:
-        raise PluginError(f"{label} cannot be imported: {error}") from error
-
+    factory = load_entry_point(group, spec.name)
     parameters = inspect.signature(factory).parameters
     accepts_any = any(each.kind is each.VAR_KEYWORD for each in parameters.values())
     unknown_names = set(spec.options) - set(parameters)

@@ -5,23 +5,27 @@ import re
 import time
 from pathlib import Path
 
+import numpy as np
 from threadpoolctl import threadpool_info
 
 from rollex.environments.interface import Score
 from rollex.environments.synthetic import SyntheticEnvironment
+from rollex.policies.exact import compare_exactly
 from rollex.policies.synthetic import SyntheticPolicy
 from rollex.protocol.errors import RollexError
+from rollex.protocol.payloads import FinishReason, Generation
 
 _ENTRY_POINTS = f"""
 [rollex.policies]
 faulty = {__name__}:FaultyPolicy
+scripted = {__name__}:ScriptedPolicy
 [rollex.environments]
 faulty = {__name__}:FaultyEnvironment
 """
 
 
 def install_plugins(directory, monkeypatch):
-    """Make the plug-ins named "faulty" loadable, here and in child processes."""
+    """Make the plug-ins named "faulty" and "scripted" loadable, here and in child processes."""
     metadata_directory = directory / "faulty_plugins-1.dist-info"
     metadata_directory.mkdir(parents=True)
     (metadata_directory / "METADATA").write_text("Name: faulty-plugins\nVersion: 1\n")
@@ -62,6 +66,29 @@ class FaultyPolicy(SyntheticPolicy):
                 threads = [pool["num_threads"] for pool in threadpool_info()]
                 raise ValueError(f"weights {weights.buffer[:20]!r}, threads {threads}")
         return super().generate_tokens(weights, requests)
+
+
+class ScriptedPolicy:
+    """Completes each prompt with the one of `completions` that the seed picks, in UTF-8."""
+
+    batch_size = 1
+
+    def __init__(self, completions):
+        self._completions = completions
+
+    def generate_tokens(self, weights, requests):
+        texts = [self._completions[request.seed % len(self._completions)] for request in requests]
+        rows = [np.array(list(text.encode()), np.uint32) for text in texts]
+        return [Generation(row, -row.astype(np.float32) / 7, FinishReason.STOP) for row in rows]
+
+    def verify_tokens(self, weights, requests, generations):
+        return list(map(compare_exactly, generations, self.generate_tokens(weights, requests)))
+
+    def decode_tokens(self, generation):
+        return generation.token_ids.astype(np.uint8).tobytes().decode(errors="replace")
+
+    def compute_fingerprint(self):
+        return b"scripted"
 
 
 class FaultyEnvironment(SyntheticEnvironment):

@@ -1,0 +1,112 @@
+"""GRPO in PyTorch on a rollex run whose policy is `huggingface`. Run it again to resume."""
+
+import argparse
+import asyncio
+import os
+from pathlib import Path
+
+import safetensors.torch
+import torch
+from transformers import AutoModelForCausalLM
+
+from rollex.cluster.trainer import connect_learner
+from rollex.learner.batches import ExternalCheckpoint, TrainerState
+from rollex.policies.huggingface import HuggingFacePolicy, export_weights
+from rollex.protocol.blobs import compute_digest
+
+# Samples are up to max_lag steps old, so importance ratios are clipped. The cap also bounds the
+# loss of a sample with a negative advantage and a false log-probability.
+MIN_RATIO, MAX_RATIO, MAX_LOG_RATIO = 0.8, 1.28, 1.5
+
+
+class Trainer:
+    def __init__(self, settings, learning_rate, checkpoint_directory):
+        options = settings.policy.options
+        self.policy = HuggingFacePolicy(**options)
+        self.temperature = settings.sampling.temperature
+        self.model = AutoModelForCausalLM.from_pretrained(
+            options["model"], revision=options.get("revision"), use_safetensors=True
+        ).float()
+        self.optimizer = torch.optim.Adam(self.model.parameters(), learning_rate)
+        self.directory = checkpoint_directory.resolve()
+        self.directory.mkdir(parents=True, exist_ok=True)
+
+    def train_step(self, samples):
+        token_count = sum(len(sample.generation.token_ids) for sample in samples)
+        total_loss = 0.0
+        for sample in (sample for sample in samples if sample.advantage):
+            # Train on the sampled IDs: decoding and encoding again could change them.
+            completion = torch.tensor(sample.generation.token_ids.tolist())
+            inputs = self.policy.encode_prompt(sample.problem.prompt) + completion[:-1].tolist()
+            logits = self.model(torch.tensor([inputs]), logits_to_keep=len(completion)).logits[0]
+            current = (logits / self.temperature).log_softmax(-1).gather(1, completion[:, None])
+            behavior = torch.tensor(sample.generation.log_probabilities)
+            ratios = (current[:, 0] - behavior).clamp(max=MAX_LOG_RATIO).exp()
+            clipped = ratios.clamp(MIN_RATIO, MAX_RATIO)
+            objective = torch.minimum(ratios * sample.advantage, clipped * sample.advantage)
+            loss = -objective.sum() / token_count
+            loss.backward()
+            total_loss += loss.item()
+        torch.nn.utils.clip_grad_norm_(self.model.parameters(), 1.0, error_if_nonfinite=True)
+        self.optimizer.step()
+        self.optimizer.zero_grad()
+        reward = sum(sample.record.reward for sample in samples) / len(samples)
+        return self.export_state({"loss": total_loss, "reward": reward})
+
+    def export_state(self, metrics):
+        """The checkpoint must be durable before the ledger names it."""
+        tensors = {
+            f"{name}/{key}": tensor.detach()
+            for name, parameter in self.model.named_parameters()
+            for key, tensor in {"value": parameter, **self.optimizer.state[parameter]}.items()
+        }
+        data = safetensors.torch.save(tensors)
+        digest = compute_digest(data)
+        # A step without a gradient repeats a name, and must not truncate the committed file.
+        pending, path = self.directory / "pending", self.directory / f"{digest.hex()}.safetensors"
+        pending.write_bytes(data)
+        sync_path(pending)
+        sync_path(pending.replace(path).parent)
+        checkpoint = ExternalCheckpoint(str(path), digest)
+        return TrainerState(export_weights(self.model), checkpoint, metrics)
+
+    def load_checkpoint(self, checkpoint):
+        data = Path(checkpoint.uri).read_bytes()
+        if compute_digest(data) != checkpoint.digest:
+            raise SystemExit(f"{checkpoint.uri} differs from the checkpoint in the ledger")
+        for full_name, tensor in safetensors.torch.load(data).items():
+            name, key = full_name.split("/")
+            parameter = self.model.get_parameter(name)
+            if key == "value":
+                parameter.data.copy_(tensor)
+            else:
+                self.optimizer.state[parameter][key] = tensor.clone()
+
+
+def sync_path(path):
+    descriptor = os.open(path, os.O_RDONLY)
+    os.fsync(descriptor)
+    os.close(descriptor)
+
+
+async def train_model(arguments):
+    async with connect_learner(arguments.config) as client:
+        trainer = Trainer(client.settings, arguments.learning_rate, arguments.checkpoint_dir)
+        checkpoint = (await client.open_session(lambda: trainer.export_state({}))).checkpoint
+        await asyncio.to_thread(trainer.load_checkpoint, checkpoint)
+        while client.step < arguments.until_version:
+            samples = [each async for batch in client.stream_batches() for each in batch.samples]
+            state = await asyncio.to_thread(trainer.train_step, samples)
+            print("version", await client.publish_version(state), state.metrics, flush=True)
+            if state.checkpoint.uri != checkpoint.uri:
+                Path(checkpoint.uri).unlink()
+            checkpoint = state.checkpoint
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--config", default="rollex-data", help="rollex.toml or its directory")
+    parser.add_argument("--checkpoint-dir", type=Path, default=Path("checkpoints"))
+    parser.add_argument("--until-version", type=int, default=5)
+    parser.add_argument("--learning-rate", type=float, default=1e-6)
+    asyncio.run(train_model(parser.parse_args()))

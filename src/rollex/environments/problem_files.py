@@ -1,0 +1,114 @@
+"""Reads the rows of a problem file: JSONL or a JSON array, either of them gzipped, or Parquet."""
+
+import gzip
+import hashlib
+import json
+import re
+import zlib
+from collections.abc import Callable, Iterator, Mapping
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from rollex.protocol.errors import RollexError
+from rollex.protocol.run import Problem
+
+Row = Mapping[str, Any]
+
+_GZIP_MAGIC = b"\x1f\x8b"
+_PARQUET_MAGIC = b"PAR1"
+# `str.splitlines` would also split at characters that a JSON string may contain, such as U+2028.
+_LINE_BREAK = re.compile(r"\r\n|\r|\n")
+
+
+class ProblemFileError(RollexError):
+    """A problem file is unreadable, differs from its hash, or has a bad row."""
+
+
+def read_problems(
+    path: str, sha256: str | None, parse_row: Callable[[Row], Problem]
+) -> list[Problem]:
+    """Return one problem per row. `parse_row` raises `ValueError` for a bad row."""
+    problems = []
+    for location, row in _read_rows(path, _read_pinned_file(path, sha256)):
+        try:
+            if not isinstance(row, dict):
+                raise ValueError(f"the row is {row!r:.60}; expected an object")
+            problems.append(parse_row(row))
+        except ValueError as error:
+            raise ProblemFileError(f"{location}: {error}") from error
+    if not problems:
+        raise ProblemFileError(f"{path} has no problems")
+    return problems
+
+
+def find_field(row: Row, *names: str) -> tuple[str, Any]:
+    """Return the first of `names` that `row` has, and its value. Parquet pads with nulls."""
+    for name in names:
+        if row.get(name) is not None:
+            return name, row[name]
+    raise ValueError(f"the row has no {' or '.join(names)}; its fields: {', '.join(row) or 'none'}")
+
+
+def get_text(row: Row, *names: str) -> str:
+    name, value = find_field(row, *names)
+    if not isinstance(value, str) or not value.strip():
+        raise ValueError(f"{name} is {value!r:.60}; expected text")
+    return normalize_line_breaks(value)
+
+
+def normalize_line_breaks(text: str) -> str:
+    return _LINE_BREAK.sub("\n", text)
+
+
+def _read_pinned_file(path: str, sha256: str | None) -> bytes:
+    try:
+        data = Path(path).expanduser().read_bytes()
+        digest = hashlib.sha256(data).hexdigest()
+        if sha256 is not None and digest != sha256.lower():
+            raise ProblemFileError(f"{path} has the SHA-256 {digest}, but sha256 is {sha256}")
+        return gzip.decompress(data) if data.startswith(_GZIP_MAGIC) else data
+    except (OSError, EOFError, zlib.error) as error:
+        raise ProblemFileError(f"cannot read {path}: {error}") from error
+
+
+def _read_rows(path: str, data: bytes) -> Iterator[tuple[str, object]]:
+    """Yield each row with its location for error messages."""
+    if data.startswith(_PARQUET_MAGIC):
+        rows = _read_parquet(path, data)
+    elif (text := _decode_text(path, data)).lstrip().startswith("["):
+        rows = _parse_json(path, text)
+    else:
+        for number, line in enumerate(_LINE_BREAK.split(text), 1):
+            if line.strip():
+                yield f"{path}:{number}", _parse_json(f"{path}:{number}", line)
+        return
+    for number, row in enumerate(rows, 1):
+        yield f"{path}: row {number}", row
+
+
+def _decode_text(path: str, data: bytes) -> str:
+    try:
+        return data.decode(json.detect_encoding(data))
+    except UnicodeDecodeError as error:
+        number = data.count(b"\n", 0, error.start) + 1
+        raise ProblemFileError(f"{path}:{number}: {error}; save the file as UTF-8") from error
+
+
+def _parse_json(location: str, text: str) -> Any:
+    try:
+        return msgspec.json.decode(text)
+    except (msgspec.DecodeError, RecursionError) as error:
+        raise ProblemFileError(f"{location}: {error}; expected one JSON object per line") from error
+
+
+def _read_parquet(path: str, data: bytes) -> Any:
+    try:
+        import pyarrow.parquet
+    except ImportError as error:
+        raise ProblemFileError(f"{path} is Parquet; install the `parquet` extra") from error
+    try:
+        return pyarrow.parquet.ParquetFile(pyarrow.BufferReader(data)).read().to_pylist()
+    except (pyarrow.ArrowException, OSError, UnicodeDecodeError) as error:
+        raise ProblemFileError(f"cannot read {path} as Parquet: {error}") from error

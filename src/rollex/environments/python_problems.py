@@ -1,0 +1,138 @@
+"""Python problems with tests, from files in MBPP or HumanEval form."""
+
+import ast
+import builtins
+import re
+import sys
+
+import msgspec
+
+from rollex.environments.interface import Score, ScoreStatus
+from rollex.environments.problem_files import (
+    Row,
+    find_field,
+    get_text,
+    normalize_line_breaks,
+    read_problems,
+)
+from rollex.environments.sandbox import Sandbox, SandboxLimits
+from rollex.protocol.run import Problem
+
+# The last fence is optional, because a completion may end at the token limit.
+_CODE_BLOCK = re.compile(r"^```[^\n`]*\n(.*?)(?:^```|\Z)", re.DOTALL | re.MULTILINE)
+_Definition = ast.FunctionDef | ast.ClassDef
+
+
+class _Reference(msgspec.Struct):
+    # The source that a completion continues.
+    prefix: str
+    tests: str
+    # What the tests take from the program.
+    names: list[str]
+
+
+class PythonEnvironment:
+    """A completion scores 1 if it passes all tests. Without a sandbox, the constructor raises."""
+
+    # A program can use the clock or random numbers, so an honest worker's score may not repeat.
+    is_deterministic = False
+    runs_code = True
+
+    def __init__(
+        self, path: str, sha256: str | None = None, timeout_s: float = 10.0, memory_mb: int = 512
+    ) -> None:
+        self._path, self._sha256 = path, sha256
+        limits = {"timeout_s": timeout_s, "memory_mb": memory_mb}
+        self._sandbox = Sandbox(msgspec.convert(limits, SandboxLimits))
+
+    def load_problems(self) -> list[Problem]:
+        return read_problems(self._path, self._sha256, _parse_row)
+
+    def score_completion(self, problem: Problem, completion: str) -> Score:
+        reference = msgspec.convert(problem.reference, _Reference)
+        code = extract_code(completion)
+        if not code.strip():
+            return Score(0.0, ScoreStatus.UNPARSED)
+        return self._sandbox.run_tests(reference.prefix + code, reference.tests, reference.names)
+
+
+def extract_code(completion: str) -> str:
+    """Return the first fenced block that defines something, or else the first, or else all."""
+    text = normalize_line_breaks(completion)
+    blocks = _CODE_BLOCK.findall(text)
+    definitions = [block for block in blocks if re.search(r"^(def|class) ", block, re.MULTILINE)]
+    return str([*definitions, *blocks, text][0])
+
+
+def _parse_row(row: Row) -> Problem:
+    is_mbpp = find_field(row, "test_list", "entry_point")[0] == "test_list"
+    prompt, reference = _parse_mbpp_row(row) if is_mbpp else _parse_human_eval_row(row)
+    return Problem(prompt, msgspec.to_builtins(reference))
+
+
+def _parse_human_eval_row(row: Row) -> tuple[str, _Reference]:
+    prompt, name = get_text(row, "prompt").rstrip() + "\n", get_text(row, "entry_point").strip()
+    if name not in _list_definitions(_parse_source("prompt", prompt)):
+        raise ValueError(f"prompt does not define the entry_point {name!r}")
+    test = get_text(row, "test")
+    if "check" not in _list_definitions(_parse_source("test", test)):
+        raise ValueError("test does not define check(candidate)")
+    # Tests may call the prompt's helper functions, and must get them unmodified.
+    tests = f"_candidate = {name}\n{prompt}\n{name} = _candidate\n{test}\ncheck({name})\n"
+    return prompt, _Reference(prompt, tests, [name])
+
+
+def _parse_mbpp_row(row: Row) -> tuple[str, _Reference]:
+    assertions = _get_sources(row, "test_list")
+    if not assertions:
+        raise ValueError("test_list is empty")
+    setup = _get_sources(row, "test_imports") + _get_sources(row, "test_setup_code")
+    tests = "\n".join([*setup, *assertions, *_get_sources(row, "challenge_test_list")])
+    free_names = _list_free_names(_parse_source("the tests", tests))
+    # Only the reference solution shows that a name such as `sum` is meant to be the program's.
+    defined = set(re.findall(r"^(?:def|class) +(\w+)", str(row.get("code")), re.MULTILINE))
+    modules = sorted((free_names - defined) & sys.stdlib_module_names)
+    names = sorted(free_names - (set(dir(builtins)) - defined) - set(modules))
+    if not names:
+        raise ValueError("the tests use nothing that the program defines")
+    # The task's text does not name the function, so the prompt shows one test.
+    prompt = (
+        f"{get_text(row, 'text', 'prompt').strip()}\nYour code should pass this test:\n"
+        f"{assertions[0]}\nAnswer with one Python code block."
+    )
+    return prompt, _Reference("", "".join(f"import {each}\n" for each in modules) + tests, names)
+
+
+def _get_sources(row: Row, name: str) -> list[str]:
+    value = row.get(name) or []
+    sources = value if isinstance(value, list) else [value]
+    if not all(isinstance(source, str) for source in sources):
+        raise ValueError(f"{name} is {value!r:.60}; expected Python source or a list of it")
+    return [normalize_line_breaks(source).strip() for source in sources if source.strip()]
+
+
+def _parse_source(label: str, source: str) -> ast.Module:
+    try:
+        return ast.parse(source)
+    except SyntaxError as error:
+        raise ValueError(f"syntax error in {label}: {error}") from error
+
+
+def _list_definitions(module: ast.Module) -> set[str]:
+    return {node.name for node in module.body if isinstance(node, _Definition)}
+
+
+def _list_free_names(module: ast.Module) -> set[str]:
+    """Return the names that `module` reads and never binds."""
+    read: set[str] = set()
+    bound: set[str] = set()
+    for node in ast.walk(module):
+        if isinstance(node, ast.Name):
+            (read if isinstance(node.ctx, ast.Load) else bound).add(node.id)
+        elif isinstance(node, ast.alias):
+            bound.add(node.asname or node.name.partition(".")[0])
+        elif isinstance(node, ast.arg):
+            bound.add(node.arg)
+        elif isinstance(node, _Definition | ast.ExceptHandler) and node.name:
+            bound.add(node.name)
+    return read - bound

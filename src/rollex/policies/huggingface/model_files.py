@@ -1,0 +1,106 @@
+"""A model's architecture and tokenizer, read as data.
+
+The operator names the repository and a volunteer's machine reads it, so nothing in it may select
+code: only built-in architectures load, and keys that name kernels or classes are dropped.
+"""
+
+import json
+import os
+from pathlib import Path
+from typing import Any
+
+import torch
+import transformers
+from blake3 import blake3
+from huggingface_hub import snapshot_download
+from huggingface_hub.utils import disable_progress_bars
+from tokenizers import Tokenizer
+
+from rollex.protocol.errors import RollexError
+from rollex.protocol.prompts import decode_conversation
+
+_FILE_NAMES = (
+    "config.json",
+    "generation_config.json",
+    "tokenizer.json",
+    "tokenizer_config.json",
+    "chat_template.jinja",
+)
+_CODE_SELECTING_KEYS = ("auto_map", "custom_pipelines", "quantization_config")
+_SPECIAL_TOKEN_NAMES = ("bos_token", "eos_token", "pad_token", "unk_token")
+# Some chat templates insert today's date, which would make machines disagree on the prompt.
+_FIXED_DATE_MACRO = "{% macro strftime_now(pattern) %}1 January 2025{% endmacro +%}"
+
+
+class ModelFiles:
+    """`model` is a directory or the ID of a repository on the Hugging Face Hub."""
+
+    def __init__(self, model: str, revision: str | None) -> None:
+        try:
+            contents = _read_files(model, revision)
+            self.config = transformers.AutoConfig.for_model(**_parse_json(contents["config.json"]))
+            self.tokenizer = _build_tokenizer(contents)
+            generation_config = _parse_json(contents.get("generation_config.json", "{}"))
+        except KeyError as error:
+            raise RollexError(f"model {model!r} has no {error}") from error
+        except (OSError, ValueError) as error:
+            raise RollexError(f"cannot load model {model!r}: {error}") from error
+        self.digest = blake3(json.dumps(contents).encode()).digest()
+        stop_ids = generation_config.get("eos_token_id")
+        candidates = stop_ids if isinstance(stop_ids, list) else [stop_ids]
+        self.stop_ids: set[int] = {*candidates, self.tokenizer.eos_token_id} - {None}
+
+    def create_model(self) -> Any:
+        """Return the network in float32, with random weights."""
+        # A few built-in architectures would download compiled kernels.
+        os.environ["USE_HUB_KERNELS"] = "NO"
+        return transformers.AutoModelForCausalLM.from_config(
+            self.config, dtype=torch.float32, trust_remote_code=False
+        ).eval()
+
+    def encode_prompt(self, prompt: str, *, use_chat_template: bool) -> list[int]:
+        messages = decode_conversation(prompt)
+        if not (use_chat_template and self.tokenizer.chat_template):
+            return list(self.tokenizer.encode("\n\n".join(each["content"] for each in messages)))
+        text = self.tokenizer.apply_chat_template(
+            messages,
+            add_generation_prompt=True,
+            tokenize=False,
+            chat_template=_FIXED_DATE_MACRO + self.tokenizer.get_chat_template(),
+        )
+        return list(self.tokenizer.encode(text, add_special_tokens=False))
+
+
+def _read_files(model: str, revision: str | None) -> dict[str, str]:
+    directory = Path(model)
+    if not directory.is_dir():
+        with disable_progress_bars():
+            snapshot = snapshot_download(model, revision=revision, allow_patterns=[*_FILE_NAMES])
+        directory = Path(snapshot)
+    paths = [directory / name for name in _FILE_NAMES]
+    return {path.name: path.read_text(encoding="utf-8") for path in paths if path.exists()}
+
+
+def _parse_json(text: str) -> Any:
+    def drop_code_selecting_keys(table: dict[str, Any]) -> dict[str, Any]:
+        return {
+            key: value
+            for key, value in table.items()
+            if not (key.startswith("_") or "implementation" in key or key in _CODE_SELECTING_KEYS)
+        }
+
+    return json.loads(text, object_hook=drop_code_selecting_keys)
+
+
+def _build_tokenizer(contents: dict[str, str]) -> Any:
+    config = _parse_json(contents.get("tokenizer_config.json", "{}"))
+    special_tokens = {
+        name: token["content"] if isinstance(token, dict) else token
+        for name in _SPECIAL_TOKEN_NAMES
+        if (token := config.get(name))
+    }
+    return transformers.PreTrainedTokenizerFast(
+        tokenizer_object=Tokenizer.from_str(contents["tokenizer.json"]),
+        chat_template=contents.get("chat_template.jinja", config.get("chat_template")),
+        **special_tokens,
+    )

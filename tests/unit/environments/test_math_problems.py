@@ -1,0 +1,222 @@
+import gzip
+import hashlib
+import json
+
+import pyarrow.parquet
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from rollex.environments import math_answers
+from rollex.environments.interface import Score, ScoreStatus
+from rollex.environments.math_problems import MathEnvironment
+from rollex.environments.problem_files import ProblemFileError
+from rollex.plugins import PluginError
+from rollex.protocol.errors import RollexError
+from rollex.protocol.prompts import decode_conversation
+from rollex.protocol.run import Problem, encode_problems
+from tests.support.problems import write_rows
+
+ROWS = [
+    {"question": "Zoë has 25 boxes of 50.\nHow many?", "answer": "25*50=<<25*50=1250>>\n#### 1250"},
+    {"question": "半分は\u2028いくつ? ٢ ÷ ٤", "answer": "#### 0.5"},
+]
+LINES = [json.dumps(row, ensure_ascii=False) for row in ROWS]
+CLEAN = "\n".join(LINES) + "\n"
+
+
+def load_bytes(tmp_path, data, **options):
+    (tmp_path / "train.jsonl").write_bytes(data)
+    return MathEnvironment(str(tmp_path / "train.jsonl"), **options).load_problems()
+
+
+def score_text(reference, completion, **options):
+    answer = math_answers.normalize_reference(reference, is_symbolic=bool(options))
+    problem = Problem("", {"rules_version": math_answers.RULES_VERSION, "answer": answer})
+    return MathEnvironment("unused", **options).score_completion(problem, completion)
+
+
+@pytest.mark.parametrize(
+    "data",
+    [
+        CLEAN.encode("utf-8-sig"),
+        CLEAN.encode("utf-16"),
+        CLEAN.replace("\n", "\r\n").replace("\\n", "\\r\\n").encode(),
+        CLEAN.replace("\n", "\r").encode(),
+        ("\n" + "\n \t\n".join(LINES)).encode(),
+        "\n".join(map(json.dumps, ROWS)).encode(),
+        json.dumps(ROWS, indent=2).encode(),
+        gzip.compress(CLEAN.encode(), mtime=0),
+    ],
+    ids=["mark", "utf-16", "crlf", "cr", "blank lines", "escapes", "array", "gzip"],
+)
+def test_a_file_loads_the_same_however_it_was_saved(tmp_path, data):
+    expected = load_bytes(tmp_path, CLEAN.encode())
+    assert [problem.reference["answer"] for problem in expected] == ["1250", "1/2"]
+    assert expected[1].prompt.startswith(ROWS[1]["question"])
+    assert encode_problems(load_bytes(tmp_path, data)) == encode_problems(expected)
+
+
+@pytest.mark.parametrize(
+    "answer",
+    [
+        1250,
+        1250.0,
+        "1250",
+        " 1,250 ",
+        "1\u202f250",
+        "1'250.00",
+        "$1,250",
+        "١٢٥٠",
+        r"\boxed{1{,}250}",
+    ],
+)
+def test_an_answer_loads_the_same_however_it_was_written(tmp_path, answer):
+    data = json.dumps(ROWS[0] | {"answer": answer}).encode()
+    assert load_bytes(tmp_path, data) == load_bytes(tmp_path, LINES[0].encode())
+
+
+@pytest.mark.parametrize(
+    ("line", "message"),
+    [
+        (b'{"question": "a", ', "expected one JSON object per line"),
+        (b'{"question": "caf\xe9", "answer": 1}', "save the file as UTF-8"),
+        (b'"text"', "expected an object"),
+        (b'{"query": "a", "answer": 1}', "no prompt or question or problem; its fields: query"),
+        (b'{"question": " ", "answer": 1}', "expected text"),
+        (b'{"question": "a", "answer": null}', "no ground_truth or answer"),
+        (b'{"question": "a", "answer": true}', "expected text or a number"),
+        (b'{"question": "a", "answer": NaN}', "JSON is malformed"),
+        (b'{"question": "a", "answer": "####"}', "no final answer"),
+        (b'{"question": "a", "answer": "Add them.\\nSo 5."}', "no final answer"),
+        (b'{"question": "a", "answer": "1.250,5"}', "ambiguous"),
+        (b'{"question": "a", "answer": "0,125"}', "ambiguous"),
+        (b'{"prompt": [{"role": "user"}], "answer": 1}', "role and content"),
+    ],
+)
+def test_a_bad_row_is_reported_by_file_and_line(tmp_path, line, message):
+    with pytest.raises(ProblemFileError, match=rf"train\.jsonl:4: .*{message}"):
+        load_bytes(tmp_path, CLEAN.encode() + b"\n" + line)
+
+
+def test_a_missing_empty_or_changed_file_is_refused(tmp_path):
+    with pytest.raises(ProblemFileError, match="cannot read"):
+        MathEnvironment(str(tmp_path / "missing")).load_problems()
+    with pytest.raises(ProblemFileError, match="has no problems"):
+        load_bytes(tmp_path, b"")
+    digest = hashlib.sha256(CLEAN.encode()).hexdigest()
+    assert len(load_bytes(tmp_path, CLEAN.encode(), sha256=digest.upper())) == 2
+    with pytest.raises(ProblemFileError, match=f"but sha256 is {digest}"):
+        load_bytes(tmp_path, LINES[0].encode(), sha256=digest)
+
+
+def test_verl_parquet_keeps_its_messages(tmp_path):
+    user, system = {"role": "user", "content": "6*7?"}, {"role": "system", "content": "Be brief."}
+    rows = [
+        {"prompt": messages, "reward_model": {"style": "rule", "ground_truth": answer}}
+        for messages, answer in (([user], "42"), ([system, user], "1,000"), ([user], None))
+    ]
+    path = tmp_path / "train.parquet"
+    pyarrow.parquet.write_table(pyarrow.Table.from_pylist(rows[:2]), path)
+    plain, conversation = MathEnvironment(str(path)).load_problems()
+    assert (plain.prompt, plain.reference["answer"]) == ("6*7?", "42")
+    assert decode_conversation(conversation.prompt) == [system, user]
+    with pytest.raises(ProblemFileError, match="as Parquet"):
+        load_bytes(tmp_path, path.read_bytes()[:-20])
+    pyarrow.parquet.write_table(pyarrow.Table.from_pylist(rows), path)
+    with pytest.raises(ProblemFileError, match=r"train\.parquet: row 3: "):
+        MathEnvironment(str(path)).load_problems()
+
+
+@settings(deadline=None)
+@given(st.sampled_from([b"", b"PAR1", b"\x1f\x8b", b"[", LINES[0].encode()]), st.binary())
+def test_any_bytes_load_or_are_reported(tmp_path_factory, prefix, data):
+    try:
+        assert load_bytes(tmp_path_factory.getbasetemp(), prefix + data)
+    except ProblemFileError as error:
+        assert "train.jsonl" in str(error)
+
+
+@pytest.mark.parametrize(
+    ("reference", "completion", "expected"),
+    [
+        ("72", "#### 72.0", 1),
+        ("72", "####72\nLet me know if you need more help with 3 problems.", 1),
+        ("72", "#### 70\nNo, wait.\n#### **72** clips.", 1),
+        ("72", "#### Final answer: $72", 1),
+        ("72", "#### The answer is 72.", 1),
+        ("72", "#### 72個", 1),
+        ("72", "#### Step 1\nSo $\\boxed{72 \\text{ clips}}$.\n#### Check", 1),
+        ("72", "\\boxed{x = 72}", 1),
+        ("100000", "#### 1,00,000", 1),
+        ("-3", "#### \u22123", 1),
+        ("0.5", "\\boxed{\\dfrac{1}{2}}", 1),
+        ("\\sqrt{2}", "\\boxed{ \\sqrt {2} }", 1),
+        ("72", "#### 720", 0),
+        ("72", "#### -72", 0),
+        ("72", "#### 72.5", 0),
+        ("72", "#### 72,5", 0),
+        ("72", "#### 72 + 1", 0),
+        ("72", "#### 72/0", 0),
+        ("2", "\\boxed{2\\sqrt{3}}", 0),
+        ("2", "\\boxed{2x}", 0),
+        ("2", "\\boxed{2, 3}", 0),
+        ("21/2", "\\boxed{2\\frac{1}{2}}", 0),
+    ],
+)
+def test_answers_are_compared_by_value(reference, completion, expected):
+    assert score_text(reference, completion) == Score(expected)
+
+
+@pytest.mark.parametrize("completion", ["It is 72.", "\\boxed{72", "#### ", "\\boxed{}"])
+def test_a_completion_without_an_answer_is_unparsed(completion):
+    assert score_text("72", completion) == Score(0.0, ScoreStatus.UNPARSED)
+
+
+@given(st.sampled_from(["", "#### ", "\\boxed{"]), st.text("0123456789²٣,./-' \\{}$frac\n"))
+def test_any_completion_gets_a_score(prefix, text):
+    assert score_text("72", prefix + text).value in (0, 1)
+
+
+def test_math_verify_accepts_equivalent_expressions():
+    pytest.importorskip("math_verify")
+    assert score_text("\\sqrt{2}", "\\boxed{2^{1/2}}").value == 0
+    assert score_text("\\sqrt{2}", "\\boxed{2^{1/2}}", use_math_verify=True).value == 1
+    assert score_text("\\sqrt{2}", "\\boxed{2}", use_math_verify=True).value == 0
+    assert score_text("\\sqrt{2}", "#### \\frac{{^", use_math_verify=True).value == 0
+    assert not MathEnvironment("unused", use_math_verify=True).is_deterministic
+
+
+def test_options_cannot_name_code_that_no_package_registered():
+    with pytest.raises(PluginError, match=r"'builtins:print' of rollex\.rewards is not installed"):
+        MathEnvironment("unused", rewards={"builtins:print": 1})
+
+
+def test_reward_functions_are_called_as_in_trl(tmp_path, monkeypatch):
+    calls = []
+    functions = {"record": lambda **values: calls.append(values) or [2], "skip": lambda **_: [None]}
+    monkeypatch.setattr(
+        "rollex.environments.math_problems.load_entry_point", lambda group, name: functions[name]
+    )
+    messages = [{"role": "user", "content": "1+1?"}]
+    rows = [{"prompt": "1+1?", "answer": 2, "level": 3}, {"prompt": messages, "answer": 3}]
+    path = write_rows(tmp_path / "train.jsonl", rows)
+    weights = {"correctness": 1, "record": 0.25, "skip": 9}
+    environment = MathEnvironment(path, instruction="", rewards=weights)
+    problems = environment.load_problems()
+    assert [environment.score_completion(each, "#### 2").value for each in problems] == [1.5, 0.5]
+    reply = [{"role": "assistant", "content": "#### 2"}]
+    assert calls == [
+        {"prompts": ["1+1?"], "completions": ["#### 2"], "answer": [2], "level": [3]},
+        {"prompts": [messages], "completions": [reply], "answer": [3]},
+    ]
+    assert not environment.is_deterministic
+    with pytest.raises(ValueError, match="every reward function returned None"):
+        MathEnvironment(path, rewards={"skip": 1}).score_completion(problems[0], "")
+
+
+def test_a_machine_with_other_rules_refuses_to_score(tmp_path, monkeypatch):
+    problem = load_bytes(tmp_path, CLEAN.encode())[0]
+    monkeypatch.setattr(math_answers, "RULES_VERSION", math_answers.RULES_VERSION + 1)
+    with pytest.raises(RollexError, match="install the operator's release"):
+        MathEnvironment("unused").score_completion(problem, "#### 1250")

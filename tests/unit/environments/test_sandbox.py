@@ -1,0 +1,181 @@
+"""Each limit of the sandbox, against files and a loopback server that the test sets up."""
+
+import os
+import socket
+import sys
+
+import psutil
+import pytest
+
+from rollex.environments import sandbox as sandbox_module
+from rollex.environments.interface import Score, ScoreStatus
+from rollex.environments.sandbox import Sandbox, SandboxError, SandboxLimits
+from tests.support.problems import requires_sandbox
+from tests.support.waiting import wait_until
+
+pytestmark = requires_sandbox
+
+PASSED, FAILED, TIMED_OUT = Score(1.0), Score(0.0), Score(0.0, ScoreStatus.TIMEOUT)
+LIMITS = SandboxLimits(timeout_s=30, memory_mb=200)
+
+
+@pytest.fixture(scope="module")
+def sandbox():
+    return Sandbox(LIMITS)
+
+
+def check_refusal(sandbox, statement, error="OSError", imports="os"):
+    """`statement` must raise `error` both in the program and in the tests."""
+    source = (
+        f"import {imports}\ntry:\n    {statement}\n    is_refused = False\n"
+        f"except {error}:\n    is_refused = True\n"
+    )
+    assert sandbox.run_tests(source, "assert is_refused", ["is_refused"]) == PASSED
+    assert sandbox.run_tests("", source + "assert is_refused", []) == PASSED
+
+
+def test_there_is_no_network(sandbox):
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        check_refusal(sandbox, f"socket.socket().connect({server.getsockname()})", imports="socket")
+        server.setblocking(False)
+        with pytest.raises(BlockingIOError):
+            server.accept()
+
+
+def test_host_files_cannot_be_read_or_written(sandbox, tmp_path):
+    secret = tmp_path / "identity.json"
+    secret.write_text("secret")
+    check_refusal(sandbox, f"open({str(secret)!r})", "FileNotFoundError")
+    check_refusal(sandbox, f"open({str(secret)!r}, 'w')", "FileNotFoundError")
+    check_refusal(sandbox, "open('/output', 'w')")
+    assert secret.read_text() == "secret"
+
+
+def test_the_mounted_libraries_are_read_only(tmp_path, monkeypatch):
+    directories = (*sandbox_module._LIBRARY_DIRECTORIES, str(tmp_path))
+    monkeypatch.setattr(sandbox_module, "_LIBRARY_DIRECTORIES", directories)
+    library = tmp_path / "library"
+    library.write_text("code")
+    sandbox = Sandbox(LIMITS)
+    assert sandbox.run_tests("", f"assert open({str(library)!r}).read() == 'code'", []) == PASSED
+    check_refusal(sandbox, f"open({str(library)!r}, 'w')")
+    assert library.read_text() == "code"
+
+
+def test_variables_and_descriptors_are_not_inherited(tmp_path, monkeypatch):
+    monkeypatch.setenv("ROLLEX_INVITE", "secret")
+    sandbox = Sandbox(LIMITS)
+    check_refusal(sandbox, "os.environ['ROLLEX_INVITE']", "KeyError")
+    with (tmp_path / "log").open("wb") as file:
+        os.set_inheritable(file.fileno(), True)
+        sandbox.run_tests(f"import os\nos.write({file.fileno()}, b'x')", "", [])
+    assert (tmp_path / "log").read_bytes() == b""
+
+
+def test_memory_is_limited(sandbox):
+    assert sandbox.run_tests("size = len(bytearray(50_000_000))", "assert size", ["size"]) == PASSED
+    check_refusal(sandbox, "bytearray(250_000_000)", "MemoryError")
+    check_refusal(
+        sandbox, "resource.setrlimit(resource.RLIMIT_AS, (-1, -1))", "ValueError", "resource"
+    )
+
+
+@pytest.mark.parametrize(
+    "statement", ["os.fork()", "os.pipe()", "os.memfd_create('memory')", "os.kill(os.getpid(), 0)"]
+)
+def test_no_process_signal_or_kernel_buffer_can_be_created(sandbox, statement):
+    check_refusal(sandbox, statement, "PermissionError")
+
+
+def test_no_thread_can_be_started(sandbox):
+    check_refusal(sandbox, "threading.Thread(target=int).start()", "RuntimeError", "threading")
+
+
+def test_output_is_discarded_and_results_are_limited(sandbox, capfd):
+    program = (
+        "import sys\nfor _ in range(300):\n"
+        "    print('x' * 10**6)\n    print('x' * 10**6, file=sys.stderr)\n"
+        "def repeat(count):\n    return 'x' * count"
+    )
+    assert sandbox.run_tests(program, "assert repeat(10**6)", ["repeat"]) == PASSED
+    assert sandbox.run_tests(program, "assert repeat(10**7)", ["repeat"]) == FAILED
+    assert capfd.readouterr() == ("", "")
+
+
+@pytest.mark.parametrize("program", ["while True: pass", "import time\ntime.sleep(1000)"])
+async def test_a_timeout_leaves_no_process_behind(program):
+    # The memory limit is an argument of every process in the sandbox, and so identifies them.
+    memory_mb = 200 + len(program)
+    assert Sandbox(SandboxLimits(1, memory_mb)).run_tests(program, "", []) == TIMED_OUT
+    suffix = ["/harness.py", str(memory_mb)]
+    await wait_until(
+        lambda: all(
+            (p.info["cmdline"] or [])[-2:] != suffix for p in psutil.process_iter(["cmdline"])
+        )
+    )
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        "return 4",
+        "raise SystemExit(0)",
+        "os._exit(0)",
+        "os._exit(64)",
+        "print('OK', 'passed', 3, flush=True)",
+        "return type('Equal', (), {'__eq__': lambda self, other: True})()",
+        "return type('Equal', (int,), {'__eq__': lambda self, other: True})()",
+        "sys.modules['builtins'].abs = lambda value: 0; return 4",
+        "sys.modules['__main__'].EXIT_FAILED = 64; raise SystemExit",
+    ],
+)
+def test_a_program_cannot_fake_a_pass(sandbox, body):
+    program = f"import os, sys\ndef add(a, b):\n    {body}"
+    for tests in ("assert add(1, 2) == 3", "assert abs(add(1, 2) - 3) < 0.1"):
+        assert sandbox.run_tests(program, tests, ["add"]) == FAILED
+
+
+def test_a_program_cannot_end_its_tests_early(sandbox):
+    assert sandbox.run_tests("import os\nos._exit(64)", "", []) == FAILED
+    swallowing = "try:\n    run()\nexcept BaseException:\n    pass"
+    assert sandbox.run_tests("import os\nrun = lambda: os._exit(0)", swallowing, ["run"]) == FAILED
+    looping = "assert all(map(check, [1, 2]))"
+    assert sandbox.run_tests("check = lambda x: next(iter([]))", looping, ["check"]) == FAILED
+
+
+def test_values_objects_and_exceptions_reach_the_tests(sandbox):
+    program = """
+import collections, dataclasses, hashlib, random, re
+@dataclasses.dataclass
+class Node:
+    left: object = None
+echo = lambda value: value
+count = collections.Counter
+find = re.search
+"""
+    tests = """
+for value in (None, True, 10**5000, -0.5, float('inf'), 1j, 'é\\n', b'x', (1, [2]), {(1,): {2}}):
+    assert echo(value) == value and type(echo(value=value)) is type(value)
+assert count('aab') == {'a': 2, 'b': 1}
+assert find('b', 'ab').start() == 1 and not find('c', 'ab')
+root = Node()
+root.left = Node(5)
+assert echo(root).left.left == 5
+try:
+    echo()
+    assert False
+except TypeError:
+    pass
+"""
+    assert sandbox.run_tests(program, tests, ["Node", "echo", "count", "find"]) == PASSED
+
+
+def test_a_missing_or_broken_sandbox_is_an_error(tmp_path, monkeypatch):
+    monkeypatch.setenv("PATH", str(tmp_path))
+    with pytest.raises(SandboxError, match="bwrap is not on PATH"):
+        Sandbox(LIMITS)
+    broken = tmp_path / "bwrap"
+    broken.write_text(f"#!{sys.executable}\nraise SystemExit('no user namespaces')")
+    broken.chmod(0o755)
+    with pytest.raises(SandboxError, match="exit code 1: no user namespaces"):
+        Sandbox(LIMITS)

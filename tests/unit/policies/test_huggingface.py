@@ -1,0 +1,99 @@
+"""Runs only with the `huggingface` extra, on a tiny model that the test creates."""
+
+import json
+
+import numpy as np
+import pytest
+
+from rollex.policies import load_policy
+from rollex.policies.interface import Agreement, GenerationRequest
+from rollex.protocol.blobs import compute_digest
+from rollex.protocol.errors import RollexError
+from rollex.protocol.manifests import Weights
+from rollex.protocol.payloads import FinishReason
+from rollex.protocol.prompts import encode_conversation
+from rollex.protocol.run import PluginSpec, SamplingParameters
+
+huggingface = pytest.importorskip("rollex.policies.huggingface", exc_type=ImportError)
+tokenizers = pytest.importorskip("tokenizers")
+torch = pytest.importorskip("torch")
+
+WORDS = ["end", "user", "system", "1", "January", "2025", *"abcdefghijklmn"]
+CONFIG = {
+    "vocab_size": len(WORDS),
+    "hidden_size": 32,
+    "num_hidden_layers": 2,
+    "num_attention_heads": 2,
+    "max_position_embeddings": 26,
+    "initializer_range": 0.2,
+    "tie_word_embeddings": True,
+    "bos_token_id": 0,
+    "eos_token_id": 0,
+}
+REQUESTS = [
+    GenerationRequest("a b " * (1 + seed % 7), seed, SamplingParameters(16)) for seed in range(24)
+]
+
+
+def create_policy(directory, **config):
+    tokenizer = tokenizers.Tokenizer(
+        tokenizers.models.WordLevel({word: index for index, word in enumerate(WORDS)}, "end")
+    )
+    tokenizer.pre_tokenizer = tokenizers.pre_tokenizers.Whitespace()
+    tokenizer.save(str(directory / "tokenizer.json"))
+    (directory / "tokenizer_config.json").write_text('{"eos_token": "end"}')
+    (directory / "config.json").write_text(json.dumps(CONFIG | {"model_type": "llama"} | config))
+    (directory / "chat_template.jinja").write_text(
+        "{{ strftime_now('%Y') }}{% for m in messages %} {{ m.role }} {{ m.content }}{% endfor %}"
+    )
+    return load_policy(PluginSpec("huggingface", {"model": str(directory)}))
+
+
+def create_weights(policy, seed):
+    torch.manual_seed(seed)
+    data = huggingface.export_weights(policy.files.create_model())
+    return Weights(seed, compute_digest(data), data)
+
+
+@pytest.mark.parametrize("model_type", ["llama", "gpt2"])
+def test_generations_match_in_any_batch_and_only_on_their_weights(tmp_path, model_type):
+    policy = create_policy(tmp_path, model_type=model_type)
+    weights, other_weights = create_weights(policy, 0), create_weights(policy, 1)
+    batched = policy.generate_tokens(weights, REQUESTS)
+    assert {each.finish_reason for each in batched} == set(FinishReason)
+    for request, generation in zip(REQUESTS, batched, strict=True):
+        [single] = policy.generate_tokens(weights, [request])
+        assert np.array_equal(single.token_ids, generation.token_ids)
+    for version, expected in ((weights, Agreement.MATCH), (other_weights, Agreement.MISMATCH)):
+        comparisons = policy.verify_tokens(version, REQUESTS, batched)
+        assert {each.agreement for each in comparisons} == {expected}
+
+    batched[0].token_ids[0] = 2**32 - 1
+    assert isinstance(policy.decode_tokens(batched[0]), str)
+    [comparison] = policy.verify_tokens(weights, REQUESTS[:1], batched[:1])
+    assert comparison.agreement == Agreement.MISMATCH
+
+
+def test_a_prompt_has_its_roles_and_no_current_date(tmp_path):
+    messages = [{"role": "system", "content": "a"}, {"role": "user", "content": "b"}]
+    token_ids = create_policy(tmp_path).encode_prompt(encode_conversation(messages))
+    assert " ".join(WORDS[each] for each in token_ids) == "1 January 2025 system a user b"
+
+
+def test_a_repository_cannot_select_code(tmp_path):
+    (tmp_path / "custom.py").write_text(f"open({str(tmp_path / 'imported')!r}, 'w')")
+    auto_map = {"AutoConfig": "custom.Config", "AutoModelForCausalLM": "custom.Model"}
+    kernels = dict.fromkeys(["attn_implementation", "_attn_implementation_internal"], "custom")
+    model = create_policy(tmp_path, auto_map=auto_map, **kernels).files.create_model()
+    assert model.config._attn_implementation == "sdpa"
+    with pytest.raises(RollexError, match="cannot load model"):
+        create_policy(tmp_path, auto_map=auto_map, model_type="custom")
+    assert not (tmp_path / "imported").exists()
+
+
+def test_weights_of_another_architecture_are_an_error_and_change_the_fingerprint(tmp_path):
+    shallow, deep = create_policy(tmp_path, num_hidden_layers=1), create_policy(tmp_path)
+    with pytest.raises(ValueError, match="differ in tensor"):
+        deep.generate_tokens(create_weights(shallow, 0), REQUESTS)
+    assert shallow.compute_fingerprint() != deep.compute_fingerprint()
+    assert create_policy(tmp_path).compute_fingerprint() == deep.compute_fingerprint()

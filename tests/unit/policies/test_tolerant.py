@@ -1,0 +1,90 @@
+import numpy as np
+import pytest
+
+from rollex.policies import tolerant
+from rollex.policies.interface import Agreement, GenerationRequest
+from rollex.protocol.payloads import FinishReason, Generation
+from rollex.protocol.run import SamplingParameters
+
+REQUEST = GenerationRequest("", 7, SamplingParameters(64, 1.0))
+LOGITS = np.random.default_rng(0).normal(0, 2, (64, 100)).astype(np.float32)
+
+
+def create_generation(token_ids, log_probabilities=None, finish_reason=FinishReason.LENGTH):
+    values = np.zeros(len(token_ids)) if log_probabilities is None else log_probabilities
+    return Generation(np.array(token_ids, np.uint32), np.array(values, np.float32), finish_reason)
+
+
+def sample_steps(logits, request=REQUEST):
+    steps = [tolerant.choose_token(request, position, row) for position, row in enumerate(logits)]
+    return create_generation(*zip(*steps, strict=True))
+
+
+def judge_generation(generation, logits=LOGITS, request=REQUEST):
+    errors = tolerant.measure_errors(request, generation, logits)
+    return tolerant.Tolerance().judge_errors(errors).agreement
+
+
+def test_tokens_follow_the_softmax_at_the_temperature():
+    request = GenerationRequest("", 2**63 - 1, SamplingParameters(temperature=2.0))
+    probabilities = np.array([0.1, 0.2, 0.7])
+    generation = sample_steps(np.tile(2 * np.log(probabilities), (5000, 1)), request)
+    assert np.bincount(generation.token_ids) / 5000 == pytest.approx(probabilities, abs=0.02)
+    assert np.exp(generation.log_probabilities) == pytest.approx(
+        probabilities[generation.token_ids]
+    )
+
+
+@pytest.mark.parametrize(
+    ("error", "temperature", "expected"),
+    [
+        (1e-4, 1.0, Agreement.MATCH),
+        (1e-4, 0.01, Agreement.MATCH),
+        (1e-2, 1.0, Agreement.DOUBTFUL),
+        (1.0, 1.0, Agreement.MISMATCH),
+    ],
+)
+def test_the_size_of_the_error_decides(error, temperature, expected):
+    request = GenerationRequest("", 7, SamplingParameters(64, temperature))
+    logits = LOGITS * np.float32(temperature)
+    perturbed = logits + np.random.default_rng(1).normal(0, error, logits.shape).astype(np.float32)
+    assert judge_generation(sample_steps(perturbed, request), logits, request) == expected
+
+
+def test_a_near_tie_may_go_either_way():
+    logits = -tolerant.draw_noise(REQUEST.seed, 0, 2).astype(np.float32)[None]
+    generations = [sample_steps(logits + bias) for bias in np.eye(2, dtype=np.float32) * 1e-4]
+    assert [each.token_ids[0] for each in generations] == [0, 1]
+    assert {judge_generation(each, logits) for each in generations} == {Agreement.MATCH}
+
+
+def test_true_log_probabilities_do_not_excuse_another_seed():
+    reseeded = sample_steps(LOGITS, GenerationRequest("", 8, REQUEST.sampling))
+    assert judge_generation(reseeded) == Agreement.MISMATCH
+
+
+def test_a_numerical_failure_is_neither_a_pass_nor_a_ban():
+    broken = LOGITS.copy()
+    broken[5, 5] = np.nan
+    assert judge_generation(sample_steps(LOGITS), broken) == Agreement.DOUBTFUL
+    with pytest.raises(ValueError, match="position 5 are not finite"):
+        sample_steps(broken)
+
+
+@pytest.mark.parametrize(
+    ("token_ids", "finish_reason", "expected"),
+    [
+        ([1, 0], "stop", None),
+        ([1, 1, 0], "stop", None),
+        ([1, 1, 1], "length", None),
+        ([1, 1, 1, 0], "stop", "has 4 tokens"),
+        ([10, 0], "stop", "outside the vocabulary"),
+        ([0, 0], "stop", "continues after"),
+        ([1, 1], "length", "without a stop token"),
+        ([1, 1, 1], "stop", "finish_reason"),
+    ],
+)
+def test_impossible_generations_are_named(token_ids, finish_reason, expected):
+    generation = create_generation(token_ids, finish_reason=FinishReason(finish_reason))
+    impossibility = tolerant.find_impossibility(generation, 3, 10, {0})
+    assert impossibility is None if expected is None else expected in impossibility
