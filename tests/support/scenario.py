@@ -75,7 +75,9 @@ def build_workload(faults: Sequence[Fault] = (), **overrides: Any) -> Workload:
     return msgspec.convert(tables, Workload)
 
 
-async def poll_until(get_value: Callable[[], Awaitable[Any]], timeout_s: float = WAIT_TIMEOUT_S) -> Any:
+async def poll_until(
+    get_value: Callable[[], Awaitable[Any]], timeout_s: float = WAIT_TIMEOUT_S
+) -> Any:
     """Return the first true value."""
     async with asyncio.timeout(timeout_s):
         while not (value := await get_value()):

@@ -9,8 +9,9 @@ import pytest
 from rollex.cluster.local import LocalCluster
 from rollex.ledger.samples import iterate_samples
 from rollex.protocol.samples import SampleState
-from tests.support.cluster import get_status
+from tests.support.cluster import wait_for_status
 from tests.support.scenario import poll_until
+from tests.support.waiting import wait_until
 
 BATCH_SIZE = 64
 LAST_VERSION = 12
@@ -25,7 +26,7 @@ OVERRIDES = {
 async def pause_learner_in_step(cluster: LocalCluster) -> bool:
     """Return whether the learner is paused in a sealed step that is ahead of its checkpoint."""
     cluster.signal_process("learner", signal.SIGSTOP)
-    status = await get_status(cluster)
+    status = await wait_for_status(cluster, lambda _: True)
     is_ahead = (status.version or 0) > (status.checkpoint_version or 0)
     if is_ahead and status.sample_counts["consumed"] > BATCH_SIZE * status.version:
         return True
@@ -46,11 +47,7 @@ async def test_leader_and_learner_are_killed_mid_step(tmp_path: Path) -> None:
         for name in (f"ledger-{leader_index}", "learner"):
             await cluster.stop_process(name, signal.SIGKILL)
         cluster.start_process("learner")
-
-        async def has_learner_exited() -> bool:
-            return (await get_status(cluster)).version == LAST_VERSION and learner.is_finished
-
-        await poll_until(has_learner_exited, timeout_s=200)
+        await wait_until(lambda: learner.is_finished, timeout_s=200)
         consumed = [
             sample
             async for samples in iterate_samples(cluster.ledger, cluster.blobs)
