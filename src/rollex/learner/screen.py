@@ -45,7 +45,7 @@ class Deviation(NamedTuple):
 # Per version of lag. They apply until enough re-executed samples have been measured.
 INITIAL_THRESHOLDS = Deviation(margin=0.5, corrected_margin=0.1, log_odds_gap=0.3)
 # Each statistic's share of the honest samples that are flagged.
-_FLAG_SHARES = Deviation(margin=0.2, corrected_margin=0.6, log_odds_gap=0.2)
+_FLAG_SHARES = Deviation(margin=0.35, corrected_margin=0.5, log_odds_gap=0.15)
 # An exact policy has no deviation at lag 0, and a threshold of 0 would flag every other lag.
 _MIN_THRESHOLDS = Deviation(margin=0.1, corrected_margin=0.01, log_odds_gap=0.05)
 
@@ -117,8 +117,9 @@ class SeededScreen:
         if len(self._honest_rows) < _MIN_CALIBRATION_COUNT:
             return np.array(INITIAL_THRESHOLDS)
         columns = np.array(self._honest_rows).T
+        # With this method a new sample exceeds the quantile at the stated rate, on average.
         quantiles = [
-            np.quantile(column, 1 - self._honest_flag_rate * share)
+            np.quantile(column, 1 - self._honest_flag_rate * share, method="weibull")
             for column, share in zip(columns, _FLAG_SHARES, strict=True)
         ]
         return np.maximum(quantiles, _MIN_THRESHOLDS)

@@ -10,10 +10,9 @@ from rollex.learner.client import LearnerClient
 from rollex.learner.loop import run_learner
 from rollex.learner.options import LearnerOptions
 from rollex.protocol.errors import RollexError
-from rollex.protocol.queries import ListSteps
+from rollex.protocol.queries import GetStatus, ListSteps
 from rollex.protocol.run import PluginSpec
 from rollex.protocol.settings import RunSettings
-from tests.support.cluster import get_status
 
 SETTINGS = RunSettings(min_batch_samples=64, max_batch_samples=64)
 RARE_CHECKPOINTS = {"checkpoint_every_steps": 1000}
@@ -38,7 +37,7 @@ async def test_a_restarted_learner_recomputes_the_published_weights(tmp_path):
             assert not learner.done(), learner.exception()
         learner.cancel()
         await asyncio.wait([learner])
-        interrupted = await get_status(cluster)
+        interrupted = await cluster.ledger.query(GetStatus())
         assert interrupted.checkpoint_version == 0
 
         # The client refuses a recomputed version whose hash differs from the published one.
@@ -47,7 +46,7 @@ async def test_a_restarted_learner_recomputes_the_published_weights(tmp_path):
         last_version = interrupted.version + 2
         await run_new_learner(cluster, until_version=last_version, **RARE_CHECKPOINTS)
 
-        status = await get_status(cluster)
+        status = await cluster.ledger.query(GetStatus())
         steps = await cluster.ledger.query(ListSteps())
     assert status.version == status.checkpoint_version == last_version
     assert status.sample_counts["consumed"] == 64 * last_version

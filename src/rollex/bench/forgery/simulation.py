@@ -176,13 +176,14 @@ class _Simulation:
         ledger.report_verdicts(
             await rescore_samples(self._runner, self._problems, rescores, payloads)
         )
-        self._pending_verdicts = await self._run_audits()
+        self._pending_verdicts = await self._run_audits(is_stalled=not rescores)
 
-    async def _run_audits(self) -> list[Verdict]:
+    async def _run_audits(self, *, is_stalled: bool) -> list[Verdict]:
         defense, capacity = self._scenario.defense, MAX_SAMPLES_PER_COMMAND
         if defense.has_hard_cap:
-            # Samples that wait for audits stop admission, so one audit is lent to avoid deadlock.
-            capacity = max(1, int(defense.max_audit_rate * self._rescore_count) - self._audit_count)
+            budget = int(defense.max_audit_rate * self._rescore_count) - self._audit_count
+            # Samples that wait for audits can stop admission, and with it the budget's growth.
+            capacity = max(budget, int(is_stalled))
         by_version = defaultdict(list)
         for sample in self._ledger.take_audits(capacity):
             by_version[sample.version].append(sample)
