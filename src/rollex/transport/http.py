@@ -3,10 +3,12 @@
 import contextlib
 from collections.abc import AsyncIterator
 from ssl import SSLContext
+from urllib.request import getproxies, proxy_bypass
 
 from aiohttp import web
+from yarl import URL
 
-from rollex.protocol.errors import RollexError
+from rollex.protocol.errors import RollexError, UnavailableError
 
 LISTEN_BACKLOG = 4096
 KEEPALIVE_TIMEOUT_S = 60.0
@@ -47,3 +49,15 @@ async def serve_http(
         yield int(runner.addresses[0][1])
     finally:
         await runner.cleanup()
+
+
+def find_proxy(url: str) -> URL | None:
+    """Return the proxy that the environment names for `url`, if any."""
+    try:
+        parsed = URL(url)
+        proxy = getproxies().get(parsed.scheme)
+        if not proxy or proxy_bypass(parsed.host_port_subcomponent or ""):
+            return None
+        return URL(proxy if "://" in proxy else f"http://{proxy}")
+    except ValueError as error:
+        raise UnavailableError(f"the gateway or proxy URL is invalid: {error}") from error

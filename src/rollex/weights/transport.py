@@ -10,13 +10,13 @@ from aiohttp import web
 
 from rollex.protocol.errors import Reason, RefusedError, UnavailableError
 from rollex.protocol.swarm import Priority
-from rollex.transport.http import serve_http
+from rollex.transport.http import find_proxy, serve_http
 from rollex.weights.pacing import Pacer, Write
 from rollex.weights.parallel import Bytes
 
 CONNECT_TIMEOUT_S = 10.0
 READ_TIMEOUT_S = 30.0
-# Longer than a step, so that a gateway does not pay for TLS handshakes with every version.
+# Longer than a step, because the next version's plan names mostly the same sources.
 _IDLE_CONNECTION_TIMEOUT_S = 45.0
 _READ_BUFFER_BYTES = 1024 * 1024
 
@@ -59,17 +59,18 @@ class HttpTransport:
     ) -> AsyncGenerator[bytes, None]:
         """Yield the body of a GET as it arrives. Every failure is a `RollexError`."""
         headers = {"Priority": f"u={priority.value}", "Accept-Encoding": "identity"}
-        if is_peer:
-            # The next version is planned with other peers.
-            headers["Connection"] = "close"
-        ssl = self._ssl if url.startswith(self._gateway_prefixes) else True
+        is_gateway = not is_peer and url.startswith(self._gateway_prefixes)
         if self._is_session_expired:
             self._is_session_expired = False
             await self._close_session()
         try:
             # Without redirects, no source can direct this machine at a third party.
             async with self._get_session().get(
-                url, headers=headers, ssl=ssl, allow_redirects=False
+                url,
+                headers=headers,
+                proxy=find_proxy(url) if self.has_proxy else None,
+                ssl=self._ssl if is_gateway else True,
+                allow_redirects=False,
             ) as response:
                 if response.status == web.HTTPNotFound.status_code:
                     raise RefusedError(Reason.NOT_FOUND, f"GET {url} returned status 404")
@@ -117,7 +118,5 @@ class HttpTransport:
                 cookie_jar=aiohttp.DummyCookieJar(),
                 auto_decompress=False,
                 read_bufsize=_READ_BUFFER_BYTES,
-                # Reading the environment costs a thread hand-off per request.
-                trust_env=self.has_proxy,
             )
         return self._session

@@ -7,13 +7,12 @@ import ssl
 from collections import deque
 from http import HTTPStatus
 from typing import Protocol
-from urllib.request import getproxies, proxy_bypass
 
 import aiohttp
-from yarl import URL
 
 from rollex.protocol.errors import Reason, RefusedError, UnavailableError
 from rollex.protocol.messages import PROTOCOL_VERSION, SESSION_PATH
+from rollex.transport.http import find_proxy
 
 # Bounds a manifest, which is the largest message from a gateway.
 MAX_RECEIVED_MESSAGE_BYTES = 16 * 2**20
@@ -126,18 +125,6 @@ class _WebSocketConnection:
                     if self._upload_bytes_per_s is not None:
                         await asyncio.sleep(len(frame) / self._upload_bytes_per_s)
                 self._has_frames.clear()
-
-
-def find_proxy(url: str) -> URL | None:
-    """Return the proxy that the environment names for `url`, if any."""
-    try:
-        parsed = URL(url)
-        proxy = getproxies().get(parsed.scheme)
-        if not proxy or proxy_bypass(parsed.host_port_subcomponent or ""):
-            return None
-        return URL(proxy if "://" in proxy else f"http://{proxy}")
-    except ValueError as error:
-        raise UnavailableError(describe_connection_error(error)) from error
 
 
 def create_ssl_context(ca_certificate: bytes | None) -> ssl.SSLContext:
