@@ -32,19 +32,19 @@ REPORT_INTERVAL_S = 120
 
 def measure_node(driver, directory):
     """Return the resident bytes of node 0's replica and store, and the bytes in its directory."""
-    rss_bytes = disk_bytes = 0
+    rss_bytes, disk_bytes = {"replica-0.json": 0, "store-0.json": 0}, 0
     for process in driver.children():
         with contextlib.suppress(psutil.Error, IndexError):
-            if process.cmdline()[-1].endswith(("replica-0.json", "store-0.json")):
-                rss_bytes += process.memory_info().rss
+            if (name := Path(process.cmdline()[-1]).name) in rss_bytes:
+                rss_bytes[name] = process.memory_info().rss
     for path in (directory / "data/ledger-0").rglob("*"):
         with contextlib.suppress(FileNotFoundError):
             disk_bytes += 512 * path.stat().st_blocks
-    return rss_bytes, disk_bytes
+    return *rss_bytes.values(), disk_bytes
 
 
 def run_workload(directory):
-    """Return (seconds, resident bytes, disk bytes) for each second of the run, and its report."""
+    """Return the time and `measure_node`'s values for each second of the run, and its report."""
     command = [sys.executable, "-m", "rollex", "bench", "run", "benchmarks/workloads/soak.toml"]
     command += [f"--set={override}" for override in OVERRIDES]
     command += [f"--directory={directory / 'run'}", f"--report={directory / 'report.json'}"]
@@ -60,16 +60,16 @@ def run_workload(directory):
 def main():
     with tempfile.TemporaryDirectory() as name:
         rows, report = run_workload(Path(name))
-    print("seconds  mean RSS MB  mean disk MB")
+    print("seconds  replica MB  store MB  disk MB")
     for start_s in range(0, DURATION_S, REPORT_INTERVAL_S):
         window = [row for row in rows if start_s <= row[0] < start_s + REPORT_INTERVAL_S]
-        _, rss_mb, disk_mb = (statistics.mean(column) / 1e6 for column in zip(*window, strict=True))
-        print(f"{start_s:7} {rss_mb:12.0f} {disk_mb:13.0f}")
+        _, *means = (statistics.mean(column) / 1e6 for column in zip(*window, strict=True))
+        print(f"{start_s:7} {means[0]:11.0f} {means[1]:9.0f} {means[2]:8.0f}")
     # The first windows fill the retention limit.
     times, *columns = zip(*[row for row in rows if row[0] >= 2 * REPORT_INTERVAL_S], strict=True)
     samples_per_s = report["metrics"]["goodput_per_hour"] / 3600
     print(f"{samples_per_s:.0f} samples per second")
-    for name, column in zip(("memory", "disk"), columns, strict=True):
+    for name, column in zip(("replica memory", "store memory", "disk"), columns, strict=True):
         slope = statistics.linear_regression(times, column).slope
         print(f"{name} grows by {slope / samples_per_s:.0f} bytes per sample")
 

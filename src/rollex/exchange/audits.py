@@ -20,6 +20,7 @@ _MAX_CREDIT = 256.0
 _REWARDED_RISK_FACTOR = 8.0
 # The fixed cost of one re-execution, in tokens.
 _AUDIT_OVERHEAD_TOKENS = 200
+_MIN_SPARE_CANDIDATES = 512
 
 
 def start_verification(state: State, worker: Worker, sample: Sample) -> None:
@@ -128,7 +129,9 @@ def count_spare_audits(state: State) -> int:
 
 def start_spare_audits(state: State, count: int) -> None:
     count = min(count, count_spare_audits(state))
-    for sample_id in heapq.nlargest(count, state.hold_risks, key=state.hold_risks.__getitem__):
+    # Ranks the holds that end next; the others come to the front later.
+    candidates = islice(state.hold_risks, max(_MIN_SPARE_CANDIDATES, 8 * count))
+    for sample_id in heapq.nlargest(count, candidates, key=state.hold_risks.__getitem__):
         start_audit(state, state.samples[sample_id], AuditKind.SPARE)
 
 

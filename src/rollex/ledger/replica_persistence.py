@@ -125,7 +125,7 @@ class Persistence:
         if self._corrupt_snapshot == self._node.state.log.snapshot:
             return self._core.is_snapshot_due(0)
         # In proportion to the snapshot's size, which bounds write amplification.
-        max_log_bytes = max(self._min_snapshot_interval_bytes, self.snapshot_bytes // 2)
+        max_log_bytes = max(self._min_snapshot_interval_bytes, self.snapshot_bytes)
         return self._core.is_snapshot_due(max_log_bytes)
 
     async def _take_snapshot(self) -> None:
