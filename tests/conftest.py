@@ -1,6 +1,11 @@
+import os
+
 from hypothesis import HealthCheck, settings
 
 # Both checks measure wall time. They fail on a busy machine, and in a fresh clone, where
 # Hypothesis first spends seconds on building its Unicode tables.
 settings.register_profile("untimed", deadline=None, suppress_health_check=[HealthCheck.too_slow])
 settings.load_profile("untimed")
+
+# Idle BLAS threads spin, which makes the transformer's tests ten times slower on a busy machine.
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")

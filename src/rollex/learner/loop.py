@@ -5,6 +5,8 @@ import logging
 import math
 from functools import partial
 
+from threadpoolctl import threadpool_limits
+
 from rollex.environments import load_environment
 from rollex.environments.generated import GeneratedEnvironment
 from rollex.learner.batches import TrainerState, TrainingSample
@@ -23,6 +25,12 @@ logger = logging.getLogger(__name__)
 
 async def run_learner(client: LearnerClient, options: LearnerOptions) -> None:
     """Create or resume the run, and train until `options` says to stop or the task is cancelled."""
+    # The matrices are small, and idle BLAS threads spin on cores that the cluster needs.
+    with threadpool_limits(1, "blas"):
+        await _train_policy(client, options)
+
+
+async def _train_policy(client: LearnerClient, options: LearnerOptions) -> None:
     sampling = client.settings.sampling
     environment = _load_trainable_environment(client.settings)
     evaluator = Evaluator(environment, environment.load_held_out_problems(), sampling)

@@ -7,6 +7,7 @@ from concurrent.futures import Executor
 from dataclasses import replace
 
 from msgspec import Struct
+from threadpoolctl import threadpool_limits
 
 from rollex.bench.forgery.collusion import CheckerDesign, CollusionResult, measure_collusion
 from rollex.bench.forgery.forgers import ForgerKind
@@ -82,7 +83,9 @@ class PoisoningArm(Struct):
 
 
 def compute_warm_start(seed: int) -> bytes:
-    return encode_checkpoint(run_warm_start(ArithmeticEnvironment(), SamplingParameters(), seed))
+    with threadpool_limits(1):
+        optimizer = run_warm_start(ArithmeticEnvironment(), SamplingParameters(), seed)
+    return encode_checkpoint(optimizer)
 
 
 def compare_defenses(
