@@ -3,6 +3,7 @@
 import contextlib
 import json
 import math
+import os
 import threading
 import time
 from collections.abc import Iterator
@@ -106,6 +107,7 @@ async def measure_delta(
     store.add_version(base)
     for version in range(1, repeat_count + 1):
         model.write_version(version, paths[version], paths[version - 1])
+        _flush_files(directory)
         with _measure_usage(result.publish):
             target = await load_weights(version, paths[version])
             artifact, _ = await store_delta(blobs.put_blobs, base, target)
@@ -117,6 +119,13 @@ async def measure_delta(
         paths[version - 1].unlink()
         blobs.blobs.clear()
     return result
+
+
+def _flush_files(directory: Path) -> None:
+    """Write back what a step's 30 s would, so that earlier writes do not throttle the next."""
+    for path in directory.glob("**/*.safetensors"):
+        with path.open("rb") as file:
+            os.fsync(file.fileno())
 
 
 @contextlib.contextmanager

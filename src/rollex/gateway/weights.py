@@ -197,13 +197,13 @@ class WeightService:
         receivers = [
             member for member in self._members if member.held_version == artifact.base_version
         ]
+        # The order in which the gateway announces a version: those that offered to serve first.
+        receivers.sort(key=lambda member: member.probe is None)
         distribution = self._create_distribution(artifact, index)
         distribution.plan_fleet(receivers)
         self._distributions[index_digest] = self._last_planned = distribution
         for member in receivers:
             _track_distribution(member, distribution)
-        # Senders hear first, so that they are ready when their children connect.
-        receivers.sort(key=lambda member: -self._delta_loads[member])
         encoded_index = encode_index(index)
         for count, member in enumerate(receivers, 1):
             self._send_plan(member, artifact, distribution, encoded_index)

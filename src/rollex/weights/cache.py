@@ -13,7 +13,7 @@ from rollex.protocol.errors import RollexError, UnavailableError
 from rollex.protocol.swarm import Priority
 from rollex.weights.index import FileIndex
 from rollex.weights.parallel import Bytes
-from rollex.weights.sources import ChunkSource, choose_run_length
+from rollex.weights.sources import ChunkSource, iterate_run_lengths
 
 MAX_CONCURRENT_FETCHES = 32
 MAX_FETCH_BYTES = 16 * 1024 * 1024
@@ -63,10 +63,10 @@ class ChunkCache(ChunkSource):
     async def stream_chunks(
         self, index_digest: bytes, index: FileIndex, chunks: range, priority: Priority
     ) -> AsyncGenerator[Bytes, None]:
-        run_length = choose_run_length(index, chunks)
+        run_lengths = iterate_run_lengths(index, chunks)
         while chunks:
             digests = takewhile(
-                self._chunks.__contains__, map(index.get_digest, chunks[:run_length])
+                self._chunks.__contains__, map(index.get_digest, chunks[: next(run_lengths)])
             )
             run = [self._read_chunk(digest) for digest in digests]
             if not run:

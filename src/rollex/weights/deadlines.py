@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-# A source is replaced if it is silent for a third of the expected time, within these bounds...
+# A source is replaced if it is silent for half of the expected time, within these bounds...
 MIN_SILENCE_TIMEOUT_S = 1.5
 MAX_SILENCE_TIMEOUT_S = 5.0
 # ...or falls behind the pace at which the stripe takes twice the expected time, within these.
@@ -49,7 +49,7 @@ class StreamProgress:
         file = self.file
         expected_s = MAX_STRIPE_TIMEOUT_S if file.expected_s is None else file.expected_s
         backoff_factor = 2.0**self.attempt_index
-        silence_s = min(max(expected_s / 3, MIN_SILENCE_TIMEOUT_S), MAX_SILENCE_TIMEOUT_S)
+        silence_s = min(max(expected_s / 2, MIN_SILENCE_TIMEOUT_S), MAX_SILENCE_TIMEOUT_S)
         if file.is_snapshot and self.received_bytes:
             silence_s = SNAPSHOT_SILENCE_TIMEOUT_S
         stripe_s = min(max(2 * expected_s, MIN_STRIPE_TIMEOUT_S), MAX_STRIPE_TIMEOUT_S)

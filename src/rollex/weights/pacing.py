@@ -17,7 +17,7 @@ _WEIGHTS = {Priority.FORWARDED: 64, Priority.NEWEST: 16, Priority.CATCH_UP: 8, P
 # One write is the most that bulk traffic adds to the queue ahead of a sample. It lasts
 # `_WRITE_S`, unless that is too few bytes to be worth a system call.
 _WRITE_S = 0.005
-_MAX_WRITE_S = 0.1
+_MAX_WRITE_S = 0.25
 _EFFICIENT_WRITE_BYTES = 16 * 1024
 _MAX_WRITE_BYTES = 256 * 1024
 # How much time that was lost to a late timer is made up for.

@@ -14,7 +14,7 @@ from rollex.weights.http_source import PATH_PREFIX, HttpSource
 from rollex.weights.index import DIGEST_BYTES, FileIndex
 from rollex.weights.parallel import Bytes
 from rollex.weights.server import ChunkServer
-from rollex.weights.sources import ChunkSource, choose_run_length
+from rollex.weights.sources import ChunkSource, iterate_run_lengths
 from rollex.weights.transport import HttpTransport
 
 PROBE_TIMEOUT_S = 5.0
@@ -53,9 +53,9 @@ class PeerServer(ChunkSource):
         self, index_digest: bytes, index: FileIndex, chunks: range, priority: Priority
     ) -> AsyncGenerator[Bytes, None]:
         download = await self._wait_for_download(index_digest)
-        run_length = choose_run_length(index, chunks)
+        run_lengths = iterate_run_lengths(index, chunks)
         while chunks:
-            run = await download.wait_for_chunks(chunks[:run_length])
+            run = await download.wait_for_chunks(chunks[: next(run_lengths)])
             chunks = chunks[len(run) :]
             yield download.read_chunks(run)
 

@@ -1,7 +1,8 @@
 """Where chunks come from: the interfaces, and the source that reads the ledger's blobs."""
 
+import itertools
 from abc import ABC, abstractmethod
-from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator, Sequence
 from contextlib import aclosing
 from typing import Protocol, TypeAlias
 
@@ -16,12 +17,16 @@ GetBlobs: TypeAlias = Callable[[Sequence[bytes]], Awaitable[Sequence[bytes | Non
 
 MAX_BLOB_BATCH_BYTES = 4 * 1024 * 1024
 _MAX_RUN_BYTES = 1024 * 1024
-_MIN_RUNS_PER_STREAM = 8
 
 
-def choose_run_length(index: FileIndex, chunks: range) -> int:
-    """Return how many chunks of a stream to send at once, so that streams take short turns."""
-    return max(1, min(len(chunks) // _MIN_RUNS_PER_STREAM, _MAX_RUN_BYTES // index.chunk_size))
+def iterate_run_lengths(index: FileIndex, chunks: range) -> Iterator[int]:
+    """Yield the most chunks of a stream to send in each turn.
+
+    The first turns are short, so that every receiver can begin to forward. No turn exceeds a
+    quarter of the stream, because one round of turns must end before a silent stream times out.
+    """
+    for divisor in itertools.chain((16, 8), itertools.repeat(4)):
+        yield max(1, min(len(chunks) // divisor, _MAX_RUN_BYTES // index.chunk_size))
 
 
 class FileSource(Protocol):

@@ -16,7 +16,7 @@ from rollex.weights.parallel import Bytes
 
 CONNECT_TIMEOUT_S = 10.0
 READ_TIMEOUT_S = 30.0
-# Longer than a step, because the next version's plan names mostly the same sources.
+# Longer than a step, so that a gateway does not pay for TLS handshakes with every version.
 _IDLE_CONNECTION_TIMEOUT_S = 45.0
 _READ_BUFFER_BYTES = 1024 * 1024
 
@@ -59,6 +59,9 @@ class HttpTransport:
     ) -> AsyncGenerator[bytes, None]:
         """Yield the body of a GET as it arrives. Every failure is a `RollexError`."""
         headers = {"Priority": f"u={priority.value}", "Accept-Encoding": "identity"}
+        if is_peer:
+            # The next version is planned with other peers.
+            headers["Connection"] = "close"
         is_gateway = not is_peer and url.startswith(self._gateway_prefixes)
         if self._is_session_expired:
             self._is_session_expired = False

@@ -40,7 +40,7 @@ def choose_stripe_count(peer_count: int, receiver_count: int, chunk_count: int) 
 def build_trees(
     roots: Sequence[Node], receivers: Sequence[Node], stripe_count: int
 ) -> dict[Node, list[Node]]:
-    """Return each receiver's parent in each stripe."""
+    """Return each receiver's parent in each stripe. `receivers` start in the order given."""
     parents: dict[Node, list[Node]] = {receiver: [] for receiver in receivers}
     loads: Counter[Node] = Counter()
     for receiver in receivers:
@@ -105,6 +105,19 @@ def _build_tree(
     for forwarder, stream_count in forwarders.most_common():
         edges.append((forwarder, free_streams.popleft()))
         free_streams.extend([forwarder] * stream_count)
-    # In a stable order, so that the same workers reuse their connections to the roots.
     leaves = [member for member in members if member not in forwarders]
-    return edges + list(zip(leaves, free_streams, strict=True))
+    return edges + list(zip(leaves, _order_streams(free_streams), strict=True))
+
+
+def _order_streams(senders: Sequence[Node]) -> list[Node]:
+    """Order streams for leaves that start one after another, so that no uplink waits for long.
+
+    Peers take turns in proportion to their streams. Roots are busy with the forwarders at first,
+    so they come last, where the same workers reuse their TLS connections for every version.
+    """
+    turns = [
+        (node.is_root, turn / count, node)
+        for node, count in Counter(senders).items()
+        for turn in range(count)
+    ]
+    return [node for _, _, node in sorted(turns, key=lambda turn: turn[:2])]

@@ -8,21 +8,21 @@ def start_streams(expected_s: float | None, attempt_index: int = 0) -> list[Stre
 
 def test_silent_source_is_late_sooner_if_another_stripe_arrives() -> None:
     silent, other = start_streams(expected_s=6.0)
-    assert silent.compute_deadline() == 6.0
-    other.record_read(100, now=1.5)
-    assert silent.compute_deadline() == 2.0
+    assert silent.compute_deadline() == 9.0
+    other.record_read(100, now=2.0)
+    assert silent.compute_deadline() == 3.0
 
 
 def test_trickle_does_not_postpone_the_deadline() -> None:
     trickling, _ = start_streams(expected_s=6.0)
     for second in range(1, 10):
         trickling.record_read(1, now=second)
-    assert trickling.compute_deadline() < 3.0
+    assert trickling.compute_deadline() < 4.0
 
 
 def test_each_attempt_doubles_the_timeout() -> None:
     deadlines = [start_streams(6.0, index)[0].compute_deadline() for index in range(3)]
-    assert deadlines == [6.0, 12.0, 24.0]
+    assert deadlines == [9.0, 18.0, 36.0]
 
 
 def test_first_finished_stripe_sets_the_pace_without_an_estimate() -> None:

@@ -67,6 +67,13 @@ def test_plan_of_a_mixed_fleet_is_near_the_fluid_bound() -> None:
     assert bound_s <= distribution.expected_s < 1.05 * bound_s
 
 
+def test_every_peer_has_a_child_among_the_first_workers_to_start() -> None:
+    distribution, _, workers = plan_fleet([5e6] * 20 + [90e6] * 10 + [0.0] * 570)
+    early_routes = [distribution.get_routes(worker, Priority.NEWEST) for worker in workers[:60]]
+    early_urls = {route.url for routes in early_routes for route in routes}
+    assert early_urls >= {worker.url for worker in workers[:30]}
+
+
 @given(st.lists(st.tuples(st.integers(0, 11), st.integers(0, 15)), max_size=100))
 def test_replacing_parents_never_creates_a_cycle(reports: list[tuple[int, int]]) -> None:
     loads: Counter[Node] = Counter()
