@@ -55,3 +55,16 @@ full disks, and I went looking for a backoff. There was none: the metric counted
 the outage. The log was written again 50 ms after the disks healed, and the 1,945 waiting reveals were
 acknowledged within a second. After the power loss, the processes were up at 0.85 s, a leader was
 elected at 1.2 s, and the first two stores were verified at 2.5 s.
+
+What remains is applying the log again, and that grows with the time since the last snapshot: a run
+on three machines with five minutes of history waited 4.1 s for it. A lower size limit alone would
+snapshot every second at saturation. So a snapshot is now also taken at 4 MiB of log, if snapshots
+then take under 5% of the time and are 10 s apart. From a SIGKILL of all three replicas to the next
+commit, process start included, at 700 samples/s:
+
+| | Log at the kill | Time |
+|---|---|---|
+| At 32 MiB only | 12.7, 16.7, 20.8 MB | 2.2, 4.4, 2.5 s |
+| Also at 4 MiB | 0.1, 0.1, 4.2 MB | 1.0, 1.0, 1.0 s |
+
+A large state still restarts slowly: the limit on the log is then the snapshot's own size.

@@ -61,7 +61,7 @@ class ReplicaOptions:
     # In order of node index, as this node dials them. Its own entry is not used.
     replica_addresses: list[str]
     security: Security
-    # The log grows to this size, or to the snapshot's if that is more, between snapshots.
+    # A snapshot is taken at the latest when the log has both this size and the snapshot's.
     min_snapshot_interval_bytes: int = 32 * 2**20
 
     def __post_init__(self) -> None:

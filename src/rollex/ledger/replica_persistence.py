@@ -21,6 +21,11 @@ from rollex.storage.snapshot_files import CHUNK_BYTES
 
 WRITE_RETRY_INTERVAL_S = 0.2
 SNAPSHOT_RETRY_INTERVAL_S = 2.0
+# A restart applies the log again, at about 10 MB/s. So a snapshot is taken as early as this, if
+# the pause since the previous one makes it cheap.
+EARLY_SNAPSHOT_LOG_BYTES = 4 * 2**20
+MIN_EARLY_SNAPSHOT_PAUSE_S = 10.0
+MAX_EARLY_SNAPSHOT_TIME_SHARE = 0.05
 
 _logger = logging.getLogger(__name__)
 
@@ -47,6 +52,7 @@ class Persistence:
         self._writes: asyncio.Queue[Write] = asyncio.Queue(1)
         self._is_snapshot_due = asyncio.Event()
         self._corrupt_snapshot: Snapshot | None = None
+        self._early_snapshot_at = time.monotonic() + MIN_EARLY_SNAPSHOT_PAUSE_S
 
     @property
     def snapshot_bytes(self) -> int:
@@ -126,12 +132,19 @@ class Persistence:
             return self._core.is_snapshot_due(0)
         # In proportion to the snapshot's size, which bounds write amplification.
         max_log_bytes = max(self._min_snapshot_interval_bytes, self.snapshot_bytes)
+        leader = self._node.leader
+        is_sending_snapshot = leader is not None and leader.is_sending_snapshot
+        if time.monotonic() >= self._early_snapshot_at and not is_sending_snapshot:
+            max_log_bytes = min(max_log_bytes, EARLY_SNAPSHOT_LOG_BYTES)
         return self._core.is_snapshot_due(max_log_bytes)
 
     async def _take_snapshot(self) -> None:
         snapshot, encode_state = self._core.describe_snapshot(), self._core.exchange.encode_snapshot
+        started_at = time.monotonic()
         chunk_count = await start_snapshot(
             encode_state, snapshot.index, self._storage.snapshots, self._snapshot_thread
         )
+        pause_s = (time.monotonic() - started_at) / MAX_EARLY_SNAPSHOT_TIME_SHARE
+        self._early_snapshot_at = time.monotonic() + max(pause_s, MIN_EARLY_SNAPSHOT_PAUSE_S)
         self._node.state.compact_log(replace(snapshot, chunk_count=chunk_count))
         self._on_progress()
