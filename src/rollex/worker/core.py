@@ -61,7 +61,7 @@ class Worker:
         """
         try:
             async with self._task_group as group:
-                tasks = [group.create_task(each) for each in (self._session.run(), self._drain())]
+                tasks = [group.create_task(each) for each in (self._run_session(), self._drain())]
                 try:
                     await self._stop_requested.wait()
                     if self._participant is not None:
@@ -92,6 +92,14 @@ class Worker:
             self._is_paused = is_paused
             if self._participant is not None:
                 self._participant.set_paused(is_paused)
+
+    async def _run_session(self) -> None:
+        try:
+            await self._session.run()
+        finally:
+            # After an error the task group refuses new tasks, so no batch may start any more.
+            if self._participant is not None:
+                self._participant.stop_leases()
 
     async def _drain(self) -> None:
         await self._drain_requested.wait()

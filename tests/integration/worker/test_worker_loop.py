@@ -307,6 +307,38 @@ async def test_ban_ends_the_worker(cluster):
     assert raised.value.reason is Reason.BANNED
 
 
+async def test_batch_that_ends_as_a_ban_arrives_starts_no_other(cluster):
+    loop_errors = []
+    asyncio.get_running_loop().set_exception_handler(lambda _, error: loop_errors.append(error))
+    volunteer = cluster.add_volunteer()
+    connect = volunteer.link.connect
+
+    async def connect_and_wrap_close(gateway_url):
+        connection = await connect(gateway_url)
+        close = connection.close
+
+        async def close_and_finish_batch():
+            await close()
+            volunteer.permit_batches()
+
+        connection.close = close_and_finish_batch
+        return connection
+
+    def add_queued_lease(message):
+        if isinstance(message, Grant) and message.leases:
+            message.leases.append(msgspec.structs.replace(message.leases[0], sample_id=1000))
+        return message
+
+    volunteer.link.connect = connect_and_wrap_close
+    volunteer.link.filter_received = add_queued_lease
+    await volunteer.wait_for_running()
+    volunteer.link.filter_received = lambda _: Refusal(Reason.BANNED, "planted")
+    await cluster.publish_versions()
+    with pytest.raises(RefusedError, match="planted"):
+        await volunteer.task
+    assert loop_errors == []
+
+
 async def test_unknown_invite_ends_the_worker(cluster):
     volunteer = cluster.add_volunteer(msgspec.structs.replace(cluster.invite, token=b"other"))
     with pytest.raises(RefusedError) as raised:
