@@ -79,6 +79,8 @@ class DemandTracker:
         self._wait_reason: WaitReason | None = None
         self._waiting_list: WaitingList | None = None
         self._request_count = 0
+        # Unlike the demand's `last_sample_id`, the worker cannot lower it.
+        self._last_credited_id = 0
         self._has_new_demand = False
 
     def update_demand(self, demand: Demand) -> None:
@@ -136,17 +138,19 @@ class DemandTracker:
         new_ids = [x.sample_id for x in grant.leases if x.sample_id > demand.last_sample_id]
         if new_ids:
             self._demand = Demand(demand.version, max(0, demand.count - len(new_ids)), max(new_ids))
-            self._channel.add_credits(_CREDITS_PER_LEASE * len(new_ids))
+            credited_count = sum(sample_id > self._last_credited_id for sample_id in new_ids)
+            self._channel.add_credits(_CREDITS_PER_LEASE * credited_count)
+            self._last_credited_id = max(self._last_credited_id, *new_ids)
         if requested.count > 0:
             self._join_list(self._waiting_lists.find_list(grant.wait_reason))
             if self._waiting_list is not None and grant.wait_reason is not None:
                 self._waiting_list.reason = grant.wait_reason
         elif self._waiting_list is not None:
             grant.wait_reason = self._waiting_list.reason
-        is_news = (
+        has_changed = (
             grant.leases or grant.cancelled_sample_ids or grant.wait_reason != self._wait_reason
         )
-        if is_reply or is_news:
+        if is_reply or has_changed:
             self._channel.send_message(grant)
         self._wait_reason = grant.wait_reason
 

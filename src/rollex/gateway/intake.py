@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 from typing import TypeAlias
 
@@ -13,10 +13,17 @@ from rollex.protocol.commands import Intake
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
 from rollex.protocol.messages import Refusal
-from rollex.protocol.operations import Operation, OperationResult, RevealSample
+from rollex.protocol.operations import (
+    AttachSession,
+    Operation,
+    OperationResult,
+    ReleaseLeases,
+    RevealSample,
+)
 from rollex.transport.batcher import Batcher
 
 OnResult: TypeAlias = Callable[[OperationResult], None]
+_PendingOperation: TypeAlias = tuple[Operation, OnResult]
 _PendingReveal: TypeAlias = tuple[RevealSample, bytes, OnResult]
 
 # Each command and each write has a fixed cost on every ledger node, so their rate is bounded for
@@ -25,6 +32,8 @@ _MIN_INTERVAL_S = 0.006
 _CLUSTER_INTERVAL_S = 0.0006
 _CONCURRENT_WRITES = 2
 _MAX_PAYLOADS_PER_WRITE = 256
+# The ledger refuses an oversized command as a whole, and applies one without yielding.
+_MAX_LISTED_IDS_PER_COMMAND = 32_768
 _MAX_QUEUED_OPERATIONS = 100_000
 _MAX_QUEUED_PAYLOAD_BYTES = 256 * 1024 * 1024
 # Leases are shed at this share of either limit, so that finished work is refused last.
@@ -103,9 +112,24 @@ class IntakeQueue:
         self._payload_bytes -= len(payload)
         on_result(result)
 
-    async def _submit_operations(self, batch: list[tuple[Operation, OnResult]]) -> None:
-        self._waiting_since = time.monotonic()
-        results = await self._ledger.submit(Intake([operation for operation, _ in batch]))
-        self._waiting_since, self._answered_at = None, time.monotonic()
-        for (_, on_result), result in zip(batch, results, strict=True):
-            on_result(result)
+    async def _submit_operations(self, queued: list[_PendingOperation]) -> None:
+        for batch in _split_by_size(queued):
+            self._waiting_since = time.monotonic()
+            results = await self._ledger.submit(Intake([operation for operation, _ in batch]))
+            self._waiting_since, self._answered_at = None, time.monotonic()
+            for (_, on_result), result in zip(batch, results, strict=True):
+                on_result(result)
+
+
+def _split_by_size(queued: list[_PendingOperation]) -> Iterator[list[_PendingOperation]]:
+    """Bound the lists of sample IDs in one command. All other fields are short."""
+    start = id_count = 0
+    for index, (operation, _) in enumerate(queued):
+        if id_count >= _MAX_LISTED_IDS_PER_COMMAND:
+            yield queued[start:index]
+            start, id_count = index, 0
+        if isinstance(operation, AttachSession):
+            id_count += len(operation.held_sample_ids)
+        elif isinstance(operation, ReleaseLeases):
+            id_count += len(operation.release.sample_ids)
+    yield queued[start:]

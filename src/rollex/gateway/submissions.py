@@ -117,7 +117,7 @@ class SubmissionHandler:
         """Pass the outcome to `finish`, from the archive if the ledger no longer has the sample."""
 
         async def finish_from_archive() -> None:
-            finish(await self._judge_archived(sample_id, digest))
+            finish(await self._check_archived_sample(sample_id, digest))
 
         if not isinstance(result, Refusal):
             finish(None)
@@ -126,7 +126,7 @@ class SubmissionHandler:
         else:
             finish(result)
 
-    async def _judge_archived(self, sample_id: int, digest: bytes | None) -> Refusal | None:
+    async def _check_archived_sample(self, sample_id: int, digest: bytes | None) -> Refusal | None:
         """Give the retry of an acknowledged sample its original outcome, however late it is."""
         try:
             async with asyncio.timeout(_ARCHIVE_TIMEOUT_S):

@@ -1,0 +1,100 @@
+"""Requests that are valid one by one, but must not exhaust a gateway together."""
+
+import asyncio
+import contextlib
+
+import aiohttp
+import msgspec
+import pytest
+from nacl.signing import SigningKey
+
+from rollex.gateway.intake import IntakeQueue
+from rollex.ledger.replica_protocol import MAX_REQUEST_BYTES
+from rollex.protocol.limits import MAX_LEASES_PER_SESSION, MAX_SAMPLES_PER_COMMAND
+from rollex.protocol.messages import (
+    SESSION_PATH,
+    Demand,
+    Grant,
+    Hello,
+    Ping,
+    Pong,
+    Welcome,
+    decode_gateway_message,
+)
+from rollex.protocol.operations import AttachSession
+from rollex.protocol.signing import sign_challenge
+from tests.support.volunteers import INVITE_TOKEN, cancel_task, open_memory_cluster
+from tests.support.waiting import wait_until
+
+FLOOD_COUNT = 2000
+
+
+@pytest.fixture
+async def cluster():
+    async with open_memory_cluster() as opened:
+        yield opened
+
+
+@pytest.fixture
+async def socket(cluster):
+    url = cluster.urls[0] + SESSION_PATH
+    async with aiohttp.ClientSession() as http, http.ws_connect(url, autoping=False) as opened:
+        yield opened
+
+
+async def exchange_message(socket, message, reply_type):
+    await socket.send_bytes(msgspec.msgpack.encode(message))
+    while not isinstance(decode_gateway_message(await socket.receive_bytes()), reply_type):
+        pass
+
+
+async def count_completed_calls(call):
+    """Return how many of `FLOOD_COUNT` calls finish in 2 s, in which 40 credits are earned."""
+    completed_count = 0
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(2):
+            while completed_count < FLOOD_COUNT:
+                await call()
+                completed_count += 1
+    return completed_count
+
+
+async def test_largest_operations_fit_in_the_ledger_request_limit(cluster, monkeypatch):
+    sizes, results, submit = [], [], cluster.ledger.submit
+
+    async def submit_and_measure(command, **options):
+        sizes.append(len(msgspec.msgpack.encode(command)))
+        return await submit(command, **options)
+
+    monkeypatch.setattr(cluster.ledger, "submit", submit_and_measure)
+    intake = IntakeQueue(cluster.ledger, cluster.stores)
+    held_ids = [2**63 - 1] * MAX_LEASES_PER_SESSION
+    for _ in range(MAX_SAMPLES_PER_COMMAND):
+        uninvited = AttachSession(bytes(32), 1, bytes(32), "", 1, held_ids)
+        intake.submit_operation(uninvited, results.append)
+    task = asyncio.create_task(intake.run())
+    await wait_until(lambda: len(results) == MAX_SAMPLES_PER_COMMAND)
+    await cancel_task(task)
+    assert max(sizes) < MAX_REQUEST_BYTES
+
+
+async def test_leases_that_are_sent_again_earn_no_credits(cluster, socket):
+    key, run = SigningKey.generate(), cluster.state.run.description
+    nonce = decode_gateway_message(await socket.receive_bytes()).nonce
+    signature = sign_challenge(key, run.run_id, nonce)
+    hello = Hello(bytes(key.verify_key), signature, 1, INVITE_TOKEN, "", run.fingerprint, 1, [])
+    await exchange_message(socket, hello, Welcome)
+    for _ in range(30):
+        await exchange_message(socket, Demand(0, 8, last_sample_id=0), Grant)
+    assert await count_completed_calls(lambda: exchange_message(socket, Ping(), Pong)) < 200
+
+
+async def test_websocket_pings_are_answered_within_the_rate_limit(socket):
+    await socket.receive_bytes()
+
+    async def exchange_ping():
+        await socket.ping(b"probe")
+        reply = await socket.receive()
+        assert (reply.type, reply.data) == (aiohttp.WSMsgType.PONG, b"probe")
+
+    assert 0 < await count_completed_calls(exchange_ping) < 200
