@@ -20,6 +20,8 @@ from collections.abc import AsyncIterator, Callable, Iterable
 from functools import partial
 from pathlib import Path
 
+from prometheus_client import Counter, Gauge
+
 from rollex.learner.batches import (
     Batch,
     Claim,
@@ -54,6 +56,10 @@ logger = logging.getLogger(__name__)
 Screen = Callable[[list[TrainingSample]], Iterable[int]]
 
 _CLAIM_POLL_S = 5.0
+
+_WAIT_SECONDS = Counter("rollex_learner_wait_seconds", "Time spent waiting for claimed samples")
+_SEALED_SAMPLES = Counter("rollex_learner_sealed_samples", "Samples sealed, without replayed ones")
+_VERSION = Gauge("rollex_learner_version", "The base version of the step in progress")
 
 
 class LearnerClient:
@@ -118,6 +124,7 @@ class LearnerClient:
         resumption = await self._ledger.submit(OpenSession(secrets.randbits(63), self.settings))
         checkpoint = resumption.checkpoint
         self.epoch, self.step = resumption.epoch, checkpoint.version
+        _VERSION.set(self.step)
         self._seal_counts = dict(enumerate(resumption.seal_counts, self.step))
         self._weights_hashes = dict(enumerate(resumption.weights_hashes, self.step))
         self._snapshot_version = max(
@@ -150,6 +157,7 @@ class LearnerClient:
         After `group_timeout_s` it also takes incomplete groups. `screen` runs in a thread.
         """
         settings, sample_count = self.settings, 0
+        seal_size = min(seal_size, MAX_SAMPLES_PER_COMMAND)
         async for batch in self.read_sealed_batches():
             sample_count += len(batch.samples)
             yield batch
@@ -160,11 +168,12 @@ class LearnerClient:
             if is_drained and missing_count == 0:
                 return
             max_count = min(settings.max_batch_samples - sample_count, seal_size)
+            group_wait_s = partial_at - time.monotonic()
             claim = await self.claim_samples(
                 max_count,
                 min_count=min(missing_count, max_count),
-                wait_s=min(_CLAIM_POLL_S, group_timeout_s),
-                allow_partial=time.monotonic() >= partial_at,
+                wait_s=group_wait_s if 0 < group_wait_s < _CLAIM_POLL_S else _CLAIM_POLL_S,
+                allow_partial=group_wait_s <= 0,
             )
             is_drained = not claim.samples or len(claim.samples) + settings.group_size <= max_count
             if claim.samples or claim.unreadable_sample_ids:
@@ -200,8 +209,10 @@ class LearnerClient:
         command = ClaimSamples(
             self.epoch, index, min(min_count, max_count), max_count, allow_partial
         )
+        started_at = time.monotonic()
         records = await self._ledger.submit(command, wait_s=wait_s)
         samples = await self._read_samples(records)
+        _WAIT_SECONDS.inc(time.monotonic() - started_at)
         read_ids = {sample.record.sample_id for sample in samples}
         return Claim(index, samples, [r.sample_id for r in records if r.sample_id not in read_ids])
 
@@ -223,6 +234,7 @@ class LearnerClient:
             )
         )
         self._seal_counts[self.step] += 1
+        _SEALED_SAMPLES.inc(len(sealed.samples))
         return self._create_batch(sealed, claim.samples)
 
     async def publish_version(self, state: TrainerState) -> int:
@@ -242,6 +254,7 @@ class LearnerClient:
             self._start_snapshot_if_due(weights)
         del self._seal_counts[self.step], self._weights_hashes[self.step]
         self.step, self._base_weights = weights.version, weights
+        _VERSION.set(self.step)
         return self.step
 
     async def close(self) -> None:

@@ -1,0 +1,45 @@
+"""`LearnerClient` against the real state machine and a real worker."""
+
+import asyncio
+
+from prometheus_client import REGISTRY
+
+from rollex.protocol.commands import ClaimSamples
+from tests.support.volunteers import cancel_task, open_memory_cluster
+
+
+async def collect_samples(learner, **options):
+    batches = [batch async for batch in learner.stream_batches(**options)]
+    return [sample for batch in batches for sample in batch.samples]
+
+
+def read_metric(name):
+    return REGISTRY.get_sample_value(f"rollex_learner_{name}")
+
+
+async def test_metrics_follow_waiting_sealing_and_publishing():
+    async with open_memory_cluster(min_batch_samples=3, max_batch_samples=3) as cluster:
+        sealed_count, wait_s = map(read_metric, ["sealed_samples_total", "wait_seconds_total"])
+        assert read_metric("version") == 0
+        cluster.start_verifier()
+        cluster.add_volunteer().permit_batches(3)
+        assert len(await collect_samples(cluster.learner)) == 3
+        await cluster.publish_versions()
+        assert read_metric("sealed_samples_total") == sealed_count + 3
+        assert read_metric("wait_seconds_total") > wait_s
+        assert read_metric("version") == 1
+
+
+async def test_zero_group_timeout_still_waits_in_a_long_poll(monkeypatch):
+    async with open_memory_cluster() as cluster:
+        commands, submit = [], cluster.ledger.submit
+
+        async def submit_and_record(command, **options):
+            commands.append(command)
+            return await submit(command, **options)
+
+        monkeypatch.setattr(cluster.ledger, "submit", submit_and_record)
+        task = asyncio.create_task(collect_samples(cluster.learner, group_timeout_s=0))
+        await asyncio.sleep(0.05)
+        await cancel_task(task)
+        assert sum(isinstance(command, ClaimSamples) for command in commands) == 1
