@@ -48,7 +48,8 @@ def find_field(row: Row, *names: str) -> tuple[str, Any]:
     for name in names:
         if row.get(name) is not None:
             return name, row[name]
-    raise ValueError(f"the row has no {' or '.join(names)}; its fields: {', '.join(row) or 'none'}")
+    fields = ", ".join(name if row[name] is not None else f"{name} (null)" for name in row)
+    raise ValueError(f"the row has no {' or '.join(names)}; its fields: {fields or 'none'}")
 
 
 def get_text(row: Row, *names: str) -> str:

@@ -84,7 +84,7 @@ def test_an_answer_loads_the_same_however_it_was_written(tmp_path, answer):
         (b'"text"', "expected an object"),
         (b'{"query": "a", "answer": 1}', "no prompt or question or problem; its fields: query"),
         (b'{"question": " ", "answer": 1}', "expected text"),
-        (b'{"question": "a", "answer": null}', "no ground_truth or answer"),
+        (b'{"question": "a", "answer": null}', r"no ground_truth or answer.*answer \(null\)"),
         (b'{"question": "a", "answer": true}', "expected text or a number"),
         (b'{"question": "a", "answer": NaN}', "JSON is malformed"),
         (b'{"question": "a", "answer": "####"}', "no final answer"),

@@ -1,0 +1,52 @@
+# Running generated code
+
+## Problem
+
+A program that a model wrote runs on volunteers' machines and on verifiers, and its tests come from
+the operator, whom a volunteer need not trust either. Training also optimizes against the scorer:
+any way to pass without solving the problem will eventually be found.
+
+## Isolation
+
+| Option | Result |
+|---|---|
+| `exec` in a subprocess with patched built-ins, as HumanEval's harness does | Not built: it is no boundary. |
+| Containers or virtual machines | Not built: a daemon or root on every volunteer's machine. |
+| bubblewrap with resource limits only | Designed first. `RLIMIT_NPROC` does not apply to root, `RLIMIT_AS` is per process, and neither counts memory in `memfd`, pipes, sockets or the inodes of a writable tmpfs. Cgroups would cover those but need delegation. |
+| **bubblewrap, no writable file system, and a seccomp allowlist** | Chosen. With no way to create a process or a kernel object, the address space limit is the memory limit, for root too. |
+
+The filter is built with libseccomp, so there is no table of system call numbers per architecture.
+It costs programs threads and temporary files, which no HumanEval solution uses.
+
+## The verdict
+
+| Option | How a program passes without solving the problem |
+|---|---|
+| Exit code of program plus tests | `os._exit(0)` |
+| A marker that is printed after the tests | It prints the marker. |
+| A secret marker | It reads the secret from the caller's frame, or returns an object whose `__eq__` is always true. |
+| **Tests in process 1, the program in a child, only data between them** | None known. |
+
+The first three were rejected on paper. The child is forked before the tests are read, so its memory
+holds no expected value. A test's names come from the program only if the problem says so: otherwise
+a program could supply `abs` for `assert abs(f(x) - y) < 1e-6`. An exception is forwarded by type,
+except `StopIteration`, which would end `all(map(f, cases))` early with `True`.
+
+The price is that arguments are copied and that objects other than plain data are handles without
+equality. On HumanEval it is nil:
+
+| Completion, for each of 164 problems | Passes |
+|---|---|
+| The reference solution, continuing the prompt | 164 |
+| The same as a whole function in a code block | 164 |
+| An object that equals everything | 0 |
+
+A run took a median of 54 ms and at most 274 ms, on a busy 32-core machine. The full MBPP file was
+not available, so the share of its tests that these rules break is unmeasured.
+
+## Bans
+
+Verifiers ban an overclaim that they reproduce twice. That is wrong for code: a program that calls
+`random` can pass on an honest worker and fail twice on a verifier. The environment therefore
+declares itself not deterministic. A false score still gains nothing, because training uses the
+verifier's, and a pasted solution is caught by re-executing the generation.
