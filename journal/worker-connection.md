@@ -45,3 +45,10 @@ waited 10 to 18 s before it moved, against a recovery target of 3 s. Asking the 
 separate the cases when none answers. Asking the other gateways does: after a stall of 1.4 s a gateway
 polls them, and if two polls in a row find one that the ledger has just answered, it refuses its
 connections. Two polls, because at the end of a real outage one gateway is always answered first.
+
+That test also fired when the leader was only saturated. With 40,000 workers, commands queued for over
+1.4 s while some other gateway process had just been answered, so processes threw out 800 workers at a
+time, whose attachments added to the queue. The median acknowledgement took up to 15 s and a quarter of
+the fleet was offline after 110 s. A gateway now also asks the ledger nodes for their status, and keeps
+its workers if a leader answers within 0.3 s. The next run, with the leader still at 100% (and with
+fewer TLS handshakes per version), had 29 reconnections in 130 s.
