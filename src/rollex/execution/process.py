@@ -64,12 +64,15 @@ class ChildProcess:
         await self.kill()
         started_at = time.monotonic()
         thread_limits = dict.fromkeys(_THREAD_VARIABLES, str(self._thread_count))
-        self._process = await asyncio.create_subprocess_exec(
-            *(sys.executable, "-P", "-m", "rollex.execution.child", str(os.getpid())),
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            env={**_ALLOCATOR_DEFAULTS, **os.environ, **thread_limits},
-        )
+        try:
+            self._process = await asyncio.create_subprocess_exec(
+                *(sys.executable, "-P", "-m", "rollex.execution.child", str(os.getpid())),
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                env={**_ALLOCATOR_DEFAULTS, **os.environ, **thread_limits},
+            )
+        except OSError as error:
+            raise PluginError(f"cannot start a child process: {error}") from error
         self.send_request(self._setup, reply_count=1)
         try:
             result = await self.read_reply(_capabilities_decoder, STARTUP_TIMEOUT_S)

@@ -71,6 +71,21 @@ async def test_both_runners_give_the_same_results(start_runner):
     assert isinstance(malformed, Failure)
 
 
+async def test_slot_survives_a_restart_that_the_system_refuses(start_runner, monkeypatch):
+    pool = await start_runner()
+
+    async def refuse_process(*_arguments, **_options):
+        raise OSError("Cannot allocate memory")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(asyncio, "create_subprocess_exec", refuse_process)
+        await pool.generate_payloads(WEIGHTS, create_jobs("generate crash"))
+        [failure] = await asyncio.wait_for(pool.generate_payloads(WEIGHTS, create_jobs("a")), 10)
+    assert "Cannot allocate memory" in failure.detail
+    [payload] = await pool.generate_payloads(WEIGHTS, create_jobs("a"))
+    assert isinstance(payload, bytes)
+
+
 @pytest.mark.parametrize(
     ("prompt", "detail"),
     [
