@@ -38,6 +38,19 @@ usual 190 for half a minute, and 10 of 151 honest workers were still throttled t
 Now a loss is not held against a worker while the whole fleet's loss rate is over 12%. The price is
 that an attacker with a quarter of all leases could hide in that, until the operator revokes it.
 
+**Three ways around it**, each found by reading the code and reproduced in a unit test:
+
+- *Faking an outage.* I had assumed that a share of all leases is expensive, but releasing one is free.
+  One worker that leased and released 64 at a time raised the fleet's rate past 12% before its own
+  reached 25%, and from then on nobody was throttled. Only timeouts now feed the fleet's rate or are
+  excused by it.
+- *Two sessions.* The weight came from each session's slot count, so one delivery on a 1-slot session
+  (1/8) cancelled many losses on a 64-slot one (1/260). A worker now has one weight, its largest session's.
+- *Revealing too late.* A sample revealed between the last claim of its last fresh step and the
+  publication counted as delivered, and expired. It now also counts as a loss. One that was revealed
+  earlier does not, since its expiry is the operator's doing. With both counted, this kind of withholding
+  is throttled from a third of all samples, not a quarter.
+
 ## Disk
 
 The `registry` workload has 7 GB of disk per node for 74 MB/s of samples: 95 s. A sample waited about

@@ -46,3 +46,10 @@ detection, where the screen lets 80 times fewer forgeries through at the same 8%
 but the volunteers then compute 56% more, for work that is never trained on. That is the operator's to ask
 of them. It pays when the trainer cannot screen and the policy is bit-exact. A floating-point policy would
 turn nearly every check into an accusation, since payloads are compared by hash.
+
+## A check must not end the hold
+
+At first a sample left the hold for spare capacity as soon as a checker took it. Checkers get the riskiest
+samples, so a colluder that took the lease, and then agreed or released it, cancelled exactly the spare
+audits that mattered most. The experiment above did not show it, because it has no spare capacity. The hold
+now runs its full time beside the check.

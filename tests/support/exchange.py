@@ -272,6 +272,7 @@ def check_invariants(state):
     assigned_rescores = {key for v in state.verifiers.values() for key in v.rescore_ids}
     assigned_audits = {key for v in state.verifiers.values() for key in v.audit_ids}
     blockers = {*state.audits, *state.hold_deadlines, *state.volunteer_checks}
+    assert set(state.checkable_ids) <= set(state.hold_deadlines) == set(state.hold_risks)
     assert set(state.audits) <= assigned_audits.union(*state.audit_queues)
     assert set().union(*state.audit_queues) <= set(state.audits)
     for sample in acknowledged:

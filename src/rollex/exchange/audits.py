@@ -101,19 +101,19 @@ def advance_worker(state: State, worker: Worker) -> None:
 def hold_for_spare_capacity(state: State, worker: Worker, sample: Sample) -> None:
     """Give idle verifiers and volunteer checkers a chance at a rescored sample."""
     settings = state.settings.verification
-    has_optional_checks = (
-        settings.max_audit_rate > settings.min_audit_rate
-        or settings.checker_rate > 0
-        or settings.check_with_idle_slots
-    )
+    has_checkers = settings.checker_rate > 0 or settings.check_with_idle_slots
+    has_optional_checks = has_checkers or settings.max_audit_rate > settings.min_audit_rate
     if has_optional_checks and not sample.is_reexecuted and sample.sample_id not in state.audits:
         state.hold_deadlines[sample.sample_id] = state.time_ms + int(settings.audit_hold_s * 1000)
         state.hold_risks[sample.sample_id] = _estimate_risk(state, worker, sample)
+        if has_checkers:
+            state.checkable_ids[sample.sample_id] = None
 
 
 def remove_hold(state: State, sample_id: int) -> None:
     if state.hold_deadlines.pop(sample_id, None) is not None:
         del state.hold_risks[sample_id]
+        state.checkable_ids.pop(sample_id, None)
 
 
 def expire_holds(state: State, limit: int) -> None:

@@ -35,16 +35,20 @@ def can_claim(state: State, command: ClaimSamples) -> bool:
 
 def claim_samples(state: State, command: ClaimSamples) -> list[Sample]:
     check_epoch(state, command.epoch)
-    if command.claim_index > state.last_claim_index:
-        if len(state.claims) >= _MAX_OPEN_CLAIMS:
-            raise RefusedError(Reason.OVERSIZED, f"{_MAX_OPEN_CLAIMS} claims are not sealed yet")
+    if command.claim_index <= state.last_claim_index:
+        # The learner may see only this reply, so the seal must not take what it leaves out.
+        samples = _list_claimed_samples(state, state.claims.pop(command.claim_index, []))
+    elif len(state.claims) >= _MAX_OPEN_CLAIMS:
+        raise RefusedError(Reason.OVERSIZED, f"{_MAX_OPEN_CLAIMS} claims are not sealed yet")
+    else:
         state.last_claim_index = command.claim_index
-        if samples := _select_samples(state, command):
-            state.claims[command.claim_index] = [sample.sample_id for sample in samples]
+        samples = _select_samples(state, command)
         for sample in samples:
             set_sample_state(state, sample, CLAIMED)
         state.step.is_drained |= not state.complete_groups
-    return _list_claimed_samples(state, state.claims.get(command.claim_index, []))
+    if samples:
+        state.claims[command.claim_index] = [sample.sample_id for sample in samples]
+    return samples
 
 
 def release_claims(state: State) -> None:
@@ -60,7 +64,7 @@ def seal_batch(state: State, command: SealBatch) -> SealedBatch:
     batches = state.batches[state.version]
     if (command.step, command.index) == (state.version, len(batches)):
         claimed = _list_claimed_samples(state, state.claims.pop(command.claim_index, []))
-        _set_samples_aside(state, claimed, command)
+        _remove_flagged_samples(state, claimed, command)
         # A ban has already moved its worker's samples out of CLAIMED. Expiry is incremental,
         # so the version is tested here.
         samples = [s for s in claimed if s.state is CLAIMED and s.version >= state.min_version]
@@ -94,7 +98,8 @@ def _list_claimed_samples(state: State, sample_ids: list[int]) -> list[Sample]:
     return [sample for sample in samples if sample is not None and sample.state is CLAIMED]
 
 
-def _set_samples_aside(state: State, claimed: list[Sample], command: SealBatch) -> None:
+def _remove_flagged_samples(state: State, claimed: list[Sample], command: SealBatch) -> None:
+    """Reject the unreadable samples, and send the withheld ones to be re-executed."""
     withheld_ids = set(command.withheld_sample_ids)
     unreadable_ids = set(command.unreadable_sample_ids)
     for sample in claimed:

@@ -7,7 +7,7 @@ from rollex.exchange.audits import advance_worker, remove_hold
 from rollex.exchange.lifecycle import ABANDONED, ACKNOWLEDGED, EXPIRED, set_sample_state
 from rollex.exchange.state import Session, State, increment_count
 from rollex.exchange.tasks import remove_open_task, reopen_task
-from rollex.exchange.throttling import record_lease_outcome
+from rollex.exchange.throttling import record_loss
 from rollex.protocol.limits import MAX_LEASES_PER_SESSION
 from rollex.protocol.samples import Sample, SampleState
 
@@ -26,6 +26,7 @@ class LeaseLoss(StrEnum):
 
 # Losses that the task may have caused, and so count toward `max_attempts`.
 _TASK_FAILURES = {LeaseLoss.FAILED, LeaseLoss.TIMED_OUT, LeaseLoss.AGED_OUT}
+_TIMEOUTS = {LeaseLoss.TIMED_OUT, LeaseLoss.AGED_OUT, LeaseLoss.OVERDUE}
 
 
 def hold_lease(state: State, session: Session, sample: Sample) -> None:
@@ -59,7 +60,7 @@ def lose_lease(state: State, sample: Sample, loss: LeaseLoss) -> None:
         session.cancelled_ids.append(sample.sample_id)
         del session.cancelled_ids[:-MAX_LEASES_PER_SESSION]
     else:
-        record_lease_outcome(state, state.workers[sample.worker_id], session, is_lost=True)
+        record_loss(state, state.workers[sample.worker_id], is_timeout=loss in _TIMEOUTS)
     if sample.repeated_sample_id is not None:
         end_volunteer_check(state, sample.repeated_sample_id)
         set_sample_state(state, sample, ABANDONED)
@@ -115,8 +116,7 @@ def expire_stale_samples(state: State, limit: int) -> None:
             if sample.state < ACKNOWLEDGED:
                 abandon_sample(state, sample, LeaseLoss.AGED_OUT)
             elif not sample.state.is_terminal:
-                discard_sample(state, sample, EXPIRED)
-                advance_worker(state, state.workers[sample.worker_id])
+                _expire_acknowledged_sample(state, sample)
         if sample_ids:
             return
         del state.live_ids_by_version[version]
@@ -139,3 +139,12 @@ def expire_overdue_leases(state: State, limit: int) -> None:
             if sample.session_id:
                 lose_lease(state, sample, LeaseLoss.OVERDUE)
         state.overdue_cursor = sample_id
+
+
+def _expire_acknowledged_sample(state: State, sample: Sample) -> None:
+    worker = state.workers[sample.worker_id]
+    # Revealing after the step's last claim withholds a sample as surely as never revealing it.
+    if state.tasks[sample.task_id].is_winner_late:
+        record_loss(state, worker, is_timeout=True)
+    discard_sample(state, sample, EXPIRED)
+    advance_worker(state, worker)

@@ -7,6 +7,7 @@ from rollex.exchange.leases import LeaseLoss, abandon_sample, hold_lease, lose_l
 from rollex.exchange.lifecycle import ACKNOWLEDGED
 from rollex.exchange.state import Session, State, Worker
 from rollex.exchange.tasks import is_task_open
+from rollex.exchange.throttling import record_session
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import MAX_SESSIONS_PER_WORKER, SESSION_TIMEOUT_S
 from rollex.protocol.messages import Welcome
@@ -76,12 +77,13 @@ def expire_sessions(state: State, limit: int) -> None:
 def _open_session(state: State, worker: Worker, operation: AttachSession) -> Session:
     if len(worker.session_ids) >= MAX_SESSIONS_PER_WORKER:
         sessions = [state.sessions[session_id] for session_id in worker.session_ids]
-        idlest = min(sessions, key=lambda session: session.last_seen_ms)
-        end_session(state, idlest, LeaseLoss.RELEASED)
+        least_recent = min(sessions, key=lambda session: session.last_seen_ms)
+        end_session(state, least_recent, LeaseLoss.RELEASED)
     session = Session(operation.session_id, worker.worker_id, operation.slot_count, state.time_ms)
     state.sessions[session.session_id] = session
     worker.session_ids.append(session.session_id)
     state.slot_count += session.slot_count
+    record_session(worker, session)
     return session
 
 

@@ -40,6 +40,8 @@ class Worker(Struct, array_like=True, gc=False):
     loss_rate: float = 0.0
     throttle_level: int = 0
     throttled_until_ms: int = 0
+    # The weight of one lease in `loss_rate`, which the largest session so far has set.
+    loss_weight: float = 1 / 8
 
 
 class Session(Struct, array_like=True, gc=False):
@@ -63,6 +65,8 @@ class Task(Struct, array_like=True, gc=False):
     holder_id: int | None = None
     winner_id: int | None = None
     failure_count: int = 0
+    # Whether the winner was revealed in its last fresh step.
+    is_winner_late: bool = False
 
 
 class Group(Struct, array_like=True, gc=False):
@@ -201,6 +205,8 @@ class State(Struct):
     # Rescored samples that wait for spare capacity: their deadlines and their risks.
     hold_deadlines: dict[int, int] = {}
     hold_risks: dict[int, float] = {}
+    # Those of them that a volunteer may still repeat.
+    checkable_ids: IdSet = {}
     audit_credit: float = 0.0
     checker_credit: float = 0.0
     # A sample that a volunteer is repeating, mapped to that volunteer's sample.

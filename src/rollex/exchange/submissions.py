@@ -6,7 +6,7 @@ from rollex.exchange.leases import LeaseLoss, detach_lease, lose_lease
 from rollex.exchange.lifecycle import ABANDONED, ACKNOWLEDGED, COMMITTED, LEASED, set_sample_state
 from rollex.exchange.state import State, Worker
 from rollex.exchange.tasks import is_task_open, remove_open_task
-from rollex.exchange.throttling import record_lease_outcome
+from rollex.exchange.throttling import record_delivery
 from rollex.exchange.volunteer_checks import finish_volunteer_check
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.operations import CommitSample, RevealSample
@@ -105,7 +105,7 @@ def _check_usable(state: State, worker: Worker, sample: Sample) -> None:
 
 def _complete_lease(state: State, worker: Worker, sample: Sample) -> None:
     session = detach_lease(state, sample)
-    record_lease_outcome(state, worker, session, is_lost=False)
+    record_delivery(state, worker)
     elapsed_ms = max(1, state.time_ms - sample.leased_at_ms)
     state.totals.busy_slot_ms += elapsed_ms
     session.tokens_per_ms = _average(session.tokens_per_ms, sample.token_count / elapsed_ms)
@@ -118,6 +118,7 @@ def _win_task(state: State, sample: Sample) -> None:
     if is_task_open(state, sample.task_id):
         remove_open_task(state, sample.task_id)
     task.holder_id, task.winner_id = None, sample.sample_id
+    task.is_winner_late = state.version - sample.version >= state.settings.max_lag > 0
     known_count = state.problem_token_counts.get(sample.problem_index, 0)
     state.problem_token_counts[sample.problem_index] = int(
         _average(known_count, sample.token_count)

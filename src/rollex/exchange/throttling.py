@@ -9,7 +9,7 @@ from rollex.exchange.state import Session, State, Worker
 # Losing every lease at once, as in a sleep, stays below this; withholding failures exceeds it.
 _THROTTLE_LOSS_RATE = 0.25
 _RECOVERED_LOSS_RATE = 0.1
-# When the whole fleet loses this share, the cause is on the operator's side.
+# When this share of all leases times out, the cause is on the operator's side.
 _OUTAGE_LOSS_RATE = 0.12
 _MIN_FLEET_WINDOW = 256
 _MAX_THROTTLE_LEVEL = 10
@@ -20,29 +20,35 @@ _MAX_AVERAGED_SLOTS = 64
 _INITIAL_LEASE_LIMIT = 64
 
 
-def record_lease_outcome(state: State, worker: Worker, session: Session, *, is_lost: bool) -> None:
-    state.fleet_loss_rate += (is_lost - state.fleet_loss_rate) / max(
-        state.slot_count / 4, _MIN_FLEET_WINDOW
-    )
-    if is_lost and state.fleet_loss_rate > _OUTAGE_LOSS_RATE:
-        return
+def record_session(worker: Worker, session: Session) -> None:
+    """Use one weight for all sessions, so that a small one cannot offset a large one's losses."""
     weight = 1 / (4 + 4 * min(session.slot_count, _MAX_AVERAGED_SLOTS))
-    worker.loss_rate += weight * (is_lost - worker.loss_rate)
+    worker.loss_weight = min(worker.loss_weight, weight)
+
+
+def record_delivery(state: State, worker: Worker) -> None:
+    state.fleet_loss_rate -= state.fleet_loss_rate / _get_fleet_window(state)
+    worker.loss_rate -= worker.loss_weight * worker.loss_rate
     if worker.loss_rate < _RECOVERED_LOSS_RATE:
         worker.throttle_level = 0
-    elif is_lost and worker.loss_rate > _THROTTLE_LOSS_RATE and not is_paused(state, worker):
+
+
+def record_loss(state: State, worker: Worker, *, is_timeout: bool) -> None:
+    """Only timeouts can indicate an outage: one worker can release leases at any rate."""
+    if is_timeout:
+        state.fleet_loss_rate += (1 - state.fleet_loss_rate) / _get_fleet_window(state)
+        if state.fleet_loss_rate > _OUTAGE_LOSS_RATE:
+            return
+    worker.loss_rate += worker.loss_weight * (1 - worker.loss_rate)
+    if worker.loss_rate > _THROTTLE_LOSS_RATE and not _is_paused(state, worker):
         pause_ms = min(state.step_duration_ms << worker.throttle_level, _MAX_PAUSE_MS)
         worker.throttled_until_ms = state.time_ms + pause_ms
         worker.throttle_level = min(worker.throttle_level + 1, _MAX_THROTTLE_LEVEL)
 
 
-def is_paused(state: State, worker: Worker) -> bool:
-    return state.time_ms < worker.throttled_until_ms
-
-
 def count_allowed_leases(state: State, worker: Worker, session: Session) -> int:
     """Return how many more leases the session may hold."""
-    if is_paused(state, worker):
+    if _is_paused(state, worker):
         return 0
     if worker.throttle_level:
         limit = max(1, min(session.slot_count, _MAX_AVERAGED_SLOTS) >> worker.throttle_level)
@@ -50,3 +56,11 @@ def count_allowed_leases(state: State, worker: Worker, session: Session) -> int:
         # Per slot: one generating, one prefetched and one being submitted.
         limit = min(3 * session.slot_count + 8, _INITIAL_LEASE_LIMIT + worker.acknowledged_count)
     return max(0, limit - len(session.leases))
+
+
+def _is_paused(state: State, worker: Worker) -> bool:
+    return state.time_ms < worker.throttled_until_ms
+
+
+def _get_fleet_window(state: State) -> float:
+    return max(state.slot_count / 4, _MIN_FLEET_WINDOW)

@@ -177,7 +177,8 @@ def _summarize_step(state: State, publication: Publication) -> None:
         )
     )
     del state.step_summaries[:-_KEPT_STEP_SUMMARIES]
-    state.latest_metrics.update(publication.metrics)
+    older = [item for item in state.latest_metrics.items() if item[0] not in publication.metrics]
+    state.latest_metrics = dict([*older, *publication.metrics.items()][-_MAX_METRICS:])
     state.step = OpenStep(started_at_ms=state.time_ms)
 
 

@@ -7,7 +7,7 @@ nothing by agreeing.
 
 from itertools import islice
 
-from rollex.exchange.audits import remove_hold, start_audit
+from rollex.exchange.audits import start_audit
 from rollex.exchange.leases import cancel_volunteer_check, end_volunteer_check, hold_lease
 from rollex.exchange.lifecycle import DUPLICATE, create_sample, set_sample_state
 from rollex.exchange.state import AuditKind, Session, State, increment_count
@@ -23,7 +23,7 @@ def lease_volunteer_checks(state: State, session: Session, version: int, count: 
     checker = state.workers[session.worker_id]
     if checker.probation_remaining or not _can_accuse(state, checker.account):
         return 0
-    recent_ids = islice(reversed(state.hold_risks), _MAX_CANDIDATES)
+    recent_ids = islice(reversed(state.checkable_ids), _MAX_CANDIDATES)
     candidates = [
         sample
         for sample in map(state.samples.__getitem__, recent_ids)
@@ -31,7 +31,8 @@ def lease_volunteer_checks(state: State, session: Session, version: int, count: 
     ]
     candidates.sort(key=lambda sample: -state.hold_risks[sample.sample_id])
     for sample in candidates[:count]:
-        remove_hold(state, sample.sample_id)
+        # The hold stays: otherwise a colluder's lease would cancel the chance of a spare audit.
+        del state.checkable_ids[sample.sample_id]
         check = create_sample(state, session, sample.task_id, version, sample.sample_id)
         hold_lease(state, session, check)
         state.volunteer_checks[sample.sample_id] = check.sample_id

@@ -167,6 +167,43 @@ def test_withholding_is_throttled_and_not_banned():
     assert harness.state.bans == []
 
 
+def test_worker_cannot_fake_an_outage_by_releasing_leases():
+    harness = Harness()
+    volunteer = harness.join(slot_count=64)
+    for _ in range(10):
+        for lease in volunteer.request_grant(64).leases:
+            volunteer.release(lease)
+    assert volunteer.request_grant(1).wait_reason is WaitReason.THROTTLED
+
+
+def test_small_session_does_not_hide_the_losses_of_a_large_one():
+    harness = Harness(max_batch_samples=100_000)
+    large, small = harness.join("twin", slot_count=64), harness.join("twin", slot_count=1)
+    fleet = harness.join()
+    for _ in range(40):
+        for index, lease in enumerate(large.request_grant(10).leases):
+            fleet.submit_samples(6)
+            (large.release if index % 2 else large.submit)(lease)
+        for lease in small.request_grant(2).leases:
+            small.submit(lease)
+    assert large.request_grant(1).wait_reason is WaitReason.THROTTLED
+
+
+@pytest.mark.parametrize(("reveal_lag", "is_throttled"), [(1, False), (2, True)])
+def test_expired_samples_count_as_lost_only_if_revealed_in_their_last_step(
+    reveal_lag, is_throttled
+):
+    harness = Harness(max_lag=2)
+    volunteer = harness.join(slot_count=1)
+    leases = volunteer.request_grant(8).leases
+    harness.publish(reveal_lag)
+    for lease in leases:
+        volunteer.submit(lease)
+    harness.publish(3 - reveal_lag)
+    harness.advance_time()
+    assert (volunteer.request_grant(1).wait_reason is WaitReason.THROTTLED) == is_throttled
+
+
 @pytest.mark.parametrize("slot_count", [1, 2, 16])
 def test_one_sleep_does_not_throttle(slot_count):
     harness = Harness()

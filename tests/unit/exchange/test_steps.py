@@ -3,10 +3,17 @@
 import msgspec
 import pytest
 
-from rollex.protocol.commands import AddSnapshot, OpenSession, PublishVersion, SealBatch
+from rollex.protocol.commands import (
+    AddBan,
+    AddSnapshot,
+    ClaimSamples,
+    OpenSession,
+    PublishVersion,
+    SealBatch,
+)
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import GetBatch, GetRun
-from rollex.protocol.settings import RetentionSettings
+from rollex.protocol.settings import RetentionSettings, VerificationSettings
 from tests.support.exchange import Harness, create_artifact, create_publication, hash_text
 
 
@@ -30,6 +37,34 @@ def test_repeated_seal_returns_the_stored_batch():
     command = SealBatch(harness.epoch, 0, 0, harness.claim()[0], [])
     assert harness.apply(command) == harness.apply(command)
     assert harness.consume() == []
+
+
+def test_seal_has_no_sample_that_the_repeated_claim_left_out():
+    harness = Harness(verification=VerificationSettings(0, 0, probation_count=1))
+    harness.import_account("farm", 2)
+    forger, sibling = harness.join(account="farm"), harness.join(account="farm")
+    sibling.submit_samples(1)
+    harness.verify_all()
+    claim_index, _ = harness.claim()
+    harness.apply(AddBan(forger.worker_id, ""))
+    # The first reply was lost, so the learner knows only this one.
+    assert harness.apply(ClaimSamples(harness.epoch, claim_index, 0, 2048, False)) == []
+    harness.verify_all()
+    later_index, _ = harness.claim()
+    assert harness.seal(claim_index).samples == []
+    assert len(harness.seal(later_index).samples) == 1
+
+
+def test_metric_names_that_change_with_every_step_take_bounded_memory():
+    harness = Harness()
+    for version in range(1, 201):
+        metrics = {f"loss at step {version}": 1.0} | (
+            {"accuracy": 0.5} if version % 10 == 1 else {}
+        )
+        publication = msgspec.structs.replace(create_publication(version), metrics=metrics)
+        harness.apply(PublishVersion(harness.epoch, 0, publication))
+    assert len(harness.state.latest_metrics) == 64
+    assert {"accuracy", "loss at step 200"} <= set(harness.state.latest_metrics)
 
 
 def test_withheld_sample_is_reexecuted_once_and_then_consumed():

@@ -193,12 +193,32 @@ def test_checker_match_clears_nothing():
     _, checker, check = start_volunteer_check(harness)
     checker.submit(check)
     assert harness.get_sample_state(check) is SampleState.DUPLICATE
+    harness.advance_time(2)
     assert [sample.is_reexecuted for sample in harness.consume()] == [False]
+
+
+@pytest.mark.parametrize("is_released", [False, True])
+def test_colluding_checker_does_not_cancel_a_spare_audit(is_released):
+    harness = Harness(verification=VerificationSettings(0, probation_count=0, checker_rate=1))
+    original, checker, check = start_volunteer_check(harness)
+    (checker.release if is_released else checker.submit)(check)
+    assert harness.consume() == []
+    assert get_ids(harness.take_checks().audits) == [original.sample_id]
+
+
+def test_sample_is_given_to_one_checker_only():
+    verification = VerificationSettings(0, probation_count=0, check_with_idle_slots=True)
+    harness = Harness(verification=verification, max_batch_samples=1, max_lag=1)
+    _, checker, check = start_volunteer_check(harness)
+    assert harness.join().request_grant(1).leases == []
+    checker.submit(check)
+    assert checker.request_grant(1).leases == []
 
 
 def test_late_checker_is_dropped_before_the_sample_goes_stale():
     harness = Harness(verification=CHECKERS_ONLY, max_lag=2)
     original, _, _ = start_volunteer_check(harness)
+    harness.advance_time(2)
     harness.publish()
     assert harness.consume() == []
     harness.publish()
