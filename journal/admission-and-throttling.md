@@ -61,3 +61,12 @@ whether or not more are granted. Two changes:
 - Admission counts open leases at the mean payload size.
 - When samples that wait for their groups take a tenth of the disk, claims release the oldest
   incomplete groups. Those members get a baseline from fewer samples, so a larger disk is better.
+
+## A fleet with no history
+
+`beacon` with `fleet.new_account_share=1.0` and `duration_s=1800`, on an 8-core machine (void for the
+driver's scheduling delay). 3,000 machines need 20 passes each, and the verifiers do 50 a second, so
+probation cannot end before 1,200 s. The probation budget held leases to what could be checked.
+Acknowledgements were 50 a second in the first minute, 190 at 6 minutes, 260 at 15, and reached the
+full 348 at 1,290 s. From 1,400 s token efficiency was 0.975. No promise was broken and no honest
+worker was banned.
