@@ -6,7 +6,7 @@ are independent, so both directions run on several cores in bounded memory.
 """
 
 import struct
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from typing import Annotated, Any, Literal, NamedTuple
 
 import msgspec
@@ -86,17 +86,18 @@ class Delta:
                 raise CorruptDataError(f"delta does not parse at byte {start}: {error}") from error
             self._blocks.append((self.target_size, block))
             self.target_size += block.size
+        if not self._blocks:
+            raise CorruptDataError("delta has no blocks")
 
-    def apply(self, base: Buffer, write: Callable[[int, memoryview], None]) -> None:
-        """Call `write(offset, data)` for every block of the target, from several threads."""
+    def apply(self, base: Buffer, target: Buffer) -> None:
+        """Fill `target`, a writable buffer of `target_size` bytes."""
 
         def apply_block(item: tuple[int, _Block]) -> None:
             offset, block = item
             try:
-                elements = _decode_block(base, block)
+                _decode_block(base, block, target, offset)
             except (zstandard.ZstdError, ValueError, IndexError, OverflowError) as error:
                 raise CorruptDataError(f"delta block at {offset} is invalid: {error}") from error
-            write(offset, elements.view(np.uint8).data)
 
         list(map_in_order(apply_block, self._blocks, self.target_size))
 
@@ -152,11 +153,12 @@ def _encode_block(base: Buffer, target: Buffer, span: _Span) -> bytes:
     return _LENGTH.pack(len(encoded)) + encoded
 
 
-def _decode_block(base: Buffer, block: _Block) -> NDArray[Any]:
+def _decode_block(base: Buffer, block: _Block, target: Buffer, offset: int) -> None:
     width = block.element_width
     if block.size % width:
         raise ValueError(f"size {block.size} is not a multiple of element_width {width}")
-    elements = _view_elements(base, block.base_offset, block.size, width).copy()
+    elements = _view_elements(target, offset, block.size, width)
+    elements[:] = _view_elements(base, block.base_offset, block.size, width)
     decompressor = zstandard.ZstdDecompressor(format=zstandard.FORMAT_ZSTD1_MAGICLESS)
 
     def decompress(stream: memoryview) -> NDArray[np.uint8]:
@@ -169,7 +171,6 @@ def _decode_block(base: Buffer, block: _Block) -> NDArray[Any]:
         planes[:, plane_index] = decompress(stream)
     zigzag = planes.view(elements.dtype).ravel()
     elements[positions] += (zigzag >> 1) ^ -(zigzag & 1)
-    return elements
 
 
 def _encode_gaps(positions: NDArray[np.intp]) -> NDArray[np.uint8]:

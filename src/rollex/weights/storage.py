@@ -2,9 +2,12 @@
 
 import asyncio
 import contextlib
+import errno
 import logging
+import mmap
+import os
 import re
-import threading
+import shutil
 from pathlib import Path
 from typing import Protocol
 
@@ -60,11 +63,10 @@ class MemoryStorage:
         return Weights(artifact.version, artifact.weights_hash, download.buffer)
 
     def apply_delta(self, artifact: Artifact, base: Weights, delta: Delta) -> Weights:
-        blocks: dict[int, memoryview] = {}
-        delta.apply(base.buffer, blocks.__setitem__)
-        buffer = b"".join(blocks[offset] for offset in sorted(blocks))
+        buffer = bytearray(delta.target_size)
+        delta.apply(base.buffer, buffer)
         _check_hash(artifact, buffer)
-        return Weights(artifact.version, artifact.weights_hash, buffer)
+        return Weights(artifact.version, artifact.weights_hash, bytes(buffer))
 
     def delete_version(self, weights: Weights) -> None:
         """Dropping the last reference frees the memory."""
@@ -130,17 +132,12 @@ class DiskStorage:
 
     def apply_delta(self, artifact: Artifact, base: Weights, delta: Delta) -> Weights:
         temporary_path = self._directory / f"rollex-{artifact.weights_hash.hex()}.tmp"
-        write_lock = threading.Lock()
         try:
-            with temporary_path.open("wb") as file:
-
-                def write_block(offset: int, data: memoryview) -> None:
-                    with write_lock:
-                        file.seek(offset)
-                        file.write(data)
-
-                delta.apply(base.buffer, write_block)
-            _check_hash(artifact, map_file(temporary_path))
+            # Allocating the pages is most of the cost, and only a mapping does that in parallel.
+            mapping = _create_mapping(temporary_path, delta.target_size)
+            delta.apply(base.buffer, mapping)
+            _check_hash(artifact, mapping)
+            mapping.close()
             path = temporary_path.replace(self._get_version_path(artifact))
         finally:
             _delete_file(temporary_path)
@@ -163,6 +160,21 @@ class DiskStorage:
 
     def _get_download_path(self, index_digest: bytes) -> Path:
         return self._directory / f"rollex-{index_digest.hex()}.download"
+
+
+def _create_mapping(path: Path, size: int) -> mmap.mmap:
+    """Reserve the space first, because a write through a mapping raises SIGBUS on a full disk."""
+    if (free_bytes := shutil.disk_usage(path.parent).free) < size:
+        raise OSError(errno.ENOSPC, f"{size} bytes are needed and {free_bytes} free", str(path))
+    with path.open("w+b") as file:
+        if hasattr(os, "posix_fallocate"):
+            os.posix_fallocate(file.fileno(), 0, size)
+        file.truncate(size)
+        mapping = mmap.mmap(file.fileno(), size)
+    # Only Linux has huge pages for files, and only some builds of it.
+    with contextlib.suppress(AttributeError, OSError):
+        mapping.madvise(mmap.MADV_HUGEPAGE)
+    return mapping
 
 
 def _check_hash(artifact: Artifact, buffer: Buffer) -> None:

@@ -28,9 +28,10 @@ def encode(base: bytes, target: bytes) -> bytes:
 
 
 def apply(base: bytes, encoded: bytes) -> bytes:
-    blocks: dict[int, memoryview] = {}
-    Delta(encoded).apply(base, blocks.__setitem__)
-    return b"".join(blocks[offset] for offset in sorted(blocks))
+    delta = Delta(encoded)
+    target = bytearray(delta.target_size)
+    delta.apply(base, target)
+    return bytes(target)
 
 
 @st.composite

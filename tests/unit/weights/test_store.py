@@ -1,4 +1,5 @@
 import asyncio
+import shutil
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -91,6 +92,18 @@ async def test_cap_below_two_versions_is_reported(chain: VersionChain) -> None:
     store = WeightStore(chain.source, MemoryStorage(), max_bytes=150_000)
     with pytest.raises(CacheFullError, match="capped at 150000 bytes"):
         await read_version(store, chain, 1)
+
+
+async def test_full_disk_is_an_error_that_keeps_the_held_version(
+    chain: VersionChain, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    store = WeightStore(chain.source, DiskStorage(tmp_path))
+    await read_version(store, chain, 0)
+    usage = shutil.disk_usage(tmp_path)._replace(free=1000)
+    monkeypatch.setattr(shutil, "disk_usage", lambda path: usage)
+    with pytest.raises(OSError, match="1000 free"):
+        await read_version(store, chain, 1)
+    assert list_versions(tmp_path) == [0]
 
 
 async def test_restart_resumes_a_partial_download(
