@@ -12,15 +12,18 @@ from rollex.gateway.channel import Channel
 from rollex.gateway.context import GatewayContext, send_refusal
 from rollex.ledger.samples import read_samples
 from rollex.protocol.blobs import compute_digest
-from rollex.protocol.errors import Reason, RefusedError, RollexError
+from rollex.protocol.errors import Reason, RefusedError, RollexError, UnavailableError
 from rollex.protocol.limits import MAX_LEASES_PER_SESSION
 from rollex.protocol.messages import Acknowledged, Commit, Committed, Refusal, Reveal
 from rollex.protocol.operations import CommitSample, OperationResult, RevealSample
 from rollex.protocol.payloads import decode_payload
+from rollex.protocol.samples import Sample
 from rollex.protocol.signing import compute_commitment, verify_commitment
 
 _MAX_PENDING_REQUESTS = 2 * MAX_LEASES_PER_SESSION
 _ARCHIVE_TIMEOUT_S = 10.0
+# A small request causes the read of a whole page, so each connection's reads are paced.
+_ARCHIVE_READ_INTERVAL_S = 0.1
 
 
 class SubmissionHandler:
@@ -41,6 +44,7 @@ class SubmissionHandler:
         self._commits: dict[int, Commit] = {}
         # (sample ID, is a reveal) of requests in progress. A retry of one shares its reply.
         self._pending: set[tuple[int, bool]] = set()
+        self._archive_lock = asyncio.Lock()
 
     def handle_request(self, request: Commit | Reveal) -> None:
         key = (request.sample_id, isinstance(request, Reveal))
@@ -129,10 +133,7 @@ class SubmissionHandler:
     async def _check_archived_sample(self, sample_id: int, digest: bytes | None) -> Refusal | None:
         """Give the retry of an acknowledged sample its original outcome, however late it is."""
         try:
-            async with asyncio.timeout(_ARCHIVE_TIMEOUT_S):
-                [sample] = await read_samples(
-                    self._context.ledger, self._context.blobs, [sample_id]
-                )
+            sample = await self._read_archived_sample(sample_id)
         except (TimeoutError, RollexError):
             return Refusal(Reason.UNAVAILABLE, "the archive cannot be read now")
         if sample is None or sample.worker_id != self._worker_id:
@@ -142,6 +143,14 @@ class SubmissionHandler:
         if digest not in (None, sample.payload_digest):
             return Refusal(Reason.COMMITMENT_MISMATCH, f"sample {sample_id} has another payload")
         return None
+
+    async def _read_archived_sample(self, sample_id: int) -> Sample | None:
+        async with asyncio.timeout(_ARCHIVE_TIMEOUT_S), self._archive_lock:
+            if self._channel.is_closed:
+                raise UnavailableError("the connection is closed")
+            await asyncio.sleep(_ARCHIVE_READ_INTERVAL_S)
+            [sample] = await read_samples(self._context.ledger, self._context.blobs, [sample_id])
+        return sample
 
     def _finish_commit(self, commit: Commit, refusal: Refusal | None) -> None:
         self._pending.remove((commit.sample_id, False))

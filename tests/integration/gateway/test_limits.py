@@ -8,11 +8,13 @@ import msgspec
 import pytest
 from nacl.signing import SigningKey
 
+from rollex.gateway import submissions
 from rollex.gateway.intake import IntakeQueue
 from rollex.ledger.replica_protocol import MAX_REQUEST_BYTES
 from rollex.protocol.limits import MAX_LEASES_PER_SESSION, MAX_SAMPLES_PER_COMMAND
 from rollex.protocol.messages import (
     SESSION_PATH,
+    Commit,
     Demand,
     Grant,
     Hello,
@@ -22,7 +24,7 @@ from rollex.protocol.messages import (
     decode_gateway_message,
 )
 from rollex.protocol.operations import AttachSession
-from rollex.protocol.signing import sign_challenge
+from rollex.protocol.signing import sign_challenge, sign_commitment
 from tests.support.volunteers import INVITE_TOKEN, cancel_task, open_memory_cluster
 from tests.support.waiting import wait_until
 
@@ -46,6 +48,15 @@ async def exchange_message(socket, message, reply_type):
     await socket.send_bytes(msgspec.msgpack.encode(message))
     while not isinstance(decode_gateway_message(await socket.receive_bytes()), reply_type):
         pass
+
+
+async def attach_worker(cluster, socket):
+    key, run = SigningKey.generate(), cluster.state.run.description
+    nonce = decode_gateway_message(await socket.receive_bytes()).nonce
+    signature = sign_challenge(key, run.run_id, nonce)
+    hello = Hello(bytes(key.verify_key), signature, 1, INVITE_TOKEN, "", run.fingerprint, 1, [])
+    await exchange_message(socket, hello, Welcome)
+    return key
 
 
 async def count_completed_calls(call):
@@ -79,11 +90,7 @@ async def test_largest_operations_fit_in_the_ledger_request_limit(cluster, monke
 
 
 async def test_leases_that_are_sent_again_earn_no_credits(cluster, socket):
-    key, run = SigningKey.generate(), cluster.state.run.description
-    nonce = decode_gateway_message(await socket.receive_bytes()).nonce
-    signature = sign_challenge(key, run.run_id, nonce)
-    hello = Hello(bytes(key.verify_key), signature, 1, INVITE_TOKEN, "", run.fingerprint, 1, [])
-    await exchange_message(socket, hello, Welcome)
+    await attach_worker(cluster, socket)
     for _ in range(30):
         await exchange_message(socket, Demand(0, 8, last_sample_id=0), Grant)
     assert await count_completed_calls(lambda: exchange_message(socket, Ping(), Pong)) < 200
@@ -98,3 +105,21 @@ async def test_websocket_pings_are_answered_within_the_rate_limit(socket):
         assert (reply.type, reply.data) == (aiohttp.WSMsgType.PONG, b"probe")
 
     assert 0 < await count_completed_calls(exchange_ping) < 200
+
+
+async def test_one_connection_reads_one_archive_page_at_a_time(cluster, socket, monkeypatch):
+    read_ids = []
+
+    async def start_endless_read(_ledger, _blobs, sample_ids):
+        read_ids.extend(sample_ids)
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr(submissions, "read_samples", start_endless_read)
+    cluster.state.archived_pages[0] = digest = bytes(32)
+    signature = sign_commitment(await attach_worker(cluster, socket), digest)
+    for sample_id in range(1, 51):
+        commit = Commit(sample_id, 0, 0, 0, digest, digest, signature)
+        await socket.send_bytes(msgspec.msgpack.encode(commit))
+    await exchange_message(socket, Demand(0, 0, 0), Grant)
+    await wait_until(lambda: read_ids)
+    assert read_ids == [1]
