@@ -24,7 +24,7 @@ Of the first 19, five survived 400 seeds:
 |---|---|---|
 | The seal skips the lag check | I had planted it in the claim, and the seal's own check covered for it | Planted in the seal; learners now also claim before a publication and seal after it. Found in 8 of 128 seeds |
 | Rejoin before blob repair | I had removed only the wait for the last fetches, which usually finish within one poll | Planted in the replica's gate. 8 of 177 |
-| Commit by counting entries of an earlier term | The loss needs a further, exact sequence of crashes | Check at each commit that no node lacking it *could* be elected, and strike new leaders and voters. 2 of 1,000 |
+| Commit by counting entries of an earlier term | The loss needs a further, exact sequence of crashes | Check at each commit that no node lacking it *could* be elected, and strike new leaders and voters. 2 of 1,000 at first; 6 of 20,000 on a later commit |
 | A second vote after recovery | Needs two candidates in one term around a whole recovery | Still 0 of 1,000. A scripted test covers it |
 | Count a recovering follower toward a commit | It does store the entry, and has adopted the term; I could not construct a loss | Dropped. A scripted test keeps the rule |
 

@@ -45,6 +45,8 @@ def main() -> int:
             if isinstance(result, str):
                 failure_count += 1
                 command = f"python -m tests.simulation --first-seed {seed} --seeds 1"
+                if arguments.planted_bug:
+                    command += f" --planted-bug {arguments.planted_bug}"
                 print(f"Seed {seed} failed. To repeat it: {command}\n{result}", flush=True)
             else:
                 event_counts.update(result)

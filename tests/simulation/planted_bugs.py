@@ -25,7 +25,7 @@ class PlantedBug:
     function: Callable[..., Any]
     correct_source: str
     wrong_source: str
-    # Takes hundreds of seeds to find, so the test suite skips it; see `--planted-bug`.
+    # Takes thousands of seeds to find, so the test suite skips it; see `--planted-bug`.
     is_rare: bool = False
 
     @contextlib.contextmanager
