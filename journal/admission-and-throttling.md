@@ -51,6 +51,14 @@ that an attacker with a quarter of all leases could hide in that, until the oper
   earlier does not, since its expiry is the operator's doing. With both counted, this kind of withholding
   is throttled from a third of all samples, not a quarter.
 
+## Adversaries closed tasks
+
+A `collusion` run closed 136 tasks although none was faulty. Hoarders and withholders took reopened tasks
+and used up their three attempts, so they could delete the tasks that they disliked. Now a reopened task
+waits up to 5 s for a worker that loses under a tenth of its leases, and other workers' failures count as
+an eighth of an attempt, as do timeouts in an outage. Counting them as zero would deadlock: tasks that fail
+everywhere would make every worker unreliable, never close, and fill the admission limit.
+
 ## Disk
 
 The `registry` workload has 7 GB of disk per node for 74 MB/s of samples: 95 s. A sample waited about

@@ -5,13 +5,16 @@ from itertools import islice
 
 from rollex.exchange.audits import advance_worker, remove_hold
 from rollex.exchange.lifecycle import ABANDONED, ACKNOWLEDGED, EXPIRED, set_sample_state
-from rollex.exchange.state import Session, State, increment_count
+from rollex.exchange.state import Session, State, Worker, increment_count
 from rollex.exchange.tasks import remove_open_task, reopen_task
-from rollex.exchange.throttling import record_loss
+from rollex.exchange.throttling import is_outage, is_reliable, record_loss
 from rollex.protocol.limits import MAX_LEASES_PER_SESSION
 from rollex.protocol.samples import Sample, SampleState
 
 _MIN_OVERDUE_MS = 120_000
+# The share of an attempt that a failure uses up when the worker or an outage explains it.
+# Above zero, so that tasks on which every worker fails cannot fill the admission limit for ever.
+_EXPLAINED_FAILURE_WEIGHT = 1 / 8
 
 
 class LeaseLoss(StrEnum):
@@ -52,7 +55,8 @@ def lose_lease(state: State, sample: Sample, loss: LeaseLoss) -> None:
 
     The sample stays valid while its version is fresh, because the first reveal of a task wins.
     """
-    session = detach_lease(state, sample)
+    session, worker = detach_lease(state, sample), state.workers[sample.worker_id]
+    failure_weight = _compute_failure_weight(state, worker, loss)
     elapsed_ms = state.time_ms - sample.leased_at_ms
     increment_count(state.totals.lost_lease_counts, loss.value)
     state.totals.lost_slot_ms += elapsed_ms
@@ -60,7 +64,7 @@ def lose_lease(state: State, sample: Sample, loss: LeaseLoss) -> None:
         session.cancelled_ids.append(sample.sample_id)
         del session.cancelled_ids[:-MAX_LEASES_PER_SESSION]
     else:
-        record_loss(state, state.workers[sample.worker_id], is_timeout=loss in _TIMEOUTS)
+        record_loss(state, worker, is_timeout=loss in _TIMEOUTS)
     if sample.repeated_sample_id is not None:
         end_volunteer_check(state, sample.repeated_sample_id)
         set_sample_state(state, sample, ABANDONED)
@@ -69,7 +73,7 @@ def lose_lease(state: State, sample: Sample, loss: LeaseLoss) -> None:
         group = state.get_group(sample.task_id)
         generated_count = int(session.tokens_per_ms * elapsed_ms)
         group.expected_token_count = max(group.expected_token_count, generated_count)
-    reopen_task(state, sample.task_id, sample.worker_id, is_failure=loss in _TASK_FAILURES)
+    reopen_task(state, sample.task_id, sample.worker_id, failure_weight)
 
 
 def abandon_sample(state: State, sample: Sample, loss: LeaseLoss) -> None:
@@ -90,7 +94,7 @@ def discard_sample(
     remove_hold(state, sample.sample_id)
     cancel_volunteer_check(state, sample.sample_id)
     increment_count(state.totals.lost_token_counts, target.name.lower(), sample.token_count)
-    reopen_task(state, sample.task_id, sample.worker_id, is_failure=is_failure)
+    reopen_task(state, sample.task_id, sample.worker_id, failure_weight=float(is_failure))
 
 
 def end_volunteer_check(state: State, repeated_sample_id: int) -> None:
@@ -139,6 +143,14 @@ def expire_overdue_leases(state: State, limit: int) -> None:
             if sample.session_id:
                 lose_lease(state, sample, LeaseLoss.OVERDUE)
         state.overdue_cursor = sample_id
+
+
+def _compute_failure_weight(state: State, worker: Worker, loss: LeaseLoss) -> float:
+    """Keep withholders from deleting the tasks that they dislike by using up their attempts."""
+    if loss not in _TASK_FAILURES:
+        return 0.0
+    is_explained = not is_reliable(worker) or (loss in _TIMEOUTS and is_outage(state))
+    return _EXPLAINED_FAILURE_WEIGHT if is_explained else 1.0
 
 
 def _expire_acknowledged_sample(state: State, sample: Sample) -> None:

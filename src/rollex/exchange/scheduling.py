@@ -8,7 +8,7 @@ from rollex.exchange.lifecycle import LEASED, create_sample
 from rollex.exchange.sessions import get_session, renew_session
 from rollex.exchange.state import Group, Session, State
 from rollex.exchange.tasks import open_group
-from rollex.exchange.throttling import count_allowed_leases
+from rollex.exchange.throttling import count_allowed_leases, is_reliable
 from rollex.exchange.versions import get_run
 from rollex.exchange.volunteer_checks import lease_volunteer_checks
 from rollex.protocol.errors import Reason, RefusedError
@@ -108,7 +108,10 @@ def _is_suitable(state: State, session: Session, group: Group) -> bool:
     """Return whether the session is likely to finish a task of `group` well inside the window."""
     if state.time_ms - group.opened_at_ms >= min(_MAX_MATCHING_WAIT_MS, state.step_duration_ms):
         return True
-    if group.avoided_worker_id == session.worker_id:
+    if group.avoided_worker_id is not None and (
+        group.avoided_worker_id == session.worker_id
+        or not is_reliable(state.workers[session.worker_id])
+    ):
         return False
     available_ms = (state.settings.max_lag + 1) * state.step_duration_ms / 2
     token_budget = session.tokens_per_ms * available_ms

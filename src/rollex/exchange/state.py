@@ -64,7 +64,8 @@ class Task(Struct, array_like=True, gc=False):
 
     holder_id: int | None = None
     winner_id: int | None = None
-    failure_count: int = 0
+    # Failed attempts. One that the task probably did not cause counts as a fraction.
+    failure_count: float = 0.0
     # Whether the winner was revealed in its last fresh step.
     is_winner_late: bool = False
 

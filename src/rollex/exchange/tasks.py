@@ -44,13 +44,13 @@ def remove_open_task(state: State, task_id: int) -> None:
         state.reopened_group_ids.pop(group.group_id, None)
 
 
-def reopen_task(state: State, task_id: int, worker_id: int, *, is_failure: bool) -> None:
+def reopen_task(state: State, task_id: int, worker_id: int, failure_weight: float) -> None:
     """Offer the task ahead of new ones, or close it after `max_attempts` failures."""
     task = state.tasks[task_id]
     group = state.get_group(task_id)
     task.holder_id = task.winner_id = None
-    task.failure_count += is_failure
-    if is_failure and task.failure_count >= state.settings.max_attempts:
+    task.failure_count += failure_weight
+    if failure_weight and task.failure_count >= state.settings.max_attempts:
         state.totals.closed_task_count += 1
         state.closed_tasks.append((task_id, group.problem_index))
         del state.closed_tasks[:-_REPORTED_CLOSED_TASKS]

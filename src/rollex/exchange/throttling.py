@@ -8,7 +8,7 @@ from rollex.exchange.state import Session, State, Worker
 
 # Losing every lease at once, as in a sleep, stays below this; withholding failures exceeds it.
 _THROTTLE_LOSS_RATE = 0.25
-_RECOVERED_LOSS_RATE = 0.1
+_RELIABLE_LOSS_RATE = 0.1
 # When this share of all leases times out, the cause is on the operator's side.
 _OUTAGE_LOSS_RATE = 0.12
 _MIN_FLEET_WINDOW = 256
@@ -29,7 +29,7 @@ def record_session(worker: Worker, session: Session) -> None:
 def record_delivery(state: State, worker: Worker) -> None:
     state.fleet_loss_rate -= state.fleet_loss_rate / _get_fleet_window(state)
     worker.loss_rate -= worker.loss_weight * worker.loss_rate
-    if worker.loss_rate < _RECOVERED_LOSS_RATE:
+    if worker.throttle_level and is_reliable(worker):
         worker.throttle_level = 0
 
 
@@ -37,13 +37,21 @@ def record_loss(state: State, worker: Worker, *, is_timeout: bool) -> None:
     """Only timeouts can indicate an outage: one worker can release leases at any rate."""
     if is_timeout:
         state.fleet_loss_rate += (1 - state.fleet_loss_rate) / _get_fleet_window(state)
-        if state.fleet_loss_rate > _OUTAGE_LOSS_RATE:
+        if is_outage(state):
             return
     worker.loss_rate += worker.loss_weight * (1 - worker.loss_rate)
     if worker.loss_rate > _THROTTLE_LOSS_RATE and not _is_paused(state, worker):
         pause_ms = min(state.step_duration_ms << worker.throttle_level, _MAX_PAUSE_MS)
         worker.throttled_until_ms = state.time_ms + pause_ms
         worker.throttle_level = min(worker.throttle_level + 1, _MAX_THROTTLE_LEVEL)
+
+
+def is_reliable(worker: Worker) -> bool:
+    return worker.loss_rate < _RELIABLE_LOSS_RATE
+
+
+def is_outage(state: State) -> bool:
+    return state.fleet_loss_rate > _OUTAGE_LOSS_RATE
 
 
 def count_allowed_leases(state: State, worker: Worker, session: Session) -> int:

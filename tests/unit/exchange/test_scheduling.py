@@ -82,6 +82,32 @@ def test_task_that_fails_everywhere_is_closed_and_its_group_completes():
     assert [sample.sample_id for sample in harness.consume()] == [good.sample_id]
 
 
+def join_unreliable_worker(harness):
+    volunteer = harness.join(slot_count=1)
+    volunteer.release(volunteer.take_lease())
+    harness.join().submit_samples(1)
+    return volunteer
+
+
+def test_reopened_task_goes_to_a_reliable_worker():
+    harness = Harness()
+    unreliable, first = join_unreliable_worker(harness), harness.join()
+    lease = first.take_lease()
+    first.release(lease)
+    assert unreliable.take_lease().task_id != lease.task_id
+    assert harness.join().take_lease().task_id == lease.task_id
+
+
+def test_unreliable_workers_need_eight_times_the_attempts_to_close_a_task():
+    harness = Harness(max_attempts=2)
+    for volunteer in [join_unreliable_worker(harness) for _ in range(16)]:
+        assert harness.state.closed_tasks == []
+        harness.advance_time(5)
+        volunteer.attach([])
+        volunteer.release(volunteer.take_lease(), is_failure=True)
+    assert len(harness.state.closed_tasks) == 1
+
+
 def test_long_problem_goes_to_a_fast_machine():
     harness = Harness(problem_count=1)
     slow, fast = harness.join(), harness.join()
@@ -223,6 +249,7 @@ def test_outage_that_ages_out_every_lease_leaves_the_fleet_unthrottled():
         harness.publish(2)
         harness.advance_time()
     assert not any(worker.throttle_level for worker in harness.state.workers)
+    assert harness.state.closed_tasks == []
 
 
 def test_invites_can_be_limited_and_revoked():
