@@ -58,10 +58,8 @@ def build_trees(
     peer_streams = Counter(sender for sender in senders if not sender.is_root)
     stripe_roots = [root_streams[index::stripe_count] for index in range(stripe_count)]
     required_counts = [len(members) - len(streams) for streams in stripe_roots]
-    for streams, forwarders in zip(
-        stripe_roots, _assign_stripes(peer_streams, required_counts), strict=True
-    ):
-        for child, parent in _build_tree(streams, forwarders, members):
+    for index, forwarders in enumerate(_assign_stripes(peer_streams, required_counts)):
+        for child, parent in _build_tree(stripe_roots[index], forwarders, members, index):
             parents[child].append(parent)
     return parents
 
@@ -97,7 +95,7 @@ def _assign_stripes(peer_streams: Counter[Node], required_counts: list[int]) -> 
 
 
 def _build_tree(
-    root_streams: list[Node], forwarders: Counter[Node], members: list[Node]
+    root_streams: list[Node], forwarders: Counter[Node], members: list[Node], stripe_index: int
 ) -> list[tuple[Node, Node]]:
     """Return (child, parent) pairs, with the largest forwarders nearest to the roots."""
     free_streams = deque(root_streams)
@@ -106,18 +104,19 @@ def _build_tree(
         edges.append((forwarder, free_streams.popleft()))
         free_streams.extend([forwarder] * stream_count)
     leaves = [member for member in members if member not in forwarders]
-    return edges + list(zip(leaves, _order_streams(free_streams), strict=True))
+    return edges + list(zip(leaves, _order_streams(free_streams, stripe_index), strict=True))
 
 
-def _order_streams(senders: Sequence[Node]) -> list[Node]:
+def _order_streams(senders: Sequence[Node], stripe_index: int) -> list[Node]:
     """Order streams for leaves that start one after another, so that no uplink waits for long.
 
     Peers take turns in proportion to their streams. Roots are busy with the forwarders at first,
-    so they come last, where the same workers reuse their TLS connections for every version.
+    so they come near the end, where the same workers reuse their TLS connections every version.
+    Each stripe takes other workers there, or a few downlinks would limit the roots.
     """
-    turns = [
-        (node.is_root, turn / count, node)
-        for node, count in Counter(senders).items()
-        for turn in range(count)
-    ]
-    return [node for _, _, node in sorted(turns, key=lambda turn: turn[:2])]
+    roots = [node for node in senders if node.is_root]
+    counts = Counter(node for node in senders if not node.is_root)
+    turns = [(turn / count, node) for node, count in counts.items() for turn in range(count)]
+    peers = [node for _, node in sorted(turns, key=lambda turn: turn[0])]
+    position = len(peers) - stripe_index * len(roots) % (len(peers) + 1)
+    return peers[:position] + roots + peers[position:]

@@ -67,6 +67,13 @@ def test_plan_of_a_mixed_fleet_is_near_the_fluid_bound() -> None:
     assert bound_s <= distribution.expected_s < 1.05 * bound_s
 
 
+def test_no_worker_gets_most_of_its_stripes_from_the_gateway() -> None:
+    distribution, _, workers = plan_fleet([5e6] * 40)
+    for worker in workers:
+        routes = distribution.get_routes(worker, Priority.NEWEST)
+        assert sum(not route.is_peer for route in routes) <= len(routes) / 4
+
+
 def test_every_peer_has_a_child_among_the_first_workers_to_start() -> None:
     distribution, _, workers = plan_fleet([5e6] * 20 + [90e6] * 10 + [0.0] * 570)
     early_routes = [distribution.get_routes(worker, Priority.NEWEST) for worker in workers[:60]]

@@ -41,7 +41,7 @@ class PublishResult(msgspec.Struct, frozen=True):
     ack_max_ms: float
     acknowledged_per_s: float
     election_count: int
-    error_count: int
+    refused_count: int
     worker_version: int | None
     steps: list[StepRecord]
 
@@ -87,7 +87,7 @@ async def measure_publishing(
         ack_max_ms=max_ms,
         acknowledged_per_s=round(len(latencies_ms) / (end.time_s - start.time_s), 1),
         election_count=end.term - start.term,
-        error_count=sum(log.error_count for log in logs),
+        refused_count=sum(log.error_count for log in logs),
         worker_version=max((int(path.name.split("-")[1]) for path in held_paths), default=None),
         steps=read_steps(),
     )
