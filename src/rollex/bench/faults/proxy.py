@@ -61,7 +61,8 @@ class _Endpoint(asyncio.Protocol):
 
     def resume_writing(self) -> None:
         self.is_writable = True
-        self.peer.deliver_data()
+        # asyncio reports the connection as lost twice if it is closed inside this callback.
+        asyncio.get_running_loop().call_soon(self.peer.deliver_data)
 
     def data_received(self, data: bytes) -> None:
         self._hold_data(data)
