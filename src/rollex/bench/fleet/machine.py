@@ -88,7 +88,7 @@ class SimulatedMachine:
             await self._access.wait_until_up()
         finally:
             self._awake.set()
-            self._meter.change_idle_count(0)
+            self._meter.flush_idle_time()
             await sockets.close()
 
     def thaw(self) -> None:

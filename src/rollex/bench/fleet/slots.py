@@ -29,11 +29,13 @@ class SlotMeter:
 
     def set_idle_use(self, use: SlotUse) -> None:
         if use is not self._idle_use:
-            self.change_idle_count(0)
+            self.flush_idle_time()
             self._idle_use = use
 
-    def change_idle_count(self, change: int) -> None:
-        now_s = self._clock.get_time_s()
+    def flush_idle_time(self) -> None:
+        self.change_idle_count(0, self._clock.get_time_s())
+
+    def change_idle_count(self, change: int, now_s: float) -> None:
         self.add_interval(self._idle_use, self._idle_since_s, now_s, self._idle_count)
         self._idle_since_s = now_s
         self._idle_count += change
@@ -75,7 +77,6 @@ class SleepingRunner:
         sample.started_at_s = start_s = context.clock.get_time_s()
         sample.progress = Progress.STARTED
         first_lease_time_s = context.tasks.get_first_lease_time_s(job.task_id)
-        self._meter.change_idle_count(-1)
         try:
             if self._machine.is_honest and context.model.is_poisoned(
                 job.task_id, first_lease_time_s
@@ -86,7 +87,6 @@ class SleepingRunner:
             return [await self._generate_payload(weights, job, sample, start_s)]
         finally:
             sample.ended_at_s = context.clock.get_time_s()
-            self._meter.change_idle_count(1)
 
     async def score_payloads(
         self, jobs: Sequence[Job], payloads: Sequence[bytes]
@@ -126,11 +126,13 @@ class SleepingRunner:
     async def _occupy_slot(self, start_s: float, phases: list[tuple[SlotUse, float]]) -> None:
         """Sleep through `phases`, each a use and its awake seconds, and account for the time."""
         clock, machine = self._context.clock, self._machine
+        self._meter.change_idle_count(-1, start_s)
         try:
             work_s = sum(seconds for _, seconds in phases)
             await clock.sleep_until(machine.compute_end_time(start_s, work_s))
         finally:
             now_s = clock.get_time_s()
+            self._meter.change_idle_count(1, now_s)
             for use, seconds in [*phases, (SlotUse.DRIVER_DELAY, math.inf)]:
                 end_s = min(machine.compute_end_time(start_s, seconds), now_s)
                 self._meter.add_interval(use, start_s, end_s)
