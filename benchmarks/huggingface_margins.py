@@ -22,7 +22,7 @@ from rollex.protocol.blobs import compute_digest
 from rollex.protocol.manifests import Weights
 from rollex.protocol.run import SamplingParameters
 
-SCALAR_KERNELS = {"ATEN_CPU_CAPABILITY": "default", "MKL_CBWR": "COMPATIBLE"}
+BASELINE_KERNELS = {"ATEN_CPU_CAPABILITY": "default", "MKL_CBWR": "COMPATIBLE"}
 
 
 def generate_all(model_name, weights, requests, thread_count, batch_size, dtype):
@@ -77,7 +77,7 @@ def measure_variants(arguments):
     for label, options in (
         ("4 threads, batch 3", {"threads": 4, "batch": 3}),
         ("2 threads, batch 1", {"batch": 1}),
-        ("no vector instructions", {"threads": 4, "variables": SCALAR_KERNELS}),
+        ("baseline CPU kernels", {"threads": 4, "variables": BASELINE_KERNELS}),
         ("float64 arithmetic", {"threads": 4, "dtype": torch.float64}),
     ):
         pairs = zip(honest, report(label, generate(**options)), strict=True)

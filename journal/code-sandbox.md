@@ -12,7 +12,7 @@ any way to pass without solving the problem will eventually be found.
 |---|---|
 | `exec` in a subprocess with patched built-ins, as HumanEval's harness does | Not built: it is no boundary. |
 | Containers or virtual machines | Not built: a daemon or root on every volunteer's machine. |
-| bubblewrap with resource limits only | Designed first. `RLIMIT_NPROC` does not apply to root, `RLIMIT_AS` is per process, and neither counts memory in `memfd`, pipes, sockets or the inodes of a writable tmpfs. Cgroups would cover those but need delegation. |
+| bubblewrap with resource limits only | Not built. `RLIMIT_NPROC` does not apply to root, `RLIMIT_AS` is per process, and neither counts memory in `memfd`, pipes, sockets or the inodes of a writable tmpfs. Cgroups would cover those but need delegation. |
 | **bubblewrap, no writable file system, and a seccomp allowlist** | Chosen. With no way to create a process or a kernel object, the address space limit is the memory limit, for root too. |
 
 The filter is built with libseccomp, so there is no table of system call numbers per architecture.

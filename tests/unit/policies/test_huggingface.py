@@ -1,10 +1,13 @@
 """Runs only with the `huggingface` extra, on a tiny model that the test creates."""
 
 import json
+import runpy
+from pathlib import Path
 
 import numpy as np
 import pytest
 
+from rollex.learner.batches import TrainingSample
 from rollex.policies import load_policy
 from rollex.policies.interface import Agreement, GenerationRequest
 from rollex.protocol.blobs import compute_digest
@@ -12,7 +15,9 @@ from rollex.protocol.errors import RollexError
 from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import FinishReason
 from rollex.protocol.prompts import encode_conversation
-from rollex.protocol.run import PluginSpec, SamplingParameters
+from rollex.protocol.run import PluginSpec, Problem, SamplingParameters
+from rollex.protocol.samples import Sample
+from rollex.protocol.settings import RunSettings
 
 huggingface = pytest.importorskip("rollex.policies.huggingface", exc_type=ImportError)
 tokenizers = pytest.importorskip("tokenizers")
@@ -97,3 +102,32 @@ def test_weights_of_another_architecture_are_an_error_and_change_the_fingerprint
         deep.generate_tokens(create_weights(shallow, 0), REQUESTS)
     assert shallow.compute_fingerprint() != deep.compute_fingerprint()
     assert create_policy(tmp_path).compute_fingerprint() == deep.compute_fingerprint()
+
+
+def test_the_example_trainer_follows_advantages_and_resumes_exactly(tmp_path):
+    example = runpy.run_path(Path(__file__).parents[3] / "examples" / "train_huggingface.py")
+    policy = create_policy(tmp_path)
+    torch.manual_seed(0)
+    policy.files.create_model().save_pretrained(tmp_path)
+    settings = RunSettings(policy=PluginSpec("huggingface", {"model": str(tmp_path)}))
+    trainer, restarted = (example["Trainer"](settings, 3e-3, tmp_path / "state") for _ in range(2))
+
+    def generate_samples(state):
+        """Even first tokens are rewarded."""
+        weights = Weights(0, compute_digest(state.weights), state.weights)
+        generations = policy.generate_tokens(weights, REQUESTS)
+        rewards = [float(each.token_ids[0] % 2 == 0) for each in generations]
+        return [
+            TrainingSample(
+                Sample(*[0] * 8, reward=reward), Problem(request.prompt), each, b"", reward - 0.5
+            )
+            for request, each, reward in zip(REQUESTS, generations, rewards, strict=True)
+        ]
+
+    state = first = trainer.train_step(generate_samples(trainer.export_state({})))
+    for _ in range(10):
+        state = trainer.train_step(generate_samples(state))
+    assert first.metrics["reward"] < 0.7 < 0.9 < state.metrics["reward"]
+    restarted.load_checkpoint(state.checkpoint)
+    samples = generate_samples(state)
+    assert restarted.train_step(samples) == trainer.train_step(samples)
