@@ -170,12 +170,12 @@ class Load:
 
 async def complete_repair_checks(address: str) -> None:
     """Stand in for the node's store, without which a recovering replica would not vote."""
-    client, request = RpcClient(address, SECURITY), FeedRequest(None, None)
+    client, request = RpcClient(address, SECURITY), FeedRequest(None, None, 0)
     while True:
         with contextlib.suppress(UnavailableError):
             reply = await client.call(FEED_METHOD, msgspec.msgpack.encode(request))
             update = msgspec.msgpack.decode(reply, type=FeedUpdate)
-            request = FeedRequest(update.position, update.check_id)
+            request = FeedRequest(update.position, update.check_id, 0)
         await asyncio.sleep(FEED_INTERVAL_S)
 
 

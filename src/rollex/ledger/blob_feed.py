@@ -17,6 +17,8 @@ class FeedRequest(Struct, frozen=True, array_like=True):
     # The position of the last update that the store applied.
     position: int | None
     completed_check_id: int | None
+    # Blobs, pinned or kept, that were missing when the latest check began and still are.
+    unrepaired_count: int
 
 
 class FeedUpdate(Struct, frozen=True, array_like=True):
@@ -43,6 +45,8 @@ class BlobFeed:
     """Serves one store. `first_position` is random, below 2**62, to tell replica runs apart."""
 
     def __init__(self, node_index: int, first_position: int) -> None:
+        # As of the store's latest poll.
+        self.unrepaired_count = 0
         self._node_index = node_index
         self._position = first_position
         self._check_id: int | None = None
@@ -65,6 +69,7 @@ class BlobFeed:
 
     def create_update(self, request: FeedRequest, table: BlobTable, time_ms: int) -> FeedUpdate:
         """Answer a poll from the applied state, which must contain committed entries only."""
+        self.unrepaired_count = request.unrepaired_count
         if self._check_id is not None and request.completed_check_id == self._check_id:
             self._check_id = None
             self._is_repaired = True
@@ -73,7 +78,8 @@ class BlobFeed:
         groups: dict[BlobState, list[bytes]] = {state: [] for state in BlobState}
         if changes is None or is_complete:
             groups[BlobState.PINNED] += table.pinned
-            groups[BlobState.KEPT] += [*table.retained, *table.permanent]
+            # Repair follows this order, and permanent blobs are the few that matter most.
+            groups[BlobState.KEPT] += [*table.permanent, *table.retained]
         else:
             for digest, state in changes.items():
                 groups[state].append(digest)

@@ -30,6 +30,8 @@ MAX_SNAPSHOT_DEFERRAL = 4
 # batches begin at most this often (journal/replica-cpu.md).
 BATCH_INTERVAL_MS = 5
 BATCH_BURST_MS = 100
+# A running store polls the feed 20 times a second.
+STORE_SILENCE_TIMEOUT_MS = 3000
 
 _TICK = msgspec.msgpack.encode(Tick())
 
@@ -50,6 +52,7 @@ class ReplicaCore:
             self._restore_snapshot(durable.snapshot, snapshot_chunks)
         self._feed = BlobFeed(config.node_index, random.getrandbits(62))
         self._is_repair_check_started = False
+        self._store_polled_at_ms = 0
         self._requests: LeaderRequests | None = None
         self._next_tick_at_ms = 0
         self._next_batch_at_ms = 0
@@ -66,6 +69,15 @@ class ReplicaCore:
         """Whether the node's store has verified every pinned blob since either process started."""
         return self._is_repair_check_started and self._feed.is_repaired
 
+    @property
+    def unrepaired_blob_count(self) -> int:
+        """The live blobs, pinned or not, that the node's store has yet to verify or fetch."""
+        return self._feed.unrepaired_count
+
+    @property
+    def is_store_silent(self) -> bool:
+        return self.node.state.now_ms - self._store_polled_at_ms > STORE_SILENCE_TIMEOUT_MS
+
     def handle_call(self, call: Call) -> None:
         self._follow_leadership()
         if self._requests is None:
@@ -74,6 +86,7 @@ class ReplicaCore:
             self._requests.add_call(call, self.exchange)
 
     def create_feed_update(self, request: FeedRequest) -> FeedUpdate:
+        self._store_polled_at_ms = self.node.state.now_ms
         if request.position is None:
             # The store has just started, so its disk is suspect again.
             self._is_repair_check_started = False

@@ -24,7 +24,20 @@ def describe_waiting_reason(core: ReplicaCore, write_error: OSError | None) -> s
         return _describe_recovery(node.recovery)
     if node.leader_index is None:
         return "no leader; an election needs one more node that has recovered"
-    return None if core.is_store_current else _STORE_REASON
+    return _describe_store(core)
+
+
+def _describe_store(core: ReplicaCore) -> str | None:
+    if core.is_store_silent:
+        return "its blob store does not answer; start it, or read its log"
+    if not core.is_store_current:
+        return _STORE_REASON
+    if core.unrepaired_blob_count:
+        return (
+            f"its blob store is verifying and fetching {core.unrepaired_blob_count} archive "
+            "pages, ban evidence files and payloads that are kept for export"
+        )
+    return None
 
 
 def _describe_recovery(recovery: Recovery) -> str:

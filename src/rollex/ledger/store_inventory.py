@@ -71,6 +71,9 @@ class Inventory:
         # Due in local seconds, by whether the blobs are pinned.
         self._repairs = {True: _Schedule(), False: _Schedule()}
         self._check_id: int | None = None
+        # The blobs that were missing when the check began and still are. Only the pinned ones,
+        # the blockers, delay the node's vote, but the node is not repaired until it has all.
+        self._unrepaired: set[bytes] = set()
         self._check_blockers: set[bytes] = set()
 
     @property
@@ -84,11 +87,12 @@ class Inventory:
 
     @property
     def is_current(self) -> bool:
-        """Whether this run has registered, and verified or fetched all that was pinned by then."""
-        return self.is_registered and not self._check_blockers
+        """Whether this run has registered, and verified or fetched all that was live by then."""
+        return self.is_registered and not self._unrepaired
 
     def create_feed_request(self) -> FeedRequest:
-        return FeedRequest(self._position, None if self._check_blockers else self._check_id)
+        completed_check_id = None if self._check_blockers else self._check_id
+        return FeedRequest(self._position, completed_check_id, len(self._unrepaired))
 
     def apply_update(self, update: FeedUpdate, now_s: float) -> None:
         """Apply the answer to the latest `create_feed_request`."""
@@ -110,6 +114,7 @@ class Inventory:
         has_new_check = update.check_id not in (None, self._check_id)
         if update.incarnation == self.incarnation and (has_new_check or not was_registered):
             self._check_id = update.check_id
+            self._unrepaired = set(self._missing)
             self._check_blockers = {digest for digest in self._missing if self._live[digest]}
             self._schedule_repairs(sorted(self._check_blockers), now_s)
 
@@ -161,6 +166,7 @@ class Inventory:
         `absent_digests` are those that every peer said it lacks. Waiting for them cannot help,
         and usually the peers have applied a deletion that this node has not.
         """
+        self._unrepaired.difference_update(absent_digests)
         self._check_blockers.difference_update(absent_digests)
         missing = [digest for digest in digests if digest in self._missing]
         absent = [digest for digest in missing if digest in absent_digests]
@@ -213,4 +219,5 @@ class Inventory:
     def _clear_missing(self, digests: list[bytes]) -> None:
         if self._missing:
             self._missing.difference_update(digests)
+            self._unrepaired.difference_update(digests)
             self._check_blockers.difference_update(digests)

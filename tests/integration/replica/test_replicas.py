@@ -265,3 +265,11 @@ async def test_wrong_secret_is_refused_instead_of_retried(ledger):
         await client.submit(Tick(), timeout_s=TIMEOUT_S)
     await client.close()
     assert refusal.value.reason is Reason.UNAUTHENTICATED
+
+
+async def test_status_names_a_store_that_has_stopped(ledger):
+    _, follower, _ = await ledger.list_nodes()
+    _, store_task = ledger.tasks[follower]
+    store_task.cancel()
+    status = await ledger.wait_for_status(follower, lambda s: s.waiting_reason is not None)
+    assert status.waiting_reason.startswith("its blob store does not answer")

@@ -142,3 +142,23 @@ def test_store_is_current_only_after_it_has_verified_its_pinned_blobs() -> None:
     node.poll_feed(4)
 
     assert node.inventory.is_current
+
+
+def test_kept_blobs_delay_the_end_of_the_repair_but_not_the_vote() -> None:
+    node = Node()
+    node.table.keep_forever(A, 1)
+    node.table.pin(B, 1)
+    node.table.unpin(B, 0, retain=True)
+    node.feed.start_repair_check()
+    node.register_store()
+    node.poll_feed(3)
+    assert node.feed.is_repaired
+    assert (node.feed.unrepaired_count, node.inventory.is_current) == (2, False)
+
+    node.inventory.record_copies([A])
+    node.poll_feed(4)
+    assert (node.feed.unrepaired_count, node.inventory.is_current) == (1, False)
+
+    node.inventory.finish_repairs([B], {B}, now_s=5)
+    node.poll_feed(5)
+    assert (node.feed.unrepaired_count, node.inventory.is_current) == (0, True)
