@@ -63,7 +63,8 @@ async def run_workload(
         await run.start_fleet(deployment, process_count)
         await run.follow_workload(deployment)
         await run.finish_run(deployment)
-    return run.analyze_files(deployment.system.history_directory)
+    # The loop keeps running, so that connections close and other machines stop their nodes.
+    return await asyncio.to_thread(run.analyze_files, deployment.system.history_directory)
 
 
 class _Run:
