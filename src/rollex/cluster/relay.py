@@ -7,7 +7,7 @@ from pathlib import Path
 
 from aiohttp import web
 
-from rollex.cluster.config import ConfigError
+from rollex.protocol.errors import ConfigError
 from rollex.transport.addresses import parse_address
 from rollex.transport.http import serve_http
 from rollex.weights.relay import RelayOptions, open_relay

@@ -1,18 +1,20 @@
 """The index of a stored file: its size and the digest of each chunk."""
 
+import math
 from typing import Annotated
 
 import msgspec
 
 from rollex.protocol.blobs import compute_digest
 from rollex.protocol.errors import CorruptDataError
+from rollex.protocol.swarm import MAX_STRIPE_COUNT
 
 INDEX_FORMAT = 1
 DIGEST_BYTES = 32
 # A chunk is checked before it is forwarded, so each hop of a pipeline costs one chunk's time.
-MIN_CHUNK_BYTES = 64 * 1024
+SMALL_CHUNK_BYTES = 64 * 1024
 MAX_CHUNK_BYTES = 4 * 1024 * 1024
-# Chunks grow beyond the minimum to keep a file within this many blobs.
+# Chunks grow beyond that to keep a file within this many blobs.
 TARGET_CHUNK_COUNT = 512
 MAX_INDEX_BYTES = 8 * 1024 * 1024
 
@@ -56,10 +58,14 @@ class FileIndex(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
 
 def choose_chunk_size(file_size: int, byte_scale: float = 1.0) -> int:
     """Return the chunk size of a file in which each byte stands for 1 / `byte_scale` bytes."""
-    chunk_size = MIN_CHUNK_BYTES
+    chunk_size = SMALL_CHUNK_BYTES
     while chunk_size < MAX_CHUNK_BYTES and file_size > chunk_size * byte_scale * TARGET_CHUNK_COUNT:
         chunk_size *= 2
-    return max(1, round(chunk_size * byte_scale))
+    chunk_count = math.ceil(file_size / (chunk_size * byte_scale))
+    # The longest stripe sets the pace, so all should have the same number of chunks.
+    if chunk_count > MAX_STRIPE_COUNT:
+        chunk_count += -chunk_count % MAX_STRIPE_COUNT
+    return max(1, math.ceil(file_size / max(1, chunk_count)))
 
 
 def decode_index(data: bytes, index_digest: bytes) -> FileIndex:

@@ -9,11 +9,18 @@ from safetensors.numpy import save
 
 from rollex.protocol.blobs import compute_digest
 from rollex.protocol.errors import CorruptDataError, RefusedError
-from rollex.protocol.swarm import Priority
+from rollex.protocol.swarm import MAX_STRIPE_COUNT, Priority
 from rollex.weights import publisher
 from rollex.weights.cache import MAX_PENDING_INDEXES, ChunkCache
 from rollex.weights.files import MAX_PUT_BYTES, fetch_file, store_file
-from rollex.weights.index import INDEX_FORMAT, FileIndex, decode_index, encode_index
+from rollex.weights.index import (
+    INDEX_FORMAT,
+    MAX_CHUNK_BYTES,
+    FileIndex,
+    choose_chunk_size,
+    decode_index,
+    encode_index,
+)
 from rollex.weights.pacing import Pacer
 from rollex.weights.parallel import Bytes
 from rollex.weights.publisher import load_weights, store_delta
@@ -40,6 +47,13 @@ def test_damaged_index_is_refused_or_consistent(
     except CorruptDataError:
         return
     assert index.count_bytes(range(index.chunk_count)) == index.size
+
+
+@pytest.mark.parametrize("size", [2_000_000, 20_000_000, 20_914_822, 3_000_008_888])
+def test_large_file_divides_into_equal_stripes(size: int) -> None:
+    index = FileIndex(INDEX_FORMAT, size, choose_chunk_size(size), b"")
+    assert index.chunk_size <= MAX_CHUNK_BYTES
+    assert index.count_chunks(size) % MAX_STRIPE_COUNT == 0
 
 
 def test_index_must_match_its_digest() -> None:
