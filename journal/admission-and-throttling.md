@@ -59,6 +59,9 @@ waits up to 5 s for a worker that loses under a tenth of its leases, and other w
 an eighth of an attempt, as do timeouts in an outage. Counting them as zero would deadlock: tasks that fail
 everywhere would make every worker unreliable, never close, and fill the admission limit.
 
+The next `collusion` run closed no task, with a reward bias of 0.003. It ran on four cores of a busy machine
+and was void for its scheduling delay, so its timings say nothing.
+
 ## Disk
 
 The `registry` workload has 7 GB of disk per node for 74 MB/s of samples: 95 s. A sample waited about
