@@ -22,7 +22,12 @@ from rollex.protocol.commands import Command, Tick, decode_command
 from rollex.protocol.errors import RefusedError
 
 # A backlog is applied in slices of this size, with heartbeats and replies in between.
+# Small slices keep replication going while the leader applies (journal/intake-throughput.md).
+APPLY_BYTES = 16 * 2**10
+# Reads wait for the whole backlog, so they get larger slices.
 MAX_APPLY_BYTES = 128 * 2**10
+# While it writes, a follower lets its state lag this far, so that its reply is not delayed.
+MAX_APPLY_LAG_MS = 50
 # A new snapshot restarts a transfer of the previous one, so it waits until the log is this many
 # times its usual limit.
 MAX_SNAPSHOT_DEFERRAL = 4
@@ -144,7 +149,11 @@ class ReplicaCore:
         has_more_work = False
         # The state is below `base_index` from the arrival of a snapshot until `take_write`.
         if state.log.base_index <= self.applied_index < state.commit_index:
-            entries = state.log.get_entries(self.applied_index + 1, MAX_APPLY_BYTES)
+            lag_ms = state.log.get_entry(state.commit_index).time_ms - self.exchange.time_ms
+            if requests is None and state.is_writing and lag_ms < MAX_APPLY_LAG_MS:
+                return False
+            max_bytes = MAX_APPLY_BYTES if requests and requests.has_reads else APPLY_BYTES
+            entries = state.log.get_entries(self.applied_index + 1, max_bytes)
             for entry in entries[: state.commit_index - self.applied_index]:
                 self.applied_index += 1
                 if entry.command:

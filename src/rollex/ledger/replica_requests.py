@@ -55,6 +55,10 @@ class LeaderRequests:
     def has_queued_commands(self) -> bool:
         return bool(self._queued)
 
+    @property
+    def has_reads(self) -> bool:
+        return bool(self._reads)
+
     def add_call(self, call: Call, exchange: Exchange) -> None:
         release_at_ms = self._state.now_ms + call.hold_ms
         if not self._release_call(call, release_at_ms, exchange):
