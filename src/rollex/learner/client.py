@@ -13,6 +13,7 @@ since the checkpoint, and `publish_version` checks each recomputed version inste
 """
 
 import asyncio
+import contextlib
 import logging
 import secrets
 import time
@@ -133,11 +134,12 @@ class LearnerClient:
             if artifact.base_version is None
         )
         self._base_weights = initial_weights
-        content = (
-            ExternalCheckpoint(checkpoint.location, checkpoint.digest)
-            if isinstance(checkpoint.location, str)
-            else await fetch_file(self._source, checkpoint.location)
-        )
+        async with self._check_epoch_on_error():
+            content = (
+                ExternalCheckpoint(checkpoint.location, checkpoint.digest)
+                if isinstance(checkpoint.location, str)
+                else await fetch_file(self._source, checkpoint.location)
+            )
         return ResumePoint(self.step, max(self._weights_hashes), content)
 
     async def confirm_weights(self, weights: bytes | Path) -> None:
@@ -186,12 +188,13 @@ class LearnerClient:
     async def read_sealed_batches(self) -> AsyncIterator[Batch]:
         """Yield the batches that are already sealed for the step in progress."""
         for index in range(self._seal_counts[self.step]):
-            sealed = await self._ledger.query(GetBatch(self.step, index))
-            samples = await self._read_samples(sealed.samples)
-            if len(samples) < len(sealed.samples):
-                raise CorruptDataError(
-                    f"no store holds a payload of batch {index}, step {self.step}"
-                )
+            async with self._check_epoch_on_error():
+                sealed = await self._ledger.query(GetBatch(self.step, index))
+                samples = await self._read_samples(sealed.samples)
+                if len(samples) < len(sealed.samples):
+                    raise CorruptDataError(
+                        f"no store holds a payload of batch {index}, step {self.step}"
+                    )
             if samples:
                 yield self._create_batch(sealed, samples)
 
@@ -263,6 +266,19 @@ class LearnerClient:
             self._snapshot_task.cancel()
             await asyncio.wait([self._snapshot_task])
 
+    @contextlib.asynccontextmanager
+    async def _check_epoch_on_error(self) -> AsyncIterator[None]:
+        """Report a failed read as FENCED if a newer learner, which may have freed the data, exists.
+
+        After any other error a supervisor restarts this learner, and so fences the newer one.
+        """
+        try:
+            yield
+        except RollexError:
+            # No claim has index -1, so this only checks the epoch.
+            await self._ledger.submit(ClaimSamples(self.epoch, -1, 0, 0, allow_partial=False))
+            raise
+
     async def _get_run(self) -> RunView:
         view = await self._ledger.query(GetRun())
         if view is None:
@@ -274,7 +290,8 @@ class LearnerClient:
         if held is not None and held.weights_hash == self._weights_hashes[self.step]:
             return held
         store = WeightStore(self._source, MemoryStorage(), retained_version_count=1)
-        async with store.use_version((await self._get_run()).manifest, self.step) as weights:
+        manifest = (await self._get_run()).manifest
+        async with self._check_epoch_on_error(), store.use_version(manifest, self.step) as weights:
             return weights
 
     def _check_weights(self, weights: Weights) -> Weights:

@@ -2,9 +2,14 @@
 
 import asyncio
 
+import pytest
 from prometheus_client import REGISTRY
 
-from rollex.protocol.commands import ClaimSamples
+from rollex.cluster.exit_codes import ExitCode, get_exit_code
+from rollex.learner.client import LearnerClient
+from rollex.protocol.commands import ClaimSamples, OpenSession
+from rollex.protocol.errors import Reason, RefusedError, RollexError
+from tests.support.cluster import build_trainer_state
 from tests.support.volunteers import cancel_task, open_memory_cluster
 
 
@@ -43,3 +48,37 @@ async def test_zero_group_timeout_still_waits_in_a_long_poll(monkeypatch):
         await asyncio.sleep(0.05)
         await cancel_task(task)
         assert sum(isinstance(command, ClaimSamples) for command in commands) == 1
+
+
+def create_learner(cluster):
+    return LearnerClient(cluster.learner.settings, cluster.ledger, cluster.stores)
+
+
+async def test_learner_that_is_replaced_during_a_replay_is_told_that_it_is_fenced():
+    async with open_memory_cluster(min_batch_samples=3, max_batch_samples=3) as cluster:
+        cluster.start_verifier()
+        cluster.add_volunteer().permit_batches(3)
+        await collect_samples(cluster.learner)
+        replaced, successor = cluster.learner, create_learner(cluster)
+        await successor.open_session(lambda: build_trainer_state(0))
+        # The checkpoint makes the ledger forget the batch that `replaced` reads next.
+        await successor.publish_version(build_trainer_state(1))
+        with pytest.raises(RefusedError, match=Reason.FENCED):
+            await collect_samples(replaced)
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+async def test_missing_checkpoint_is_corruption_unless_the_learner_is_fenced(
+    monkeypatch, is_replaced
+):
+    async with open_memory_cluster() as cluster:
+
+        async def get_deleted_blobs(digests, **_options):
+            if is_replaced:
+                await cluster.ledger.submit(OpenSession(1, cluster.learner.settings))
+            return [None] * len(digests)
+
+        monkeypatch.setattr(cluster.stores, "get_blobs", get_deleted_blobs)
+        with pytest.raises(RollexError) as raised:
+            await create_learner(cluster).open_session(lambda: build_trainer_state(0))
+        assert (get_exit_code(raised.value) is ExitCode.REFUSED) == is_replaced
