@@ -26,6 +26,8 @@ _COLUMN_ALIASES = {
 _COLUMNS = ("account", "machines", "reputation")
 # Counts are whole numbers, so a separator before exactly three digits groups thousands.
 _GROUPED_PATTERN = re.compile(r"([1-9][0-9]{0,2}(?:[,.'\u2019 ][0-9]{3})+)(?:[.,]00?)?")
+# The output CSV has invite codes beside the names, and a spreadsheet formula could leak them.
+_FORMULA_PATTERN = re.compile(r"=|[-+@].*[(|!]")
 _TOTAL_PATTERN = re.compile(r"(grand )?totals?:?|sum", re.IGNORECASE)
 
 _NumberedRecords = Iterator[tuple[int, Mapping[str, object]]]
@@ -148,6 +150,10 @@ def parse_account_name(value: object) -> str:
         msgspec.convert(name.encode().decode(), AccountName)
     except (msgspec.ValidationError, UnicodeError) as error:
         raise ValueError(f"account {value!r} is not 1 to 100 characters without '#'") from error
+    if _FORMULA_PATTERN.match(name):
+        raise ValueError(f"account {value!r} would be a formula in a spreadsheet")
+    if any(unicodedata.category(character) == "Cc" for character in name):
+        raise ValueError(f"account {value!r} contains a control character")
     return name
 
 

@@ -1,11 +1,35 @@
 """Ask a process's admin port whether the process can do its job."""
 
+from pathlib import Path
+
 import aiohttp
 
-from rollex.cluster.config import Config
+from rollex.cluster.config import Config, load_config
 from rollex.cluster.credentials import load_client_context
+from rollex.cluster.local import PROCESSES_DIRECTORY_NAME
 from rollex.cluster.monitoring import HEALTH_TIMEOUT_S, load_admin_token
+from rollex.protocol.errors import RollexError
 from rollex.transport.addresses import format_address
+
+
+def list_admin_ports(config_path: Path, role: str) -> dict[str, int]:
+    """Return the admin port of each process of `role`, by process name."""
+    parts = ["replica", "store"] if role == "ledger" else [role]
+    processes_directory = config_path.with_name(PROCESSES_DIRECTORY_NAME)
+    if processes_directory.is_dir():
+        ports = {
+            path.stem: getattr(load_config(path).admin, f"{part}_port")
+            for part in parts
+            for path in sorted(processes_directory.glob(f"{part}*.toml"))
+        }
+        if not ports:
+            raise RollexError(f"`rollex up` started no {role} in {config_path.parent}")
+        return ports
+    config = load_config(config_path)
+    if role == "gateway":
+        indexes = range(config.gateway.process_count)
+        return {f"gateway process {index}": config.admin.gateway_port + index for index in indexes}
+    return {part: getattr(config.admin, f"{part}_port") for part in parts}
 
 
 async def find_health_problem(config: Config, host: str, port: int) -> str | None:

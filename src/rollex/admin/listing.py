@@ -7,7 +7,7 @@ from rollex.cluster.clients import ADMIN_TIMEOUT_S
 from rollex.ledger.client import LedgerClient
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
-from rollex.protocol.queries import GetRun, ListWorkers, Query, RunView, WorkerSummary
+from rollex.protocol.queries import GetRun, ListAccounts, ListWorkers, Query, RunView, WorkerSummary
 
 T = TypeVar("T")
 
@@ -23,6 +23,16 @@ async def list_all(
         items += page
         if len(page) < MAX_SAMPLES_PER_COMMAND:
             return items
+
+
+async def list_workers(ledger: LedgerClient, account: str | None) -> list[WorkerSummary]:
+    """Return the workers of `account`, which must exist, or all workers if it is None."""
+    workers = [w for w in await list_all(ledger, ListWorkers) if account in (None, w.account)]
+    if workers or account is None:
+        return workers
+    if all(each.name != account for each in await list_all(ledger, ListAccounts)):
+        raise RefusedError(Reason.NOT_FOUND, f"there is no account {account!r}")
+    return []
 
 
 async def get_worker(ledger: LedgerClient, worker_id: int) -> WorkerSummary:

@@ -12,6 +12,8 @@ from rollex.storage.disk import Disk
 @contextlib.contextmanager
 def write_atomically(path: Path) -> Iterator[Path]:
     """Yield a temporary path, which replaces `path` if the block succeeds."""
+    if path.is_dir():
+        raise RollexError(f"cannot write {path}: it is a directory")
     partial_path = path.with_name(f"{path.name}.partial")
     try:
         yield partial_path

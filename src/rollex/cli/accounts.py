@@ -5,8 +5,15 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from rollex.cli.options import ConfigOption, JsonOption, call_cluster, load_command_config
+from rollex.cli.options import (
+    ConfigOption,
+    JsonOption,
+    call_cluster,
+    limit_text,
+    load_command_config,
+)
 from rollex.cli.output import print_json, print_table
+from rollex.protocol.limits import MAX_NAME_LENGTH
 
 if TYPE_CHECKING:
     from rollex.cluster.clients import Clients
@@ -71,12 +78,10 @@ def list_machines(
     """List enrolled machines with their worker IDs."""
     from msgspec.structs import asdict
 
-    from rollex.admin.listing import list_all
-    from rollex.protocol.queries import ListWorkers
+    from rollex.admin.listing import list_workers
 
     config = load_command_config(config_path)
-    workers = call_cluster(config, lambda clients: list_all(clients.ledger, ListWorkers))
-    workers = [worker for worker in workers if account in (None, worker.account)]
+    workers = call_cluster(config, lambda clients: list_workers(clients.ledger, account))
     if is_json:
         print_json([asdict(w) | {"public_key": w.public_key.hex()} for w in workers])
         return
@@ -104,7 +109,10 @@ def create_invite(
     max_uses: Annotated[
         int | None, typer.Option(min=1, max=10**9, help="Machines that may enroll. Default: any.")
     ] = None,
-    label: Annotated[str, typer.Option(help="A note for `rollex invite list`.")] = "",
+    label: Annotated[
+        str,
+        typer.Option(callback=limit_text(MAX_NAME_LENGTH), help="A note for `rollex invite list`."),
+    ] = "",
     config_path: ConfigOption = None,
 ) -> None:
     """Print a new invite code for `rollex worker --invite`."""

@@ -4,8 +4,15 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from rollex.cli.options import ConfigOption, JsonOption, call_cluster, load_command_config
+from rollex.cli.options import (
+    ConfigOption,
+    JsonOption,
+    call_cluster,
+    limit_text,
+    load_command_config,
+)
 from rollex.cli.output import format_cell, print_fields, print_json, print_table
+from rollex.protocol.limits import MAX_BAN_DETAIL_LENGTH
 
 if TYPE_CHECKING:
     from pathlib import Path
@@ -31,7 +38,12 @@ def list_bans(config_path: ConfigOption = None, is_json: JsonOption = False) -> 
 
 def add_ban(
     worker_id: WorkerArgument,
-    reason: Annotated[str, typer.Option(help="Recorded, and shown to the volunteer.")],
+    reason: Annotated[
+        str,
+        typer.Option(
+            callback=limit_text(MAX_BAN_DETAIL_LENGTH), help="Recorded, and shown to the volunteer."
+        ),
+    ],
     config_path: ConfigOption = None,
     is_json: JsonOption = False,
 ) -> None:

@@ -147,6 +147,11 @@ def main() -> None:
             raise
         print(f"error: {error}", file=sys.stderr)
         sys.exit(get_exit_code(error))
+    except OSError as error:
+        # Without a path, the message would not say what failed; the traceback does.
+        if error.filename is None:
+            raise
+        sys.exit(f"error: {error.filename}: {error.strerror}")
 
 
 def _print_version(is_requested: bool) -> None:

@@ -35,6 +35,21 @@ IndexOption = Annotated[
 JsonOption = Annotated[bool, typer.Option("--json", help="Print the result as one line of JSON.")]
 
 
+def limit_text(max_length: int) -> Callable[[str | None], str | None]:
+    """Return an option callback that refuses text which the ledger cannot store."""
+
+    def check_text(text: str | None) -> str | None:
+        try:
+            (text or "").encode()
+        except UnicodeEncodeError as error:
+            raise typer.BadParameter(f"{text!r} is not valid UTF-8") from error
+        if text is not None and len(text) > max_length:
+            raise typer.BadParameter(f"it has {len(text)} characters; the limit is {max_length}")
+        return text
+
+    return check_text
+
+
 def locate_config(path: Path | None) -> Path:
     from rollex.cluster.config import CONFIG_FILE_NAME, find_config_file
 

@@ -22,6 +22,10 @@ def run_ledger(
 ) -> None:
     """Run a ledger node: a replica and its blob store, as two supervised processes."""
     if context.invoked_subcommand is not None:
+        # Ignoring `--config` here would aim `recover` or `replace` at another cluster.
+        sources = map(context.get_parameter_source, context.params)
+        if any(source and source.name == "COMMANDLINE" for source in sources):
+            raise typer.BadParameter(f"flags must follow `ledger {context.invoked_subcommand}`")
         return
     config = load_command_config(config_path, assignments, {"ledger.node_index": index})
     index_flag = f"--index={config.get_node_index()}"

@@ -47,6 +47,8 @@ def export_consumed_samples(
     from rollex.admin.export import export_samples
 
     steps = range(from_step, sys.maxsize if until_step is None else until_step)
+    if not steps:
+        raise typer.BadParameter(f"--until-step {until_step} must exceed --from-step {from_step}")
     config = load_command_config(config_path)
     counts = call_cluster(config, lambda clients: export_samples(clients, file, steps))
     print(f"Wrote {counts.sample_count} samples to {file}.")

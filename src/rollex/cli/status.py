@@ -5,7 +5,13 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from rollex.cli.options import ConfigOption, JsonOption, call_cluster, load_command_config
+from rollex.cli.options import (
+    ConfigOption,
+    JsonOption,
+    call_cluster,
+    load_command_config,
+    locate_config,
+)
 from rollex.cli.output import print_fields, print_json, print_table
 
 if TYPE_CHECKING:
@@ -44,13 +50,13 @@ def check_health(
     config_path: ConfigOption = None,
 ) -> None:
     """Ask each process of a role whether it can do its job. Exits with 1 if one cannot."""
-    from rollex.admin.health import find_health_problem
+    from rollex.admin.health import find_health_problem, list_admin_ports
     from rollex.cluster.runtime import run_event_loop
 
     config = load_command_config(config_path)
     problems = {
         name: run_event_loop(find_health_problem(config, host, port))
-        for name, port in _list_admin_ports(config, role).items()
+        for name, port in list_admin_ports(locate_config(config_path), role).items()
     }
     print_fields({name: problem or "ok" for name, problem in problems.items()})
     if any(problems.values()):
@@ -78,16 +84,6 @@ def recover_ledger(
     if sum(node is not None for node in nodes) < 2:
         print("Fewer than two nodes answered. Start `rollex ledger` on two, then repeat this.")
         raise typer.Exit(1)
-
-
-def _list_admin_ports(config: "Config", role: CheckedRole) -> dict[str, int]:
-    admin = config.admin
-    if role is CheckedRole.LEDGER:
-        return {"replica": admin.replica_port, "store": admin.store_port}
-    if role is CheckedRole.GATEWAY:
-        indexes = range(config.gateway.process_count)
-        return {f"gateway process {index}": admin.gateway_port + index for index in indexes}
-    return {role: getattr(admin, f"{role}_port")}
 
 
 def _print_nodes(config: "Config", nodes: "list[NodeStatus | None]") -> None:

@@ -37,7 +37,13 @@ def run_local_cluster(
         bool, typer.Option("--learner/--no-learner", help="Turn off to connect your own trainer.")
     ] = True,
     settings_file: Annotated[
-        Path | None, typer.Option("--config", help="A TOML file of keys to set, such as [run].")
+        Path | None,
+        typer.Option(
+            "--config",
+            exists=True,
+            dir_okay=False,
+            help="A TOML file of keys to set, such as [run].",
+        ),
     ] = None,
     assignments: SetOption = None,
     is_json: JsonOption = False,

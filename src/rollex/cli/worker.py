@@ -8,12 +8,12 @@ from typing import Annotated
 import typer
 from platformdirs import user_data_path
 
-from rollex.cli.options import JsonOption
+from rollex.cli.options import JsonOption, limit_text
 from rollex.cli.output import print_json, print_table
+from rollex.protocol.limits import MAX_NAME_LENGTH
 
 DEFAULT_WORKER_DIRECTORY = user_data_path("rollex", appauthor=False) / "worker"
 DEFAULT_CORE_COUNT = max(1, (os.cpu_count() or 1) // 2)
-_MAX_NAME_LENGTH = 100
 
 InviteOption = Annotated[
     str | None,
@@ -34,7 +34,11 @@ def run_worker(
     invite: InviteOption = None,
     data_directory: WorkerDirectoryOption = DEFAULT_WORKER_DIRECTORY,
     name: Annotated[
-        str | None, typer.Option(help="The name that the operator sees. Default: the host name.")
+        str | None,
+        typer.Option(
+            callback=limit_text(MAX_NAME_LENGTH),
+            help="The name that the operator sees. Default: the host name.",
+        ),
     ] = None,
     cores: Annotated[int, typer.Option(min=1, max=1024, help="Cores to use.")] = DEFAULT_CORE_COUNT,
     threads_per_slot: Annotated[
@@ -71,7 +75,7 @@ def run_worker(
     options = VolunteerOptions(
         data_directory=data_directory,
         invite=invite,
-        name=(socket.gethostname() if name is None else name)[:_MAX_NAME_LENGTH],
+        name=socket.gethostname()[:MAX_NAME_LENGTH] if name is None else name,
         core_count=cores,
         threads_per_slot=threads_per_slot,
         batch_size=batch_size,

@@ -10,8 +10,9 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from rollex.cluster.config import LOOPBACK_HOST, ConfigError
+from rollex.cluster.config import LOOPBACK_HOST
 from rollex.cluster.credentials import Credential, read_credential, write_credential
+from rollex.protocol.errors import ConfigError
 
 _LIFETIME = timedelta(days=3650)
 # A volunteer whose clock is months behind must still be able to connect.

@@ -12,7 +12,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from rollex.learner.options import LearnerOptions
-from rollex.protocol.errors import RollexError
+from rollex.protocol.errors import ConfigError, RollexError
 from rollex.protocol.settings import RunSettings
 from rollex.transport.addresses import MAX_PORT, parse_address
 
@@ -28,10 +28,6 @@ _Rate = Annotated[float, Meta(gt=0, le=1e9)]
 _NodeAddresses = Annotated[
     list[str], Meta(min_length=LEDGER_NODE_COUNT, max_length=LEDGER_NODE_COUNT)
 ]
-
-
-class ConfigError(RollexError):
-    """The configuration, a credential or a flag is missing or invalid."""
 
 
 class _Table(Struct, frozen=True, forbid_unknown_fields=True):

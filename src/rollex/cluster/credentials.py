@@ -7,7 +7,8 @@ from collections.abc import Iterable
 from enum import StrEnum
 from pathlib import Path
 
-from rollex.cluster.config import Config, ConfigError
+from rollex.cluster.config import Config
+from rollex.protocol.errors import ConfigError
 from rollex.transport.security import Security
 
 _KEY_BYTES = 32

@@ -2,9 +2,8 @@
 
 from enum import IntEnum
 
-from rollex.cluster.config import ConfigError
 from rollex.plugins import PluginError
-from rollex.protocol.errors import Reason, RefusedError, RollexError
+from rollex.protocol.errors import ConfigError, Reason, RefusedError, RollexError
 
 
 class ExitCode(IntEnum):

@@ -15,7 +15,6 @@ from rollex.cluster.config import (
     LEDGER_NODE_COUNT,
     LOOPBACK_HOST,
     Config,
-    ConfigError,
     load_config,
 )
 from rollex.cluster.config_writer import update_config_file, write_derived_config
@@ -27,7 +26,7 @@ from rollex.cluster.ports import PortReservations
 from rollex.cluster.provisioning import create_local_cluster
 from rollex.cluster.roles import build_replica_options
 from rollex.cluster.supervisor import ROLLEX_COMMAND, Process, Supervisor, signal_group
-from rollex.protocol.errors import RollexError, UnavailableError
+from rollex.protocol.errors import ConfigError, RollexError, UnavailableError
 from rollex.protocol.queries import GetStatus
 from rollex.transport.addresses import format_address, parse_address
 
@@ -35,8 +34,8 @@ START_TIMEOUT_S = 120.0
 # A process that crashes this often in a row is taken to be unable to run.
 MAX_CONSECUTIVE_CRASHES = 5
 LOG_TAIL_LINE_COUNT = 15
-
-_FAILURE_EXIT_CODES = (ExitCode.FAILURE, ExitCode.INVALID_CONFIGURATION)
+# Holds each process's own configuration file, which has its admin port.
+PROCESSES_DIRECTORY_NAME = "processes"
 
 
 class LocalCluster:
@@ -75,6 +74,9 @@ class LocalCluster:
             self.config = self._prepare_config(gateway_count, overrides or {})
             self.security = load_security(self.config)
             (self.directory / "logs").mkdir(exist_ok=True)
+            # An earlier start may have had more gateway processes.
+            for path in (self.directory / PROCESSES_DIRECTORY_NAME).glob("gateway-*.toml"):
+                path.unlink()
             self._add_roles(verifier_count)
             self._resources = stack.pop_all()
 
@@ -130,12 +132,13 @@ class LocalCluster:
     def check_processes(self) -> None:
         """Raise an error with the end of its log if a process has failed and will not recover."""
         for process in self.processes.values():
-            has_failed = process.is_finished and process.exit_code in _FAILURE_EXIT_CODES
+            if process.exit_code == ExitCode.INVALID_CONFIGURATION:
+                message = f"\n{self._read_log_tail(process)}".rpartition("\nerror: ")[2]
+                raise ConfigError(f"{process.name} refuses its configuration: {message}")
+            has_failed = process.is_finished and process.exit_code == ExitCode.FAILURE
             if has_failed or process.consecutive_crash_count >= MAX_CONSECUTIVE_CRASHES:
-                lines = self.read_log(process.name).splitlines()[-LOG_TAIL_LINE_COUNT:]
-                raise RollexError(
-                    f"{process.name} failed; the end of {process.log_path}:\n" + "\n".join(lines)
-                )
+                tail = self._read_log_tail(process)
+                raise RollexError(f"{process.name} failed; the end of {process.log_path}:\n{tail}")
 
     async def create_invite(self, account: str | None = None, max_uses: int | None = None) -> str:
         """Return an invite code. Without `account`, each machine that uses it gets a new one."""
@@ -222,7 +225,7 @@ class LocalCluster:
         return self._groups.get(name) or [self.processes[name]]
 
     def get_config_path(self, name: str) -> Path:
-        return self.directory / "processes" / f"{name}.toml"
+        return self.directory / PROCESSES_DIRECTORY_NAME / f"{name}.toml"
 
     def get_data_directory(self, name: str) -> Path:
         """For "ledger-N", the directory has the subdirectories "replica" and "store"."""
@@ -234,6 +237,9 @@ class LocalCluster:
     def read_log(self, name: str) -> str:
         log_path = self.processes[name].log_path
         return log_path.read_text(errors="replace") if log_path and log_path.exists() else ""
+
+    def _read_log_tail(self, process: Process) -> str:
+        return "\n".join(self.read_log(process.name).splitlines()[-LOG_TAIL_LINE_COUNT:])
 
     def _delete_markers(self) -> None:
         """The three nodes start together, so they recover from each other without markers."""

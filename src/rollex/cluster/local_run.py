@@ -10,13 +10,16 @@ from pathlib import Path
 from typing import Any
 
 from rollex.cluster.clients import ADMIN_TIMEOUT_S
-from rollex.cluster.config import LOOPBACK_HOST
+from rollex.cluster.config import CONFIG_FILE_NAME, LOOPBACK_HOST, read_config_text
+from rollex.cluster.config_writer import write_config_file
 from rollex.cluster.exit_codes import ExitCode
 from rollex.cluster.local import LocalCluster
 from rollex.cluster.monitoring import load_admin_token
 from rollex.cluster.progress import ProgressDisplay
-from rollex.protocol.errors import UnavailableError
+from rollex.learner.options import LearnerOptions
+from rollex.protocol.errors import ConfigError, UnavailableError
 from rollex.protocol.queries import GetStatus, ListBans, Status
+from rollex.protocol.records import Ban
 
 POLL_INTERVAL_S = 0.5
 _POLL_TIMEOUT_S = 2.0
@@ -48,16 +51,30 @@ class LocalRun:
         self._reported_ban_count = 0
 
     async def run(self) -> None:
+        """Flags that a process refuses are not saved, so they cannot block the next resume."""
+        path = self._options.directory / CONFIG_FILE_NAME
+        previous_text = read_config_text(path) if path.exists() else None
+        try:
+            await self._run_cluster()
+        except ConfigError:
+            if previous_text is not None and previous_text != read_config_text(path):
+                write_config_file(path, previous_text, {})
+            raise
+
+    async def _run_cluster(self) -> None:
         options = self._options
         cluster = LocalCluster(options.directory, overrides=options.overrides, is_restarted=True)
         cluster.add_role("dashboard", ["dashboard"])
         async with cluster:
             self.status = await cluster.ledger.query(GetStatus(), timeout_s=ADMIN_TIMEOUT_S)
+            # Earlier runs have shown these bans.
+            while await self._fetch_new_bans(cluster, ADMIN_TIMEOUT_S):
+                pass
             first_version = self.status.version or 0
-            step_count = options.step_count
-            if step_count is None:
-                step_count = cluster.config.learner.steps
-            last_version = None if step_count is None else first_version + step_count
+            learner_options = cluster.config.learner
+            if options.step_count is not None:
+                learner_options = LearnerOptions(steps=options.step_count)
+            last_version = learner_options.compute_last_version(first_version)
             if options.has_learner:
                 # An absolute target, so that a restarted learner does not count from the start.
                 values = {"learner.steps": None, "learner.until_version": last_version}
@@ -102,12 +119,15 @@ class LocalRun:
 
     async def _poll_ledger(self, cluster: LocalCluster) -> Status:
         self.status = await cluster.ledger.query(GetStatus(), timeout_s=_POLL_TIMEOUT_S)
-        query = ListBans(self._reported_ban_count)
-        for ban in await cluster.ledger.query(query, timeout_s=_POLL_TIMEOUT_S):
-            self._reported_ban_count += 1
+        for ban in await self._fetch_new_bans(cluster, _POLL_TIMEOUT_S):
             self._display.show_ban(ban)
         self._display.show_status(self.status)
         return self.status
+
+    async def _fetch_new_bans(self, cluster: LocalCluster, timeout_s: float) -> list[Ban]:
+        bans = await cluster.ledger.query(ListBans(self._reported_ban_count), timeout_s=timeout_s)
+        self._reported_ban_count += len(bans)
+        return bans
 
 
 def summarize_status(status: Status) -> dict[str, object]:

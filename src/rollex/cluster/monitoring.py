@@ -1,8 +1,8 @@
 """The admin port of a process: /health and /metrics, for holders of the admin token."""
 
-import contextlib
 import hmac
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import Awaitable, Callable
+from contextlib import AbstractAsyncContextManager
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
@@ -11,9 +11,9 @@ from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 from rollex.cluster.config import Config
 from rollex.cluster.credentials import Credential, load_secret, load_server_context
 from rollex.protocol.errors import RollexError
+from rollex.transport.http import serve_http
 
 HEALTH_TIMEOUT_S = 2.0
-_SHUTDOWN_TIMEOUT_S = 0.1
 
 HealthCheck = Callable[[], Awaitable[object]]
 """Raises a RollexError that says why the process cannot do its job."""
@@ -57,25 +57,12 @@ def create_admin_app(token: str, check_health: HealthCheck) -> web.Application:
     return app
 
 
-@contextlib.asynccontextmanager
-async def serve_app(config: Config, app: web.Application, port: int) -> AsyncIterator[None]:
+def serve_app(config: Config, app: web.Application, port: int) -> AbstractAsyncContextManager[int]:
     """Serve `app` on `config.listen_host`, with the machine's certificate if TLS is on."""
-    runner = web.AppRunner(app, access_log=None, shutdown_timeout=_SHUTDOWN_TIMEOUT_S)
-    await runner.setup()
-    try:
-        site = web.TCPSite(
-            runner, config.listen_host, port, ssl_context=load_server_context(config)
-        )
-        try:
-            await site.start()
-        except OSError as error:
-            raise RollexError(f"cannot listen on {config.listen_host}:{port}: {error}") from error
-        yield
-    finally:
-        await runner.cleanup()
+    return serve_http(app, config.listen_host, port, load_server_context(config))
 
 
 def serve_admin_port(
     config: Config, port: int, check_health: HealthCheck
-) -> contextlib.AbstractAsyncContextManager[None]:
+) -> AbstractAsyncContextManager[int]:
     return serve_app(config, create_admin_app(load_admin_token(config), check_health), port)

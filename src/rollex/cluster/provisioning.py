@@ -14,7 +14,6 @@ from rollex.cluster.config import (
     LEDGER_NODE_COUNT,
     LOOPBACK_HOST,
     Config,
-    ConfigError,
     load_config,
     read_config_text,
 )
@@ -28,6 +27,7 @@ from rollex.cluster.credentials import (
     read_credential,
     write_credential,
 )
+from rollex.protocol.errors import ConfigError
 from rollex.transport.addresses import format_address, parse_address
 
 HOSTS_DIRECTORY_NAME = "hosts"
@@ -134,6 +134,11 @@ def write_host_directory(
     """Write what `host` needs for `roles`, from the operator's configuration at `config_path`."""
     _check_host(host)
     config = load_config(config_path)
+    if not config.tls:
+        raise ConfigError(
+            f"{config_path} describes a cluster on one machine; "
+            "for separate hosts, create one with `rollex init --ledger HOST ...`"
+        )
     host_directory = config_path.parent / HOSTS_DIRECTORY_NAME / host
     output_directory = host_directory / "credentials"
     if (output_directory / Credential.SIGNING_KEY).exists():

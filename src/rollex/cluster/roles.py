@@ -36,7 +36,6 @@ RunnerFactory = Callable[[RunDescription], Awaitable["Runner"]]
 
 REPLICA_DIRECTORY_NAME = "replica"
 STORE_DIRECTORY_NAME = "store"
-_BYTES_PER_MBIT = 1e6 / 8
 
 
 async def check_quorum(clients: Clients) -> None:
@@ -113,7 +112,7 @@ def run_store_process(config: Config, disk: Disk | None = None) -> None:
 
     async def check_health(_clients: Clients) -> None:
         if not REGISTRY.get_sample_value("rollex_store_current"):
-            raise UnavailableError("the store is registering or repairing its pinned blobs")
+            raise UnavailableError("the store is registering or repairing its blobs")
 
     # The lock is beside the store's directory, whose content only `disk` may change.
     with lock_directory(options.directory.parent, "store.lock"):
@@ -125,10 +124,11 @@ def run_gateway_process(config: Config, process_index: int = 0) -> None:
 
     from rollex.gateway.server import GatewayOptions, run_gateway
     from rollex.gateway.weights import Relay, WeightServiceOptions
+    from rollex.weights.pacing import BYTES_PER_MBIT
 
     gateway = config.gateway
     # Each process paces itself, so each gets an equal share of every egress limit.
-    bytes_per_mbit = _BYTES_PER_MBIT / gateway.process_count
+    bytes_per_mbit = BYTES_PER_MBIT / gateway.process_count
     egress_mbit_s = gateway.weight_egress_mbit_s
     weight_options = WeightServiceOptions(
         egress_bytes_per_s=None if egress_mbit_s is None else egress_mbit_s * bytes_per_mbit,

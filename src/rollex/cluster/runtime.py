@@ -39,7 +39,7 @@ def count_usable_cores() -> int:
 
 
 async def run_until_signal(main: Coroutine[Any, Any, T]) -> T | None:
-    """Run `main`. The first SIGINT or SIGTERM cancels it, and then the result is None.
+    """Run `main`. The first SIGINT, SIGTERM or SIGHUP cancels it, and then the result is None.
 
     Later signals are ignored, so that they cannot interrupt the clean-up.
     """
@@ -49,7 +49,11 @@ async def run_until_signal(main: Coroutine[Any, Any, T]) -> T | None:
         if not task.cancelling():
             task.cancel()
 
-    for signal_number in (signal.SIGINT, signal.SIGTERM):
+    signal_numbers = [signal.SIGINT, signal.SIGTERM]
+    # A closed terminal sends SIGHUP, which stays ignored under `nohup`.
+    if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:
+        signal_numbers.append(signal.SIGHUP)
+    for signal_number in signal_numbers:
         asyncio.get_running_loop().add_signal_handler(signal_number, cancel_once)
     await asyncio.wait([task])
     return None if task.cancelled() else task.result()

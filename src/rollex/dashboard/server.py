@@ -1,5 +1,6 @@
 """The dashboard's web server: static files, and two JSON documents."""
 
+import asyncio
 from importlib import resources
 from typing import Literal
 
@@ -73,7 +74,8 @@ def _create_document_handler(document: CachedDocument, token: str | None) -> Han
     async def get_document(request: web.Request) -> web.Response:
         if token is not None and not is_authorized(request, token):
             raise build_unauthorized_error()
-        body = await document.get_body()
+        # A visitor who disconnects must not cancel the build, or each request would start one.
+        body = await asyncio.shield(document.get_body())
         return web.Response(body=body, content_type="application/json", headers=_HEADERS)
 
     return get_document

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import math
 from functools import partial
 
 from threadpoolctl import threadpool_limits
@@ -17,7 +16,7 @@ from rollex.learner.options import LearnerOptions
 from rollex.learner.screen import SeededScreen
 from rollex.learner.trainer import Trainer
 from rollex.learner.warm_start import run_warm_start
-from rollex.protocol.errors import RollexError
+from rollex.protocol.errors import ConfigError
 from rollex.protocol.settings import RunSettings
 
 logger = logging.getLogger(__name__)
@@ -42,14 +41,14 @@ async def _train_policy(client: LearnerClient, options: LearnerOptions) -> None:
 
     resume = await client.open_session(create_initial_state)
     if not isinstance(resume.checkpoint, bytes):
-        raise RollexError(f"another trainer wrote this run's checkpoint, {resume.checkpoint.uri}")
+        raise ConfigError(f"another trainer wrote this run's checkpoint, {resume.checkpoint.uri}")
     trainer = Trainer(decode_checkpoint(resume.checkpoint), sampling, options.learning_rate)
     await client.confirm_weights(trainer.weights.buffer[:])
     logger.info("resuming at version %d of %d", resume.version, resume.latest_version)
 
     screen = SeededScreen(trainer.measure_deviations, options.screen_rate)
-    last_version = _compute_last_version(options, resume.latest_version)
-    while client.step < last_version:
+    last_version = options.compute_last_version(resume.latest_version)
+    while last_version is None or client.step < last_version:
         samples = await _collect_samples(client, screen if options.screen_rate else None)
         metrics = await asyncio.to_thread(trainer.train_step, samples)
         version = client.step + 1
@@ -69,20 +68,13 @@ async def _train_policy(client: LearnerClient, options: LearnerOptions) -> None:
 def _load_trainable_environment(settings: RunSettings) -> GeneratedEnvironment:
     environment = load_environment(settings.environment)
     if settings.policy.name != "transformer" or not isinstance(environment, GeneratedEnvironment):
-        raise RollexError(
+        raise ConfigError(
             f"run.policy is {settings.policy.name!r} and run.environment is "
             f"{settings.environment.name!r}, but the built-in learner trains only 'transformer', "
             "on 'arithmetic', 'stack' or another GeneratedEnvironment; "
             "connect your own trainer with LearnerClient"
         )
     return environment
-
-
-def _compute_last_version(options: LearnerOptions, latest_version: int) -> float:
-    return min(
-        math.inf if options.steps is None else latest_version + options.steps,
-        math.inf if options.until_version is None else options.until_version,
-    )
 
 
 async def _collect_samples(

@@ -17,3 +17,8 @@ class LearnerOptions(Struct, frozen=True, forbid_unknown_fields=True, kw_only=Tr
     learning_rate: Annotated[float, Meta(gt=0, le=1)] = 5e-4
     # Share of honest samples that the seeded screen may send to re-execution. 0 turns it off.
     screen_rate: Annotated[float, Meta(ge=0, le=1)] = 0.015
+
+    def compute_last_version(self, latest_version: int) -> int | None:
+        """Return the version at which a learner that resumes at `latest_version` stops, if any."""
+        step_limit = None if self.steps is None else latest_version + self.steps
+        return min((v for v in (step_limit, self.until_version) if v is not None), default=None)

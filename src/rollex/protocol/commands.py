@@ -8,7 +8,13 @@ from msgspec import Meta, Struct
 
 from rollex.protocol.blobs import Upload
 from rollex.protocol.decoding import decode_message
-from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND, Digest, Name, Natural
+from rollex.protocol.limits import (
+    MAX_BAN_DETAIL_LENGTH,
+    MAX_SAMPLES_PER_COMMAND,
+    Digest,
+    Name,
+    Natural,
+)
 from rollex.protocol.manifests import Artifact
 from rollex.protocol.operations import Operation, OperationResult
 from rollex.protocol.payloads import MAX_ABSOLUTE_SCORE
@@ -236,7 +242,7 @@ class AddBan(Command[Ban]):
     result_type = Ban
 
     worker_id: int
-    detail: Annotated[str, Meta(max_length=1000)]
+    detail: Annotated[str, Meta(max_length=MAX_BAN_DETAIL_LENGTH)]
 
 
 class RemoveBan(Command[Ban]):

@@ -56,6 +56,10 @@ class RefusedError(RollexError):
         return f"{self.reason}: {self.detail}"
 
 
+class ConfigError(RollexError):
+    """The configuration, a credential or a flag is missing or invalid."""
+
+
 class UnavailableError(RollexError):
     """A call got no answer in time. It may or may not have taken effect."""
 

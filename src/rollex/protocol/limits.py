@@ -13,6 +13,8 @@ MAX_SESSIONS_PER_WORKER = 4
 # Bounds the time that one log entry holds the replica's event loop.
 MAX_SAMPLES_PER_COMMAND = 2048
 SAMPLES_PER_ARCHIVE_PAGE = 2048
+MAX_NAME_LENGTH = 100
+MAX_BAN_DETAIL_LENGTH = 1000
 
 HEARTBEAT_INTERVAL_S = 8.0
 # The ledger reopens the tasks of a session that was silent for this long.
@@ -23,4 +25,4 @@ PublicKey = Annotated[bytes, Meta(min_length=32, max_length=32)]
 Signature = Annotated[bytes, Meta(min_length=64, max_length=64)]
 Salt = Annotated[bytes, Meta(min_length=16, max_length=16)]
 Natural = Annotated[int, Meta(ge=0, le=2**63 - 1)]
-Name = Annotated[str, Meta(max_length=100)]
+Name = Annotated[str, Meta(max_length=MAX_NAME_LENGTH)]

@@ -8,7 +8,7 @@ from blake3 import blake3
 from msgspec import Meta, Struct
 from nacl.signing import SigningKey
 
-from rollex.protocol.errors import RollexError
+from rollex.protocol.errors import ConfigError, RollexError
 from rollex.protocol.invites import InviteCode, decode_invite, encode_invite
 from rollex.worker.files import lock_data_directory, replace_file
 
@@ -36,10 +36,12 @@ def read_identity(path: Path) -> Identity:
     except OSError as error:
         raise RollexError(f"cannot read the identity {path}: {error.strerror}") from error
     except (msgspec.DecodeError, ValueError, RecursionError) as error:
-        raise RollexError(
-            f"{path} is not a valid identity ({error}); import an exported copy with "
-            "`rollex identity import`, or delete the file to start as a new machine"
-        ) from error
+        remedy = (
+            "restore a copy with `rollex identity import --replace`, or delete it to start anew"
+            if path.name == IDENTITY_FILE_NAME
+            else "expected a file from `rollex identity export`"
+        )
+        raise RollexError(f"{path} is not a valid identity ({error}); {remedy}") from error
 
 
 def write_identity(path: Path, identity: Identity) -> None:
@@ -53,7 +55,7 @@ def resolve_invite(directory: Path, invite_text: str | None) -> InviteCode:
     """Return the given invite or, without one, the invite that was used last."""
     path = directory / IDENTITY_FILE_NAME
     if invite_text is None and not path.exists():
-        raise RollexError("this machine has not joined yet; pass --invite CODE")
+        raise ConfigError("this machine has not joined yet; pass --invite CODE")
     return decode_invite(read_identity(path).invite if invite_text is None else invite_text)
 
 

@@ -18,7 +18,7 @@ from rich.console import Console
 from rollex.execution.interface import Runner
 from rollex.execution.pool import PoolOptions, ProcessRunner
 from rollex.plugins import PluginError
-from rollex.protocol.errors import RollexError
+from rollex.protocol.errors import ConfigError
 from rollex.protocol.invites import InviteCode
 from rollex.protocol.manifests import Weights
 from rollex.protocol.records import RunDescription
@@ -66,11 +66,13 @@ class VolunteerOptions:
 
     def __post_init__(self) -> None:
         if self.threads_per_slot > self.core_count:
-            raise RollexError(
+            raise ConfigError(
                 f"--threads-per-slot {self.threads_per_slot} exceeds --cores {self.core_count}"
             )
         if self.serves_weights and self.max_upload_bytes_per_s is None:
-            raise RollexError("--serve-weights needs a cap: pass --max-upload-mbit-s")
+            raise ConfigError("--serve-weights needs a cap: pass --max-upload-mbit-s")
+        if self.serve_port is not None and not self.serves_weights:
+            raise ConfigError(f"--serve-port {self.serve_port} needs --serve-weights")
 
 
 RunnerStarter = Callable[[VolunteerOptions, RunDescription], Awaitable[Runner]]

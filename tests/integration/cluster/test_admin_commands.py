@@ -33,6 +33,9 @@ async def test_an_import_is_repeatable_and_its_invites_carry_the_history(cluster
     assert len(await run_rollex_json("account", "list", *flags)) == 5000
     invites = {row["account"]: row["invite"] for row in csv.DictReader(output.splitlines())}
     assert len(set(invites.values())) == 5000
+    assert await run_rollex_json("account", "machines", "account 7", *flags) == []
+    result = await run_rollex("account", "machines", "acount 7", *flags, exit_code=1)
+    assert "there is no account 'acount 7'" in result.stderr
 
     await train_steps(cluster.config_path, 0)
     cluster.add_worker("first", invites["account 4999"], ["--cores=1"])
@@ -84,3 +87,5 @@ async def test_an_export_is_exactly_what_was_trained_on(cluster, tmp_path):
     assert len((tmp_path / "one.jsonl").read_text().splitlines()) == BATCH_SAMPLE_COUNT
     result = await run_rollex("export", tmp_path / "all.csv", *flags, exit_code=1)
     assert ".jsonl or .parquet" in result.stderr
+    result = await run_rollex("backup", "create", ".", "--index=0", *flags, exit_code=1)
+    assert "it is a directory" in result.stderr

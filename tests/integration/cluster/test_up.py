@@ -10,6 +10,7 @@ import psutil
 import pytest
 
 from rollex.cluster.config import load_config
+from rollex.cluster.config_writer import update_config_file
 from rollex.cluster.supervisor import ROLLEX_COMMAND
 from rollex.cluster.trainer import connect_learner
 from tests.support.cluster import is_running, run_rollex, run_rollex_json
@@ -51,7 +52,8 @@ async def wait_for_version(directory, version):
 async def test_a_run_bans_cheats_resumes_and_survives_its_learner(tmp_path):
     directory = tmp_path / "run"
     cheats = ["--cheat=fake-score", "--cheat=forge-tokens"]
-    first = await run_rollex_json("up", "--data-dir", directory, "--steps=2", *SMALL_STEPS)
+    target = "--set=learner.until_version=2"
+    first = await run_rollex_json("up", "--data-dir", directory, target, *SMALL_STEPS)
     assert first.keys() == {
         "version",
         "initial_accuracy",
@@ -62,6 +64,8 @@ async def test_a_run_bans_cheats_resumes_and_survives_its_learner(tmp_path):
     }
     assert (first["version"], first["consumed_count"], first["banned_worker_count"]) == (2, 64, 0)
     urls = load_config(directory).gateway.urls
+
+    update_config_file(directory / "rollex.toml", {"learner.until_version": 10**6})
 
     # The cheats alone publish nothing, so the run waits until both are banned.
     async with start_up(directory, "--workers=0", *cheats):
@@ -91,11 +95,15 @@ async def test_a_run_bans_cheats_resumes_and_survives_its_learner(tmp_path):
         assert process.poll() is None
         assert find_child(process, "learner") is None
 
-    result = await run_rollex("up", "--data-dir", directory, "--environment=stack", exit_code=1)
-    assert "this run was created with" in result.stderr
+    result = await run_rollex("up", "--data-dir", directory, "--environment=stack", exit_code=2)
+    assert "this run was created with" in result.stderr.splitlines()[-1]
+    assert "Banned" not in result.stderr
+    assert load_config(directory).run.environment.name == "arithmetic"
 
 
-@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
+@pytest.mark.parametrize(
+    "signal_number", [signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGKILL]
+)
 async def test_no_process_outlives_a_signal(tmp_path, signal_number):
     directory = tmp_path / "run"
     async with start_up(directory, "--no-learner", "--workers=1") as process:
@@ -123,8 +131,22 @@ async def test_a_directory_in_use_is_refused_and_a_killed_node_returns(tmp_path)
             return all(node and node["process_id"] != killed.pid for node in status["nodes"])
 
         await poll_until(has_three_other_nodes)
+
+        async def is_ledger_healthy():
+            result = await run_rollex("health", "ledger", "--data-dir", directory, exit_code=None)
+            return result.returncode == 0 and result.stdout.count(" ok\n") == 6
+
+        await poll_until(is_ledger_healthy)
+        result = await run_rollex("health", "learner", "--data-dir", directory, exit_code=1)
+        assert "started no learner" in result.stderr
     status = await run_rollex_json("status", "--data-dir", directory, exit_code=1)
     assert status == {"has_quorum": False, "nodes": [None, None, None]}
+
+
+async def test_a_run_that_the_learner_cannot_train_ends_without_restarts(tmp_path):
+    result = await run_rollex("up", "--data-dir", tmp_path, "--environment=synthetic", exit_code=2)
+    assert "the built-in learner trains only" in result.stderr
+    assert "restarting" not in result.stderr
 
 
 async def test_an_invalid_key_is_refused_before_anything_is_written(tmp_path):

@@ -9,13 +9,13 @@ from hypothesis import strategies as st
 
 from rollex.cluster.config import (
     Config,
-    ConfigError,
     load_config,
     parse_assignments,
     parse_config,
     read_overrides,
 )
 from rollex.cluster.config_writer import update_config_file, write_derived_config
+from rollex.protocol.errors import ConfigError
 
 MINIMAL = """\
 # The operator's note: Größe 大小.

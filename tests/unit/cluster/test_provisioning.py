@@ -4,7 +4,7 @@ import stat
 import pytest
 
 from rollex.cluster.certificates import generate_authority, issue_certificate
-from rollex.cluster.config import ConfigError, load_config
+from rollex.cluster.config import load_config
 from rollex.cluster.credentials import Role, load_security
 from rollex.cluster.invites import InviteEncoder
 from rollex.cluster.provisioning import (
@@ -13,6 +13,7 @@ from rollex.cluster.provisioning import (
     create_local_cluster,
     replace_ledger_host,
 )
+from rollex.protocol.errors import ConfigError
 from rollex.protocol.invites import decode_invite
 
 HOSTS = {Role.LEDGER: ["a", "b", "10.0.0.3"], Role.GATEWAY: ["front"], Role.LEARNER: ["trainer"]}
