@@ -18,6 +18,11 @@ any way to pass without solving the problem will eventually be found.
 The filter is built with libseccomp, so there is no table of system call numbers per architecture.
 It costs programs threads and temporary files, which no HumanEval solution uses.
 
+The first allowlist was wrong about `mmap`. An anonymous `MAP_SHARED` mapping is a kernel object, and
+its pages stay allocated while any part of it is mapped. A program that six times mapped 100 MiB,
+filled it and unmapped all but one page held 615 MB under `memory_mb = 200`, and passed. The filter
+now allows `mmap` only without `MAP_SHARED`.
+
 ## The verdict
 
 | Option | How a program passes without solving the problem |

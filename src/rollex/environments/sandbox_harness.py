@@ -11,6 +11,7 @@ import builtins
 import ctypes
 import errno
 import json
+import mmap
 import os
 import resource
 import sys
@@ -27,11 +28,13 @@ MAX_CPU_S = 60
 # bounds all memory. The process limit of setrlimit would not do: it does not apply to root.
 _ALLOWED_SYSTEM_CALLS = """
     read write close lseek openat fstat newfstatat statx getdents64 getcwd readlink readlinkat
-    pread64 mmap munmap mremap mprotect madvise brk futex getrandom getpid gettid sysinfo uname
+    pread64 munmap mremap mprotect madvise brk futex getrandom getpid gettid sysinfo uname
     rt_sigaction rt_sigprocmask rt_sigreturn clock_gettime clock_nanosleep gettimeofday
     restart_syscall exit exit_group
 """
 _SECCOMP_ALLOW, _SECCOMP_ERRNO = 0x7FFF_0000, 0x0005_0000
+_SECCOMP_MASKED_EQUAL = 7
+_MMAP_FLAGS_INDEX = 3
 
 _COLLECTIONS = {kind.__name__: kind for kind in (list, tuple, set, frozenset, bytes, bytearray)}
 _OPERATIONS: dict[str, Callable[..., object]] = {
@@ -41,6 +44,17 @@ _OPERATIONS: dict[str, Callable[..., object]] = {
     "bool": bool,
     "list": list,
 }
+
+
+class _ArgumentCondition(ctypes.Structure):
+    """libseccomp's `scmp_arg_cmp`."""
+
+    _fields_ = (
+        ("argument_index", ctypes.c_uint),
+        ("operator", ctypes.c_int),
+        ("mask", ctypes.c_uint64),
+        ("expected", ctypes.c_uint64),
+    )
 
 
 class Channel:
@@ -159,6 +173,10 @@ def restrict_process(memory_bytes: int) -> None:
         # A negative number is a call that this architecture lacks.
         if (number := seccomp.seccomp_syscall_resolve_name(name.encode())) >= 0:
             seccomp.seccomp_rule_add_array(context, _SECCOMP_ALLOW, number, 0, None)
+    # Shared pages outlive a partial munmap, so the address space limit would not bound them.
+    is_private = _ArgumentCondition(_MMAP_FLAGS_INDEX, _SECCOMP_MASKED_EQUAL, mmap.MAP_SHARED, 0)
+    number = seccomp.seccomp_syscall_resolve_name(b"mmap")
+    seccomp.seccomp_rule_add_array(context, _SECCOMP_ALLOW, number, 1, ctypes.byref(is_private))
     for kind, limit in limits.items():
         resource.setrlimit(kind, (limit, limit))
     null_descriptor = os.open(os.devnull, os.O_WRONLY)

@@ -80,6 +80,12 @@ def test_memory_is_limited(sandbox):
     )
 
 
+def test_shared_memory_cannot_be_mapped(sandbox):
+    """Its pages outlive a partial `munmap`, so the address space limit does not bound them."""
+    check_refusal(sandbox, "mmap.mmap(-1, 4096, mmap.MAP_SHARED)", "PermissionError", "mmap")
+    assert sandbox.run_tests("import mmap\nmmap.mmap(-1, 4096, mmap.MAP_PRIVATE)", "", []) == PASSED
+
+
 @pytest.mark.parametrize(
     "statement", ["os.fork()", "os.pipe()", "os.memfd_create('memory')", "os.kill(os.getpid(), 0)"]
 )
