@@ -8,7 +8,7 @@ from rollex.environments.interface import Score, ScoreStatus
 
 # Raise it with any change that can alter a score. Problems carry it, so a machine with other
 # rules fails to score instead of claiming a score that verifiers would take for fraud.
-RULES_VERSION = 1
+RULES_VERSION = 2
 MAX_ANSWER_LENGTH = 1000
 
 _BOX = re.compile(r"\\(?:boxed|fbox)\s*\{")
@@ -35,9 +35,12 @@ _NUMBER = re.compile(
     )""",
     re.VERBOSE,
 )
-_LABEL = re.compile(r"[^\d:=]{1,40}(?:[:=]| is ) ?")
+_LABEL = re.compile(r"[^\d:=]{1,40}(?::|(?<![<>!])=| is ) ?")
 # A unit or a remark may follow a number. An operator or a variable makes it an expression.
 _TRAILER = re.compile(r"$|[.,;!]+(?: ?$| \D)| \(?[^\W\d]|[\u3001-\ud7a3]")
+# These look like a remark, but are a second number or a term with a variable.
+_CONTINUATION = re.compile(r",? (?:or|and|to) [-+]?\d| [a-z] ?[-+*] ?\d")
+_INSIGNIFICANT_SPACE = re.compile(r"(?<!\d) | (?!\d)")
 _AMBIGUOUS_NUMBER = re.compile(r"[-+]?\d+(?:[.,]\d+)+")
 
 
@@ -79,7 +82,8 @@ def compare_literally(reference: str, answer: str) -> Score:
     number = _parse_number(answer[label.end() :] if label else answer)
     if number is not None and str(number) == reference:
         return Score(1.0)
-    return Score(float(answer.replace(" ", "") == _simplify_text(reference).replace(" ", "")))
+    texts = {_INSIGNIFICANT_SPACE.sub("", text) for text in (answer, _simplify_text(reference))}
+    return Score(float(len(texts) == 1))
 
 
 def compare_symbolically(reference: str, answer: str) -> Score:
@@ -121,7 +125,9 @@ def _simplify_text(text: str) -> str:
 def _parse_number(text: str) -> Fraction | None:
     """Return the number that `text` starts with."""
     match = _NUMBER.match(text)
-    if match is None or not _TRAILER.match(text, match.end()):
+    if match is None:
+        return None
+    if _CONTINUATION.match(text, match.end()) or not _TRAILER.match(text, match.end()):
         return None
     try:
         return Fraction(re.sub(r"[,'\u2019 ]", "", match[0]))

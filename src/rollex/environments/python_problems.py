@@ -18,8 +18,12 @@ from rollex.environments.problem_files import (
 from rollex.environments.sandbox import Sandbox, SandboxLimits
 from rollex.protocol.run import Problem
 
-# The last fence is optional, because a completion may end at the token limit.
-_CODE_BLOCK = re.compile(r"^```[^\n`]*\n(.*?)(?:^```|\Z)", re.DOTALL | re.MULTILINE)
+# An opening fence is indented, or follows text and names a language. The closing one is optional,
+# because a completion may end at the token limit.
+_CODE_BLOCK = re.compile(
+    r"(?:^(?P<indent> *)```[^\n`]*|```\w+ *)\n(?P<code>.*?)(?:^ *```|\Z)", re.DOTALL | re.MULTILINE
+)
+_FUTURE_IMPORT = re.compile(r"^from __future__ import [\w, ]+\n", re.MULTILINE)
 _Definition = ast.FunctionDef | ast.ClassDef
 
 
@@ -53,15 +57,28 @@ class PythonEnvironment:
         code = extract_code(completion)
         if not code.strip():
             return Score(0.0, ScoreStatus.UNPARSED)
-        return self._sandbox.run_tests(reference.prefix + code, reference.tests, reference.names)
+        program = _hoist_future_imports(reference.prefix + code)
+        return self._sandbox.run_tests(program, reference.tests, reference.names)
 
 
 def extract_code(completion: str) -> str:
     """Return the first fenced block that defines something, or else the first, or else all."""
     text = normalize_line_breaks(completion)
-    blocks = _CODE_BLOCK.findall(text)
+    blocks = [
+        re.sub(f"(?m)^{indent}", "", code) if indent else code
+        for indent, code in _CODE_BLOCK.findall(text)
+    ]
     definitions = [block for block in blocks if re.search(r"^(def|class) ", block, re.MULTILINE)]
+    # A lone fence after code closes a block that the prompt was taken to have opened.
+    before, _, after = f"{text}\n".partition("\n```\n")
+    if not definitions and "```" not in before + after and re.match(r"\n*( |def |class )", before):
+        return before
     return str([*definitions, *blocks, text][0])
+
+
+def _hoist_future_imports(source: str) -> str:
+    """They must come first, which they do not once two sources are joined."""
+    return "".join(_FUTURE_IMPORT.findall(source)) + _FUTURE_IMPORT.sub("", source)
 
 
 def _parse_row(row: Row) -> Problem:
@@ -79,7 +96,7 @@ def _parse_human_eval_row(row: Row) -> tuple[str, _Reference]:
         raise ValueError("test does not define check(candidate)")
     # Tests may call the prompt's helper functions, and must get them unmodified.
     tests = f"_candidate = {name}\n{prompt}\n{name} = _candidate\n{test}\ncheck({name})\n"
-    return prompt, _Reference(prompt, tests, [name])
+    return prompt, _Reference(prompt, _hoist_future_imports(tests), [name])
 
 
 def _parse_mbpp_row(row: Row) -> tuple[str, _Reference]:

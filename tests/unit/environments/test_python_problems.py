@@ -41,12 +41,27 @@ def test_an_mbpp_prompt_shows_one_test_and_no_solution(tmp_path):
         "Here it is:\r\n```python\r\n{}\r\n```\r\nIt adds.",
         "```\nadd(1, 2)\n```\nneeds\n```py\n{}\n```\n```python\nprint(add(1, 2))\n```",
         "```python\n{}",
+        "Here it is: ```python\n{}\n```\nIt adds.",
+        "{}\n```\nIt adds.",
         "{}\nif __name__ == '__main__':\n    input()",
     ],
 )
 def test_code_is_found_in_a_completion(tmp_path, template):
     _, score = load_row(tmp_path, MBPP_ROW)
     assert score(template.format(MBPP_ROW["code"])) == Score(1.0)
+
+
+def test_code_is_found_in_a_list_item(tmp_path):
+    _, score = load_row(tmp_path, MBPP_ROW)
+    assert score("1. Add:\n   ```py\n   def add(a, b):\n       return a + b\n   ```") == Score(1.0)
+
+
+def test_a_future_import_may_start_the_prompt_or_the_completion(tmp_path):
+    statement = "from __future__ import annotations\n"
+    _, score = load_row(tmp_path, HUMAN_EVAL_ROW)
+    assert score(f"```\n{statement}def decode(n: Undefined):\n    return n - 1\n```") == Score(1.0)
+    _, score = load_row(tmp_path, HUMAN_EVAL_ROW | {"prompt": statement + HUMAN_EVAL_ROW["prompt"]})
+    assert score(HUMAN_EVAL_ROW["canonical_solution"]) == Score(1.0)
 
 
 def test_tests_take_only_the_intended_names_from_the_program(tmp_path):
@@ -65,6 +80,8 @@ def test_a_human_eval_completion_continues_or_replaces_the_prompt(tmp_path):
     assert problem.prompt == HUMAN_EVAL_ROW["prompt"]
     assert score(HUMAN_EVAL_ROW["canonical_solution"]) == Score(1.0)
     assert score("```python\ndef decode(n):\n    return n - 1\n```") == Score(1.0)
+    assert score("    return n - 1\n```\nIt subtracts.") == Score(1.0)
+    assert score("```python\n    return n - 1\n```") == Score(1.0)
     assert score("    return n\ndef encode(n):\n    return n") == Score(0.0)
 
 
