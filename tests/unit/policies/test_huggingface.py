@@ -79,6 +79,20 @@ def test_generations_match_in_any_batch_and_only_on_their_weights(tmp_path, mode
     assert comparison.agreement == Agreement.MISMATCH
 
 
+def test_a_generation_ends_before_longrope_changes_its_frequencies(tmp_path):
+    factors = {"short_factor": [1.0] * 8, "long_factor": [4.0] * 8}
+    policy = create_policy(
+        tmp_path,
+        model_type="phi3",
+        pad_token_id=0,
+        original_max_position_embeddings=22,
+        rope_parameters={"rope_type": "longrope", "rope_theta": 1e4, **factors},
+    )
+    weights = create_weights(policy, 0)
+    comparisons = policy.verify_tokens(weights, REQUESTS, policy.generate_tokens(weights, REQUESTS))
+    assert {each.agreement for each in comparisons} == {Agreement.MATCH}
+
+
 def test_a_prompt_has_its_roles_and_no_current_date(tmp_path):
     messages = [{"role": "system", "content": "a"}, {"role": "user", "content": "b"}]
     token_ids = create_policy(tmp_path).encode_prompt(encode_conversation(messages))

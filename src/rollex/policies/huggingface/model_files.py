@@ -50,6 +50,21 @@ class ModelFiles:
         candidates = stop_ids if isinstance(stop_ids, list) else [stop_ids]
         self.stop_ids: set[int] = {*candidates, self.tokenizer.eos_token_id} - {None}
 
+    @property
+    def context_length(self) -> int:
+        """Beyond its original length, LongRoPE switches frequencies for a whole batch or pass.
+
+        Generation and verification would then disagree, and an honest worker would be banned.
+        """
+        parameters = getattr(self.config, "rope_parameters", None) or {}
+        # A model has one table of parameters, or one for each type of layer.
+        limits = [
+            table["original_max_position_embeddings"]
+            for table in (parameters, *parameters.values())
+            if isinstance(table, dict) and table.get("rope_type") == "longrope"
+        ]
+        return int(min([self.config.max_position_embeddings, *limits]))
+
     def create_model(self) -> Any:
         """Return the network in float32, with random weights."""
         # A few built-in architectures would download compiled kernels.

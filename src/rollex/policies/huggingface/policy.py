@@ -137,7 +137,7 @@ class HuggingFacePolicy:
             mask = torch.nn.functional.pad(mask[kept], (0, 1), value=1)
 
     def _compute_max_length(self, request: GenerationRequest, prompt_ids: list[int]) -> int:
-        context_length: int = self.files.config.max_position_embeddings
+        context_length = self.files.context_length
         if not 0 < len(prompt_ids) < context_length:
             raise ValueError(
                 f"the prompt has {len(prompt_ids)} tokens; expected 1 to {context_length - 1}"
