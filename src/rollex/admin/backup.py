@@ -30,7 +30,7 @@ READ_TIMEOUT_S = 120.0
 _logger = logging.getLogger(__name__)
 
 
-class _OvertakenError(RollexError):
+class _SourceChangedError(RollexError):
     """The running cluster deleted something before it was copied."""
 
 
@@ -39,7 +39,7 @@ async def write_backup(config: Config, clients: Clients, path: Path) -> State:
     for _ in range(MAX_ATTEMPTS - 1):
         try:
             return await _attempt_backup(config, clients, path)
-        except _OvertakenError as error:
+        except _SourceChangedError as error:
             _logger.warning("starting again: %s", error)
     return await _attempt_backup(config, clients, path)
 
@@ -69,12 +69,12 @@ def _copy_replica_state(config: Config, node_index: int) -> tuple[DurableState, 
     options = build_replica_options(config, node_index)
     if not options.directory.is_dir():
         raise RollexError(f"{options.directory} does not exist; run this on node {node_index}")
-    with tempfile.TemporaryDirectory(prefix="rollex-backup-") as scratch:
-        copy, unused_marker = Path(scratch, "replica"), Path(scratch, "marker")
+    with tempfile.TemporaryDirectory(prefix="rollex-backup-") as directory:
+        copy, unused_marker = Path(directory, "replica"), Path(directory, "marker")
         try:
             shutil.copytree(options.directory, copy)
         except OSError as error:
-            raise _OvertakenError(f"cannot copy {options.directory}: {error}") from error
+            raise _SourceChangedError(f"cannot copy {options.directory}: {error}") from error
         storage = ReplicaStorage(copy, unused_marker, options.security.cluster_id, Disk())
         with contextlib.closing(storage):
             return storage.load_state()
@@ -83,7 +83,7 @@ def _copy_replica_state(config: Config, node_index: int) -> tuple[DurableState, 
 def _replay_log(durable: DurableState, chunks: list[bytes], last_index: int) -> Exchange:
     entry_count = max(0, last_index - durable.snapshot.index)
     if len(durable.entries) < entry_count:
-        raise _OvertakenError(f"the copied log ends before index {last_index}")
+        raise _SourceChangedError(f"the copied log ends before index {last_index}")
     exchange = Exchange.decode_snapshot(b"".join(chunks)) if chunks else Exchange()
     for entry in durable.entries[:entry_count]:
         if entry.command:
@@ -120,4 +120,4 @@ async def _copy_blobs(blobs: BlobClient, digests: list[bytes], writer: BackupWri
                 writer.add_blob(digest, data, is_public=is_public)
         digests = missing_digests
     if digests:
-        raise _OvertakenError(f"no store holds blob {digests[0].hex()}")
+        raise _SourceChangedError(f"no store holds blob {digests[0].hex()}")

@@ -90,7 +90,7 @@ def run_worker(
 
 
 def pause_worker(data_directory: WorkerDirectoryOption = DEFAULT_WORKER_DIRECTORY) -> None:
-    """Free the CPU now and hand back the current leases, until `rollex worker resume`."""
+    """Free the CPU now and return the current leases, until `rollex worker resume`."""
     from rollex.worker.control import request_pause
 
     request_pause(data_directory, is_paused=True)

@@ -44,9 +44,9 @@ class LocalCluster:
     The processes are "replica-N" and "store-N" (together "ledger-N"), "gateway-N.M" (process M of
     "gateway-N"), "verifier-N", and those added later. A method's `name` is any of these.
 
-    The constructor only locks the directory and chooses ports, so commands and dial addresses can
-    be changed before `start`. `async with` calls `start` and `stop`. `overrides` has dotted
-    configuration keys. With `is_restarted`, crashed processes are restarted.
+    The constructor only locks the directory and chooses ports, so processes can be added before
+    `start`. `async with` calls `start` and `stop`. `overrides` has dotted configuration keys.
+    With `is_restarted`, crashed processes are restarted.
     """
 
     def __init__(
@@ -67,7 +67,6 @@ class LocalCluster:
         self._supervisor = Supervisor()
         self._groups: dict[str, list[Process]] = {}
         self._process_values: dict[str, dict[str, Any]] = {}
-        self._dial_addresses: dict[str, dict[str, str]] = {}
         with contextlib.ExitStack() as stack:
             stack.enter_context(lock_directory(self.directory))
             self._ports = stack.enter_context(contextlib.closing(PortReservations()))
@@ -107,12 +106,12 @@ class LocalCluster:
             try:
                 await self.ledger.close()
                 self.blobs.close()
-                # Workers say goodbye through the gateways, which need the ledger for that.
-                for spared in (("replica-", "store-", "gateway-"), ("replica-", "store-")):
+                # Workers return their leases through the gateways, which need the ledger for that.
+                for kept in (("replica-", "store-", "gateway-"), ("replica-", "store-")):
                     await self._supervisor.stop_processes(
                         process
                         for process in self.processes.values()
-                        if not process.name.startswith(spared)
+                        if not process.name.startswith(kept)
                     )
             finally:
                 await self._supervisor.close()
@@ -190,24 +189,13 @@ class LocalCluster:
         data_flag = f"--data-dir={self.get_data_directory(name)}"
         return self.add_process(name, [*command, f"--invite={invite}", data_flag, *arguments])
 
-    def set_command(self, name: str, command: Sequence[str]) -> None:
-        """Replace one process's command from its next start on.
-
-        The substitute can pass `load_config(get_config_path(name))` to `rollex.cluster.roles`.
-        """
-        self.processes[name].command = list(command)
-
-    def set_dial_addresses(self, name: str, addresses: Mapping[str, str]) -> None:
-        """From its next start on, make `name` dial `addresses[a]` for replica or store `a`."""
-        for process in self.get_processes(name):
-            self._dial_addresses[process.name] = dict(addresses)
-
     # Controlling processes.
 
     def start_process(self, name: str) -> None:
         for process in self.get_processes(name):
             if process.name in self._process_values:
-                self._write_process_config(process.name)
+                values = self._process_values[process.name]
+                write_derived_config(self.get_config_path(process.name), self.config, values)
             self._supervisor.start_process(process)
 
     async def stop_process(self, name: str, signal_number: int = signal.SIGTERM) -> None:
@@ -291,18 +279,3 @@ class LocalCluster:
             ]
         for name in (f"verifier-{index}" for index in range(verifier_count)):
             self.add_role(name, ["verifier"], {"data_directory": self.get_data_directory(name)})
-
-    def _write_process_config(self, name: str) -> None:
-        values = dict(self._process_values[name])
-        substitutes = self._dial_addresses.get(name, {})
-        ledger = self.config.ledger
-        for part, addresses in (
-            ("replica", ledger.replica_addresses),
-            ("store", ledger.store_addresses),
-        ):
-            # A process listens on its own entry, so that one is never replaced.
-            values[f"ledger.{part}_addresses"] = [
-                address if name == f"{part}-{index}" else substitutes.get(address, address)
-                for index, address in enumerate(addresses)
-            ]
-        write_derived_config(self.get_config_path(name), self.config, values)

@@ -19,7 +19,7 @@ from rollex.policies.transformer.network import TENSOR_SHAPES, get_tensor_kind
 from rollex.policies.transformer.sequences import SequenceBatch
 from rollex.policies.transformer.tensors import build_weights
 from rollex.policies.transformer.vocabulary import END_TOKEN, encode_text
-from rollex.protocol.errors import RollexError
+from rollex.protocol.errors import ConfigError
 from rollex.protocol.run import Problem, SamplingParameters
 
 logger = logging.getLogger(__name__)
@@ -48,14 +48,14 @@ def run_warm_start(
     random = np.random.default_rng(seed)
     problems = environment.load_problems()
     target = environment.warm_start_accuracy
+    _check_length_limit(environment, problems[:_CHECK_PROBLEM_COUNT], sampling)
     evaluator = Evaluator(environment, problems[:_CHECK_PROBLEM_COUNT], sampling)
     optimizer = Adam.from_parameters(draw_parameters(random))
     for step in range(1, MAX_STEPS + 1):
         chosen = [problems[index] for index in random.integers(len(problems), size=_BATCH_SIZE)]
         batch = _build_solutions(environment, chosen, sampling)
-        loss = optimizer.minimize_losses([functools.partial(_compute_loss, batch)], _LEARNING_RATE)[
-            "loss"
-        ]
+        compute_loss = functools.partial(_compute_loss, batch)
+        loss = optimizer.minimize_losses([compute_loss], _LEARNING_RATE)["loss"]
         # The probability of the exact solutions is free, and shows when sampling is worth its cost.
         solution_probability = np.exp(-loss * batch.completion_lengths.mean())
         if step % _CHECK_EVERY_STEPS or solution_probability < target / 3:
@@ -64,7 +64,8 @@ def run_warm_start(
         logger.info("warm start step %d: loss %.3f, accuracy %.3f", step, loss, accuracy)
         if accuracy >= target:
             return Adam.from_parameters(optimizer.parameters)
-    raise RollexError(
+    # The warm start is deterministic, so a restart would fail in the same way.
+    raise ConfigError(
         f"the warm start with seed {seed} and max_tokens {sampling.max_tokens} did not reach "
         f"accuracy {target} in {MAX_STEPS} steps"
     )
@@ -77,6 +78,18 @@ def draw_parameters(random: np.random.Generator) -> Parameters:
         .astype(np.float32)
         for name, shape in TENSOR_SHAPES.items()
     }
+
+
+def _check_length_limit(
+    environment: GeneratedEnvironment, problems: Sequence[Problem], sampling: SamplingParameters
+) -> None:
+    lengths = [len(encode_text(environment.write_solution(problem))) for problem in problems]
+    fitting_count = sum(length <= sampling.max_tokens for length in lengths)
+    if fitting_count < environment.warm_start_accuracy * len(lengths):
+        raise ConfigError(
+            f"run.sampling.max_tokens {sampling.max_tokens} is too low for the warm start: "
+            f"solutions have up to {max(lengths)} tokens"
+        )
 
 
 def _build_solutions(

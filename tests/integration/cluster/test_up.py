@@ -143,9 +143,16 @@ async def test_a_directory_in_use_is_refused_and_a_killed_node_returns(tmp_path)
     assert status == {"has_quorum": False, "nodes": [None, None, None]}
 
 
-async def test_a_run_that_the_learner_cannot_train_ends_without_restarts(tmp_path):
-    result = await run_rollex("up", "--data-dir", tmp_path, "--environment=synthetic", exit_code=2)
-    assert "the built-in learner trains only" in result.stderr
+@pytest.mark.parametrize(
+    ("flag", "message"),
+    [
+        ("--environment=synthetic", "the built-in learner trains only"),
+        ("--set=run.sampling.max_tokens=5", "max_tokens 5 is too low"),
+    ],
+)
+async def test_a_run_that_the_learner_cannot_train_ends_without_restarts(tmp_path, flag, message):
+    result = await run_rollex("up", "--data-dir", tmp_path, "--workers=0", flag, exit_code=2)
+    assert message in result.stderr
     assert "restarting" not in result.stderr
 
 
