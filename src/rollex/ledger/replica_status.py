@@ -5,6 +5,11 @@ from rollex.consensus.recovery import Recovery
 from rollex.ledger.replica_core import ReplicaCore
 
 _STORE_REASON = "its blob store is verifying and fetching the payloads that may still be trained on"
+# Without the count of blobs, because the replica logs every change of its reason.
+_KEPT_BLOBS_REASON = (
+    "its blob store is verifying and fetching archive pages, ban evidence and the payloads that "
+    "are kept for export"
+)
 
 
 def describe_role(node: Node) -> str:
@@ -32,12 +37,7 @@ def _describe_store(core: ReplicaCore) -> str | None:
         return "its blob store does not answer; start it, or read its log"
     if not core.is_store_current:
         return _STORE_REASON
-    if core.unrepaired_blob_count:
-        return (
-            f"its blob store is verifying and fetching {core.unrepaired_blob_count} archive "
-            "pages, ban evidence files and payloads that are kept for export"
-        )
-    return None
+    return _KEPT_BLOBS_REASON if core.unrepaired_blob_count else None
 
 
 def _describe_recovery(recovery: Recovery) -> str:

@@ -16,7 +16,11 @@ def test_node_is_not_reported_as_repaired_while_its_store_lacks_kept_blobs() -> 
 
     core.create_feed_update(FeedRequest(update.position, update.check_id, unrepaired_count=7))
     assert core.is_store_current
-    assert "7 archive pages" in (describe_waiting_reason(core, None) or "")
+    reason = describe_waiting_reason(core, None)
+    assert "archive pages" in (reason or "")
+
+    core.create_feed_update(FeedRequest(update.position, update.check_id, unrepaired_count=6))
+    assert describe_waiting_reason(core, None) == reason
 
     core.create_feed_update(FeedRequest(update.position, update.check_id, unrepaired_count=0))
     assert describe_waiting_reason(core, None) is None
