@@ -21,13 +21,13 @@ from rollex.cluster.config_writer import update_config_file, write_derived_confi
 from rollex.cluster.credentials import load_security
 from rollex.cluster.exit_codes import ExitCode
 from rollex.cluster.invites import create_invite
-from rollex.cluster.locks import lock_directory
 from rollex.cluster.ports import PortReservations
 from rollex.cluster.provisioning import create_local_cluster
 from rollex.cluster.roles import build_replica_options
 from rollex.cluster.supervisor import ROLLEX_COMMAND, Process, Supervisor, signal_group
 from rollex.protocol.errors import ConfigError, RollexError, UnavailableError
 from rollex.protocol.queries import GetStatus
+from rollex.storage.locks import lock_directory
 from rollex.transport.addresses import format_address, parse_address
 
 START_TIMEOUT_S = 120.0

@@ -18,7 +18,6 @@ from rollex.cluster.credentials import (
     load_secret,
     load_security,
 )
-from rollex.cluster.locks import lock_directory
 from rollex.cluster.logs import configure_logging
 from rollex.cluster.monitoring import HEALTH_TIMEOUT_S, serve_admin_port
 from rollex.cluster.runtime import count_usable_cores, run_event_loop, run_until_signal
@@ -26,6 +25,7 @@ from rollex.protocol.errors import UnavailableError
 from rollex.protocol.queries import ReadSamples
 from rollex.protocol.records import RunDescription
 from rollex.storage.disk import Disk
+from rollex.storage.locks import lock_directory
 from rollex.transport.addresses import format_address, parse_address
 
 if TYPE_CHECKING:
@@ -114,8 +114,8 @@ def run_store_process(config: Config, disk: Disk | None = None) -> None:
         if not REGISTRY.get_sample_value("rollex_store_current"):
             raise UnavailableError("the store is registering or repairing its blobs")
 
-    # The lock is beside the store's directory, whose content only `disk` may change.
-    with lock_directory(options.directory.parent, "store.lock"):
+    # The parent is locked, because only `disk` may create the store's own directory.
+    with lock_directory(options.directory.parent):
         run_role(config, f"store-{node_index}", config.admin.store_port, serve, check_health)
 
 

@@ -1,14 +1,14 @@
 """A replica's data directory and marker: loads the durable state and performs `Write` effects."""
 
-import fcntl
+import contextlib
 import logging
-import os
 from pathlib import Path
 
 from rollex.consensus.durability import DurableState, Replay, Write
 from rollex.consensus.log import Snapshot
 from rollex.protocol.errors import CorruptDataError, RollexError
 from rollex.storage.disk import Disk
+from rollex.storage.locks import lock_directory
 from rollex.storage.marker import MarkerFile
 from rollex.storage.snapshot_files import SnapshotFiles
 from rollex.storage.write_ahead_log import WriteAheadLog
@@ -22,7 +22,8 @@ class ReplicaStorage:
     def __init__(self, directory: Path, marker_path: Path, cluster_id: bytes, disk: Disk) -> None:
         if marker_path.resolve().is_relative_to(directory.resolve()):
             raise RollexError(f"marker {marker_path} must be outside the directory {directory}")
-        self._lock_descriptor = _lock_directory(directory, disk)
+        self._lock = contextlib.ExitStack()
+        self._lock.enter_context(lock_directory(directory, disk))
         self.snapshots = SnapshotFiles(directory, disk)
         self._disk = disk
         self._log = WriteAheadLog(directory, cluster_id, disk)
@@ -69,18 +70,4 @@ class ReplicaStorage:
     def close(self) -> None:
         self._log.close()
         self._marker.close()
-        os.close(self._lock_descriptor)
-
-
-def _lock_directory(directory: Path, disk: Disk) -> int:
-    try:
-        disk.create_directory(directory)
-        descriptor = os.open(directory, os.O_RDONLY | os.O_CLOEXEC)
-    except OSError as error:
-        raise RollexError(f"cannot open the data directory {directory}: {error}") from error
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except OSError:
-        os.close(descriptor)
-        raise RollexError(f"another replica is using the data directory {directory}") from None
-    return descriptor
+        self._lock.close()

@@ -155,7 +155,7 @@ def test_directory_of_another_cluster_or_process_is_refused(tmp_path):
     with open_storage(tmp_path, cluster_id=b"other") as storage:
         with pytest.raises(RollexError, match="belongs to cluster"):
             storage.load_state()
-        with pytest.raises(RollexError, match="another replica"):
+        with pytest.raises(RollexError, match="in use by another rollex process"):
             open_storage(tmp_path)
 
 

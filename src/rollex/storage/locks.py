@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import os
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -10,22 +11,21 @@ from rollex.storage.disk import Disk
 
 
 @contextlib.contextmanager
-def lock_directory(directory: Path, lock_file_name: str = "lock") -> Iterator[None]:
+def lock_directory(directory: Path, disk: Disk | None = None) -> Iterator[None]:
     """Create and lock `directory`. The kernel releases the lock however the process ends."""
     try:
-        Disk().create_directory(directory)
-        file = (directory / lock_file_name).open("a")
+        (disk or Disk()).create_directory(directory)
+        descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
     except OSError as error:
         raise RollexError(f"cannot use directory {directory}: {error.strerror}") from error
-    with file:
+    with contextlib.ExitStack() as stack:
+        stack.callback(os.close, descriptor)
         try:
-            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError as error:
             raise RollexError(
                 f"directory {directory} is in use by another rollex process"
             ) from error
-        try:
-            yield
-        finally:
-            # A forked child shares the lock and would otherwise keep it.
-            fcntl.flock(file, fcntl.LOCK_UN)
+        # A forked child shares the lock and would otherwise keep it.
+        stack.callback(fcntl.flock, descriptor, fcntl.LOCK_UN)
+        yield
