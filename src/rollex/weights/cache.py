@@ -20,6 +20,9 @@ MAX_FETCH_BYTES = 16 * 1024 * 1024
 MAX_CACHED_INDEXES = 128
 # Bounds the load that requests for made-up digests put on the upstream.
 MAX_PENDING_INDEXES = 16
+# A run of chunks is a copy that lives until its reader has taken it. Beyond this total, readers
+# get single chunks, which are not copied.
+MAX_COPIED_BYTES = 64 * 1024 * 1024
 _ENTRY_OVERHEAD_BYTES = 200
 
 # An error is the future's result, because nobody may be waiting for it.
@@ -34,6 +37,7 @@ class ChunkCache(ChunkSource):
     def __init__(self, upstream: ChunkSource, max_bytes: int) -> None:
         self._upstream = upstream
         self._free_bytes = max_bytes
+        self._copied_bytes = 0
         # Both by digest, least recently used first.
         self._indexes: OrderedDict[bytes, FileIndex] = OrderedDict()
         self._chunks: OrderedDict[bytes, bytes] = OrderedDict()
@@ -65,14 +69,21 @@ class ChunkCache(ChunkSource):
     ) -> AsyncGenerator[Bytes, None]:
         run_lengths = iterate_run_lengths(index, chunks)
         while chunks:
+            run_length = next(run_lengths) if self._copied_bytes < MAX_COPIED_BYTES else 1
             digests = takewhile(
-                self._chunks.__contains__, map(index.get_digest, chunks[: next(run_lengths)])
+                self._chunks.__contains__, map(index.get_digest, chunks[:run_length])
             )
             run = [self._read_chunk(digest) for digest in digests]
             if not run:
                 run = [await self._wait_for_chunk(index_digest, index, chunks)]
             chunks = chunks[len(run) :]
-            yield b"".join(run)
+            data = b"".join(run)
+            copied_bytes = len(data) if len(run) > 1 else 0
+            self._copied_bytes += copied_bytes
+            try:
+                yield data
+            finally:
+                self._copied_bytes -= copied_bytes
 
     async def close(self) -> None:
         for task in self._tasks:

@@ -8,6 +8,8 @@ MAX_SILENCE_TIMEOUT_S = 5.0
 # ...or falls behind the pace at which the stripe takes twice the expected time, within these.
 MIN_STRIPE_TIMEOUT_S = 8.0
 MAX_STRIPE_TIMEOUT_S = 3600.0
+# The expected time of a delta that has no estimate. A snapshot without one gets the maximum.
+DEFAULT_DELTA_S = 60.0
 # A snapshot's stream that has begun can pause while its source passes on a new version.
 SNAPSHOT_SILENCE_TIMEOUT_S = 20.0
 # If no other stripe arrives either, the cause is probably local or fleet-wide, and replacing
@@ -47,7 +49,8 @@ class StreamProgress:
 
     def compute_deadline(self) -> float:
         file = self.file
-        expected_s = MAX_STRIPE_TIMEOUT_S if file.expected_s is None else file.expected_s
+        default_s = MAX_STRIPE_TIMEOUT_S if file.is_snapshot else DEFAULT_DELTA_S
+        expected_s = default_s if file.expected_s is None else file.expected_s
         backoff_factor = 2.0**self.attempt_index
         silence_s = min(max(expected_s / 2, MIN_SILENCE_TIMEOUT_S), MAX_SILENCE_TIMEOUT_S)
         if file.is_snapshot and self.received_bytes:

@@ -70,9 +70,11 @@ class Distribution:
         """Attach a worker to the least loaded senders, unless it is attached already."""
         if receiver in self._parents:
             return
-        parents = []
+        parents: list[Node] = []
         for stripe_index in range(self.stripe_count):
-            parents.append(self._choose_parent(receiver, stripe_index, ()))
+            # The first stripe to finish sets the others' pace, so no peer may send them all.
+            excluded = [parent for parent in parents[-1:] if not parent.is_root]
+            parents.append(self._choose_parent(receiver, stripe_index, excluded))
             self._add_stream(parents[-1], stripe_index)
         self._parents[receiver] = parents
         self._assigned_counts.update(parents)

@@ -27,7 +27,14 @@ def test_each_attempt_doubles_the_timeout() -> None:
 
 def test_first_finished_stripe_sets_the_pace_without_an_estimate() -> None:
     slow, _ = start_streams(expected_s=None)
-    slow.record_read(100, now=60.0)
+    slow.record_read(500, now=60.0)
     assert slow.compute_deadline() > 60.0
-    slow.file.finish_stripe(elapsed_s=60.0)
+    slow.file.finish_stripe(elapsed_s=10.0)
     assert slow.compute_deadline() < 60.0
+
+
+def test_trickle_on_every_stripe_of_a_delta_without_an_estimate_is_late() -> None:
+    streams = start_streams(expected_s=None)
+    for stream in streams:
+        stream.record_read(20, now=60.0)
+    assert all(stream.compute_deadline() < 60.0 for stream in streams)

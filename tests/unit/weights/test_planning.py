@@ -137,3 +137,13 @@ def test_failures_across_the_fleet_neither_flood_the_gateway_nor_lower_rates() -
     distribution.adjust_rates()
     assert loads[gateway] < 2 * planned_count
     assert {worker.bytes_per_s for worker in workers} == {5e6}
+
+
+def test_peer_with_an_inflated_offer_does_not_get_every_stripe_of_a_receiver() -> None:
+    distribution, _, _ = plan_fleet([2e6] * 8)
+    distribution.add_holder(create_node("inflated", 1e12))
+    receiver = create_node("receiver", 0)
+    distribution.add_receiver(receiver)
+    urls = [route.url for route in distribution.get_routes(receiver, Priority.CATCH_UP)]
+    assert "inflated" in urls
+    assert len(set(urls)) > 1
