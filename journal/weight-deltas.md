@@ -37,27 +37,43 @@ of a format that no tool reads.
 
 ## Writing the result
 
-The first guess was that one file's write lock would limit eight threads. Time to write 3 GB to the
-page cache of ext4 from 8 threads, twice each, on a busy virtual machine:
+The first version wrote each block to the new file under a lock. It applied a delta in 1.7 to 7.6 s
+on a busy virtual machine, and in 4.3 to 15.7 s on an idle one. Dirty-page throttling was the wrong
+guess: flushing earlier files first changed nothing, and tmpfs was as slow. The cost is getting new
+pages, most likely from the hypervisor. Seconds to fill 3 GB on ext4 from 8 threads, on the idle
+machine:
 
 | Method | Seconds |
 |---|---|
-| `write` under a lock (chosen) | 12.49, 0.68 |
-| The same after `fallocate` | 0.64, 1.42 |
-| Concurrent `pwrite` | 2.08, 1.82 |
-| Shared mapping after `fallocate` | 2.29, 0.36 |
-| The same with huge pages | 0.82, 0.42 |
+| `write` under a lock, new file | 10.8, 7.7, 7.9 |
+| Shared mapping, new file | 1.92 |
+| Shared mapping after `fallocate`, new file (chosen) | 1.35 |
+| `write` under a lock, over an existing file | 0.25 |
+| Shared mapping, over an existing file | 0.16 |
 
-The method matters less than the state of the machine. The likely cause of the outliers is memory
-that the hypervisor has not backed yet. The lock is portable, and reports a full disk as an error
-where a mapping can raise SIGBUS. Patching the previous file in place would be faster still, but
-leases are generating on it.
+Page faults run in parallel, and writes to one file do not. Reusing the file of an evicted version
+would be faster still, but a process that has kept its mapping would see the weights change, and in
+a verifier that could ban an honest worker.
 
 Deleting such a file took 0.15 to 0.97 s, so that now happens off the event loop.
 
 ## Results
 
-RESULTS
+`rollex bench delta --repeats 5` on 8 cores. The delta is 20.91 MB, and the process's own memory
+peaks at 225 MB.
+
+| Machine | Publish, s | Apply, s |
+|---|---|---|
+| Idle 8-core virtual machine | 2.85, 2.23, 2.30, 2.12, 2.04 | 3.01, 3.42, 1.96, 1.21, 1.66 |
+| 8 of 32 cores, at a load of 18 | 1.81, 1.74, 1.90, 2.07, 2.80 | 2.25, 2.68, 1.38, 1.14, 2.68 |
+
+Half of the applies miss 2 s, among them the first two on each machine, while the cache still grows.
+
+`rollex bench publish` adds the ledger, 350 samples a second from 3,000 connections, a snapshot every
+fourth version and a killed learner. Two runs of seven versions, at loads of 40 and 25 on 32 cores,
+had no election and an acknowledgement p99 of 81 and 36 ms (maximum 476 and 399). Publishing took 1.6
+to 3.1 s, and once 5.7 s, for the first version. The 3,000 load generators hold only each version's
+hash; one real worker and the verifier follow the full model.
 
 ## A mapped base can change
 
