@@ -43,6 +43,7 @@ class Process:
     is_restarted: bool = False
     # The exit code of the last run, negative for a signal; None while it runs.
     exit_code: int | None = None
+    crash_count: int = 0
     consecutive_crash_count: int = 0
     started_at_s: float = 0.0
     restart_at_s: float | None = None
@@ -151,6 +152,7 @@ class Supervisor:
             process.consecutive_crash_count = 0
         exponent = min(process.consecutive_crash_count, 16)
         delay_s = min(MIN_RESTART_DELAY_S * 2**exponent, MAX_RESTART_DELAY_S)
+        process.crash_count += 1
         process.consecutive_crash_count += 1
         process.restart_at_s = time.monotonic() + delay_s
         _logger.warning(

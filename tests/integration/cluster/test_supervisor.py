@@ -35,7 +35,7 @@ async def test_a_crash_is_restarted_and_takes_its_descendants_with_it(supervisor
     os.kill(process.pid, signal.SIGKILL)
     await wait_until(lambda: len(process.log_path.read_text().split()) == 2)
     await wait_until(lambda: not is_running(descendant))
-    assert process.consecutive_crash_count == 1
+    assert process.consecutive_crash_count == process.crash_count == 1
 
 
 @pytest.mark.parametrize(
@@ -54,4 +54,4 @@ async def test_a_process_that_ignores_sigterm_is_killed(supervisor, tmp_path, mo
     await wait_until(process.log_path.read_text)
     await supervisor.stop_processes([process])
     assert process.is_finished
-    assert process.exit_code == -signal.SIGKILL
+    assert (process.exit_code, process.crash_count) == (-signal.SIGKILL, 0)

@@ -47,6 +47,7 @@ def check_safety(result: RunResult) -> None:
     assert result.report.violations == []
     assert result.observations.truth.errors == []
     assert result.report.metrics["honest_bans"] == 0
+    assert [node for node, usage in result.report.nodes.items() if usage.crash_count] == []
     assert result.report.details["trained_count"] > 0
 
 
@@ -65,6 +66,7 @@ def test_smoke_keeps_the_promises(tmp_path: Path) -> None:
     assert (process.returncode == 0) == (report["verdict"] == "passed")
     assert (report["violations"], report["metrics"]["honest_bans"]) == ([], 0)
     assert len(report["details"]["recovery_s"]) == 1
+    assert [node for node, usage in report["nodes"].items() if usage["crash_count"]] == []
     assert report["adversaries"]["fake_score"]["banned_identity_count"] > 0
     total_share = report["metrics"]["token_efficiency"] + sum(report["lost_tokens"].values())
     assert total_share == pytest.approx(1)

@@ -11,7 +11,8 @@ import pytest
 from rollex.bench.fleet.calls import MachineLog
 from rollex.bench.fleet.context import FleetContext, Shard, ShardStatus
 from rollex.bench.fleet.misbehavior import Misbehavior, Output, build_output
-from rollex.bench.history.files import Recorder
+from rollex.bench.history import records
+from rollex.bench.history.files import Recorder, read_history
 from rollex.bench.metrics.truth import SampleTruth
 from rollex.bench.workload.fleet import draw_fleet
 from rollex.environments.synthetic import SyntheticEnvironment
@@ -21,6 +22,7 @@ from rollex.policies.synthetic import SamplePlan, SyntheticPolicy
 from rollex.protocol.invites import InviteCode, encode_invite
 from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import Payload, decode_payload
+from rollex.protocol.samples import Lease
 from tests.support.workloads import format_entries, load_quiet_workload
 
 WEIGHTS = Weights(3, b"3" * 32, b"")
@@ -164,3 +166,13 @@ def test_dishonest_checkers_contradict_only_checks(adversaries: Adversaries) -> 
     adversaries.acknowledge_job(-1, is_forged=False)
     outputs = [checker.choose_output(WEIGHTS, JOB, WRONG) for checker in checkers]
     assert [(o.provenance.is_forged, o.token_count) for o in outputs] == [(True, 400), (True, 0)]
+
+
+def test_reused_sample_id_reaches_the_history(tmp_path: Path) -> None:
+    with contextlib.closing(Recorder(tmp_path, "fleet")) as recorder:
+        adversaries = Adversaries(tmp_path, recorder)
+        adversaries.create('kind="honest"')
+        log = MachineLog(adversaries.context, draw_fleet(adversaries.context.workload).machines[0])
+        for task_id in (5, 6):
+            log.record_lease(1, Lease(1, task_id, 0, 9, 0), time.monotonic())
+    assert [each.task_id for each in read_history(tmp_path).get_records(records.Lease)] == [5, 6]

@@ -3,7 +3,7 @@ from collections import Counter
 
 import pytest
 
-from rollex.bench.workload.fleet import PROTECTED_ACCOUNT_COUNT, apportion, draw_fleet
+from rollex.bench.workload.fleet import PROTECTED_ACCOUNT_COUNT, apportion_total, draw_fleet
 from rollex.bench.workload.machines import Interval, Machine
 from rollex.bench.workload.sample_model import SampleModel
 from tests.support.workloads import format_entries, load_quiet_workload
@@ -25,7 +25,7 @@ def test_seed_determines_the_fleet() -> None:
 
 
 def test_apportion_gives_leftovers_to_the_largest_remainders() -> None:
-    assert apportion(10, [0.55, 0.38, 0.07]) == [5, 4, 1]
+    assert apportion_total(10, [0.55, 0.38, 0.07]) == [5, 4, 1]
 
 
 def test_initial_fleet_has_the_stated_mix() -> None:

@@ -60,6 +60,10 @@ def test_shipped_workloads_cover_every_event_adversary_and_fault() -> None:
         ("faults.0.target=gateway:1", "faults[0].target"),
         ("faults.0.target=ledger:fastest", "faults[0].target"),
         ("faults.0.disk=old", "disk_age_s"),
+        (
+            'faults=[{at_s=1, kind="pause", target="learner", duration_s=1, replace_after_s=2}]',
+            "replace_after_s 2",
+        ),
         ("faults.0.at_s=50", "faults[0].at_s"),
         ('events=[{at_s=1, kind="flood"}]', "events[0].kind"),
         ('events=[{at_s=1, kind="sleep"}]', "duration_s"),

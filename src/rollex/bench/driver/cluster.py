@@ -60,7 +60,7 @@ async def deploy_on_hosts(
     workload: Workload, directory: Path, hosts: Hosts, secret: str
 ) -> AsyncIterator[Deployment]:
     """Create a cluster with TLS and new credentials, and start its nodes on `hosts`."""
-    node_hosts = _place_nodes(hosts)
+    node_hosts = _assign_node_hosts(hosts)
     roles = {
         Role.LEDGER: hosts.ledger,
         Role.GATEWAY: hosts.gateway,
@@ -93,7 +93,7 @@ async def deploy_on_hosts(
         yield Deployment(system, list(parts.values()), fleet_parts, core_count, collect_files)
 
 
-def _place_nodes(hosts: Hosts) -> dict[str, str]:
+def _assign_node_hosts(hosts: Hosts) -> dict[str, str]:
     return {
         **dict(zip(LEDGER_NODES, hosts.ledger, strict=True)),
         **{f"gateway-{index}": host for index, host in enumerate(hosts.gateway)},

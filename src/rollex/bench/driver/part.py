@@ -97,6 +97,9 @@ class LocalPart:
         while not all(process.is_finished for process in self._supervisor.processes.values()):
             await asyncio.sleep(_POLL_INTERVAL_S)
         self._check_processes()
+        if self._node_host is not None:
+            for node, crash_count in self._node_host.count_crashes().items():
+                self._monitor.usages[node].crash_count = crash_count
         return dict(self._monitor.usages)
 
     def _check_processes(self) -> None:

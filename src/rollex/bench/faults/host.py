@@ -77,6 +77,13 @@ class NodeHost:
             for node, group in self._groups.items()
         }
 
+    def count_crashes(self) -> dict[str, int]:
+        """Return how often each node's processes exited without being told to."""
+        return {
+            node: sum(process.crash_count for process in group)
+            for node, group in self._groups.items()
+        }
+
     def get_node_directory(self, node: str) -> Path:
         return self._config.data_directory / node
 

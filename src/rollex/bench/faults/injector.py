@@ -120,7 +120,7 @@ class Injector:
         await asyncio.sleep(starts_at - time.monotonic())
         async with self.apply_fault(fault, copy_name):
             ends_at = time.monotonic() + fault.duration_s
-            if fault.replace_after_s is not None and fault.replace_after_s <= fault.duration_s:
+            if fault.replace_after_s is not None:
                 await asyncio.sleep(fault.replace_after_s)
                 await self.perform_actions([actions.ReplaceLearner(LEARNER)])
             await asyncio.sleep(ends_at - time.monotonic())

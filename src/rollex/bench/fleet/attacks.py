@@ -128,7 +128,7 @@ class Attacker:
                 await self._repeat_in_session(self._link, self._submit_queued)
 
     def follow_submission(self, submission: Submission) -> None:
-        """Queue a rival of the worker's `submission`, or its predecessor, for a second session."""
+        """Queue a conflicting or an earlier submission, for a second session to send."""
         current = self._log.submissions[submission.salt]
         entry = None
         if self._run_id and self._misbehavior.decide_to(AdversaryKind.EQUIVOCATE):
@@ -137,8 +137,10 @@ class Attacker:
             generation = decode_payload(submission.payload).generation
             inverted = msgspec.structs.replace(generation, token_ids=~generation.token_ids)
             payload = encode_payload(Payload(inverted, 0.0))
-            rival = build_submission(self._key, self._run_id, lease, commit.weights_hash, payload)
-            entry = (rival, Provenance(True, 0.0, commit.version))
+            conflicting = build_submission(
+                self._key, self._run_id, lease, commit.weights_hash, payload
+            )
+            entry = (conflicting, Provenance(True, 0.0, commit.version))
         elif self._misbehavior.kind is AdversaryKind.REPLAY and current[1].is_forged:
             entry = self._previous
         self._previous = current

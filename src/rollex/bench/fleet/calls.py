@@ -58,6 +58,12 @@ class MachineLog:
 
     def record_lease(self, worker_id: int, lease: Lease, now: float) -> None:
         context = self.context
+        # A repeated ID is recorded too, for the checker to compare its terms.
+        context.recorder.append(
+            records.Lease(
+                now, now, worker_id, lease.sample_id, lease.task_id, lease.seed, lease.version
+            )
+        )
         if lease.sample_id in context.samples:
             return
         time_s = now - context.clock.started_at
@@ -73,11 +79,6 @@ class MachineLog:
             float(plan.is_correct),
         )
         context.tasks.record_lease(lease.task_id, time_s)
-        context.recorder.append(
-            records.Lease(
-                now, now, worker_id, lease.sample_id, lease.task_id, lease.seed, lease.version
-            )
-        )
 
 
 class ConnectionLog:

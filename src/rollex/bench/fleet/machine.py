@@ -91,7 +91,7 @@ class SimulatedMachine:
             self._meter.flush_idle_time()
             await sockets.close()
 
-    def thaw(self) -> None:
+    def resume_tasks(self) -> None:
         """Let a frozen machine's tasks run, so that they can be cancelled."""
         self._awake.set()
 
@@ -117,7 +117,7 @@ class SimulatedMachine:
             await asyncio.wait([software], timeout=2 * self._access.rtt_s + 1)
         else:
             self._begin_outage()
-        self.thaw()
+        self.resume_tasks()
         software.cancel()
 
     def _resume_worker(self) -> None:

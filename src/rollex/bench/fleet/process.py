@@ -55,7 +55,7 @@ async def run_shard(
         # Errors from tearing down thousands of connections at once say nothing about the run.
         loop.set_exception_handler(lambda _loop, _details: None)
         for machine in machines.values():
-            machine.thaw()
+            machine.resume_tasks()
         await context.close()
     context.truth.scheduling_delays_p99_ms.append(delay_ms)
     context.truth.samples = list(context.samples.values())

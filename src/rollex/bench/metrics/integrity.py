@@ -54,7 +54,7 @@ def count_honest_bans(run: Observations) -> int:
     return sum(
         not banned_ids.isdisjoint(truth.worker_ids)
         for truth in run.truth.machines
-        if truth.machine_index in run.blameless_indices
+        if truth.machine_index in run.yield_machine_indices
     )
 
 

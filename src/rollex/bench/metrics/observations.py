@@ -47,7 +47,7 @@ class Observations:
         return [s for s in self.window_samples if is_honest[s.machine_index] and not s.is_forged]
 
     @cached_property
-    def blameless_indices(self) -> set[int]:
+    def yield_machine_indices(self) -> set[int]:
         """The machines that count for yields and bans: no adversary in the account, no clone."""
         accounts = {machine.account for machine in self.machines if machine.adversary}
         cloned = {machine.original_index for machine in self.machines}

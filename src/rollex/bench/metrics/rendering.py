@@ -26,6 +26,11 @@ def print_report(console: Console, report: Report) -> None:
             console.print(table)
     for violation in report.violations:
         console.print(f"[red]violation[/] {escape(violation)}")
+    for name, usage in sorted(report.nodes.items()):
+        if usage.crash_count:
+            console.print(
+                f"[yellow]crash[/] {name} has crash_count {usage.crash_count}; see its log"
+            )
     for reason in report.void_reasons:
         console.print(f"[yellow]void[/] {escape(reason)}")
     style = _VERDICT_STYLES[report.verdict]

@@ -45,6 +45,8 @@ class NodeUsage(Struct):
     peak_rss_mb: float = 0.0
     peak_disk_mb: float = 0.0
     written_mb: float = 0.0
+    # Exits that the injector did not order. Each was followed by a restart.
+    crash_count: int = 0
 
 
 class Report(Struct):

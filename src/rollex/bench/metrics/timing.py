@@ -44,7 +44,7 @@ def list_ack_latencies_ms(run: Observations) -> list[float]:
 
 def compute_recovery_times_s(run: Observations) -> dict[str, float]:
     """Return the recovery time of each fault that precedes the first `safety_only` one."""
-    ready_times_s, prompt_counts = _tabulate_submissions(run)
+    ready_times_s, timely_counts = _tabulate_submissions(run)
     times_s = {}
     for fault in run.history.get_records(Fault):
         if fault.safety_only:
@@ -55,7 +55,7 @@ def compute_recovery_times_s(run: Observations) -> dict[str, float]:
         edges_s = start_s + offsets_s[:, None] + np.arange(RECOVERED_SECOND_COUNT + 1)
         positions = np.searchsorted(ready_times_s, edges_s)
         totals = np.diff(positions)
-        is_met = (np.diff(prompt_counts[positions]) >= RECOVERED_SHARE * totals).all(axis=1)
+        is_met = (np.diff(timely_counts[positions]) >= RECOVERED_SHARE * totals).all(axis=1)
         # An idle fleet proves nothing, so the first second must contain a sample.
         recovered_offsets_s = offsets_s[is_met & (totals[:, 0] > 0)]
         never_s = max(0.0, run.workload.duration_s - start_s)
@@ -89,7 +89,7 @@ def compute_start_lag_p95(run: Observations) -> float | None:
 
 def list_reissue_times_s(run: Observations) -> list[float]:
     """Return how long each task waited whose honest machine departed with it in the window."""
-    orphans = [
+    abandoned_samples = [
         sample
         for sample in run.truth.samples
         if run.window.contains_time(run.machines[sample.machine_index].departs_at_s)
@@ -98,20 +98,20 @@ def list_reissue_times_s(run: Observations) -> list[float]:
         # An acknowledgement can be lost with the machine, and a check is never reissued.
         and run.final_states.get(sample.sample_id, "abandoned") in ("abandoned", "leased")
     ]
-    task_ids = {sample.task_id for sample in orphans}
+    task_ids = {sample.task_id for sample in abandoned_samples}
     leases: dict[int, list[SampleTruth]] = defaultdict(list)
     for sample in run.truth.samples:
         if sample.task_id in task_ids:
             leases[sample.task_id].append(sample)
     times_s = []
-    for orphan in orphans:
-        ends_s = [run.task_close_times_s.get(orphan.task_id, run.workload.duration_s)]
-        for other in leases[orphan.task_id]:
-            if other.sample_id > orphan.sample_id:
+    for abandoned in abandoned_samples:
+        ends_s = [run.task_close_times_s.get(abandoned.task_id, run.workload.duration_s)]
+        for other in leases[abandoned.task_id]:
+            if other.sample_id > abandoned.sample_id:
                 ends_s.append(other.leased_at_s)
             elif run.is_trained(other):
                 ends_s.append(other.acknowledged_at_s or other.leased_at_s)
-        times_s.append(max(0.0, min(ends_s) - run.machines[orphan.machine_index].departs_at_s))
+        times_s.append(max(0.0, min(ends_s) - run.machines[abandoned.machine_index].departs_at_s))
     return times_s
 
 
@@ -148,7 +148,7 @@ def _expects_acknowledgement(run: Observations, sample: SampleTruth) -> bool:
 
 
 def _tabulate_submissions(run: Observations) -> tuple[NDArray[np.float64], NDArray[np.int64]]:
-    """Return when each valid honest sample was ready, and a running count of the prompt ones.
+    """Return when each valid honest sample was ready, and a running count of the timely ones.
 
     The clock starts when generation ends, not at the reveal, which a worker delays while it has
     no gateway or no reply to its commit.
@@ -170,8 +170,8 @@ def _tabulate_submissions(run: Observations) -> tuple[NDArray[np.float64], NDArr
         ):
             rows.append((ready_at_s, (sample.acknowledged_at_s or math.inf) <= deadline_s))
     rows.sort()
-    prompt_counts = np.cumsum([False, *(is_prompt for _, is_prompt in rows)], dtype=np.int64)
-    return np.array([ready_at_s for ready_at_s, _ in rows]), prompt_counts
+    timely_counts = np.cumsum([False, *(is_timely for _, is_timely in rows)], dtype=np.int64)
+    return np.array([ready_at_s for ready_at_s, _ in rows]), timely_counts
 
 
 def _list_service_outages(run: Observations) -> list[Interval]:

@@ -17,7 +17,7 @@ class Yields:
         self._finished = [
             sample
             for sample in run.honest_samples
-            if sample.machine_index in run.blameless_indices
+            if sample.machine_index in run.yield_machine_indices
             and sample.progress in (Progress.FINISHED, Progress.CANCELLED)
             and not (run.is_check(sample) or run.is_abandoned(sample))
         ]
@@ -51,7 +51,7 @@ class Yields:
     ) -> float | None:
         """An idle slot loses the samples of mean length that it could have generated."""
         run = self._run
-        indices = machine_indices & run.blameless_indices
+        indices = machine_indices & run.yield_machine_indices
         idle_token_count = sum(
             seconds * run.machines[truth.machine_index].hardware.slot_tokens_per_s
             for truth in run.truth.machines

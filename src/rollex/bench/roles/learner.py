@@ -126,8 +126,8 @@ class BenchLearner:
         """Seal the step's samples at once, and return the time at which to publish."""
         if not self._sample_ids or self._count_missing_samples():
             await self._wait_for_minimum(interval_s, MAX_SAMPLES_PER_COMMAND)
-            while (vacancy_count := self._count_vacancies()) and not self._conditions.is_finishing:
-                max_count = min(vacancy_count, MAX_SAMPLES_PER_COMMAND)
+            while (free_count := self._count_free_capacity()) and not self._conditions.is_finishing:
+                max_count = min(free_count, MAX_SAMPLES_PER_COMMAND)
                 if self._is_drained(await self._seal_samples(max_count), max_count):
                     break
         self._stop_at_trigger(Trigger.AFTER_BATCH_READ)
@@ -146,7 +146,7 @@ class BenchLearner:
         while not self._conditions.is_finishing:
             claimed_at = time.monotonic()
             capacity = round((ends_at - max(busy_until, claimed_at)) * samples_per_s)
-            max_count = min(seal_size, capacity, self._count_vacancies())
+            max_count = min(seal_size, capacity, self._count_free_capacity())
             if max_count < min(options.group_size, options.max_batch_samples):
                 break
             sample_count = await self._seal_samples(max_count)
@@ -170,7 +170,7 @@ class BenchLearner:
         wait_s = 0.0
         while self._count_missing_samples() and not self._conditions.is_finishing:
             invoked_at = time.monotonic()
-            max_count = min(seal_size, self._count_vacancies())
+            max_count = min(seal_size, self._count_free_capacity())
             min_count = min(self._count_missing_samples(), max_count)
             sample_count = await self._seal_samples(
                 max_count, min_count, wait_s, allow_partial=invoked_at >= partial_at
@@ -213,7 +213,7 @@ class BenchLearner:
     def _count_missing_samples(self) -> int:
         return max(0, self._options.min_batch_samples - len(self._sample_ids))
 
-    def _count_vacancies(self) -> int:
+    def _count_free_capacity(self) -> int:
         return self._options.max_batch_samples - len(self._sample_ids)
 
     async def _take_step(self, base_weights: bytes) -> bytes:

@@ -60,6 +60,10 @@ class Fault(Table, frozen=True, kw_only=True):
         is_learner_pause = self.kind is FaultKind.PAUSE and self.target == "learner"
         if self.replace_after_s is not None and not is_learner_pause:
             raise ValueError("replace_after_s applies only to a pause of the learner")
+        if self.replace_after_s is not None and self.replace_after_s > self.duration_s:
+            raise ValueError(
+                f"replace_after_s {self.replace_after_s:g} is above duration_s {self.duration_s:g}"
+            )
 
     def _require_key(self, key: str, is_required: bool, condition: str) -> None:
         if is_required and getattr(self, key) is None:

@@ -23,7 +23,7 @@ def draw_fleet(workload: Workload) -> Fleet:
     return _FleetBuilder(workload).build_fleet()
 
 
-def apportion(total: int, weights: Sequence[float]) -> list[int]:
+def apportion_total(total: int, weights: Sequence[float]) -> list[int]:
     """Split `total` in proportion to `weights` by the largest remainder method."""
     scale = total / sum(weights)
     quotas = [weight * scale for weight in weights]
@@ -37,7 +37,9 @@ def apportion(total: int, weights: Sequence[float]) -> list[int]:
 def compute_account_sizes(fleet: FleetTable) -> list[int]:
     """Return the number of machines of each account, largest first."""
     weights = [rank**-fleet.account_zipf_exponent for rank in range(1, fleet.account_count + 1)]
-    return [1 + count for count in apportion(fleet.worker_count - fleet.account_count, weights)]
+    return [
+        1 + count for count in apportion_total(fleet.worker_count - fleet.account_count, weights)
+    ]
 
 
 def _format_account_name(rank: int) -> str:
@@ -52,7 +54,7 @@ class _FleetBuilder:
         self._random = Random(workload.seed)
         self._machines: list[Machine] = []
         self._skipped_entries: list[str] = []
-        self._agenda: list[tuple[float, int, Callable[[], None]]] = []
+        self._action_heap: list[tuple[float, int, Callable[[], None]]] = []
         self._sequence = itertools.count()
         self._add_initial_machines()
         self._initial_machines = list(self._machines)
@@ -62,26 +64,30 @@ class _FleetBuilder:
         self._assign_adversaries()
         for index, event in enumerate(self._workload.events):
             self._schedule_action(event.at_s, partial(self._apply_event, index, event))
-        while self._agenda:
-            heapq.heappop(self._agenda)[2]()
+        while self._action_heap:
+            heapq.heappop(self._action_heap)[2]()
         for machine in self._machines:
             machine.sleeps = merge_intervals(machine.sleeps)
         return Fleet(self._machines, self._skipped_entries)
 
     def _schedule_action(self, time_s: float, action: Callable[[], None]) -> None:
         if time_s < self._workload.duration_s:
-            heapq.heappush(self._agenda, (time_s, next(self._sequence), action))
+            heapq.heappush(self._action_heap, (time_s, next(self._sequence), action))
 
     def _add_initial_machines(self) -> None:
         fleet, classes = self._workload.fleet, self._workload.classes
-        counts = apportion(fleet.worker_count, [entry.share for entry in classes])
-        deck = [entry for entry, count in zip(classes, counts, strict=True) for _ in range(count)]
-        self._random.shuffle(deck)
+        counts = apportion_total(fleet.worker_count, [entry.share for entry in classes])
+        shuffled_classes = [
+            entry for entry, count in zip(classes, counts, strict=True) for _ in range(count)
+        ]
+        self._random.shuffle(shuffled_classes)
         established_count = fleet.worker_count - round(fleet.new_account_share * fleet.worker_count)
         for rank, size in enumerate(compute_account_sizes(fleet), start=1):
             is_new = len(self._machines) >= established_count
             for _ in range(size):
-                self._add_machine(0.0, _format_account_name(rank), is_new, True, deck.pop())
+                self._add_machine(
+                    0.0, _format_account_name(rank), is_new, True, shuffled_classes.pop()
+                )
 
     def _add_machine(
         self,
