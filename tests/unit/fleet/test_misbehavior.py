@@ -1,6 +1,7 @@
 """What each adversary submits, compared with the honest generation."""
 
 import contextlib
+import itertools
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -11,6 +12,7 @@ import pytest
 from rollex.bench.fleet.calls import MachineLog
 from rollex.bench.fleet.context import FleetContext, Shard, ShardStatus
 from rollex.bench.fleet.misbehavior import Misbehavior, Output, build_output
+from rollex.bench.fleet.slots import SleepingRunner, SlotMeter
 from rollex.bench.history import records
 from rollex.bench.history.files import Recorder, read_history
 from rollex.bench.metrics.truth import SampleTruth
@@ -176,3 +178,23 @@ def test_reused_sample_id_reaches_the_history(tmp_path: Path) -> None:
         for task_id in (5, 6):
             log.record_lease(1, Lease(1, task_id, 0, 9, 0), time.monotonic())
     assert [each.task_id for each in read_history(tmp_path).get_records(records.Lease)] == [5, 6]
+
+
+async def test_slot_time_adds_up_when_the_driver_is_late(
+    adversaries: Adversaries, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    adversaries.create('kind="honest"')
+    context = adversaries.context
+    machine = draw_fleet(context.workload).machines[0]
+    log = MachineLog(context, machine)
+    meter = SlotMeter(machine, log)
+    runner = SleepingRunner(machine, log, meter, Misbehavior(None, log))
+    log.record_lease(1, Lease(JOB.sample_id, JOB.task_id, 0, JOB.seed, 3), time.monotonic())
+    window = context.workload.measure_from_s, context.workload.measure_until_s
+
+    # Three seconds pass between any two readings of the clock.
+    monkeypatch.setattr(context.clock, "get_time_s", itertools.count(window[0], 3).__next__)
+    await runner.generate_payloads(WEIGHTS, [JOB])
+    meter.change_idle_count(0, window[1])
+    expected_s = machine.hardware.slot_count * machine.compute_awake_s(*window)
+    assert sum(log.truth.slot_seconds.values()) == pytest.approx(expected_s)
