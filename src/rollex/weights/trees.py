@@ -82,15 +82,15 @@ def _apportion_streams(senders: Sequence[Node], count: int, loads: Counter[Node]
 
 
 def _assign_stripes(peer_streams: Counter[Node], required_counts: list[int]) -> list[Counter[Node]]:
-    """Place the largest peers first, each on the stripe that lacks the most streams."""
+    """Assign the largest peers first, each to the stripe that lacks the most streams."""
     forwarders: list[Counter[Node]] = [Counter() for _ in required_counts]
     for peer, remaining_count in peer_streams.most_common():
         while remaining_count:
             stripe_index = max(range(len(required_counts)), key=required_counts.__getitem__)
-            placed_count = min(remaining_count, required_counts[stripe_index])
-            forwarders[stripe_index][peer] = placed_count
-            required_counts[stripe_index] -= placed_count
-            remaining_count -= placed_count
+            assigned_count = min(remaining_count, required_counts[stripe_index])
+            forwarders[stripe_index][peer] = assigned_count
+            required_counts[stripe_index] -= assigned_count
+            remaining_count -= assigned_count
     return forwarders
 
 

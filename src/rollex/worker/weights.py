@@ -71,7 +71,7 @@ class WeightFollower:
         self._offer: ServeOffer | None = None
         # The pinned version that is served to workers without weights, and its file.
         self._snapshot: tuple[int, Download] | None = None
-        self._has_news = asyncio.Event()
+        self._needs_update = asyncio.Event()
 
     async def run(self) -> None:
         """Download and serve until cancelled, then close the transport."""
@@ -83,8 +83,8 @@ class WeightFollower:
             while True:
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(retry_delay_s):
-                        await self._has_news.wait()
-                self._has_news.clear()
+                        await self._needs_update.wait()
+                self._needs_update.clear()
                 try:
                     await self._catch_up()
                     backoff.reset()
@@ -101,7 +101,7 @@ class WeightFollower:
         self._report_held_version()
         if self._offer is not None:
             send(self._offer)
-        self._has_news.set()
+        self._needs_update.set()
 
     def disconnect(self) -> None:
         self._source.disconnect()
@@ -116,7 +116,7 @@ class WeightFollower:
             for artifact in manifest.artifacts:
                 if artifact.version - 1 == artifact.base_version == self._usable_version:
                     self._source.expect_plan(artifact.file.index_digest)
-        self._has_news.set()
+        self._needs_update.set()
 
     def handle_notice(self, notice: SwarmNotice) -> None:
         self._source.handle_notice(notice)

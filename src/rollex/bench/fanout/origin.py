@@ -20,7 +20,7 @@ from rollex.bench.fanout.scenario import (
     CONTROL_PATH,
     FILE_NAME,
     GOODPUT_SHARE,
-    Behaviour,
+    Behavior,
     Finished,
     Method,
     Notice,
@@ -69,7 +69,7 @@ class TrialResult(Struct):
 class _Client:
     host: str
     channel: Channel
-    behaviour: Behaviour = Behaviour.HONEST
+    behavior: Behavior = Behavior.HONEST
     member: Member | None = None
     ready: Ready | None = None
     finished_at: float | None = None
@@ -99,7 +99,9 @@ class Origin:
 
         app = web.Application()
         app.add_routes(self.service.create_routes())
-        app.add_routes([web.get(CONTROL_PATH, self._attend), web.get(f"/{FILE_NAME}", serve_file)])
+        app.add_routes(
+            [web.get(CONTROL_PATH, self._serve_client), web.get(f"/{FILE_NAME}", serve_file)]
+        )
         return app
 
     async def run_trial(self, method: Method) -> TrialResult:
@@ -137,12 +139,12 @@ class Origin:
         torrent = create_torrent(self._path) if method.uses_libtorrent else b""
         digest = compute_digest(data)
         random.shuffle(self._clients)
-        for client, behaviour in zip(self._clients, self._scenario.list_behaviours(), strict=True):
-            client.behaviour, client.ready, client.finished_at = behaviour, None, None
+        for client, behavior in zip(self._clients, self._scenario.list_behaviors(), strict=True):
+            client.behavior, client.ready, client.finished_at = behavior, None, None
             client.is_stopped = False
             client.member = self.service.add_worker(client.host, partial(_send_notice, client))
             prepare = Prepare(
-                method, client.host, behaviour, self._scenario, digest, stored_file, torrent
+                method, client.host, behavior, self._scenario, digest, stored_file, torrent
             )
             client.channel.send_message(prepare)
         await _wait_until(lambda: all(map(_is_prepared, self._clients)), "prepare")
@@ -171,7 +173,7 @@ class Origin:
         scenario = self._scenario
         direct_s = scenario.receiver_count * scenario.file_mb * 8 / scenario.origin_mbit_s
         deadline = started_at + max(_MIN_TIMEOUT_S, _TIMEOUT_FACTOR * direct_s)
-        clients = [client for client in self._clients if client.behaviour.must_finish]
+        clients = [client for client in self._clients if client.behavior.must_finish]
         while time.monotonic() < deadline and any(c.finished_at is None for c in clients):
             for client in clients:
                 await asyncio.sleep(_PING_INTERVAL_S / len(clients))
@@ -185,7 +187,7 @@ class Origin:
                 self.service.remove_worker(client.member)
         await _wait_until(lambda: all(client.is_stopped for client in self._clients), "stop")
 
-    async def _attend(self, request: web.Request) -> web.StreamResponse:
+    async def _serve_client(self, request: web.Request) -> web.StreamResponse:
         if len(self._clients) >= self._scenario.receiver_count:
             raise web.HTTPServiceUnavailable(text="all receivers have connected")
         socket = web.WebSocketResponse()
@@ -193,10 +195,12 @@ class Origin:
         self._clients.append(client)
         self._own_host = request.get_extra_info("sockname")[0]
         await socket.prepare(request)
-        await client.channel.exchange_messages(ReceiverMessage, partial(self._handle, client))
+        await client.channel.exchange_messages(
+            ReceiverMessage, partial(self._handle_message, client)
+        )
         return socket
 
-    def _handle(self, client: _Client, message: ReceiverMessage) -> None:
+    def _handle_message(self, client: _Client, message: ReceiverMessage) -> None:
         match message:
             case Ready():
                 client.ready = message

@@ -15,7 +15,7 @@ from rollex.bench.fanout.scenario import (
     CONTROL_PATH,
     FILE_NAME,
     GOODPUT_SHARE,
-    Behaviour,
+    Behavior,
     Finished,
     Method,
     Notice,
@@ -86,14 +86,14 @@ class Receiver:
             Method.DIRECT: self._open_direct,
         }[prepare.method]
         stay_s = None
-        if prepare.behaviour is Behaviour.LEAVES:
+        if prepare.behavior is Behavior.LEAVES:
             stay_s = _LEAVE_AT_SHARE_OF_BOUND * prepare.scenario.compute_bound_s()
         async with open_method(prepare) as fetch:
             start = await started
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(stay_s):
                     data = await fetch(start)
-                    if prepare.behaviour.must_finish:
+                    if prepare.behavior.must_finish:
                         if compute_digest(memoryview(data)) != prepare.file_digest:
                             raise CorruptDataError(f"{prepare.method} delivered wrong bytes")
                         self._channel.send_message(Finished())
@@ -104,7 +104,7 @@ class Receiver:
     async def _open_swarm(self, prepare: Prepare) -> AsyncIterator[_Fetch]:
         """Use the worker's own source and server, without its store, which would decode deltas."""
         cap = prepare.scenario.upload_mbit_s * BYTES_PER_MBIT * GOODPUT_SHARE
-        is_corrupting = prepare.behaviour is Behaviour.CORRUPTS
+        is_corrupting = prepare.behavior is Behavior.CORRUPTS
         transport_type = _CorruptingTransport if is_corrupting else HttpTransport
         transport = transport_type(upload_bytes_per_s=cap)
         downloads: dict[bytes, Download] = {}
@@ -121,7 +121,7 @@ class Receiver:
         try:
             swarm.connect(self._origin_url, lambda r: self._channel.send_message(Request(r)))
             swarm.send_request(WeightsHeld(0, uses_peers=True))
-            if prepare.behaviour is not Behaviour.UNREACHABLE:
+            if prepare.behavior is not Behavior.UNREACHABLE:
                 swarm.send_request(await server.start(0, cap))
             self._channel.send_message(Ready(None))
             yield fetch
@@ -130,8 +130,8 @@ class Receiver:
 
     @contextlib.asynccontextmanager
     async def _open_torrent(self, prepare: Prepare) -> AsyncIterator[_Fetch]:
-        is_reachable = prepare.behaviour is not Behaviour.UNREACHABLE
-        is_corrupting = prepare.behaviour is Behaviour.CORRUPTS
+        is_reachable = prepare.behavior is not Behavior.UNREACHABLE
+        is_corrupting = prepare.behavior is Behavior.CORRUPTS
         with tempfile.TemporaryDirectory() as directory:
             path = Path(directory, FILE_NAME)
             if is_corrupting:

@@ -31,7 +31,7 @@ class Method(StrEnum):
         return self in (Method.LIBTORRENT, Method.WEB_SEED)
 
 
-class Behaviour(StrEnum):
+class Behavior(StrEnum):
     HONEST = "honest"
     UNREACHABLE = "unreachable"
     LEAVES = "leaves"
@@ -39,11 +39,11 @@ class Behaviour(StrEnum):
 
     @property
     def must_finish(self) -> bool:
-        return self in (Behaviour.HONEST, Behaviour.UNREACHABLE)
+        return self in (Behavior.HONEST, Behavior.UNREACHABLE)
 
 
 class Scenario(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """`special_share` of the receivers have `special_behaviour`, and the others are honest."""
+    """`special_share` of the receivers have `special_behavior`, and the others are honest."""
 
     receiver_count: Annotated[int, Meta(ge=1)] = 40
     file_mb: _Positive = 20
@@ -51,30 +51,30 @@ class Scenario(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     download_mbit_s: _Positive = 100
     upload_mbit_s: _Positive = 40
     round_trip_ms: Annotated[float, Meta(ge=0)] = 0
-    special_behaviour: Behaviour = Behaviour.HONEST
+    special_behavior: Behavior = Behavior.HONEST
     special_share: Annotated[float, Meta(ge=0, lt=1)] = 0
 
-    def list_behaviours(self) -> list[Behaviour]:
+    def list_behaviors(self) -> list[Behavior]:
         special_count = round(self.special_share * self.receiver_count)
         honest_count = self.receiver_count - special_count
-        return [self.special_behaviour] * special_count + [Behaviour.HONEST] * honest_count
+        return [self.special_behavior] * special_count + [Behavior.HONEST] * honest_count
 
     def compute_bound_s(self) -> float:
         """Return the fluid bound for those that must finish, if only honest receivers serve."""
-        behaviours = self.list_behaviours()
+        behaviors = self.list_behaviors()
         file_mbit = self.file_mb * 8
-        required_mbit = file_mbit * sum(behaviour.must_finish for behaviour in behaviours)
-        total_mbit_s = self.origin_mbit_s + self.upload_mbit_s * behaviours.count(Behaviour.HONEST)
+        required_mbit = file_mbit * sum(behavior.must_finish for behavior in behaviors)
+        total_mbit_s = self.origin_mbit_s + self.upload_mbit_s * behaviors.count(Behavior.HONEST)
         slowest_mbit_s = min(self.origin_mbit_s, self.download_mbit_s)
         return max(file_mbit / slowest_mbit_s, required_mbit / total_mbit_s)
 
 
 VARIANTS: dict[str, dict[str, object]] = {
     "base": {},
-    "unreachable": {"special_behaviour": Behaviour.UNREACHABLE, "special_share": 0.8},
+    "unreachable": {"special_behavior": Behavior.UNREACHABLE, "special_share": 0.8},
     "delayed": {"round_trip_ms": 50},
-    "leaving": {"special_behaviour": Behaviour.LEAVES, "special_share": 0.2},
-    "corrupting": {"special_behaviour": Behaviour.CORRUPTS, "special_share": 0.2},
+    "leaving": {"special_behavior": Behavior.LEAVES, "special_share": 0.2},
+    "corrupting": {"special_behavior": Behavior.CORRUPTS, "special_share": 0.2},
 }
 
 
@@ -93,7 +93,7 @@ class Prepare(Struct, tag=True):
 
     method: Method
     observed_host: str
-    behaviour: Behaviour
+    behavior: Behavior
     scenario: Scenario
     file_digest: bytes
     stored_file: StoredFile

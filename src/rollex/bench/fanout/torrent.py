@@ -101,9 +101,6 @@ class TorrentSession:
         while not self._get_status().is_seeding:
             await asyncio.sleep(_POLL_INTERVAL_S)
 
-    def get_uploaded_bytes(self) -> int:
-        return int(self._get_status().total_payload_upload)
-
     def close(self) -> None:
         self._session.remove_torrent(self._handle)
         # The session's destructor joins its threads.
