@@ -3,6 +3,7 @@
 from rollex.exchange.accounts import get_worker
 from rollex.exchange.artifacts import keep_evidence_weights
 from rollex.exchange.audits import end_audit, start_probation
+from rollex.exchange.blobs import BlobState
 from rollex.exchange.leases import LeaseLoss, abandon_sample, discard_sample
 from rollex.exchange.lifecycle import ACKNOWLEDGED, EXCLUDED
 from rollex.exchange.sessions import end_session
@@ -35,8 +36,10 @@ def ban_worker(
     state.bans.append(ban)
     if sample is not None:
         ban.evidence = Evidence(sample, [], state.weights_hashes.get(sample.version, b""))
-        # Before the exclusion unpins the payload.
-        state.blobs.keep_forever(sample.payload_digest, sample.payload_size)
+        # Before the exclusion unpins the payload. A very late verdict finds it deleted, and the
+        # stores must not be asked to hold what none of them has.
+        if state.blobs.get_state(sample.payload_digest) is not BlobState.DELETED:
+            state.blobs.keep_forever(sample.payload_digest, sample.payload_size)
         keep_evidence_weights(state, worker.ban_index)
     ban.excluded_count = _exclude_samples(state, worker)
 

@@ -100,6 +100,17 @@ def test_audit_outlives_its_sample_and_the_evidence_outlives_the_window():
     assert evidence.route[0].file.index_digest in harness.state.blobs.pinned
 
 
+def test_verdict_after_the_payload_is_deleted_bans_and_does_not_ask_for_the_payload():
+    harness = Harness(max_lag=1)
+    harness.join().submit_samples(1)
+    rescores = harness.take_checks().rescores
+    harness.publish(2)
+    harness.advance_time()
+    harness.report(rescores, False, Outcome.FAIL)
+    assert len(harness.state.bans) == 1
+    assert harness.state.blobs.permanent == {}
+
+
 @pytest.mark.parametrize("is_audit", [False, True])
 def test_check_that_keeps_failing_to_run_is_neither_a_pass_nor_a_ban(is_audit):
     harness = Harness(verification=PROBATION_ONLY)
