@@ -1,0 +1,101 @@
+# Intake throughput
+
+**Goal.** 11,000 samples a second for five minutes, twice NATS, 70% of the disk's roofline, and an
+acknowledgement p99 under 50 ms at 80% load. The first two are met, narrowly. The last two are not.
+
+Figures are from `rollex bench saturate` on an otherwise idle 32-core AMD EPYC virtual machine with
+Python 3.11.7, unless marked *busy*. Identical runs differ by about 10%.
+
+## Result (commit 8583d32)
+
+| Run | Samples/s | Ack p50, p99 (ms) |
+|---|---|---|
+| 300 s, saturated, one run | 11,668; slowest 10 s 10,333 | 137, 267 |
+| 20 s, three runs | 11,450, 11,773, 10,028 | 138-162, 305-322 |
+| `baseline`, 20 s, alternating with those | 5,291, 8,603, 8,545 | 112-429, 272-1,167 |
+| 60 s, paced at 80% | 9,309 | 53, 195 |
+| 20 s, paced | 4,988 | 20, 81 |
+| NATS 2.15.1, one payload per request | 5,588 | |
+| NATS, 56 payloads per request | 10,808 | |
+
+## Rooflines
+
+CPU per sample is from the 300 s run.
+
+| Stage | Per sample | Limit in samples/s |
+|---|---|---|
+| Disk, three copies in reused files | 48 KB | 64,000 (new files: 31,000) |
+| Store | 44 µs each | At least 23,000 |
+| Gateway | 290 µs | 3,500 per process |
+| Verifier | 110 µs | 9,000 per core |
+| Learner | 40 µs | 25,000 |
+| Load generator | 270 µs | 3,700 per process |
+| **Leader's event loop** | **about 80 µs** | **about 12,500** |
+| All processes | 1.07 ms | 30,000 on 32 cores |
+
+So the run uses 18% of the disk's roofline. Even with a free leader, the cores would stop it at half.
+
+## What each change gained
+
+Three 12 s runs each, interleaved. Each row adds to the one above.
+
+| Change | Runs | Median | Kept |
+|---|---|---|---|
+| Before | 8,853, 10,183, 9,635 | 9,635 | |
+| Apply entries in slices of 16 KiB, not 128 KiB | 10,885, 11,943, 11,566 | 11,566 | Yes |
+| The archiver does not decode and encode each page again | 11,921, 11,458, 11,978 | 11,921 | No: within noise |
+| Frozen heap and rarer garbage collection | 11,955, 11,941, 12,365 | 11,955 | No |
+| A follower applies after its fsync, not during it | 12,960, 13,045, 13,196 | 13,045 | Yes |
+
+Both gains remove idle time, not work. The leader was 75% busy: it waited for followers, which
+acknowledged only between long slices. It is now about 90% busy. The last row bounded a follower's delay
+by 200 KB. That would leave a follower with a slow disk and light load stale for minutes, so the
+committed bound is 50 ms of ledger time.
+
+Two earlier changes were measured together against `baseline`: 6,052-6,986 became 8,800-10,193.
+
+- **The benchmark's learner overlaps claims with seals.** A serial learner waits for the leader twice per
+  batch, and consumed 6,000 of 10,000 acknowledged samples a second. With its workers' prefetching
+  also off, this gave 9,572 (*busy*, one run). It is a gain of the benchmark, not of the product, and it is
+  part of the ratio to `baseline`. Claims of at most 256 samples bring the limit back: 5,600-6,400.
+- **Stores check CRC32C, not BLAKE3.** BLAKE3 takes 3.1 µs for 16,384 bytes but 11.5 µs for 16,016,
+  presumably because that is not a whole number of 16-chunk SIMD batches. CRC32C takes 1.1 µs. A store's event loop went from
+  57% busy at 9,600 samples a second (*busy*) to 35%. Readers still recompute the digest.
+
+## What did not help
+
+The leader is the limit, so its log was recorded and replayed into a bare state machine. That takes 36 to
+50 µs per sample (*busy*), half of it in leases, commits and reveals. The profile is flat: no function
+has more than 7%. The native profile is led by dictionary lookups, allocation and deallocation, which suggests cache
+misses: a sample is visited about ten times, with thousands of others in between. Hardware counters were
+not available to confirm that.
+
+| Attempt | Result |
+|---|---|
+| Compile the state machine with mypyc | Slower: 49 µs against 36-41 |
+| Debian's optimized Python build | 48.1 µs against 47.9 |
+| Transparent huge pages | 41-51 µs against 36-41 |
+| Higher `malloc` trim and mmap thresholds | 11,205 samples/s against 11,442, one run |
+| Thread switch interval of 5 ms, not 0.5 ms | Median 11,683 against 11,955 |
+| Steps of 16,384 samples, not 65,536 | 12,351 against 11,442, one run; real steps are larger |
+
+My wrong guess was the disk, see [blob-disk-layout.md](blob-disk-layout.md).
+
+## Latency
+
+At 9,500 samples a second the leader is still 85-90% busy, because smaller batches cost more per
+sample. A reveal waits for its gateway's previous command and then for its own, behind seals and ticks. One run each,
+with claims of 256 samples and a slower release of consumed payloads, which the committed code does not have:
+
+| Variant | p50 | p99 |
+|---|---|---|
+| One command in flight per gateway | 64 | 122 |
+| Followers apply after their fsync | 54 | 104 |
+| Reveals in their own commands, four in flight | 45 | 90 |
+| Both | 36 | 79 |
+
+Separate reveal commands were left out: they do not reach 50 ms, and they add a command per write at light
+load, where the ledger's CPU is budgeted too.
+
+Both misses need less work on the one leader: a state machine in a compiled language with contiguous
+records, or several Raft groups that each own a share of the workers. Neither was attempted.
