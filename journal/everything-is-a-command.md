@@ -55,3 +55,31 @@ Snapshots are one `msgspec` encoding of one struct. Sets are dicts, for their de
 index is rebuilt on load. `tests/unit/exchange/test_random_histories.py` feeds the same random
 commands to a live and a restored state machine and compares their snapshots byte for byte. 400
 seeds of 1,500 actions found no difference and no broken invariant.
+
+## Memory and disk over a long run
+
+`python -m benchmarks.ledger_growth` with its duration doubled, on an 8-core virtual machine: 2,043
+versions and 3.5 million samples.
+
+| Seconds | Replica MB | Store MB | Disk MB |
+|---|---|---|---|
+| 240 | 142 | 101 | 328 |
+| 720 | 144 | 114 | 551 |
+| 1,200 | 145 | 121 | 645 |
+| 1,680 | 145 | 129 | 724 |
+| 2,040 | 145 | 130 | 782 |
+
+The first run, of 1,000 versions, added the two processes together and showed 15 bytes of memory and
+198 bytes of disk per sample, which looked like a leak and a near miss. Apart, the replica is flat. The
+store grew by 30 MB and was level for the last six minutes; I did not find what that memory is. The
+early disk slope is mostly the store's allowance for garbage filling up. After 720 s it is about 105
+bytes per sample, and 133 over the whole run.
+
+## Beacon's CPU
+
+The ledger and gateways take 2.0 to 2.35 cores in `beacon`, against a target of 2. I guessed that the
+cause was batches of one sample, and tried one process per gateway instead of two, and then also 10 ms
+between commands instead of 6. Both gave 2.35 cores (one shortened run each, on a busy machine), with a
+worse acknowledgement p99, so the guess was wrong and neither was kept. In those runs each gateway spent
+2.8 ms per sample, where saturation shows 0.3 ms, so most of its time is not samples. It is probably
+weight streams and wake-ups from idle.
