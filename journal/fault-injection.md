@@ -37,10 +37,37 @@ known at copy time, so every candidate is copied.
 | A node with an old disk finished recovery from the log alone when its peers had not yet elected a leader, 60 ms after one of them started. It became leader holding 33 of 58 blobs, and reported no reason to wait. Killing the node with the other copy then blocked every read. | Old-disk scenario | It waits for its peers' leader if they can elect one, and for its store. |
 | A store that was still verifying its packs after bit flips was reported as healthy. | Bit-flip scenario | The node gives a waiting reason until every pinned blob is verified. |
 | Calls to a store had no reply timeout. After 4.5 s of lost replies the learner stopped for 70 s, until an unrelated restart broke the connection. | Random faults, after 9 minutes | A timeout per call. |
+| After that hang, 4,099 leases had aged out and the rate stayed at 32 of the usual 190 samples a second for 30 s with no fault in force. Lost leases counted against their honest workers, who were throttled. | Random faults | An outage throttles nobody. |
 
-None of them lost data. The last one had passed a scenario that drops 5% of replies: a write goes to
+None of them lost data. The missing timeout had passed a scenario that drops 5% of replies: a write goes to
 three stores and needs two replies, so it hangs only when two are lost together. The scenario that
 now guards it drops all replies for a second.
 
 A history with no violation says nothing about liveness. The hang was noticed in the progress lines,
 and then located by listing every fault-free interval in which acknowledgements did not resume.
+
+## Long runs
+
+Thirty minutes each of `soak.toml --random-faults`, on the code as it stood, with fixes in between.
+
+| Seed | Faults | Quorum outages | Learners | Acknowledged | Violations | Verdict as a benchmark |
+|---|---|---|---|---|---|---|
+| 1 | 250 | 31 | 14 | 231,829 | 0 | void: a worker logged an exception. It had the hang. |
+| 2 | 266 | 28 | 15 | 354,857 | 0 | passed |
+| 3 | 284 | 28 | 18 | 367,953 | 0 | void: driver delay 51 ms |
+| 4 | 254 | 27 | 16 | 390,206 | 0 | void: driver delay 57 ms |
+| 5 | 253 | 37 | 18 | 386,042 | 0 | void: driver delay 51 ms |
+| 6 | 256 | 29 | 11 | 364,762 | 0 | passed |
+
+Seeds 1 and 2 ran on a busy 32-core machine, and the others on 4 cores each. The replica's apply
+loop and the repair status changed after seed 6. On that code, seed 7 ran for 220 s, with 31 faults
+and no violation.
+
+Two observations remain open:
+
+- In seed 6, steps had about 240 samples instead of 420 for 140 s, also between faults. The cause
+  was not found.
+- With real power loss on all three machines, a leader existed 2 s after the restart, but the stores
+  were ready only 4.1 s later; with an empty log that took 0.2 s. The likely cause is applying the
+  log since the last snapshot. Snapshots have since become more frequent, and that run was not
+  repeated.

@@ -21,6 +21,10 @@ be judged for it. The checker dates such a batch from the first attempt.
 Recording is in a subclass of the ledger client, not around `LearnerClient`. That client uploads and
 retries inside one `publish_version`, so its interval would be wider than the call that commits.
 
+A synthetic history of 2.4 million samples takes 648 MB. Reading it took 9 s of CPU and checking it
+34 s, with a peak of 4.8 GB, on a busy machine. With the garbage collector off the two took 13 s and
+22 s, which was not worth changing a global setting for.
+
 ## Rulings that the promises left open
 
 | Question | Ruling | Why |
