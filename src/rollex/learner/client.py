@@ -215,6 +215,12 @@ class LearnerClient:
         started_at = time.monotonic()
         records = await self._ledger.submit(command, wait_s=wait_s)
         samples = await self._read_samples(records)
+        if len(samples) < len(records):
+            # A ban or an expiry since the claim frees the payload, which is not a loss. A repeated
+            # claim returns only the samples that are still claimed.
+            records = await self._ledger.submit(command)
+            claimed_ids = {record.sample_id for record in records}
+            samples = [sample for sample in samples if sample.record.sample_id in claimed_ids]
         _WAIT_SECONDS.inc(time.monotonic() - started_at)
         read_ids = {sample.record.sample_id for sample in samples}
         return Claim(index, samples, [r.sample_id for r in records if r.sample_id not in read_ids])

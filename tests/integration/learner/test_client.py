@@ -7,7 +7,7 @@ from prometheus_client import REGISTRY
 
 from rollex.cluster.exit_codes import ExitCode, get_exit_code
 from rollex.learner.client import LearnerClient
-from rollex.protocol.commands import ClaimSamples, OpenSession
+from rollex.protocol.commands import AddBan, ClaimSamples, OpenSession
 from rollex.protocol.errors import Reason, RefusedError, RollexError
 from tests.support.cluster import build_trainer_state
 from tests.support.volunteers import cancel_task, open_memory_cluster
@@ -82,3 +82,26 @@ async def test_missing_checkpoint_is_corruption_unless_the_learner_is_fenced(
         with pytest.raises(RollexError) as raised:
             await create_learner(cluster).open_session(lambda: build_trainer_state(0))
         assert (get_exit_code(raised.value) is ExitCode.REFUSED) == is_replaced
+
+
+@pytest.mark.parametrize("is_banned", [False, True])
+async def test_missing_payload_is_unreadable_unless_a_ban_excluded_its_sample(
+    monkeypatch, is_banned
+):
+    async with open_memory_cluster() as cluster:
+        cluster.start_verifier()
+        cluster.add_volunteer().permit_batches(3)
+        claim_command = ClaimSamples(cluster.learner.epoch, 0, 3, 3, allow_partial=True)
+        # The learner's first claim has the same index, so it returns the same samples.
+        records = await cluster.ledger.submit(claim_command, wait_s=30)
+
+        async def get_blobs_without_the_first(digests, **options):
+            if is_banned:
+                await cluster.ledger.submit(AddBan(records[0].worker_id, "test"))
+            return [None, *await get_blobs(digests[1:], **options)]
+
+        get_blobs = cluster.stores.get_blobs
+        monkeypatch.setattr(cluster.stores, "get_blobs", get_blobs_without_the_first)
+        claim = await cluster.learner.claim_samples(3)
+        assert claim.unreadable_sample_ids == ([] if is_banned else [records[0].sample_id])
+        assert len(claim.samples) == (0 if is_banned else 2)
