@@ -52,25 +52,48 @@ times in four runs). A deleted checkpoint gave `not_found` in a unit test. That 
 supervisor would restart the old learner, which would fence the new one. A failed read now checks the
 epoch before it is reported.
 
+**4. The learner reported an excluded sample as lost.** When the check was repeated on commit 94085ab,
+seed 4 passed and seed 3 failed once, with "P1a: the learner could not read [624]". The first guess was
+data loss, because only one disk had that payload at the time. The logs point to a race instead. A
+check of another sample by that worker failed 36 ms or more before the learner's claim, and the ban
+committed after the claim. The stores had just restarted, so they had no receipt to wait for and could
+delete the excluded payload before the learner read it. Stores do not log deletions, so that step is
+inferred. The sample ended as `excluded` and was not trained on, but `Claim.unreadable_sample_ids`
+could not tell this from the loss of an acknowledged payload.
+
+| Option | Verdict |
+|---|---|
+| Let the check accept an unreadable sample that ends as `excluded` | Rejected: any later ban would hide a real loss |
+| Keep the payload pinned until the claim is sealed | Not built: it changes the state machine to keep bytes that nobody may train on |
+| If a payload is missing, repeat the claim, and report only the samples that are still claimed | Chosen: one more command, and only in that case |
+
+The race occurred once in 28 scenario runs, so a passing run says little about the fix. Its regression
+test puts the ban between the claim and the read, and fails on the old code.
+
 Each has a regression test. No other predicate was violated in any run.
 
 ## Counts after the fixes
 
-Commit c32d2f5, all scenarios, on two 8-core virtual machines. Neither run had a violation.
+All scenarios, one run per 8-core virtual machine. Seeds 1 and 2 ran on commit c32d2f5, after findings
+1 to 3. Seeds 3 and 4 ran on fc95a45, after finding 4, with the check unchanged. None of these four
+runs had a violation.
 
-| | Seed 1 | Seed 2 |
-|---|---|---|
-| Injected faults | 369 | 396 |
-| Acknowledged samples | 185,124 | 213,685 |
-| Reads of them | 246,375 | 276,813 |
-| Retries acknowledged again | 3,069 | 3,189 |
-| Trained samples; steps | 170,788; 942 | 194,777; 1,097 |
-| Learners; fenced; replayed steps | 112; 21; 105 | 113; 21; 93 |
-| Bans; claims that lost a sample to a ban | 521; 173 | 655; 247 |
-| First reveals without a quorum, none acknowledged in it | 431 | 561 |
-| First reveals of a stale version, none acknowledged | 104 | 185 |
-| Forgeries acknowledged; trained on | 768; 304 | 963; 405 |
-| Duration | 339 s | 286 s |
+| | Seed 1 | Seed 2 | Seed 3 | Seed 4 |
+|---|---|---|---|---|
+| Injected faults | 369 | 396 | 362 | 375 |
+| Acknowledged samples | 185,124 | 213,685 | 194,508 | 198,049 |
+| Reads of them | 246,375 | 276,813 | 254,261 | 258,342 |
+| Retries acknowledged again | 3,069 | 3,189 | 3,021 | 3,136 |
+| Trained samples; steps | 170,788; 942 | 194,777; 1,097 | 178,207; 995 | 181,911; 1,019 |
+| Learners; fenced; replayed steps | 112; 21; 105 | 113; 21; 93 | 105; 21; 91 | 110; 21; 98 |
+| Bans; claims that lost a sample to a ban | 521; 173 | 655; 247 | 571; 203 | 570; 217 |
+| First reveals without a quorum, none acknowledged in it | 431 | 561 | 598 | 472 |
+| First reveals of a stale version, none acknowledged | 104 | 185 | 109 | 168 |
+| Forgeries acknowledged; trained on | 768; 304 | 963; 405 | 829; 368 | 785; 307 |
+| Duration | 339 s | 286 s | 316 s | 292 s |
+
+The two runs on 94085ab had 728 faults and 394,178 acknowledged samples, and finding 4 was their only
+violation.
 
 The trained forgeries are forged tokens that were not drawn for re-execution, which P2 allows. The
 re-execution rate was 5 to 10%, probation was 3 samples, and new keys were free. No fake score was
@@ -109,4 +132,5 @@ not measured. No gateway announced an older version after a reconnection, so tha
 
 One suspicion from reading the code was not reproduced. A verifier that is paused between a failed
 rescore and its report could report after the sample has expired and its payload has been deleted. The
-ban would be right, but `rollex ban verify` could not repeat it.
+ban would be right, but `rollex ban verify` could not repeat it. Since d5c38b7 the stores are not asked
+to keep such a payload.
