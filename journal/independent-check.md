@@ -99,6 +99,22 @@ The trained forgeries are forged tokens that were not drawn for re-execution, wh
 re-execution rate was 5 to 10%, probation was 3 samples, and new keys were free. No fake score was
 trained on, and no forgery at a re-execution rate of 1.
 
+## A soak beside it
+
+This run uses the project's own driver and checker. It ran on 94085ab, which lacks only the fix for
+finding 4, on a third 8-core virtual machine:
+
+```
+rollex bench run benchmarks/workloads/soak.toml --random-faults --seed 2 \
+    --set duration_s=1200 --set measure_until_s=1180
+```
+
+It passed, with no violation in 174 faults, 18 quorum outages, 9 learners and 226,873 acknowledged
+samples, all read back. It caught 176 workers, none honest, and 2 of the 220,046 trained samples were
+forged. The history was also searched for hangs. The longest gaps were 15.4 s between acknowledgements
+and 37.4 s between versions, both in one series of faults that included a power loss of all nodes. No
+gap lasted more than 6.7 s (acknowledgements) or 7.9 s (versions) beyond the last fault that ended in it.
+
 ## Can the check fail?
 
 It catches all 21 violations that are planted in a clean history, and it failed on each of seven bugs
