@@ -27,3 +27,21 @@ quieter machine (load 18) had an ack p99 of 28 ms, and delivered in 8.0 s (p50) 
 
 The spread is capped at a tenth of the last step, so short steps and large processes are not slowed. Chunk connections
 now also outlive a step, which removes most of the handshakes.
+
+## Result
+
+Full runs with the machine to themselves have an ack p99 of 26 ms (`beacon`) and 41 ms (`beacon-faults`). Two runs at once
+gave 53 to 176 ms. Their slow periods, stalls of up to 2 s and half-minute plateaus at 38 ms, fell in the same wall-clock
+seconds, so I attribute them to the shared disk.
+
+I suspected the pacing when `training-events` began to starve the learner. One run per 8-core machine:
+
+| variant | token efficiency | seconds starved |
+|---|---|---|
+| as shipped | 0.64, 0.66, 0.68, 0.69 | 20 to 31 |
+| no pacing | 0.64, 0.67, 0.67 | 21 to 24 |
+| without the step that changes 30% of the weights | 0.94 | 0 |
+| catch-up deltas weighted 64 instead of 8 in the upload pacer | 0.72, 0.77 | 0 |
+
+So it is the large delta, which presumably loses bandwidth to newer ones once it is no longer the newest. The higher
+weight is not adopted, because I have not measured what it costs newcomers and up-to-date workers.

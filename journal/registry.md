@@ -1,6 +1,6 @@
 # 40,000 workers on separate machines
 
-`registry` does not pass. It keeps every promise and loses no ledger node's data, but the leader's one core is saturated,
+`registry` does not pass. It keeps every promise, but the leader's one core is saturated,
 so acknowledgements take seconds. This is how it got there.
 
 All runs used 8-core AMD EPYC virtual machines with TLS: three ledger nodes, six gateways, a verifier, a learner and 20
