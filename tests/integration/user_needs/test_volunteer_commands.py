@@ -52,9 +52,12 @@ class Machine:
         return process
 
     async def wait_for_status(self, **expected):
+        path = self.directory / "status.json"
+
         def has_status():
-            status = json.loads((self.directory / "status.json").read_text())["status"]
-            return expected.items() <= status.items()
+            return (
+                path.exists() and expected.items() <= json.loads(path.read_text())["status"].items()
+            )
 
         await wait_until(has_status)
 
@@ -159,6 +162,8 @@ async def test_need_10_pause_frees_the_cpu_and_resume_continues(machine):
     process = await machine.start_worker()
     [busy_child] = psutil.Process(process.pid).children()
     state = machine.cluster.state
+    # The status file lags, so its count of 0 could otherwise be from before the lease.
+    await machine.wait_for_status(generating_count=1)
     assert await machine.run_command("worker", "pause") == 0
     await wait_until(lambda: not busy_child.is_running())
     await machine.wait_for_status(generating_count=0)
