@@ -1,5 +1,6 @@
 import asyncio
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -103,27 +104,30 @@ async def test_unknown_digests_neither_flood_the_upstream_nor_block_a_listed_fil
     assert blobs.read_counts.total() == MAX_PENDING_INDEXES + 1
 
 
-async def test_pacer_shares_its_rate_by_priority_however_many_streams_each_has() -> None:
-    pacer, order = Pacer(bytes_per_s=1e6), []
+async def record_send_order(bytes_per_s: float, priorities: list[Priority]) -> list[Priority]:
+    """Queue one byte per stream on a busy link, and return the order in which they are sent."""
+    pacer, order = Pacer(bytes_per_s), []
 
     async def write(data: Bytes) -> None:
         order.append(Priority(data[0]))
 
-    pacer.reserve_bytes(200_000)
-    priorities = [Priority.SNAPSHOT] * 100 + [Priority.NEWEST] * 32
-    await asyncio.gather(*(pacer.send_bytes(write, bytes([p]), p) for p in priorities))
+    loop = asyncio.get_running_loop()
+    # The clock stands still until every stream is queued, however long that takes.
+    with mock.patch.object(loop, "time", return_value=loop.time()):
+        pacer.reserve_bytes(int(bytes_per_s / 20))
+        sending = asyncio.gather(*(pacer.send_bytes(write, bytes([p]), p) for p in priorities))
+        await asyncio.sleep(0)
+    await sending
+    return order
+
+
+async def test_pacer_shares_its_rate_by_priority_however_many_streams_each_has() -> None:
+    order = await record_send_order(1e6, [Priority.SNAPSHOT] * 100 + [Priority.NEWEST] * 32)
     assert order[:34].count(Priority.SNAPSHOT) == 2
 
 
 async def test_pacer_serves_the_more_urgent_stream_first() -> None:
-    pacer, order = Pacer(bytes_per_s=1000), []
-
-    async def write(data: Bytes) -> None:
-        order.append(Priority(data[0]))
-
-    pacer.reserve_bytes(200)
-    await asyncio.gather(*(pacer.send_bytes(write, bytes([p]), p) for p in reversed(Priority)))
-    assert order == list(Priority)
+    assert await record_send_order(1000, list(reversed(Priority))) == list(Priority)
 
 
 @pytest.mark.parametrize("new_size", [10, 100_000])
