@@ -5,10 +5,10 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
+from rollex.ledger.replica_calls import Call
 from rollex.ledger.replica_protocol import DONE, NOT_READY
-from rollex.ledger.replica_requests import Call
 from rollex.protocol.blobs import REQUIRED_COPY_COUNT, Receipt, Upload
-from rollex.protocol.commands import Command, decode_command
+from rollex.protocol.commands import Command
 from rollex.protocol.errors import RefusedError
 from rollex.protocol.queries import Query
 from tests.simulation.world import CLIENT, NODE_INDEXES, Mailbox, Process
@@ -107,7 +107,5 @@ class LedgerClient:
         replica = self._cluster.replicas[node_index]
         is_command = isinstance(message, Command)
         responder = _Responder(self._cluster, replica, body if is_command else None, mailbox)
-        # The state machine keeps parts of a command, so it needs its own copy.
-        message = decode_command(body) if is_command else message
-        call = Call(responder, message, body, hold * self._world.ms_per_tick, is_final=True)
+        call = Call(responder, not is_command, body, hold * self._world.ms_per_tick, is_final=True)
         replica.run_event(replica.core.handle_call, call)

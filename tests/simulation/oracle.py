@@ -3,7 +3,6 @@
 It keeps the one true committed log and applies it to a reference `Exchange` that never restarts.
 """
 
-import contextlib
 from collections.abc import Iterable
 
 import msgspec
@@ -21,6 +20,7 @@ from rollex.consensus.messages import (
 )
 from rollex.consensus.recovery import Recovery
 from rollex.exchange.machine import Exchange
+from rollex.ledger.applier import Job
 from rollex.protocol.commands import decode_command
 from rollex.protocol.errors import RefusedError
 from tests.simulation.disk import SimulatedDisk
@@ -53,7 +53,7 @@ class Oracle:
         recovery = self._recoveries[replica.node_index] = replica.node.recovery
         self._checked_indexes[replica.node_index] = replica.node.state.commit_index
         self._counters["start with a current disk" if recovery is None else "recovery begun"] += 1
-        if replica.core.applied_index:
+        if replica.core.jobs.sent_index:
             self._counters["start from a snapshot"] += 1
 
     def observe_write(self, replica: SimulatedReplica, write: Write) -> None:
@@ -93,32 +93,28 @@ class Oracle:
             self._recoveries[replica.node_index] = None
             self._check_recovery(replica, recovery)
 
-    def observe_state(self, replica: SimulatedReplica, encoded_state: bytes) -> None:
+    def observe_state(self, node_index: int, applied_index: int, encoded_state: bytes) -> None:
         # Before the run exists, default settings may encode a float as an equal integer.
-        if replica.core.applied_index == len(self.committed_entries) and self.promises.version >= 0:
+        if applied_index == len(self.committed_entries) and self.promises.version >= 0:
             self._counters["state compared"] += 1
             require(
                 encoded_state == self.reference.encode_snapshot(),
-                f"the state of node {replica.node_index} differs from the reference",
+                f"the state of node {node_index} differs from the reference",
             )
 
     def compare_final_state(self, replica: SimulatedReplica) -> None:
         """Apply what the replica has not yet heard of to its state, which ends the run."""
-        core = replica.core
-        for entry in self.committed_entries[core.applied_index :]:
-            core.applied_index += 1
-            if entry.command:
-                with contextlib.suppress(RefusedError):
-                    core.exchange.apply(decode_command(entry.command), entry.time_ms)
-        self.observe_state(replica, core.exchange.encode_snapshot())
+        replica.applier.run_job(Job(entries=self.committed_entries[replica.applier_index :]))
+        encoded_state = replica.applier.exchange.encode_snapshot()
+        self.observe_state(replica.node_index, len(self.committed_entries), encoded_state)
 
     def check_result(self, replica: SimulatedReplica, body: bytes, result: bytes | str) -> None:
-        index = replica.core.applied_index
+        index = replica.core.jobs.applied_index
         require(self.committed_entries[index - 1].command == body, "answered for another entry")
         require(self._results[index - 1] == result, f"entry {index} has two different results")
 
     def check_read(self, replica: SimulatedReplica, required_index: int) -> None:
-        require(replica.core.applied_index >= required_index, "a query read a stale state")
+        require(replica.core.jobs.applied_index >= required_index, "a query read a stale state")
 
     def check_copies(self, digests: Iterable[bytes]) -> None:
         """A pinned blob has two copies, one of which may be on a disk that was just lost."""

@@ -15,7 +15,8 @@ from rollex.consensus.recovery import Recovery
 from rollex.exchange import audits, bans, batches
 from rollex.exchange.blobs import BlobTable
 from rollex.exchange.machine import Exchange
-from rollex.ledger.replica_core import ReplicaCore
+from rollex.ledger.applier import Applier
+from rollex.ledger.replica_jobs import JobQueue
 from rollex.ledger.replica_requests import LeaderRequests
 from rollex.ledger.store_inventory import Inventory
 
@@ -66,8 +67,9 @@ PLANTED_BUGS = {
     ),
     "recover_from_the_older_log": PlantedBug(Recovery._update_target, "max(", "min("),
     "read_without_a_quorum": PlantedBug(
-        LeaderRequests.answer_reads, " <= self.leader.confirmed_read_round", " >= 0"
+        LeaderRequests.release_reads, " <= self.leader.confirmed_read_round", " >= 0"
     ),
+    "read_before_applying": PlantedBug(JobQueue.add_query, "self._state.commit_index", "0"),
     "acknowledge_one_blob_copy": PlantedBug(
         BlobTable.check_receipts, "< REQUIRED_COPY_COUNT", "< 1"
     ),
@@ -81,9 +83,7 @@ PLANTED_BUGS = {
         "self._hold_blobs(digests, expires_at_ms)",
         "self._hold_blobs(digests, 0)",
     ),
-    "rejoin_before_blob_repair": PlantedBug(
-        ReplicaCore.is_store_current.fget, " and self._feed.is_repaired", ""
-    ),
+    "rejoin_before_blob_repair": PlantedBug(Applier.run_job, " and self._feed.is_repaired", ""),
     "seal_skips_the_ban": PlantedBug(
         bans._exclude_samples, "        else:", "        elif sample.state.name != 'CLAIMED':"
     ),

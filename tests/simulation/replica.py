@@ -1,5 +1,6 @@
-"""Hosts a production `ReplicaCore` on the simulated network, disk and clock."""
+"""Hosts a production `ReplicaCore` and its `Applier` on the simulated network, disk and clock."""
 
+from collections import deque
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any
 
@@ -9,6 +10,8 @@ from rollex.consensus.config import Config
 from rollex.consensus.durability import Write
 from rollex.consensus.log import Snapshot
 from rollex.consensus.messages import FetchReply, Message, SnapshotChunk
+from rollex.ledger.applier import Applier, Job, Report
+from rollex.ledger.blob_feed import BlobFeed
 from rollex.ledger.replica_core import ReplicaCore
 from tests.simulation.disk import SimulatedDisk
 from tests.simulation.world import World
@@ -18,6 +21,7 @@ if TYPE_CHECKING:
 
 TIMER_INTERVAL = 70
 _CHUNK_BYTES = 4096
+_APPLIER_STALL_CHANCE = 0.001
 
 
 def draw_config(world: World, node_index: int) -> Config:
@@ -32,6 +36,7 @@ def draw_config(world: World, node_index: int) -> Config:
         retry_interval_ms=130 * scale,
         slow_disk_lag_ms=50 * scale,
         slow_disk_timeout_ms=250 * scale,
+        max_apply_stall_ms=600 * scale,
         max_tick_ms=200 * scale,
         max_uncommitted_ms=400 * scale,
         max_append_bytes=choose([1, 600, 2**20]),
@@ -57,6 +62,11 @@ class SimulatedReplica:
         config = draw_config(world, node_index)
         self.core = ReplicaCore(config, durable, chunks, world.random, self._read_clock())
         self.node = self.core.node
+        self.applier = Applier(BlobFeed(node_index, world.random.getrandbits(62)))
+        # The index that the applier's state has reached, which the core learns of later.
+        self.applier_index = 0
+        self._jobs: deque[tuple[Job, int, Snapshot | None]] = deque()
+        self._reports: deque[Report] = deque()
         self._max_log_bytes = world.random.choice([5000, 20_000, 10**9])
         self._is_taking_snapshot = False
         self._is_snapshot_unreadable = False
@@ -101,16 +111,43 @@ class SimulatedReplica:
                 cluster.send_peer_message(peer_index, complete_message)
         if (write := core.take_write()) is not None:
             self.world.schedule(0, self._begin_write, write)
-        # The process may receive more messages before it applies.
-        if self.world.random.random() < 0.05:
-            self.world.schedule(1, self._apply_late)
-        elif core.apply_entries():
-            self._schedule_processing()
+        jobs = core.take_jobs()
+        index = core.jobs.sent_index - sum(len(job.entries) for job in jobs)
+        for job in jobs:
+            index += len(job.entries)
+            self._send_job(job, index)
 
-    def _apply_late(self) -> None:
-        if self.is_alive and self.world.now >= self.paused_until:
-            self._cluster.oracle.observe_node(self)
-            self.core.apply_entries()
+    def _send_job(self, job: Job, last_index: int, snapshot: Snapshot | None = None) -> None:
+        self._jobs.append((job, last_index, snapshot))
+        if len(self._jobs) == 1:
+            self._schedule_job()
+
+    def _schedule_job(self) -> None:
+        world = self.world
+        is_stalled = not world.is_healed and world.draw_chance(_APPLIER_STALL_CHANCE)
+        world.counters["applier stalled"] += is_stalled
+        world.schedule(world.draw_duration(1500 if is_stalled else 3), self._run_job)
+
+    def _run_job(self) -> None:
+        """The applier is another process, so it runs on while the replica is paused."""
+        if not self.is_alive:
+            return
+        world = self.world
+        job, self.applier_index, snapshot = self._jobs.popleft()
+        self._reports.append(self.applier.run_job(job))
+        if snapshot is not None:
+            data = self.applier.exchange.encode_snapshot()
+            self._cluster.oracle.observe_state(self.node_index, self.applier_index, data)
+            chunks = [data[i : i + _CHUNK_BYTES] for i in range(0, len(data), _CHUNK_BYTES)]
+            snapshot = replace(snapshot, chunk_count=len(chunks))
+            delay = world.draw_duration(300)
+            world.schedule(delay, self.run_event, self._finish_snapshot, snapshot, chunks)
+        if self._jobs:
+            self._schedule_job()
+        self.run_event(self._receive_report)
+
+    def _receive_report(self) -> None:
+        self.core.handle_report(self._reports.popleft())
 
     def _attach_chunk(self, message: Message) -> Message | None:
         if isinstance(message, FetchReply):
@@ -145,14 +182,22 @@ class SimulatedReplica:
         max_log_bytes = 0 if self._is_snapshot_unreadable else self._max_log_bytes
         if not self._is_taking_snapshot and core.is_snapshot_due(max_log_bytes):
             self._is_taking_snapshot = True
-            data = core.exchange.encode_snapshot()
-            self._cluster.oracle.observe_state(self, data)
-            chunks = [data[i : i + _CHUNK_BYTES] for i in range(0, len(data), _CHUNK_BYTES)]
-            snapshot = replace(core.describe_snapshot(), chunk_count=len(chunks))
-            delay = world.draw_duration(300)
-            world.schedule(delay, self.run_event, self._finish_snapshot, snapshot, chunks)
+            self._start_snapshot()
         delay = TIMER_INTERVAL // 2 + world.draw_duration(TIMER_INTERVAL)
         world.schedule(delay, self.run_event, self._run_timers)
+
+    def _start_snapshot(self) -> None:
+        world, core = self.world, self.core
+        peer = world.random.choice(self._cluster.replicas)
+        snapshot = peer.node.state.log.snapshot
+        chunks = peer._disk.image.snapshots.get(snapshot.index)
+        if chunks and self.node.leader and core.can_adopt_snapshot(snapshot):
+            world.counters["snapshot copied"] += 1
+            delay = world.draw_duration(300)
+            world.schedule(delay, self.run_event, self._finish_snapshot, snapshot, chunks)
+        else:
+            snapshot, job = core.start_snapshot()
+            self._send_job(job, snapshot.index, snapshot)
 
     def _finish_snapshot(self, snapshot: Snapshot, chunks: list[bytes]) -> None:
         self._is_taking_snapshot = False

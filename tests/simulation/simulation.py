@@ -70,7 +70,7 @@ def _check_progress(cluster: Cluster) -> None:
     _run_until(
         world,
         lambda: all(
-            replica.node.recovery is None and replica.core.applied_index > commit_index
+            replica.node.recovery is None and replica.core.jobs.applied_index > commit_index
             for replica in cluster.replicas
         ),
         CONVERGENCE_TIMEOUT,

@@ -2,8 +2,12 @@
 
 from typing import TYPE_CHECKING
 
+import msgspec
+
+from rollex.ledger.blob_feed import FeedUpdate
 from rollex.ledger.store_inventory import Inventory
 from rollex.protocol.commands import RegisterStore
+from rollex.protocol.errors import RefusedError
 from tests.simulation.disk import SimulatedDisk
 from tests.simulation.ledger_client import LedgerClient
 from tests.simulation.world import CLIENT, NODE_INDEXES, Mailbox, Process
@@ -13,6 +17,19 @@ if TYPE_CHECKING:
 
 _POLL_INTERVAL = 250
 _PEER_TIMEOUT = 100
+
+_FEED_TIMEOUT = 200
+
+
+class _FeedResponder:
+    def __init__(self, mailbox: Mailbox) -> None:
+        self._mailbox = mailbox
+
+    def reply(self, *parts: bytes) -> None:
+        self._mailbox.post(msgspec.msgpack.decode(parts[0], type=FeedUpdate))
+
+    def refuse(self, _error: RefusedError) -> None:
+        self._mailbox.post(None)
 
 
 class SimulatedStore:
@@ -52,8 +69,15 @@ class SimulatedStore:
         while self.is_alive:
             replica = self._cluster.replicas[self.node_index]
             if replica.is_alive and replica.paused_until <= world.now:
-                update = replica.core.create_feed_update(inventory.create_feed_request())
-                if world.is_healed or world.draw_chance(0.97):
+                mailbox = Mailbox(_FEED_TIMEOUT)
+                request, responder = inventory.create_feed_request(), _FeedResponder(mailbox)
+                world.schedule(
+                    0, replica.run_event, replica.core.handle_feed_request, request, responder
+                )
+                update = yield mailbox
+                if not self.is_alive:
+                    return
+                if update is not None and (world.is_healed or world.draw_chance(0.97)):
                     inventory.apply_update(update, self._read_clock())
                     self._delete_blobs(inventory.collect_garbage())
             if inventory.needs_registration and not self._is_registering:

@@ -27,6 +27,7 @@ RARE_PATHS = {
     "refused: stale",
     "seal repeated",
     "snapshot chunk fetched",
+    "snapshot copied",
     "snapshot installed",
     "start from a snapshot",
     "write retried on a full disk",

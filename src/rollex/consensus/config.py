@@ -23,6 +23,8 @@ class Config:
     # `slow_disk_timeout_ms`, transfers leadership to that follower.
     slow_disk_lag_ms: int = 50
     slow_disk_timeout_ms: int = 1500
+    # So does a leader whose state machine makes no progress for this long.
+    max_apply_stall_ms: int = 2000
 
     # A longer gap between two ticks is a pause of this process, and counts only this much.
     max_tick_ms: int = 250

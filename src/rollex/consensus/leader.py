@@ -102,9 +102,13 @@ class Leader:
             if self._slow_since_ms is None:
                 self._slow_since_ms = now_ms
             elif now_ms - self._slow_since_ms >= config.slow_disk_timeout_ms:
-                successor = max(self._followers.values(), key=lambda f: f.quorum_index)
-                self._transfer = (successor, now_ms + config.election_timeout_ms)
-                self._is_transfer_sent = False
+                self.start_transfer()
+
+    def start_transfer(self) -> None:
+        """Stop proposing, and have the most current follower campaign once it has the whole log."""
+        successor = max(self._followers.values(), key=lambda f: f.quorum_index)
+        self._transfer = (successor, self._state.now_ms + self._state.config.election_timeout_ms)
+        self._is_transfer_sent = False
 
     def _measure_disk_lag(self, follower_index: int) -> None:
         state = self._state

@@ -46,6 +46,9 @@ class Node:
         self.leader: Leader | None = None
         self.follower: Follower | None = None
         self.campaign: Campaign | None = None
+        # Set by the host while its state machine is far behind the log, so that it would be slow
+        # to answer as a leader.
+        self.is_behind = False
         self._random = random
         self._host_time_ms = now_ms
         self._campaign_at_ms = 0
@@ -252,6 +255,7 @@ class Node:
 
     def _schedule_early_campaign(self) -> None:
         delay_ms = self.state.config.campaign_delay_ms
+        min_units = 4.0 if self.is_behind else 0.25
         self._campaign_at_ms = self.state.now_ms + int(
-            delay_ms * (0.25 + 2 * self._random.random())
+            delay_ms * (min_units + 2 * self._random.random())
         )

@@ -45,8 +45,6 @@ class BlobFeed:
     """Serves one store. `first_position` is random, below 2**62, to tell replica runs apart."""
 
     def __init__(self, node_index: int, first_position: int) -> None:
-        # As of the store's latest poll.
-        self.unrepaired_count = 0
         self._node_index = node_index
         self._position = first_position
         self._check_id: int | None = None
@@ -69,7 +67,6 @@ class BlobFeed:
 
     def create_update(self, request: FeedRequest, table: BlobTable, time_ms: int) -> FeedUpdate:
         """Answer a poll from the applied state, which must contain committed entries only."""
-        self.unrepaired_count = request.unrepaired_count
         if self._check_id is not None and request.completed_check_id == self._check_id:
             self._check_id = None
             self._is_repaired = True

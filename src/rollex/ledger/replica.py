@@ -1,4 +1,4 @@
-"""The replica process: joins a `ReplicaCore` to the network, the disk and the clock."""
+"""The replica process: joins a `ReplicaCore` to the network, disk, clock and applier."""
 
 import asyncio
 import contextlib
@@ -18,7 +18,9 @@ import msgspec
 from rollex.consensus.config import Config
 from rollex.consensus.leader import Leader
 from rollex.ledger import replica_metrics as metrics
+from rollex.ledger.applier_client import ApplierClient, start_applier
 from rollex.ledger.blob_feed import FEED_METHOD, FeedRequest
+from rollex.ledger.replica_calls import Call
 from rollex.ledger.replica_core import ReplicaCore
 from rollex.ledger.replica_peers import Peers
 from rollex.ledger.replica_persistence import Persistence
@@ -28,12 +30,13 @@ from rollex.ledger.replica_protocol import (
     REQUEST_HEADER,
     Method,
     NodeStatus,
+    SnapshotOffer,
 )
-from rollex.ledger.replica_requests import Call
+from rollex.ledger.replica_snapshots import Snapshots
 from rollex.ledger.replica_status import describe_role, describe_waiting_reason
-from rollex.protocol.commands import Command, decode_command
+from rollex.protocol.commands import decode_command
 from rollex.protocol.errors import Reason, RefusedError, RollexError
-from rollex.protocol.queries import Query, decode_query
+from rollex.protocol.queries import decode_query
 from rollex.storage.disk import Disk
 from rollex.storage.replica_storage import ReplicaStorage
 from rollex.transport.security import Security
@@ -48,6 +51,7 @@ THREAD_SWITCH_INTERVAL_S = 0.0005
 LeaderTask = Callable[[], Coroutine[Any, Any, None]]
 
 _feed_decoder = msgspec.msgpack.Decoder(FeedRequest)
+_chunk_decoder = msgspec.msgpack.Decoder(tuple[SnapshotOffer, int])
 _logger = logging.getLogger(__name__)
 
 
@@ -85,7 +89,8 @@ async def run_replica(
         options.directory, options.marker_path, options.security.cluster_id, disk or Disk()
     )
     with contextlib.closing(storage):
-        await _Replica(options, storage, leader_task).run()
+        async with start_applier(options.node_index) as applier:
+            await _Replica(options, storage, applier, leader_task).run()
 
 
 def _get_time_ms() -> int:
@@ -96,7 +101,11 @@ class _Replica:
     """Handlers only feed the core. `_run_effects` then acts once for all that they did."""
 
     def __init__(
-        self, options: ReplicaOptions, storage: ReplicaStorage, leader_task: LeaderTask | None
+        self,
+        options: ReplicaOptions,
+        storage: ReplicaStorage,
+        applier: ApplierClient,
+        leader_task: LeaderTask | None,
     ) -> None:
         self._options = options
         self._started_at = time.monotonic()
@@ -104,12 +113,19 @@ class _Replica:
         durable, chunks = storage.load_state()
         self._core = ReplicaCore(config, durable, chunks, random.SystemRandom(), _get_time_ms())
         self._node = self._core.node
+        self._applier = applier
         self._has_work = asyncio.Event()
-        self._persistence = Persistence(
-            self._core, storage, options.min_snapshot_interval_bytes, self._has_work.set
-        )
+        self._persistence = Persistence(self._core, storage, self._has_work.set)
         self._peers = Peers(
             config, options.replica_addresses, options.security, self._node.report_disconnect
+        )
+        self._snapshots = Snapshots(
+            self._core,
+            storage.snapshots,
+            applier,
+            self._peers,
+            self._persistence.snapshot_thread,
+            options.min_snapshot_interval_bytes,
         )
         self._create_leader_coroutine = leader_task
         self._leader_task: tuple[Leader, asyncio.Task[None]] | None = None
@@ -119,11 +135,13 @@ class _Replica:
 
     async def run(self) -> None:
         handlers: dict[int, Handler] = {
-            Method.SUBMIT: lambda request: self._handle_call(request, decode_command),
-            Method.QUERY: lambda request: self._handle_call(request, decode_query),
+            Method.SUBMIT: lambda request: self._handle_call(request, is_query=False),
+            Method.QUERY: lambda request: self._handle_call(request, is_query=True),
             Method.GET_NODE_STATUS: self._handle_get_status,
             Method.TRUST_DISK: self._handle_trust_disk,
             Method.PEER_MESSAGE: self._handle_peer_message,
+            Method.GET_SNAPSHOT_OFFER: self._handle_get_offer,
+            Method.READ_SNAPSHOT_CHUNK: self._handle_read_chunk,
             FEED_METHOD: self._handle_feed,
         }
         security = self._options.security
@@ -132,7 +150,8 @@ class _Replica:
         try:
             async with asyncio.TaskGroup() as self._tasks:
                 self._tasks.create_task(self._persistence.run_writes())
-                self._tasks.create_task(self._persistence.run_snapshots())
+                self._tasks.create_task(self._snapshots.run())
+                self._tasks.create_task(self._receive_reports())
                 self._tasks.create_task(self._run_timers())
                 self._tasks.create_task(self._run_effects())
         except* RollexError as group:
@@ -140,11 +159,11 @@ class _Replica:
         finally:
             server.close()
             self._peers.close()
+            # Ends the pipe from which the snapshot thread may be reading.
+            self._applier.close()
             self._persistence.close()
 
-    def _handle_call(
-        self, request: Request, decode: Callable[[bytes], Command[Any] | Query[Any]]
-    ) -> None:
+    def _handle_call(self, request: Request, *, is_query: bool) -> None:
         if len(request.body) > MAX_REQUEST_BYTES:
             detail = f"request has {len(request.body)} bytes; the limit is {MAX_REQUEST_BYTES}"
             raise RefusedError(Reason.OVERSIZED, detail)
@@ -154,8 +173,8 @@ class _Replica:
             raise RefusedError(Reason.MALFORMED, f"request header: {error}") from error
         # Decoding here keeps a malformed command out of the log.
         body = bytes(request.body[REQUEST_HEADER.size :])
-        call = Call(request, decode(body), body, min(hold_ms, MAX_HOLD_MS), is_final)
-        self._core.handle_call(call)
+        (decode_query if is_query else decode_command)(body)
+        self._core.handle_call(Call(request, is_query, body, min(hold_ms, MAX_HOLD_MS), is_final))
         self._has_work.set()
 
     def _handle_peer_message(self, request: Request) -> None:
@@ -177,29 +196,39 @@ class _Replica:
         self._handle_get_status(request)
 
     def _handle_feed(self, request: Request) -> None:
-        update = self._core.create_feed_update(_feed_decoder.decode(request.body))
-        request.reply(msgspec.msgpack.encode(update))
+        self._core.handle_feed_request(_feed_decoder.decode(request.body), request)
+        self._has_work.set()
+
+    def _handle_get_offer(self, request: Request) -> None:
+        request.reply(msgspec.msgpack.encode(self._snapshots.describe_offer()))
+
+    def _handle_read_chunk(self, request: Request) -> None:
+        request.reply(self._snapshots.read_offered_chunk(*_chunk_decoder.decode(request.body)))
+
+    async def _receive_reports(self) -> None:
+        while True:
+            report = await self._applier.receive_report()
+            job = self._core.handle_report(report)
+            timer = metrics.FORK_SECONDS if job.takes_snapshot else metrics.APPLY_SECONDS
+            timer.observe(report.duration_s)
+            self._has_work.set()
 
     async def _run_effects(self) -> None:
         while True:
             await self._has_work.wait()
             self._has_work.clear()
             self._start_effects()
-            if self._core.applied_index < self._node.state.commit_index:
-                # The messages and the write leave only when this task yields. They must not wait
-                # for the state machine, and nor must the sockets between two slices.
-                await asyncio.sleep(0)
-            if self._core.apply_entries():
-                self._has_work.set()
 
     def _start_effects(self) -> None:
         if self._failure is not None:
             raise self._failure
         self._core.advance_time(_get_time_ms())
         for peer_index, message in self._node.take_messages():
-            if (complete_message := self._persistence.attach_chunk(message)) is not None:
+            if (complete_message := self._snapshots.attach_chunk(message)) is not None:
                 self._peers.send_message(peer_index, complete_message)
         self._persistence.start_write()
+        for job in self._core.take_jobs():
+            self._applier.send_job(job)
         if self._batch_timer is None and (delay_ms := self._core.batch_delay_ms) > 0:
             loop = asyncio.get_running_loop()
             self._batch_timer = loop.call_later(delay_ms / 1000, self._end_batch_delay)
@@ -211,7 +240,6 @@ class _Replica:
     async def _run_timers(self) -> None:
         while True:
             self._core.run_timers()
-            self._persistence.check_snapshot()
             self._peers.connect_peers()
             self._update_leader_task()
             self._publish_status()
@@ -237,10 +265,10 @@ class _Replica:
             last_index=log.last_index,
             durable_index=state.durable_index,
             commit_index=state.commit_index,
-            applied_index=self._core.applied_index,
+            applied_index=self._core.jobs.applied_index,
             snapshot_index=log.snapshot.index,
             log_bytes=log.count_bytes(log.snapshot.index, log.last_index),
-            snapshot_bytes=self._persistence.snapshot_bytes,
+            snapshot_bytes=self._snapshots.snapshot_bytes,
             process_id=os.getpid(),
             uptime_s=time.monotonic() - self._started_at,
         )

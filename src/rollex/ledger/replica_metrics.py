@@ -17,7 +17,10 @@ WRITE_SECONDS = Histogram(
     "rollex_replica_write_seconds", "Time to write and fsync a log record", buckets=_LATENCY_BUCKETS
 )
 FORK_SECONDS = Histogram(
-    "rollex_replica_fork_seconds", "Event loop pause per snapshot", buckets=_LATENCY_BUCKETS
+    "rollex_replica_fork_seconds", "The applier's pause per snapshot", buckets=_LATENCY_BUCKETS
+)
+APPLY_SECONDS = Histogram(
+    "rollex_replica_apply_seconds", "The applier's time per job", buckets=_LATENCY_BUCKETS
 )
 
 

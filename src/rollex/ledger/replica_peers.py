@@ -1,5 +1,6 @@
-"""Carries Raft messages between replicas, one way, on one connection per direction."""
+"""Carries Raft messages, one way, and snapshots between replicas: one connection per direction."""
 
+import contextlib
 import functools
 from collections.abc import Callable, Sequence
 
@@ -7,17 +8,19 @@ import msgspec
 
 from rollex.consensus.config import Config
 from rollex.consensus.messages import Message
-from rollex.ledger.replica_protocol import Method
+from rollex.ledger.replica_protocol import Method, SnapshotOffer
 from rollex.protocol.decoding import decode_message
-from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.errors import Reason, RefusedError, UnavailableError
 from rollex.transport.client import RpcClient
 from rollex.transport.security import Security
 from rollex.transport.server import Request, ServerConnection
 
 # A silent connection is replaced, since TCP's own retransmission backs off for minutes.
 SILENCE_TIMEOUT_S = 3.0
+CALL_TIMEOUT_S = 2.0
 
 _decoder: "msgspec.msgpack.Decoder[Message]" = msgspec.msgpack.Decoder(Message)
+_offer_decoder = msgspec.msgpack.Decoder(SnapshotOffer)
 
 
 def decode_peer_message(data: bytes | memoryview) -> Message:
@@ -54,6 +57,20 @@ class Peers:
         for client in self._clients.values():
             if not client.is_connected and not client.backlog_bytes:
                 client.send_message(Method.GET_NODE_STATUS)
+
+    async def list_snapshot_offers(self) -> list[SnapshotOffer]:
+        """Leave out the peers that do not answer."""
+        offers = []
+        for client in self._clients.values():
+            with contextlib.suppress(RefusedError, UnavailableError):
+                reply = await client.call(Method.GET_SNAPSHOT_OFFER, timeout_s=CALL_TIMEOUT_S)
+                offers.append(decode_message(_offer_decoder, reply))
+        return offers
+
+    async def fetch_snapshot_chunk(self, offer: SnapshotOffer, chunk_index: int) -> bytes:
+        client, request = self._clients[offer.node_index], (offer, chunk_index)
+        body = msgspec.msgpack.encode(request)
+        return bytes(await client.call(Method.READ_SNAPSHOT_CHUNK, body, timeout_s=CALL_TIMEOUT_S))
 
     def receive_message(self, request: Request) -> Message:
         message = decode_peer_message(request.body)

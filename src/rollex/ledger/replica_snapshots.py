@@ -1,73 +1,153 @@
-"""Takes snapshots without pausing the replica: a forked child encodes its copy of the state."""
+"""When a replica takes a snapshot, and where it gets the bytes.
+
+A forked child of the applier encodes the state. After a fork the applier faults on every page that
+it writes, so a leader with a large state copies a follower's snapshot instead
+(journal/replica-processes.md).
+"""
 
 import asyncio
-import contextlib
-import gc
-import os
-import signal
-from collections.abc import Callable, Iterator
+import logging
+import time
+from collections.abc import Iterator
 from concurrent.futures import Executor
-from typing import BinaryIO, NoReturn
 
+from msgspec.structs import replace
+
+from rollex.consensus.log import Snapshot
+from rollex.consensus.messages import FetchReply, Message, SnapshotChunk
 from rollex.ledger import replica_metrics as metrics
+from rollex.ledger.applier_client import ApplierClient, read_snapshot_chunks
+from rollex.ledger.replica_core import MAX_SNAPSHOT_DEFERRAL, ReplicaCore
+from rollex.ledger.replica_peers import Peers
+from rollex.ledger.replica_protocol import SnapshotOffer
+from rollex.protocol.errors import CorruptDataError, Reason, RefusedError, UnavailableError
 from rollex.storage.snapshot_files import CHUNK_BYTES, SnapshotFiles
 
+POLL_INTERVAL_S = 0.1
+RETRY_INTERVAL_S = 2.0
+# A restart applies the log again, at about 10 MB/s. So a snapshot is taken as early as this, if
+# the pause since the previous one makes it cheap.
+EARLY_SNAPSHOT_LOG_BYTES = 4 * 2**20
+MIN_EARLY_SNAPSHOT_PAUSE_S = 10.0
+MAX_EARLY_SNAPSHOT_TIME_SHARE = 0.05
+# Below this size a fork delays the leader by a few milliseconds only.
+MIN_COPIED_SNAPSHOT_BYTES = 4 * 2**20
+CHUNK_TIMEOUT_S = 5.0
 
-def start_snapshot(
-    encode_state: Callable[[], bytes], index: int, files: SnapshotFiles, executor: Executor
-) -> asyncio.Future[int]:
-    """Capture the state now. The future gives the chunk count once the file is durable.
-
-    The child only fills a pipe, so all disk writes stay in this process and end with it.
-    """
-    read_descriptor, write_descriptor = os.pipe()
-    pipe = os.fdopen(read_descriptor, "rb")
-    try:
-        with metrics.FORK_SECONDS.time():
-            process_id = os.fork()
-            if process_id == 0:
-                _run_child(encode_state, write_descriptor)
-    except OSError:
-        pipe.close()
-        raise
-    finally:
-        os.close(write_descriptor)
-    loop = asyncio.get_running_loop()
-    return loop.run_in_executor(executor, _store_output, process_id, pipe, index, files)
+_logger = logging.getLogger(__name__)
 
 
-def _run_child(encode_state: Callable[[], bytes], write_descriptor: int) -> NoReturn:
-    exit_code = 1
-    try:
-        # A collection would touch, and so copy, every page of the state.
-        gc.disable()
-        signal.set_wakeup_fd(-1)
-        # Inherited sockets would hide the parent's crash from its peers, and keep its port bound.
-        os.closerange(3, write_descriptor)
-        os.closerange(write_descriptor + 1, os.sysconf("SC_OPEN_MAX"))
-        with os.fdopen(write_descriptor, "wb") as pipe:
-            pipe.write(encode_state())
-        exit_code = 0
-    finally:
-        os._exit(exit_code)
+class Snapshots:
+    """Writes snapshot files on `executor`, and serves their chunks to peers."""
 
+    def __init__(
+        self,
+        core: ReplicaCore,
+        files: SnapshotFiles,
+        applier: ApplierClient,
+        peers: Peers,
+        executor: Executor,
+        min_interval_bytes: int,
+    ) -> None:
+        self._core = core
+        self._state = core.node.state
+        self._files = files
+        self._applier = applier
+        self._peers = peers
+        self._executor = executor
+        self._min_interval_bytes = min_interval_bytes
+        self._corrupt_snapshot: Snapshot | None = None
+        self._early_snapshot_at = time.monotonic() + MIN_EARLY_SNAPSHOT_PAUSE_S
 
-def _store_output(process_id: int, pipe: BinaryIO, index: int, files: SnapshotFiles) -> int:
-    is_reaped = False
+    @property
+    def snapshot_bytes(self) -> int:
+        return self._state.log.snapshot.chunk_count * CHUNK_BYTES
 
-    def read_chunks() -> Iterator[bytes]:
-        nonlocal is_reaped
-        yield from iter(lambda: pipe.read(CHUNK_BYTES), b"")
-        exit_code = os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1])
-        is_reaped = True
-        if exit_code != 0:
-            raise ChildProcessError(f"the process that encodes the state exited with {exit_code}")
+    def describe_offer(self) -> SnapshotOffer:
+        return SnapshotOffer(
+            self._state.node_index, self._state.incarnation, self._state.log.snapshot
+        )
 
-    try:
-        with pipe:
-            return files.write_snapshot(index, read_chunks())
-    finally:
-        if not is_reaped:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(process_id, signal.SIGKILL)
-            os.waitpid(process_id, 0)
+    def read_offered_chunk(self, offer: SnapshotOffer, chunk_index: int) -> bytes:
+        """Two files of one index may differ, so `offer` must be from this run of this node."""
+        is_own = offer.incarnation == self._state.incarnation
+        if not is_own or (data := self._read_chunk(offer.snapshot, chunk_index)) is None:
+            raise RefusedError(Reason.NOT_FOUND, f"snapshot {offer.snapshot.index} is unavailable")
+        return data
+
+    def attach_chunk(self, message: Message) -> Message | None:
+        """Fill in the data of a snapshot chunk. Return None if that cannot be read."""
+        if isinstance(message, FetchReply):
+            part = self.attach_chunk(message.part)
+            return None if part is None else replace(message, part=part)
+        if not isinstance(message, SnapshotChunk):
+            return message
+        data = self._read_chunk(message.snapshot, message.chunk_index)
+        return None if data is None else replace(message, data=data)
+
+    async def run(self) -> None:
+        while True:
+            await asyncio.sleep(POLL_INTERVAL_S)
+            try:
+                await self._update_snapshot()
+            except OSError as error:
+                metrics.DISK_ERRORS.inc()
+                _logger.error("cannot write a snapshot: %s", error)
+                await asyncio.sleep(RETRY_INTERVAL_S)
+            except (RefusedError, UnavailableError) as error:
+                _logger.warning("cannot copy a follower's snapshot: %s", error)
+                await asyncio.sleep(RETRY_INTERVAL_S)
+
+    async def _update_snapshot(self) -> None:
+        core, leader = self._core, self._core.node.leader
+        # In proportion to the snapshot's size, which bounds write amplification.
+        limit_bytes = max(self._min_interval_bytes, self.snapshot_bytes)
+        due_bytes = limit_bytes
+        is_sending_snapshot = leader is not None and leader.is_sending_snapshot
+        if time.monotonic() >= self._early_snapshot_at and not is_sending_snapshot:
+            due_bytes = min(limit_bytes, EARLY_SNAPSHOT_LOG_BYTES)
+        is_corrupt = self._corrupt_snapshot == self._state.log.snapshot
+        if not core.is_snapshot_due(0 if is_corrupt else due_bytes):
+            return
+        started_at = time.monotonic()
+        if (
+            is_corrupt
+            or leader is None
+            or self.snapshot_bytes < MIN_COPIED_SNAPSHOT_BYTES
+            or core.is_snapshot_due(MAX_SNAPSHOT_DEFERRAL * limit_bytes)
+        ):
+            chunks = read_snapshot_chunks(self._applier.open_snapshot_pipe())
+            snapshot, job = core.start_snapshot()
+            self._applier.send_job(job)
+        elif offer := await self._find_newer_offer():
+            snapshot, chunks = offer.snapshot, self._fetch_chunks(offer, asyncio.get_running_loop())
+        else:
+            return
+        chunk_count = await asyncio.get_running_loop().run_in_executor(
+            self._executor, self._files.write_snapshot, snapshot.index, chunks
+        )
+        pause_s = (time.monotonic() - started_at) / MAX_EARLY_SNAPSHOT_TIME_SHARE
+        self._early_snapshot_at = time.monotonic() + max(pause_s, MIN_EARLY_SNAPSHOT_PAUSE_S)
+        self._state.compact_log(replace(snapshot, chunk_count=chunk_count))
+
+    async def _find_newer_offer(self) -> SnapshotOffer | None:
+        offers = await self._peers.list_snapshot_offers()
+        usable = [offer for offer in offers if self._core.can_adopt_snapshot(offer.snapshot)]
+        return max(usable, key=lambda offer: offer.snapshot.index, default=None)
+
+    def _fetch_chunks(
+        self, offer: SnapshotOffer, loop: asyncio.AbstractEventLoop
+    ) -> Iterator[bytes]:
+        """Runs on the executor's thread."""
+        for chunk_index in range(offer.snapshot.chunk_count):
+            fetch = self._peers.fetch_snapshot_chunk(offer, chunk_index)
+            yield asyncio.run_coroutine_threadsafe(fetch, loop).result(CHUNK_TIMEOUT_S)
+
+    def _read_chunk(self, snapshot: Snapshot, chunk_index: int) -> bytes | None:
+        try:
+            return self._files.read_chunk(snapshot, chunk_index)
+        except CorruptDataError as error:
+            if snapshot == self._state.log.snapshot != self._corrupt_snapshot:
+                _logger.warning("replacing the snapshot: %s", error)
+                self._corrupt_snapshot = snapshot
+            return None

@@ -27,6 +27,8 @@ def describe_waiting_reason(core: ReplicaCore, write_error: OSError | None) -> s
         return f"cannot write to its disk ({write_error}); it rejoins once that works"
     if node.recovery is not None:
         return _describe_recovery(node.recovery)
+    if core.is_applier_stalled:
+        return "its state machine does not answer; it may be loading a snapshot"
     if node.leader_index is None:
         return "no leader; an election needs one more node that has recovered"
     return _describe_store(core)

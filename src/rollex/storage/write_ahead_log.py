@@ -17,7 +17,9 @@ from rollex.storage.disk import Disk
 from rollex.storage.framing import FRAME_HEADER_BYTES, encode_frame, iterate_frames
 
 SEGMENT_BYTES = 8 * 2**20
-_FORMAT_VERSION = 1
+# Version 2 may hold commands with fields that a reader of version 1 would silently ignore.
+_FORMAT_VERSION = 2
+_READABLE_FORMAT_VERSIONS = (1, 2)
 
 _logger = logging.getLogger(__name__)
 
@@ -118,9 +120,10 @@ class WriteAheadLog:
             self._unsynced_frame = (segment.path, offset, data)
 
     def _check_header(self, header: _SegmentHeader, path: Path) -> None:
-        if header.format_version != _FORMAT_VERSION:
+        if header.format_version not in _READABLE_FORMAT_VERSIONS:
             raise RollexError(
-                f"{path} has format version {header.format_version}; expected {_FORMAT_VERSION}"
+                f"{path} has format version {header.format_version}; "
+                f"expected one of {_READABLE_FORMAT_VERSIONS}"
             )
         if header.cluster_id != self._header.cluster_id:
             raise RollexError(

@@ -153,12 +153,21 @@ def test_kept_blobs_delay_the_end_of_the_repair_but_not_the_vote() -> None:
     node.register_store()
     node.poll_feed(3)
     assert node.feed.is_repaired
-    assert (node.feed.unrepaired_count, node.inventory.is_current) == (2, False)
+    assert (node.inventory.create_feed_request().unrepaired_count, node.inventory.is_current) == (
+        2,
+        False,
+    )
 
     node.inventory.record_copies([A])
     node.poll_feed(4)
-    assert (node.feed.unrepaired_count, node.inventory.is_current) == (1, False)
+    assert (node.inventory.create_feed_request().unrepaired_count, node.inventory.is_current) == (
+        1,
+        False,
+    )
 
     node.inventory.finish_repairs([B], {B}, now_s=5)
     node.poll_feed(5)
-    assert (node.feed.unrepaired_count, node.inventory.is_current) == (0, True)
+    assert (node.inventory.create_feed_request().unrepaired_count, node.inventory.is_current) == (
+        0,
+        True,
+    )

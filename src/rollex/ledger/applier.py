@@ -1,0 +1,139 @@
+"""The half of a replica that holds the `Exchange`: jobs go in, and one report per job comes out.
+
+It has no I/O and knows nothing of Raft. It runs in a process of its own, so that it has a whole
+core and so that no pause of the state machine delays replication (journal/replica-processes.md).
+"""
+
+import logging
+from typing import Any
+
+import msgspec
+from msgspec import Struct
+
+from rollex.consensus.log import Entry
+from rollex.exchange.machine import Exchange
+from rollex.ledger.blob_feed import BlobFeed, FeedRequest
+from rollex.protocol.commands import Command, Tick, decode_command
+from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.queries import Query, decode_query
+
+# An encoded result, or the reason and the detail of a refusal.
+Result = bytes | tuple[Reason, str]
+
+_logger = logging.getLogger(__name__)
+_encoder = msgspec.msgpack.Encoder()
+
+
+class Watch(Struct, array_like=True, gc=False):
+    """A long poll, whose ID is reported once the state machine is ready for its message."""
+
+    watch_id: int
+    is_query: bool
+    encoded_message: bytes
+
+
+class Job(Struct, array_like=True):
+    """The steps of one job, in the order in which they run."""
+
+    # If set, it replaces the state.
+    snapshot_chunks: list[bytes] | None = None
+    entries: list[Entry] = []
+    needs_results: bool = False
+    queries: list[bytes] = []
+    feed_request: FeedRequest | None = None
+    # Whether the state now includes all that the node has to recover.
+    is_caught_up: bool = False
+    new_watches: list[Watch] = []
+    ended_watch_ids: list[int] = []
+    # Asks the host to encode the state as it is after this job.
+    takes_snapshot: bool = False
+
+
+class Report(Struct, array_like=True):
+    # One per entry if `needs_results`, and then one per query.
+    results: list[Result]
+    feed_update: bytes | None
+    # Whether the node's store has verified every pinned blob since either process started.
+    is_store_current: bool
+    ready_watch_ids: list[int]
+    # Whether the latest `Tick` left work for the next one.
+    needs_tick: bool
+    # Measured by the host.
+    duration_s: float = 0.0
+
+
+class Applier:
+    """Any exception is fatal, since the state may then differ from the other replicas'."""
+
+    def __init__(self, feed: BlobFeed) -> None:
+        self.exchange = Exchange()
+        self._feed = feed
+        self._is_repair_check_started = False
+        self._watches: dict[int, Command[Any] | Query[Any]] = {}
+        self._needs_tick = False
+
+    def run_job(self, job: Job) -> Report:
+        if job.snapshot_chunks is not None:
+            self.exchange = Exchange.decode_snapshot(b"".join(job.snapshot_chunks))
+        results = [self._apply_entry(entry, job.needs_results) for entry in job.entries]
+        if not job.needs_results:
+            results.clear()
+        results += map(self._run_query, job.queries)
+        feed_update = None
+        if job.feed_request is not None:
+            feed_update = self._create_feed_update(job.feed_request, job.is_caught_up)
+        is_store_current = self._is_repair_check_started and self._feed.is_repaired
+        ready_ids = self._update_watches(job)
+        return Report(results, feed_update, is_store_current, ready_ids, self._needs_tick)
+
+    def _apply_entry(self, entry: Entry, needs_result: bool) -> Result:
+        if not entry.command:
+            return b""
+        command = decode_command(entry.command)
+        try:
+            result = self.exchange.apply(command, entry.time_ms)
+        except RefusedError as error:
+            return error.reason, error.detail
+        if type(command) is Tick:
+            self._needs_tick = bool(result)
+        return _encoder.encode(result) if needs_result else b""
+
+    def _run_query(self, encoded_query: bytes) -> Result:
+        query = decode_query(encoded_query)
+        try:
+            return _encoder.encode(self.exchange.query(query))
+        except RefusedError as error:
+            return error.reason, error.detail
+        except Exception as error:
+            # A query changes nothing, so its failure does not have to stop the replica.
+            _logger.exception("query %s failed", type(query).__name__)
+            return Reason.UNAVAILABLE, f"the query failed: {error!r}"
+
+    def _create_feed_update(self, request: FeedRequest, is_caught_up: bool) -> bytes:
+        if request.position is None:
+            # The store has just started, so its disk is suspect again.
+            self._is_repair_check_started = False
+        if is_caught_up and not self._is_repair_check_started:
+            self._feed.start_repair_check()
+            self._is_repair_check_started = True
+        exchange = self.exchange
+        return _encoder.encode(self._feed.create_update(request, exchange.blobs, exchange.time_ms))
+
+    def _update_watches(self, job: Job) -> list[int]:
+        watches = self._watches
+        for watch in job.new_watches:
+            decode = decode_query if watch.is_query else decode_command
+            watches[watch.watch_id] = decode(watch.encoded_message)
+        for watch_id in job.ended_watch_ids:
+            watches.pop(watch_id, None)
+        ready_ids = [key for key, message in watches.items() if self._is_ready(message)]
+        for watch_id in ready_ids:
+            del watches[watch_id]
+        return ready_ids
+
+    def _is_ready(self, message: Command[Any] | Query[Any]) -> bool:
+        try:
+            return self.exchange.is_ready(message)
+        except RefusedError:
+            # Running it reports the refusal from a state that is confirmed to be the latest.
+            return True

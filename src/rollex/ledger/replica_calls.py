@@ -1,0 +1,24 @@
+"""A client's call, as a replica holds it between its arrival and the reply."""
+
+from dataclasses import dataclass
+from typing import Protocol
+
+from rollex.protocol.errors import RefusedError
+
+
+class Responder(Protocol):
+    def reply(self, *parts: bytes) -> None: ...
+
+    def refuse(self, error: RefusedError) -> None: ...
+
+
+@dataclass(slots=True)
+class Call:
+    """`encoded_message` is known to decode: one that did not would stop every replica."""
+
+    responder: Responder
+    is_query: bool
+    encoded_message: bytes
+    hold_ms: int
+    # Whether to run it after `hold_ms` even if it is not ready.
+    is_final: bool

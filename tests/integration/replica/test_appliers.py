@@ -1,0 +1,93 @@
+"""The process that applies a replica's log, and the snapshots that come from it."""
+
+import asyncio
+import io
+import os
+
+import psutil
+import pytest
+
+from rollex.ledger import applier_process, replica_snapshots
+from rollex.ledger.applier import Job
+from rollex.ledger.applier_client import read_snapshot_chunks, start_applier
+from rollex.ledger.applier_process import FRAME_HEADER
+from rollex.protocol.errors import RollexError
+from tests.support.replicas import TIMEOUT_S
+from tests.support.stores import NODE_INDEXES
+
+
+def find_applier(node_index):
+    arguments = [applier_process.__name__, str(node_index)]
+    (process,) = [p for p in psutil.Process().children() if p.cmdline()[3:5] == arguments]
+    return process
+
+
+async def test_replica_stops_if_its_applier_is_killed(ledger):
+    await ledger.write_invites(10)
+    leader, *_ = await ledger.list_nodes()
+    replica_task = ledger.tasks[leader].pop(0)
+    find_applier(leader).kill()
+    with pytest.raises(RollexError, match="the process that applies the log has ended"):
+        await asyncio.wait_for(replica_task, TIMEOUT_S)
+    await ledger.write_invites(10)
+    await ledger.check_invites()
+
+
+async def test_leader_with_a_paused_applier_transfers_leadership(ledger):
+    leader, *_ = await ledger.list_nodes()
+    applier = find_applier(leader)
+    applier.suspend()
+    await ledger.write_invites(10)
+    await ledger.check_invites()
+    status = await ledger.wait_for_status(leader, lambda status: status.role == "follower")
+    assert status.waiting_reason.startswith("its state machine does not answer")
+    applier.resume()
+    await ledger.list_nodes()
+
+
+async def test_applier_ends_with_its_replica(ledger):
+    await ledger.list_nodes()
+    applier = find_applier(0)
+    await ledger.stop(0)
+    assert not applier.is_running()
+
+
+async def test_leader_copies_a_followers_snapshot_and_restarts_from_it(ledger, monkeypatch):
+    monkeypatch.setattr(replica_snapshots, "MIN_COPIED_SNAPSHOT_BYTES", 0)
+    monkeypatch.setattr(replica_snapshots, "MAX_SNAPSHOT_DEFERRAL", 10**9)
+    leader, *_ = await ledger.list_nodes()
+    await ledger.write_invites(200)
+    status = await ledger.wait_for_status(leader, lambda status: status.snapshot_index > 0)
+    assert status.role == "leader"
+
+    await ledger.stop(*NODE_INDEXES)
+    ledger.start(*NODE_INDEXES)
+    await ledger.list_nodes()
+    await ledger.check_invites()
+
+
+async def test_leader_takes_its_own_snapshot_if_no_follower_offers_one(ledger, monkeypatch):
+    async def list_no_offers(_peers):
+        return []
+
+    monkeypatch.setattr(replica_snapshots, "MIN_COPIED_SNAPSHOT_BYTES", 0)
+    monkeypatch.setattr(replica_snapshots.Peers, "list_snapshot_offers", list_no_offers)
+    leader, *_ = await ledger.list_nodes()
+    await ledger.write_invites(500)
+    status = await ledger.wait_for_status(leader, lambda status: status.snapshot_index > 0)
+    assert status.role == "leader"
+
+
+async def test_unknown_snapshot_format_is_reported():
+    async with start_applier(0) as applier:
+        applier.send_job(Job(snapshot_chunks=[b"\x92\x63\xc0"]))
+        with pytest.raises(RollexError, match="snapshot format is 99"):
+            await applier.receive_report()
+
+
+@pytest.mark.parametrize("kept_bytes", [0, 3, FRAME_HEADER.size, 1000])
+def test_truncated_snapshot_is_an_error(kept_bytes):
+    frame = FRAME_HEADER.pack(2000) + os.urandom(2000)
+    assert b"".join(read_snapshot_chunks(io.BytesIO(frame))) == frame[FRAME_HEADER.size :]
+    with pytest.raises(ChildProcessError):
+        list(read_snapshot_chunks(io.BytesIO(frame[:kept_bytes])))
