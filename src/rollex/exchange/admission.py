@@ -54,12 +54,13 @@ def count_excess_waiting_samples(state: State) -> float:
     return waiting_count - limit_bytes / max(1.0, state.mean_payload_size)
 
 
-def enforce_retention(state: State) -> None:
+def enforce_retention(state: State, limit: int) -> bool:
+    """Evict up to `limit` retained payloads, and return whether the limit was reached."""
     retention = state.settings.retention
     free_bytes = get_blob_limit_bytes(state) * _RETAINED_SHARE_OF_BLOBS - state.blobs.pinned_bytes
     max_bytes = int(max(0, min(retention.payload_limit_mb * 1e6, free_bytes)))
     max_age_ms = int(retention.payload_age_hours * 3_600_000)
-    state.blobs.enforce_retention(state.time_ms, max_bytes, max_age_ms)
+    return state.blobs.enforce_retention(state.time_ms, max_bytes, max_age_ms, limit)
 
 
 def update_verification_delay(state: State) -> None:

@@ -116,11 +116,14 @@ def remove_hold(state: State, sample_id: int) -> None:
         state.checkable_ids.pop(sample_id, None)
 
 
-def expire_holds(state: State, limit: int) -> None:
+def expire_holds(state: State, limit: int) -> bool:
+    """End up to `limit` holds that are due, and return whether the limit was reached."""
     oldest = islice(state.hold_deadlines.items(), limit)
-    for sample_id, _ in list(takewhile(lambda item: item[1] <= state.time_ms, oldest)):
+    expired = list(takewhile(lambda item: item[1] <= state.time_ms, oldest))
+    for sample_id, _ in expired:
         remove_hold(state, sample_id)
         advance_worker(state, state.workers[state.samples[sample_id].worker_id])
+    return len(expired) == limit
 
 
 def count_spare_audits(state: State) -> int:

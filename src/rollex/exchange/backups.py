@@ -33,8 +33,7 @@ def reduce_to_backup(state: State) -> None:
         if pinned not in route:
             unpin_blobs(state, pinned.blobs)
     state.artifacts = route
-    while state.blobs.retained:
-        state.blobs.enforce_retention(state.time_ms, max_bytes=-1, max_age_ms=0)
+    state.blobs.enforce_retention(state.time_ms, max_bytes=-1, max_age_ms=0, limit=sys.maxsize)
 
 
 def begin_restored_run(state: State, run_id: bytes, epoch: int) -> None:

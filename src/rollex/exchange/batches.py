@@ -84,13 +84,14 @@ def get_batch(state: State, query: GetBatch) -> SealedBatch:
     return SealedBatch(query.step, query.index, samples, batch.statistics)
 
 
-def release_covered_batches(state: State, limit: int) -> None:
-    """Unpin about `limit` payloads that no restart of the learner can need again."""
+def release_covered_batches(state: State, limit: int) -> bool:
+    """Unpin about `limit` payloads that no learner can need again; return whether any remain."""
     while state.covered_batches and limit > 0:
         batch = state.covered_batches.pop(0)
         limit -= len(batch.sample_ids)
         for sample_id in batch.sample_ids:
             release_sample(state, state.samples[sample_id])
+    return bool(state.covered_batches)
 
 
 def _list_claimed_samples(state: State, sample_ids: list[int]) -> list[Sample]:

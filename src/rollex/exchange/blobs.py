@@ -11,8 +11,6 @@ from rollex.protocol.errors import Reason, RefusedError
 
 # Bounds the replica's memory and snapshot size when payloads are small.
 MAX_RETAINED_COUNT = 500_000
-# Bounds the time that one `enforce_retention` call holds the replica's event loop.
-MAX_EVICTIONS_PER_CALL = 8192
 # Bounds memory while the store that follows the table is paused.
 MAX_TRACKED_CHANGES = 250_000
 
@@ -102,11 +100,11 @@ class BlobTable(Struct, dict=True):
             self.permanent_bytes += size
             self._record_change(digest)
 
-    def enforce_retention(self, time_ms: int, max_bytes: int, max_age_ms: int) -> None:
-        """Evict a bounded number of the oldest retained blobs that exceed a limit."""
+    def enforce_retention(self, time_ms: int, max_bytes: int, max_age_ms: int, limit: int) -> bool:
+        """Evict up to `limit` of the oldest excess blobs; return whether the limit was reached."""
         evicted_digests: list[bytes] = []
         excess_count = len(self.retained) - MAX_RETAINED_COUNT
-        for digest, (size, since_ms) in islice(self.retained.items(), MAX_EVICTIONS_PER_CALL):
+        for digest, (size, since_ms) in islice(self.retained.items(), limit):
             if (
                 self.retained_bytes <= max_bytes
                 and time_ms - since_ms <= max_age_ms
@@ -118,6 +116,7 @@ class BlobTable(Struct, dict=True):
         for digest in evicted_digests:
             del self.retained[digest]
             self._record_change(digest)
+        return len(evicted_digests) == limit
 
     def get_state(self, digest: bytes) -> BlobState:
         if digest in self.pinned:

@@ -108,8 +108,8 @@ def cancel_volunteer_check(state: State, repeated_sample_id: int) -> None:
         lose_lease(state, state.samples[check_id], LeaseLoss.CANCELLED)
 
 
-def expire_stale_samples(state: State, limit: int) -> None:
-    """End up to `limit` samples whose version is below `min_version`."""
+def expire_stale_samples(state: State, limit: int) -> bool:
+    """End up to `limit` samples whose version is below `min_version`; return whether any remain."""
     for version in [
         version for version in state.live_ids_by_version if version < state.min_version
     ]:
@@ -122,15 +122,17 @@ def expire_stale_samples(state: State, limit: int) -> None:
             elif not sample.state.is_terminal:
                 _expire_acknowledged_sample(state, sample)
         if sample_ids:
-            return
+            return True
         del state.live_ids_by_version[version]
+    return False
 
 
-def expire_overdue_leases(state: State, limit: int) -> None:
+def expire_overdue_leases(state: State, limit: int) -> bool:
     """Reopen the tasks of leases that are held for twice the usual length of the version window.
 
     Versions do not advance while the learner waits, so without this, workers that send heartbeats
     and no samples could hold every admitted task for ever.
+    Tests up to `limit` IDs, and returns whether the limit ended the scan.
     """
     window_ms = (state.settings.max_lag + 1) * state.step_duration_ms
     cutoff_ms = state.time_ms - max(2 * window_ms, _MIN_OVERDUE_MS)
@@ -139,10 +141,11 @@ def expire_overdue_leases(state: State, limit: int) -> None:
         sample = state.samples.get(sample_id)
         if sample is not None and sample.state < ACKNOWLEDGED:
             if sample.leased_at_ms > cutoff_ms:
-                return
+                return False
             if sample.session_id:
                 lose_lease(state, sample, LeaseLoss.OVERDUE)
         state.overdue_cursor = sample_id
+    return last_id < state.last_sample_id
 
 
 def _compute_failure_weight(state: State, worker: Worker, loss: LeaseLoss) -> float:

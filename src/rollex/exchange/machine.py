@@ -36,8 +36,6 @@ R = TypeVar("R")
 _Handlers = dict[type, Callable[[State, Any], Any]]
 
 SNAPSHOT_FORMAT = 1
-# Records of each kind that one command may expire or release.
-_MAINTENANCE_LIMIT = 4096
 
 
 class Exchange:
@@ -108,15 +106,17 @@ def _apply_intake(state: State, command: commands.Intake) -> list[operations.Ope
     return results
 
 
-def _apply_tick(state: State, _command: commands.Tick) -> None:
-    sessions.expire_sessions(state, _MAINTENANCE_LIMIT // 16)
-    leases.expire_stale_samples(state, _MAINTENANCE_LIMIT)
-    leases.expire_overdue_leases(state, 2 * _MAINTENANCE_LIMIT)
-    audits.expire_holds(state, _MAINTENANCE_LIMIT)
+def _apply_tick(state: State, command: commands.Tick) -> bool:
+    limit = command.limit
+    has_more_work = sessions.expire_sessions(state, limit // 16)
+    has_more_work |= leases.expire_stale_samples(state, limit)
+    has_more_work |= leases.expire_overdue_leases(state, 2 * limit)
+    has_more_work |= audits.expire_holds(state, limit)
     verifiers.expire_verifiers(state)
     admission.update_verification_delay(state)
-    batches.release_covered_batches(state, _MAINTENANCE_LIMIT)
-    admission.enforce_retention(state)
+    has_more_work |= batches.release_covered_batches(state, limit)
+    has_more_work |= admission.enforce_retention(state, 2 * limit)
+    return has_more_work
 
 
 _OPERATION_HANDLERS: _Handlers = {

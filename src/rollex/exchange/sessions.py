@@ -67,11 +67,14 @@ def end_session(state: State, session: Session, loss: LeaseLoss) -> None:
     state.slot_count -= session.slot_count
 
 
-def expire_sessions(state: State, limit: int) -> None:
+def expire_sessions(state: State, limit: int) -> bool:
+    """End up to `limit` silent sessions, and return whether the limit was reached."""
     cutoff_ms = state.time_ms - SESSION_TIMEOUT_S * 1000
     oldest = islice(state.sessions.values(), limit)
-    for session in list(takewhile(lambda session: session.last_seen_ms < cutoff_ms, oldest)):
+    expired = list(takewhile(lambda session: session.last_seen_ms < cutoff_ms, oldest))
+    for session in expired:
         end_session(state, session, LeaseLoss.TIMED_OUT)
+    return len(expired) == limit
 
 
 def _open_session(state: State, worker: Worker, operation: AttachSession) -> Session:

@@ -39,8 +39,15 @@ class Command(Struct, Generic[R], tag=True, array_like=True):
 # Ledger nodes.
 
 
-class Tick(Command[None]):
-    """Advances ledger time and runs a bounded amount of expiry."""
+class Tick(Command[bool]):
+    """Advances ledger time and runs maintenance. Gives whether another tick may find more to do.
+
+    Each kind of maintenance handles a number of records that is proportional to `limit`.
+    """
+
+    result_type = bool
+
+    limit: Annotated[int, Meta(ge=16, le=2**16)] = 4096
 
 
 class RegisterStore(Command[None]):

@@ -44,7 +44,7 @@ def test_shared_blob_lives_while_any_sample_needs_it() -> None:
     assert (table.get_state(b"a"), table.pinned_bytes) == (BlobState.PINNED, 10)
     table.unpin(b"a", 0, retain=False)
     assert (table.get_state(b"a"), table.pinned_bytes) == (BlobState.KEPT, 0)
-    table.enforce_retention(0, 0, UNLIMITED)
+    table.enforce_retention(0, 0, UNLIMITED, limit=10)
     assert table.get_state(b"a") == BlobState.DELETED
 
 
@@ -52,7 +52,7 @@ def test_retention_spares_pinned_and_permanent_blobs() -> None:
     table = create_retained_table(3)
     table.pin(b"\0", 10)
     table.keep_forever(b"\1", 10)
-    table.enforce_retention(100, 0, 0)
+    table.enforce_retention(100, 0, 0, limit=10)
     states = [table.get_state(bytes([number])) for number in range(3)]
     assert states == [BlobState.PINNED, BlobState.KEPT, BlobState.DELETED]
 
@@ -65,11 +65,10 @@ def test_each_limit_evicts_the_oldest(
     max_bytes: int, max_age_ms: int, max_count: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr(blobs, "MAX_RETAINED_COUNT", max_count)
-    monkeypatch.setattr(blobs, "MAX_EVICTIONS_PER_CALL", 2)
     table = create_retained_table(5)
-    table.enforce_retention(5, max_bytes, max_age_ms)
+    table.enforce_retention(5, max_bytes, max_age_ms, limit=2)
     assert table.retained_bytes == 30
-    table.enforce_retention(5, max_bytes, max_age_ms)
+    table.enforce_retention(5, max_bytes, max_age_ms, limit=2)
     assert list(table.retained) == [b"\3", b"\4"]
 
 

@@ -1,0 +1,51 @@
+"""The bounds of one tick's maintenance."""
+
+import msgspec
+
+from rollex.protocol.commands import Tick, decode_command
+from rollex.protocol.samples import SampleState
+from rollex.protocol.settings import RetentionSettings
+from tests.support.exchange import Harness, check_invariants
+
+
+def count_busy_ticks(harness, limit):
+    tick_count = 0
+    while harness.apply(Tick(limit)):
+        tick_count += 1
+    check_invariants(harness.state)
+    return tick_count
+
+
+def test_tick_without_a_limit_keeps_its_logged_meaning():
+    assert decode_command(msgspec.msgpack.encode(["Tick"])) == Tick(4096)
+
+
+def test_limit_bounds_the_expiry_of_samples():
+    harness = Harness(max_lag=0)
+    harness.join().submit_samples(20)
+    assert count_busy_ticks(harness, 16) == 0
+    harness.publish()
+    assert count_busy_ticks(harness, 16) == 1
+    assert harness.state.state_counts[SampleState.EXPIRED] == 20
+
+
+def test_limit_bounds_the_expiry_of_sessions():
+    harness = Harness()
+    for _ in range(5):
+        harness.join()
+    harness.time_ms += 60_000
+    assert count_busy_ticks(harness, 32) == 2
+    assert not harness.state.sessions
+
+
+def test_limit_bounds_evictions():
+    harness = Harness(retention=RetentionSettings(payload_age_hours=1))
+    harness.join().submit_samples(70)
+    harness.verify_all()
+    harness.consume()
+    harness.publish()
+    count_busy_ticks(harness, 4096)
+    assert len(harness.state.blobs.retained) == 70
+    harness.time_ms += 7_200_000
+    assert count_busy_ticks(harness, 16) == 2
+    assert not harness.state.blobs.retained
