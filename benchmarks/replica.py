@@ -78,7 +78,8 @@ class Replicas:
 
     def measure_cpu_s(self) -> list[float]:
         """Include the snapshot processes that have ended."""
-        return [sum(psutil.Process(process.pid).cpu_times()[:4]) for process in self.processes]
+        roots = [psutil.Process(process.pid) for process in self.processes]
+        return [sum(sum(p.cpu_times()[:4]) for p in (root, *root.children())) for root in roots]
 
 
 class Load:
