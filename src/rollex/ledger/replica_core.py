@@ -24,8 +24,9 @@ from rollex.protocol.commands import Tick
 # times its usual limit.
 MAX_SNAPSHOT_DEFERRAL = 4
 # Most of a replica's CPU time at moderate load is per batch, not per command. So after a burst,
-# batches begin at most this often (journal/replica-cpu.md).
-BATCH_INTERVAL_MS = 5
+# small batches begin at most this often (journal/replica-cpu.md).
+BATCH_INTERVAL_MS = 10
+FULL_BATCH_BYTES = 12 * 2**10
 BATCH_BURST_MS = 100
 # Commands wait behind a tick, so each does little. This many bytes of commands, about 130 samples,
 # cause a tick too, which keeps maintenance at four times the rate of intake.
@@ -69,7 +70,7 @@ class ReplicaCore:
     @property
     def batch_delay_ms(self) -> int:
         """If positive, commands are waiting, and `advance_time` is due after this long."""
-        if self._requests is None or not self._requests.has_queued_commands:
+        if self._requests is None or not 0 < self._requests.queued_bytes < FULL_BATCH_BYTES:
             return 0
         return self._next_batch_at_ms - self.node.state.now_ms
 
@@ -128,9 +129,9 @@ class ReplicaCore:
         # A commit needs this node's fsync, so commands lose nothing by waiting for the next one.
         if requests is None or state.is_writing:
             return
-        if requests.has_queued_commands and state.now_ms >= self._next_batch_at_ms:
+        if requests.queued_bytes and self.batch_delay_ms <= 0:
             earliest_ms = max(self._next_batch_at_ms, state.now_ms - BATCH_BURST_MS)
-            self._next_batch_at_ms = earliest_ms + BATCH_INTERVAL_MS
+            self._next_batch_at_ms = min(earliest_ms, state.now_ms) + BATCH_INTERVAL_MS
             self._bytes_since_tick += requests.propose_commands()
         if requests.leader.can_propose:
             for _ in range(self._count_due_ticks()):

@@ -23,13 +23,9 @@ class LeaderRequests:
         # By watch ID, each with the time at which it expires.
         self._held: dict[int, tuple[Call, int]] = {}
         self._queued: deque[Call] = deque()
-        self._queued_bytes = 0
+        self.queued_bytes = 0
         self._proposed: dict[int, Responder] = {}
         self._reads: deque[tuple[int, Call]] = deque()
-
-    @property
-    def has_queued_commands(self) -> bool:
-        return bool(self._queued)
 
     def add_call(self, call: Call) -> None:
         if call.hold_ms == 0 and call.is_final:
@@ -55,12 +51,12 @@ class LeaderRequests:
 
     def propose_commands(self) -> int:
         """Return the size of the commands that were proposed."""
-        queued_bytes = self._queued_bytes
+        queued_bytes = self.queued_bytes
         while self._queued and self.leader.can_propose:
             call = self._queued.popleft()
-            self._queued_bytes -= len(call.encoded_message)
+            self.queued_bytes -= len(call.encoded_message)
             self._proposed[self.leader.propose(call.encoded_message)] = call.responder
-        return queued_bytes - self._queued_bytes
+        return queued_bytes - self.queued_bytes
 
     def take_responder(self, index: int) -> Responder | None:
         """The entry at `index` is that call's command, because a leader never replaces entries."""
@@ -83,10 +79,10 @@ class LeaderRequests:
 
     def _enqueue_call(self, call: Call) -> None:
         queued_count = len(self._queued) + len(self._reads) + self._jobs.query_count
-        if queued_count >= MAX_QUEUED_COUNT or self._queued_bytes >= MAX_QUEUED_BYTES:
+        if queued_count >= MAX_QUEUED_COUNT or self.queued_bytes >= MAX_QUEUED_BYTES:
             call.responder.reply(OVERLOADED)
         elif call.is_query:
             self._reads.append((self.leader.request_read(), call))
         else:
             self._queued.append(call)
-            self._queued_bytes += len(call.encoded_message)
+            self.queued_bytes += len(call.encoded_message)
