@@ -95,7 +95,7 @@ class Applier:
         except RefusedError as error:
             return error.reason, error.detail
         if type(command) is Tick:
-            self._needs_tick = bool(result)
+            self._needs_tick = result
         return _encoder.encode(result) if needs_result else b""
 
     def _run_query(self, encoded_query: bytes) -> Result:

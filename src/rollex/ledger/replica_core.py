@@ -39,7 +39,7 @@ MAX_CAMPAIGN_BACKLOG_BYTES = 2**20
 # A running store polls the feed 20 times a second.
 STORE_SILENCE_TIMEOUT_MS = 3000
 
-_TICK = msgspec.msgpack.encode(Tick())
+_TICK = msgspec.msgpack.encode(Tick(TICK_LIMIT))
 
 
 class ReplicaCore:
