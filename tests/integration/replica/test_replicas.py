@@ -158,7 +158,7 @@ async def test_client_resends_and_accepts_the_reply_to_any_attempt(answered_atte
     def handle_submit(request):
         requests.append(request)
         if len(requests) == 3:
-            requests[answered_attempt].reply(DONE, msgspec.msgpack.encode(None))
+            requests[answered_attempt].reply(DONE, msgspec.msgpack.encode(False))
 
     handlers = {Method.SUBMIT: handle_submit, Method.GET_NODE_STATUS: report_leadership}
     with contextlib.closing(RpcServer(SECURITY, handlers)) as server:
