@@ -190,3 +190,21 @@ def test_damaged_file_gives_the_whole_state_or_one_that_is_not_current(data):
         repaired = load_state(root)
         assert repaired.entries == state.entries + create_entries(4, 1)
         assert repaired.is_current
+
+
+def test_log_of_format_1_is_continued(tmp_path, monkeypatch):
+    entries = create_entries(1, 5)
+    with monkeypatch.context() as patch:
+        patch.setattr(write_ahead_log, "_FORMAT_VERSION", 1)
+        perform_writes(tmp_path, create_write(1, entries[:3]))
+    perform_writes(tmp_path, create_write(4, entries[3:]))
+    state = load_state(tmp_path)
+    assert (state.entries, state.is_current) == (entries, True)
+
+
+def test_log_of_a_later_format_is_refused(tmp_path, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(write_ahead_log, "_FORMAT_VERSION", 99)
+        perform_writes(tmp_path, create_write(1, create_entries(1, 1)))
+    with pytest.raises(RollexError, match="format version 99"):
+        load_state(tmp_path)
