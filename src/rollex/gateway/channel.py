@@ -1,7 +1,7 @@
 """One worker's WebSocket: rate-limited reads and writes that never block."""
 
 import asyncio
-import contextlib
+import struct
 import time
 
 import msgspec
@@ -10,7 +10,6 @@ from aiohttp import WSMessage, WSMsgType, web
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import MAX_MESSAGE_BYTES
 from rollex.protocol.messages import GatewayMessage, WorkerMessage, decode_worker_message
-from rollex.transport.batcher import Batcher
 
 # Each frame costs one credit. Leases earn more, so only unproductive traffic is slowed.
 _CREDITS_PER_SECOND = 20.0
@@ -18,35 +17,58 @@ _MAX_IDLE_CREDITS = 100.0
 _MAX_CREDITS = 10_000.0
 # A worker that leaves this much unread is disconnected.
 _MAX_UNSENT_BYTES = 1024 * 1024
-_MAX_FRAMES_PER_FLUSH = 256
+# Bounds the time for which one flush holds the event loop.
+_MAX_CHANNELS_PER_FLUSH = 256
 
 _encoder = msgspec.msgpack.Encoder()
-_Frame = tuple["Channel", WSMsgType, bytes]
 _CONTROL_FRAME_TYPES = (WSMsgType.PING, WSMsgType.PONG)
+_FINAL_FRAME_BIT = 0x80
 
 
-def create_frame_writer() -> Batcher[_Frame]:
-    """Return the queue that all of a process's channels write through. The caller runs it."""
-    return Batcher(_write_frames, _MAX_FRAMES_PER_FLUSH, interval_s=0)
+class FrameWriter:
+    """Writes the frames that a channel queues in one loop iteration with one system call."""
+
+    def __init__(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._channels: list[Channel] = []
+
+    def schedule_flush(self, channel: "Channel") -> None:
+        if not self._channels:
+            self._loop.call_soon(self._flush_channels)
+        self._channels.append(channel)
+
+    def _flush_channels(self) -> None:
+        channels = self._channels[:_MAX_CHANNELS_PER_FLUSH]
+        del self._channels[:_MAX_CHANNELS_PER_FLUSH]
+        if self._channels:
+            self._loop.call_soon(self._flush_channels)
+        for channel in channels:
+            channel.flush_frames()
 
 
-async def _write_frames(frames: list[_Frame]) -> None:
-    for channel, frame_type, data in frames:
-        await channel.write_frame(frame_type, data)
+def encode_frame_header(frame_type: WSMsgType, byte_count: int) -> bytes:
+    """Return the header of an unmasked, unfragmented frame (RFC 6455, section 5.2)."""
+    first_byte = _FINAL_FRAME_BIT | frame_type
+    if byte_count < 126:
+        return struct.pack("!BB", first_byte, byte_count)
+    if byte_count < 2**16:
+        return struct.pack("!BBH", first_byte, 126, byte_count)
+    return struct.pack("!BBQ", first_byte, 127, byte_count)
 
 
 class Channel:
-    def __init__(self, request: web.Request, writer: Batcher[_Frame]) -> None:
-        # `writer_limit` is never reached, so a write never waits for one slow reader. With
-        # `autoping`, control frames would escape the rate limit and fill the write buffer.
+    def __init__(self, request: web.Request, writer: FrameWriter) -> None:
+        # With `autoping`, control frames would escape the rate limit and fill the write buffer.
         self.socket = web.WebSocketResponse(
-            autoping=False, compress=False, max_msg_size=2 * MAX_MESSAGE_BYTES, writer_limit=2**62
+            autoping=False, compress=False, max_msg_size=2 * MAX_MESSAGE_BYTES
         )
         self.last_received_at = time.monotonic()
         self.is_closed = False
         self.offers_weights = False
         self._transport = request.transport
         self._writer = writer
+        # The headers and bodies of the frames that wait for the next flush.
+        self._buffers: list[bytes] = []
         self._is_flushed: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._credits = _MAX_IDLE_CREDITS
 
@@ -56,7 +78,7 @@ class Channel:
             if self.is_closed:
                 return None
             if frame.type is WSMsgType.PING:
-                self._writer.add_item((self, WSMsgType.PONG, bytes(frame.data)))
+                self.send_frame(bytes(frame.data), WSMsgType.PONG)
         if frame.type is WSMsgType.TEXT:
             raise RefusedError(Reason.MALFORMED, "messages are binary frames, not text")
         if frame.type is not WSMsgType.BINARY or self.is_closed:
@@ -74,36 +96,41 @@ class Channel:
     def send_message(self, message: GatewayMessage) -> None:
         self.send_frame(_encoder.encode(message))
 
-    def send_frame(self, data: bytes) -> None:
+    def send_frame(self, data: bytes, frame_type: WSMsgType = WSMsgType.BINARY) -> None:
         if not self.is_closed:
-            self._writer.add_item((self, WSMsgType.BINARY, data))
+            if not self._buffers:
+                self._writer.schedule_flush(self)
+            self._buffers += (encode_frame_header(frame_type, len(data)), data)
 
     def close(self) -> None:
         """Close the connection after the frames that are already queued."""
         if not self.is_closed:
             self.is_closed = True
-            self._writer.add_item((self, WSMsgType.CLOSE, b""))
+            if not self._buffers:
+                self._writer.schedule_flush(self)
 
     async def wait_closed(self) -> None:
         """Close, and return once the queued frames, such as a refusal, have been written."""
         self.close()
         await self._is_flushed
 
-    async def write_frame(self, frame_type: WSMsgType, data: bytes) -> None:
-        """Write one queued frame. CLOSE closes the transport, with no closing handshake."""
-        is_close = frame_type is WSMsgType.CLOSE
-        if is_close and not self._is_flushed.done():
+    def flush_frames(self) -> None:
+        """Write the queued frames. After `close`, close the transport with no closing handshake."""
+        data = b"".join(self._buffers)
+        self._buffers.clear()
+        if self.is_closed and not self._is_flushed.done():
             self._is_flushed.set_result(None)
         transport = self._transport
         if transport is None or transport.is_closing():
             return
-        if transport.get_write_buffer_size() > (0 if is_close else _MAX_UNSENT_BYTES):
+        if transport.get_write_buffer_size() > _MAX_UNSENT_BYTES:
             transport.abort()
-        elif is_close:
+            return
+        transport.write(data)
+        if self.is_closed and transport.get_write_buffer_size():
+            transport.abort()
+        elif self.is_closed:
             transport.close()
-        else:
-            with contextlib.suppress(ConnectionError):
-                await self.socket.send_frame(data, frame_type)
 
     async def _receive_frame(self) -> WSMessage:
         if self._credits < 1:

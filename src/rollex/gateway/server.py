@@ -16,7 +16,7 @@ from nacl.signing import SigningKey
 
 from rollex.gateway import metrics
 from rollex.gateway.announcements import Announcer
-from rollex.gateway.channel import Channel, create_frame_writer
+from rollex.gateway.channel import Channel, FrameWriter
 from rollex.gateway.context import GatewayContext, send_refusal
 from rollex.gateway.demands import WaitingLists
 from rollex.gateway.intake import IntakeQueue
@@ -75,7 +75,7 @@ class _Gateway:
         )
         self._announcer = Announcer()
         self._waiting_lists = WaitingLists()
-        self._frame_writer = create_frame_writer()
+        self._frame_writer = FrameWriter()
         get_chunks = partial(
             blobs.get_blobs, is_bulk=True, public_only=True, timeout_s=_CHUNK_READ_TIMEOUT_S
         )
@@ -107,7 +107,6 @@ class _Gateway:
             stack.push_async_callback(self._weights.close)
             logger.info("gateway listens on %s:%d", options.host, options.port)
             tasks.create_task(self._intake.run())
-            tasks.create_task(self._frame_writer.run())
             tasks.create_task(self._waiting_lists.admission.run())
             tasks.create_task(self._waiting_lists.probation.run())
             tasks.create_task(self._isolation.run(self._refuse_all_connections))
