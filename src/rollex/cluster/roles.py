@@ -20,7 +20,12 @@ from rollex.cluster.credentials import (
 )
 from rollex.cluster.logs import configure_logging
 from rollex.cluster.monitoring import HEALTH_TIMEOUT_S, serve_admin_port
-from rollex.cluster.runtime import count_usable_cores, run_event_loop, run_until_signal
+from rollex.cluster.runtime import (
+    count_usable_cores,
+    reduce_garbage_collection,
+    run_event_loop,
+    run_until_signal,
+)
 from rollex.protocol.errors import UnavailableError
 from rollex.protocol.queries import ReadSamples
 from rollex.protocol.records import RunDescription
@@ -150,6 +155,7 @@ def run_gateway_process(config: Config, process_index: int = 0) -> None:
     async def serve(clients: Clients) -> None:
         await run_gateway(options, clients.ledger, clients.blobs)
 
+    reduce_garbage_collection()
     run_role(config, "gateway", config.admin.gateway_port + process_index, serve)
 
 
