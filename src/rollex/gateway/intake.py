@@ -27,9 +27,14 @@ _PendingOperation: TypeAlias = tuple[Operation, OnResult]
 _PendingReveal: TypeAlias = tuple[RevealSample, bytes, OnResult]
 
 # Each command and each write has a fixed cost on every ledger node, so their rate is bounded for
-# one process and for all gateway processes together.
-_MIN_INTERVAL_S = 0.006
-_CLUSTER_INTERVAL_S = 0.0006
+# one process and for all gateway processes together (journal/gateway-cpu.md).
+_MIN_WRITE_INTERVAL_S = 0.015
+_CLUSTER_WRITE_INTERVAL_S = 0.0003
+# A command follows each write at once, so other operations usually share one with reveals.
+_WRITE_INTERVALS_PER_COMMAND = 2
+# A batch of this size amortizes the fixed cost, and does not wait for the interval.
+_EFFICIENT_PAYLOAD_COUNT = 16
+_EFFICIENT_OPERATION_COUNT = 128
 _CONCURRENT_WRITES = 2
 _MAX_PAYLOADS_PER_WRITE = 256
 # The ledger refuses an oversized command as a whole, and applies one without yielding.
@@ -45,10 +50,14 @@ class IntakeQueue:
     """Submits operations in order, one command at a time, and retries until the ledger answers."""
 
     def __init__(self, ledger: LedgerClient, blobs: BlobClient, process_count: int = 1) -> None:
-        interval_s = max(_MIN_INTERVAL_S, process_count * _CLUSTER_INTERVAL_S)
+        interval_s = max(_MIN_WRITE_INTERVAL_S, process_count * _CLUSTER_WRITE_INTERVAL_S)
         self._ledger = ledger
         self._blobs = blobs
-        self._operations = Batcher(self._submit_operations, MAX_SAMPLES_PER_COMMAND, interval_s)
+        self._operations = Batcher(
+            self._submit_operations,
+            MAX_SAMPLES_PER_COMMAND,
+            _WRITE_INTERVALS_PER_COMMAND * interval_s,
+        )
         self._reveals = Batcher(self._store_payloads, _MAX_PAYLOADS_PER_WRITE, interval_s)
         self._payload_bytes = 0
         self._waiting_since: float | None = None
@@ -80,12 +89,15 @@ class IntakeQueue:
             raise RefusedError(Reason.UNAVAILABLE, "the gateway's queue to the ledger is full")
 
     def submit_operation(self, operation: Operation, on_result: OnResult) -> None:
-        self._operations.add_item((operation, on_result))
+        is_efficient = len(self._operations) + 1 >= _EFFICIENT_OPERATION_COUNT
+        is_urgent = is_efficient or isinstance(operation, RevealSample)
+        self._operations.add_item((operation, on_result), is_urgent=is_urgent)
 
     def submit_reveal(self, operation: RevealSample, payload: bytes, on_result: OnResult) -> None:
         """Make `payload` durable on two stores, then submit `operation` with their receipts."""
         self._payload_bytes += len(payload)
-        self._reveals.add_item((operation, payload, on_result))
+        is_efficient = len(self._reveals) + 1 >= _EFFICIENT_PAYLOAD_COUNT
+        self._reveals.add_item((operation, payload, on_result), is_urgent=is_efficient)
 
     def _get_load(self) -> float:
         return max(
