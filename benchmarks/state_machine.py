@@ -1,85 +1,273 @@
-"""Times the state machine alone: microseconds per sample for each command, decoding included.
+"""Times the state machine alone, with the decoding of commands and the encoding of results.
 
-Run from the repository root: python -m benchmarks.state_machine
+`record` writes the log of a modelled cluster. `replay` applies it in a fresh process, so that the
+model's objects share no cache with the state. Two versions of the code that print the same digest
+gave the same result for every command.
+
+Run from the repository root:
+    python -m benchmarks.state_machine record registry /tmp/registry.log
+    python -m benchmarks.state_machine replay /tmp/registry.log
 """
 
+import argparse
+import gc
+import pickle
 import random
 import time
-from collections import Counter
+from collections import defaultdict
+from dataclasses import dataclass
+from functools import partial
 
 import msgspec
+from blake3 import blake3
 
-from rollex.protocol.commands import Intake, decode_command
-from rollex.protocol.messages import Commit, Demand
+from rollex.exchange.machine import Exchange
+from rollex.protocol import commands, queries
+from rollex.protocol.errors import RefusedError
+from rollex.protocol.messages import Commit, Demand, Grant
 from rollex.protocol.operations import CommitSample, RequestLeases, RevealSample
-from rollex.protocol.settings import VerificationSettings
-from tests.support.exchange import RECEIPTS, Harness, hash_text
+from rollex.protocol.settings import RetentionSettings, VerificationSettings
+from tests.support.exchange import RECEIPTS, Harness, create_upload, hash_text
 
-WORKER_COUNT = 10_000
-SAMPLES_PER_INTAKE = 100
-SAMPLES_PER_STEP = 20_000
-STEP_COUNT = 10
-
-
-class TimedHarness(Harness):
-    def __init__(self, **settings):
-        self.seconds = Counter()
-        super().__init__(**settings)
-
-    def apply(self, command):
-        data = msgspec.msgpack.encode(command)
-        name = type(command.operations[0] if isinstance(command, Intake) else command).__name__
-        started_at = time.process_time()
-        result = self.exchange.apply(decode_command(data), self.time_ms)
-        encoded = msgspec.msgpack.encode(result)
-        self.seconds[name] += time.process_time() - started_at
-        return msgspec.msgpack.decode(encoded, type=command.result_type)
+ROUND_MS = 10
+HEARTBEAT_MS = 8000
+PAYLOAD_BYTES = 16_000
 
 
-def submit_samples(harness, volunteers):
-    version = harness.state.version
-    demand, weights_hash = Demand(version, 1, 2**62), hash_text(f"weights {version}")
-    requests = [RequestLeases(v.worker_id, v.session_id, demand) for v in volunteers]
-    first_id = harness.state.last_sample_id + 1
-    harness.apply(Intake(requests))
-    commits, reveals = [], []
-    for sample_id in range(first_id, harness.state.last_sample_id + 1):
-        sample, digest = harness.state.samples[sample_id], hash_text(str(sample_id))
+@dataclass(frozen=True)
+class Load:
+    # The number of workers with each number of slots.
+    worker_counts: dict[int, int]
+    sample_ms: int
+    step_ms: int
+    max_batch_samples: int
+    max_audit_rate: float
+    operations_per_intake: int
+    # The shares of leases that are never submitted, and of audits that cause a ban.
+    lost_share: float
+    forged_share: float
+    warm_up_ms: int
+    duration_ms: int
+
+
+LOADS = {
+    # 4,650 samples/s and 5,000 heartbeats/s.
+    "registry": Load(
+        {1: 22_000, 2: 16_000, 16: 2000}, 18_500, 30_000, 250_000, 1, 16, 0.002, 0.002, 120_000,
+        180_000,
+    ),
+    # 16,000 samples/s.
+    "saturate": Load({64: 64}, 240, 4000, 65_536, 0.05, 64, 0, 0, 12_000, 24_000),
+}  # fmt: skip
+
+
+class Recorder(Harness):
+    """Plays gateways, a verifier, a learner, an archiver and an operator on a simulated clock."""
+
+    def __init__(self, load, options, output):
+        self.load, self.options, self.output = load, options, output
+        self.rng = random.Random(0)
+        self.timers = defaultdict(list)
+        self.operations = defaultdict(list)
+        self.open_audit_count = 0
+        super().__init__(
+            problem_count=100_000,
+            group_size=8,
+            max_batch_samples=load.max_batch_samples,
+            verification=VerificationSettings(max_audit_rate=load.max_audit_rate),
+            retention=RetentionSettings(),
+        )
+
+    def write_record(self, kind, name, message=None):
+        pickle.dump((kind, name, self.time_ms, msgspec.msgpack.encode(message)), self.output)
+
+    def apply(self, command, name=None):
+        self.write_record("command", name or type(command).__name__, command)
+        return super().apply(command)
+
+    def query(self, query):
+        self.write_record("query", type(query).__name__, query)
+        return self.exchange.query(query)
+
+    def call_later(self, delay_ms, function, *arguments):
+        round_index = (self.time_ms + int(delay_ms)) // ROUND_MS + 1
+        self.timers[round_index].append(partial(function, *arguments))
+
+    def record_run(self):
+        load = self.load
+        slot_counts = [key for key, count in load.worker_counts.items() for _ in range(count)]
+        self.rng.shuffle(slot_counts)
+        for index, slot_count in enumerate(slot_counts):
+            account = f"account {index // 2}"
+            self.import_account(account, 2)
+            worker = self.join(account=account, slot_count=slot_count)
+            self.call_later(self.rng.random() * HEARTBEAT_MS, self.send_heartbeat, worker)
+            for _ in range(slot_count):
+                self.call_later(self.rng.random() * load.sample_ms, self.request_lease, worker)
+        periods_ms = {
+            self.send_operations: ROUND_MS,
+            self.run_verifier: 3 * ROUND_MS,
+            self.run_learner: 10 * ROUND_MS,
+            self.run_maintenance: 2 * ROUND_MS,
+            partial(self.write_record, "feed", "take_changes"): 50,
+            partial(self.query, queries.GetStatus()): 1000,
+            self.publish: load.step_ms,
+        }
+        while self.time_ms < load.duration_ms:
+            self.time_ms += ROUND_MS
+            if self.time_ms == load.warm_up_ms:
+                self.write_record("start", "")
+            for function in self.timers.pop(self.time_ms // ROUND_MS, []):
+                function()
+            for function, period_ms in periods_ms.items():
+                if self.time_ms % period_ms == 0:
+                    function()
+
+    def send_operations(self):
+        operations, self.operations = self.operations, defaultdict(list)
+        size = self.load.operations_per_intake
+        for name, items in operations.items():
+            for start in range(0, len(items), size):
+                batch = items[start : start + size]
+                results = self.apply(commands.Intake([item[0] for item in batch]), name)
+                for (_, handle_result), result in zip(batch, results, strict=True):
+                    handle_result(result)
+
+    def send_demand(self, name, worker, count, handle_result):
+        demand = Demand(self.state.version, count, self.state.last_sample_id + 10**6)
+        operation = RequestLeases(worker.worker_id, worker.session_id, demand)
+        self.operations[name].append((operation, handle_result))
+
+    def send_heartbeat(self, worker):
+        self.send_demand("heartbeat", worker, 0, lambda _: None)
+        self.call_later(HEARTBEAT_MS, self.send_heartbeat, worker)
+
+    def request_lease(self, worker):
+        self.send_demand("RequestLeases", worker, 1, partial(self.handle_grant, worker))
+
+    def handle_grant(self, worker, grant):
+        if not isinstance(grant, Grant):
+            return
+        if not grant.leases:
+            self.call_later(self.load.sample_ms, self.request_lease, worker)
+        for lease in grant.leases:
+            delay_ms = self.load.sample_ms * self.rng.lognormvariate(-0.245, 0.7)
+            self.call_later(delay_ms, self.submit_sample, worker, lease)
+
+    def submit_sample(self, worker, lease):
+        self.request_lease(worker)
+        if self.rng.random() < self.load.lost_share:
+            return
+        sample_id, digest = lease.sample_id, hash_text(str(lease.sample_id))
+        weights_hash = hash_text(f"weights {lease.version}")
         commit = Commit(
-            sample_id, sample.task_id, sample.seed, version, weights_hash, digest, bytes(64)
+            sample_id, lease.task_id, lease.seed, lease.version, weights_hash, digest, bytes(64)
         )
-        commits.append(CommitSample(sample.worker_id, commit))
-        reveals.append(
-            RevealSample(
-                sample.worker_id, sample_id, digest, bytes(16), digest, 16_000, 2000, RECEIPTS
+        token_count = self.rng.randrange(500, 3500)
+        reveal = RevealSample(
+            worker.worker_id, sample_id, digest, bytes(16), digest, PAYLOAD_BYTES, token_count,
+            RECEIPTS,
+        )  # fmt: skip
+
+        def send_reveal(_result):
+            self.operations["RevealSample"].append((reveal, lambda _: None))
+
+        commit_operation = CommitSample(worker.worker_id, commit)
+        self.operations["CommitSample"].append((commit_operation, send_reveal))
+
+    def run_verifier(self):
+        checks = self.take_checks(2048, min(2048, 5000 - self.open_audit_count), capacity=5000)
+        self.open_audit_count += len(checks.audits)
+        self.call_later(30, self.report_verdicts, checks.rescores, False)
+        self.call_later(self.load.sample_ms / 3, self.report_verdicts, checks.audits, True)
+
+    def report_verdicts(self, samples, is_audit):
+        self.open_audit_count -= is_audit * len(samples)
+        verdicts = [
+            commands.Verdict(s.sample_id, is_audit, commands.Outcome.FAIL, evidence=s)
+            if is_audit and self.rng.random() < self.load.forged_share
+            else commands.Verdict(
+                s.sample_id, is_audit, commands.Outcome.PASS, self.rng.randrange(2), "scored"
             )
+            for s in samples
+        ]
+        if verdicts:
+            self.apply(commands.ReportVerdicts(1, verdicts))
+
+    def run_learner(self):
+        size = self.options.claim_size
+        while self.state.complete_sample_count >= size:
+            self.call_later(50, self.seal, self.claim(size)[0])
+
+    def run_maintenance(self):
+        self.apply(commands.Tick(self.options.tick_limit))
+        if self.state.finished_page_indexes:
+            page_index = self.query(queries.GetFinishedPage()).page_index
+            self.apply(commands.ArchivePage(page_index, create_upload(f"page {page_index}")))
+
+
+def read_records(path):
+    with open(path, "rb") as log:
+        while log.peek(1):
+            yield pickle.load(log)
+
+
+def replay_log(path):
+    gc.disable()
+    exchange, encoder, hasher = Exchange(), msgspec.msgpack.Encoder(), blake3()
+    durations_s, first_count = defaultdict(list), 0
+    for kind, name, time_ms, data in read_records(path):
+        if kind == "start":
+            durations_s.clear()
+            first_count = exchange.state.totals.acknowledged_count
+            continue
+        started_at = time.perf_counter()
+        try:
+            if kind == "command":
+                result = encoder.encode(exchange.apply(commands.decode_command(data), time_ms))
+            elif kind == "query":
+                encoder.encode(exchange.query(queries.decode_query(data)))
+            else:
+                exchange.blobs.take_changes()
+        except RefusedError as error:
+            result = str(error).encode()
+        durations_s[name].append(time.perf_counter() - started_at)
+        if kind == "command":
+            hasher.update(result)
+    sample_count = exchange.state.totals.acknowledged_count - first_count
+    print_report(durations_s, sample_count)
+    print(f"{len(exchange.state.samples)} samples in memory; digest {hasher.hexdigest(8)}")
+
+
+def print_report(durations_s, sample_count):
+    print(f"{'':16} {'us/sample':>9} {'calls':>7} {'p99 ms':>7} {'max ms':>7} {'over 5 ms':>9}")
+    rows = sorted(durations_s.items(), key=lambda item: -sum(item[1]))
+    for name, values in [*rows, ("all", [value for _, values in rows for value in values])]:
+        values.sort()
+        print(
+            f"{name:16} {sum(values) / sample_count * 1e6:9.2f} {len(values):7} "
+            f"{values[len(values) * 99 // 100] * 1e3:7.2f} {values[-1] * 1e3:7.2f} "
+            f"{sum(value > 0.005 for value in values):9}"
         )
-    harness.apply(Intake(commits))
-    harness.apply(Intake(reveals))
+    print(f"{sample_count} samples acknowledged after the warm-up")
 
 
 def main():
-    harness = TimedHarness(
-        group_size=8,
-        max_batch_samples=SAMPLES_PER_STEP * 2,
-        verification=VerificationSettings(max_audit_rate=0.05, probation_count=0),
-    )
-    volunteers = [harness.join() for _ in range(WORKER_COUNT)]
-    harness.seconds.clear()
-    for _ in range(STEP_COUNT):
-        for _ in range(SAMPLES_PER_STEP // SAMPLES_PER_INTAKE // 10):
-            for _ in range(10):
-                submit_samples(harness, random.sample(volunteers, SAMPLES_PER_INTAKE))
-            harness.verify_all()
-            harness.consume()
-            harness.advance_time(0.05)
-            harness.archive_pages()
-        harness.publish()
-    sample_count = harness.state.totals.acknowledged_count
-    for name, seconds in harness.seconds.most_common():
-        print(f"{name:16} {seconds / sample_count * 1e6:6.2f} us")
-    total_s = harness.seconds.total()
-    print(f"{total_s / sample_count * 1e6:.1f} us per sample, {sample_count / total_s:.0f} per s")
+    parser = argparse.ArgumentParser(description=__doc__)
+    actions = parser.add_subparsers(dest="action", required=True)
+    record = actions.add_parser("record")
+    record.add_argument("load", choices=LOADS)
+    record.add_argument("path")
+    record.add_argument("--claim-size", type=int, default=512)
+    record.add_argument("--tick-limit", type=int, default=512)
+    actions.add_parser("replay").add_argument("path")
+    options = parser.parse_args()
+    if options.action == "replay":
+        replay_log(options.path)
+        return
+    gc.disable()
+    with open(options.path, "wb") as output:
+        Recorder(LOADS[options.load], options, output).record_run()
 
 
 if __name__ == "__main__":
