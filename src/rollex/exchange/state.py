@@ -4,7 +4,9 @@ Replicas must agree after a snapshot, so nothing here is derived lazily, records
 other by ID, and sets are dicts with None values, whose order is defined.
 """
 
+import struct
 from enum import IntEnum
+from functools import cached_property
 
 from blake3 import blake3
 from msgspec import Struct, field
@@ -17,6 +19,8 @@ from rollex.protocol.settings import RunSettings
 
 IdSet = dict[int, None]
 BlobList = list[tuple[bytes, int]]
+
+_unpack_uint64 = struct.Struct("<Q").unpack_from
 
 
 class Worker(Struct, array_like=True, gc=False):
@@ -140,7 +144,7 @@ class OpenStep(Struct):
     is_drained: bool = False
 
 
-class State(Struct):
+class State(Struct, dict=True):
     time_ms: int = 0
     blobs: BlobTable = field(default_factory=BlobTable)
     totals: Totals = field(default_factory=Totals)
@@ -239,14 +243,22 @@ class State(Struct):
     evidence_artifacts: dict[bytes, PinnedArtifact] = {}
     evidence_ban_indexes: list[int] = []
 
+    @cached_property
+    def _hasher(self) -> blake3:
+        """Creating a keyed hasher costs more than a draw. `secret` is set before the first draw."""
+        return blake3(key=self.secret)
+
     def draw_integer(self, purpose: bytes, first: int, second: int = 0) -> int:
         """Return 63 bits that are fixed by the arguments and unpredictable without the secret."""
-        digest = blake3(b"%b/%d/%d" % (purpose, first, second), key=self.secret).digest(8)
-        return int.from_bytes(digest, "little") >> 1
+        hasher = self._hasher
+        hasher.reset()
+        hasher.update(b"%b/%d/%d" % (purpose, first, second))
+        value: int = _unpack_uint64(hasher.digest())[0]
+        return value >> 1
 
     def draw_uniform(self, purpose: bytes, first: int, second: int = 0) -> float:
         """Like `draw_integer`, in [0, 1)."""
-        return (self.draw_integer(purpose, first, second) >> 10) / 2**53
+        return (self.draw_integer(purpose, first, second) >> 10) * 2.0**-53
 
     def get_group(self, task_id: int) -> Group:
         return self.groups[task_id // self.settings.group_size]
