@@ -7,6 +7,8 @@ from rollex.protocol.limits import SAMPLES_PER_ARCHIVE_PAGE
 from rollex.protocol.queries import GetFinishedPage, ReadSamples, UnarchivedPage
 from rollex.protocol.samples import Sample, SampleState, get_page_index, get_page_sample_ids
 
+_CONSUMED = SampleState.CONSUMED
+
 
 def register_sample(state: State, sample_id: int) -> None:
     state.page_reference_counts.setdefault(get_page_index(sample_id), SAMPLES_PER_ARCHIVE_PAGE)
@@ -15,7 +17,7 @@ def register_sample(state: State, sample_id: int) -> None:
 def release_sample(state: State, sample: Sample) -> None:
     """Record that neither `sample` nor its payload is needed for training any more."""
     if sample.payload_digest:
-        is_exportable = sample.state is SampleState.CONSUMED
+        is_exportable = sample.state is _CONSUMED
         state.blobs.unpin(sample.payload_digest, state.time_ms, retain=is_exportable)
     page_index = get_page_index(sample.sample_id)
     state.page_reference_counts[page_index] -= 1

@@ -5,10 +5,11 @@ worker had acknowledged before it. The second condition stops a burst of forgeri
 one that is drawn.
 """
 
-import copy
 import heapq
 import math
 from itertools import islice, takewhile
+
+from msgspec.structs import replace
 
 from rollex.exchange.lifecycle import ACKNOWLEDGED, CLAIMED, VERIFIED, set_sample_state
 from rollex.exchange.state import Audit, AuditKind, State, Worker
@@ -21,13 +22,17 @@ _REWARDED_RISK_FACTOR = 8.0
 # The fixed cost of one re-execution, in tokens.
 _AUDIT_OVERHEAD_TOKENS = 200
 _MIN_SPARE_CANDIDATES = 512
+# Passed audits beyond this many do not lower a worker's risk.
+_MAX_TRUSTED_AUDITS = 200
+_MAX_TRUST = math.sqrt(20 + _MAX_TRUSTED_AUDITS)
 
 
 def start_verification(state: State, worker: Worker, sample: Sample) -> None:
     """Queue the rescore of a newly acknowledged sample and make its audit draw."""
     settings = state.settings.verification
-    state.audit_credit = min(state.audit_credit + settings.max_audit_rate, _MAX_CREDIT)
-    state.checker_credit = min(state.checker_credit + settings.checker_rate, _MAX_CREDIT)
+    state.audit_credit = _add_credit(state.audit_credit, settings.max_audit_rate)
+    if settings.checker_rate:
+        state.checker_credit = _add_credit(state.checker_credit, settings.checker_rate)
     state.rescore_queue[sample.sample_id] = state.time_ms
     worker.unverified_ids.append(sample.sample_id)
     worker.samples_since_audit += 1
@@ -47,13 +52,13 @@ def start_audit(state: State, sample: Sample, kind: AuditKind, accuser: str | No
         worker.unverified_ids.insert(0, sample.sample_id)
     remove_hold(state, sample.sample_id)
     state.blobs.pin(sample.payload_digest, sample.payload_size)
-    state.audits[sample.sample_id] = Audit(copy.copy(sample), kind, accuser)
+    state.audits[sample.sample_id] = Audit(replace(sample), kind, accuser)
     state.audit_queues[kind][sample.sample_id] = state.time_ms
     worker.samples_since_audit = 0
     if accuser is not None:
         state.accusation_counts[accuser] = state.accusation_counts.get(accuser, 0) + 1
     if kind is not AuditKind.PROBATION:
-        state.audit_credit = max(state.audit_credit - 1, -_MAX_CREDIT)
+        state.audit_credit = _add_credit(state.audit_credit, -1)
 
 
 def end_audit(state: State, sample_id: int) -> None:
@@ -138,12 +143,21 @@ def start_spare_audits(state: State, count: int) -> None:
         start_audit(state, state.samples[sample_id], AuditKind.SPARE)
 
 
+def _add_credit(credit: float, amount: float) -> float:
+    credit += amount
+    if credit > _MAX_CREDIT:
+        return _MAX_CREDIT
+    return credit if credit > -_MAX_CREDIT else -_MAX_CREDIT
+
+
 def _estimate_risk(state: State, worker: Worker, sample: Sample) -> float:
     """Rank a sample by forgeries found per unit of verifier time.
 
     The secret random factor keeps a worker from predicting its rank.
     """
-    risk = (1 + worker.samples_since_audit) / math.sqrt(20 + min(worker.passed_audit_count, 200))
+    passed_count = worker.passed_audit_count
+    trust = math.sqrt(20 + passed_count) if passed_count < _MAX_TRUSTED_AUDITS else _MAX_TRUST
+    risk = (1 + worker.samples_since_audit) / trust
     if sample.reward is not None and sample.reward > 0:
         risk *= _REWARDED_RISK_FACTOR
     cost = sample.token_count + _AUDIT_OVERHEAD_TOKENS

@@ -2,6 +2,10 @@
 
 A handler validates before it changes anything, so a `RefusedError` has no effect. Any other
 exception is a bug, after which the state must not be used.
+
+This package is the serial bottleneck of a cluster. Code that runs for every sample therefore avoids
+`min`, `max` and enum members read through their class, each of which costs as much as three Python
+calls, and touches few records, since each is a cache miss (journal/state-machine-cost.md).
 """
 
 from collections.abc import Callable

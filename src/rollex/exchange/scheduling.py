@@ -50,8 +50,11 @@ def _grant_leases(state: State, session: Session, count: int) -> WaitReason | No
     """Lease up to `count` tasks, and return the reason if there were fewer."""
     version = session.version
     # A lease on the oldest fresh version would go stale at the next publication.
-    oldest_version = max(state.min_version, state.version - max(0, state.settings.max_lag - 1))
-    if version is None or version < oldest_version:
+    if (
+        version is None
+        or version < state.min_version
+        or (version < state.version and state.version - version >= state.settings.max_lag)
+    ):
         return WaitReason.OLD_VERSION
     worker = state.workers[session.worker_id]
     wait_reason = None
@@ -98,7 +101,7 @@ def _lease_new_tasks(state: State, session: Session, version: int, count: int) -
 def _lease_from(state: State, session: Session, version: int, group: Group, limit: int) -> int:
     """Lease the session's even share of the group, so that no group waits on one machine."""
     share = -(-state.settings.group_size // len(state.sessions))
-    task_ids = group.open_task_ids[: min(share, limit)]
+    task_ids = group.open_task_ids[: share if share < limit else limit]
     for task_id in task_ids:
         hold_lease(state, session, create_sample(state, session, task_id, version))
     return len(task_ids)
@@ -106,7 +109,8 @@ def _lease_from(state: State, session: Session, version: int, group: Group, limi
 
 def _is_suitable(state: State, session: Session, group: Group) -> bool:
     """Return whether the session is likely to finish a task of `group` well inside the window."""
-    if state.time_ms - group.opened_at_ms >= min(_MAX_MATCHING_WAIT_MS, state.step_duration_ms):
+    waited_ms = state.time_ms - group.opened_at_ms
+    if waited_ms >= _MAX_MATCHING_WAIT_MS or waited_ms >= state.step_duration_ms:
         return True
     if group.avoided_worker_id is not None and (
         group.avoided_worker_id == session.worker_id

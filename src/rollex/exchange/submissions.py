@@ -106,7 +106,7 @@ def _check_usable(state: State, worker: Worker, sample: Sample) -> None:
 def _complete_lease(state: State, worker: Worker, sample: Sample) -> None:
     session = detach_lease(state, sample)
     record_delivery(state, worker)
-    elapsed_ms = max(1, state.time_ms - sample.leased_at_ms)
+    elapsed_ms = state.time_ms - sample.leased_at_ms or 1
     state.totals.busy_slot_ms += elapsed_ms
     session.tokens_per_ms = _average(session.tokens_per_ms, sample.token_count / elapsed_ms)
 

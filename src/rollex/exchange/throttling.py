@@ -62,8 +62,11 @@ def count_allowed_leases(state: State, worker: Worker, session: Session) -> int:
         limit = max(1, min(session.slot_count, _MAX_AVERAGED_SLOTS) >> worker.throttle_level)
     else:
         # Per slot: one generating, one prefetched and one being submitted.
-        limit = min(3 * session.slot_count + 8, _INITIAL_LEASE_LIMIT + worker.acknowledged_count)
-    return max(0, limit - len(session.leases))
+        limit = 3 * session.slot_count + 8
+        if limit > _INITIAL_LEASE_LIMIT:
+            limit = min(limit, _INITIAL_LEASE_LIMIT + worker.acknowledged_count)
+    vacancy_count = limit - len(session.leases)
+    return vacancy_count if vacancy_count > 0 else 0
 
 
 def _is_paused(state: State, worker: Worker) -> bool:
@@ -71,4 +74,5 @@ def _is_paused(state: State, worker: Worker) -> bool:
 
 
 def _get_fleet_window(state: State) -> float:
-    return max(state.slot_count / 4, _MIN_FLEET_WINDOW)
+    window = state.slot_count / 4
+    return window if window > _MIN_FLEET_WINDOW else _MIN_FLEET_WINDOW

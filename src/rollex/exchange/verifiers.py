@@ -23,6 +23,7 @@ from rollex.protocol.samples import Sample
 _VERIFIER_TIMEOUT_MS = 5_000
 _MAX_CHECK_ERRORS = 3
 _REMEMBERED_VERIFIER_COUNT = 1024
+_PASS, _FAIL, _ERROR = Outcome.PASS, Outcome.FAIL, Outcome.ERROR
 
 
 def has_checks(state: State, command: TakeChecks) -> bool:
@@ -57,7 +58,7 @@ def take_checks(state: State, command: TakeChecks) -> Checks:
 
 def report_verdicts(state: State, command: ReportVerdicts) -> None:
     for verdict in command.verdicts:
-        if verdict.outcome is Outcome.FAIL:
+        if verdict.outcome is _FAIL:
             get_worker(state, _get_evidence(verdict).worker_id)
     # A verifier that has timed out holds no assignment, but its conclusive verdicts still count.
     verifier = state.verifiers.get(command.verifier_id) or Verifier(0, 0)
@@ -66,9 +67,9 @@ def report_verdicts(state: State, command: ReportVerdicts) -> None:
         assigned_ids = verifier.audit_ids if verdict.is_audit else verifier.rescore_ids
         is_assigned = verdict.sample_id in assigned_ids
         assigned_ids.pop(verdict.sample_id, None)
-        if verdict.outcome is Outcome.FAIL:
+        if verdict.outcome is _FAIL:
             _apply_failure(state, verdict)
-        elif verdict.outcome is Outcome.ERROR and not is_assigned:
+        elif verdict.outcome is _ERROR and not is_assigned:
             continue
         elif verdict.is_audit:
             _apply_audit_verdict(state, verdict)
@@ -142,7 +143,7 @@ def _apply_rescore_verdict(state: State, verdict: Verdict) -> None:
     if sample is None:
         return
     worker = state.workers[sample.worker_id]
-    is_pass = verdict.outcome is Outcome.PASS
+    is_pass = verdict.outcome is _PASS
     increment_count(state.totals.score_status_counts, verdict.detail if is_pass else "error")
     if is_pass:
         sample.reward = verdict.reward
@@ -160,7 +161,7 @@ def _apply_audit_verdict(state: State, verdict: Verdict) -> None:
     audit = state.audits.get(verdict.sample_id)
     if audit is None:
         return
-    if verdict.outcome is Outcome.PASS:
+    if verdict.outcome is _PASS:
         worker = state.workers[audit.sample.worker_id]
         worker.passed_audit_count += 1
         worker.probation_remaining = max(0, worker.probation_remaining - 1)
@@ -179,7 +180,7 @@ def _apply_audit_verdict(state: State, verdict: Verdict) -> None:
 def _can_retry(state: State, verdict: Verdict) -> bool:
     error_count = state.check_error_counts.get(verdict.sample_id, 0) + 1
     state.check_error_counts[verdict.sample_id] = error_count
-    return verdict.outcome is Outcome.ERROR and error_count < _MAX_CHECK_ERRORS
+    return verdict.outcome is _ERROR and error_count < _MAX_CHECK_ERRORS
 
 
 def _drop_audit(state: State, sample_id: int) -> None:
