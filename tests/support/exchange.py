@@ -6,6 +6,7 @@ from collections import Counter
 import msgspec
 
 from rollex.exchange.machine import Exchange
+from rollex.exchange.tasks import find_task_holder
 from rollex.protocol import commands
 from rollex.protocol.blobs import Receipt, Upload, compute_digest
 from rollex.protocol.commands import Outcome, Publication, StoredArtifact, Verdict
@@ -250,19 +251,26 @@ def check_invariants(state):
     leases = {key: flag for s in state.sessions.values() for key, flag in s.leases.items()}
     assert set(leases) == {s.sample_id for s in samples if s.session_id}
     assert state.probation_lease_count == sum(leases.values())
-    assert state.slot_count == sum(s.slot_count for s in state.sessions.values())
+    sessions = state.sessions.values()
+    assert state.slot_count == sum(s.slot_count for s in sessions)
+    assert state.online_worker_count == len({s.worker_id for s in sessions})
+    versions = Counter(s.version for s in sessions if s.version is not None)
+    assert state.session_counts_by_version == versions
+    assert all(key <= s.last_lease_id for s in sessions for key in s.leases)
+    assert all(state.workers[s.worker_id].ban_index is None for s in sessions)
 
     open_ids = [key for group in state.groups.values() for key in group.open_task_ids]
-    assert sorted(open_ids) == [
-        key for key, task in state.tasks.items() if task.holder_id is task.winner_id is None
-    ]
+    holders = [s for s in live if s.session_id and s.repeated_sample_id is None]
+    acknowledged = [s for s in live if s.payload_digest]
+    task_ids = open_ids + [s.task_id for s in holders + acknowledged]
+    assert len(set(task_ids)) == len(task_ids) == state.unfinished_task_count
+    assert Counter(key // state.settings.group_size for key in task_ids) == {
+        key: group.unfinished_count for key, group in state.groups.items()
+    }
+    assert all(find_task_holder(state, s.task_id) is s for s in holders)
     assert sorted([*state.open_group_ids, *state.reopened_group_ids]) == [
         key for key, group in state.groups.items() if group.open_task_ids
     ]
-    acknowledged = [s for s in live if s.payload_digest]
-    assert {s.sample_id for s in acknowledged} == {t.winner_id for t in state.tasks.values()} - {
-        None
-    }
     assert state.complete_sample_count == sum(state.complete_groups.values())
     assert (
         sum(len(g.verified_ids) for g in state.groups.values())

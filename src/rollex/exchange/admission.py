@@ -19,7 +19,7 @@ def find_admission_block(state: State) -> WaitReason | None:
     # By Little's law, n steps' worth of unfinished tasks gives a mean lag of n. Half the window
     # leaves the other half for long samples.
     step_count = max(1.0, (settings.max_lag + 1) / 2)
-    if len(state.tasks) >= step_count * state.samples_per_step:
+    if state.unfinished_task_count >= step_count * state.samples_per_step:
         return WaitReason.LEARNER_BUSY
     if state.is_verification_behind:
         return WaitReason.VERIFIERS_BUSY

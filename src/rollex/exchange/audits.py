@@ -12,7 +12,7 @@ from itertools import islice, takewhile
 from msgspec.structs import replace
 
 from rollex.exchange.lifecycle import ACKNOWLEDGED, CLAIMED, VERIFIED, set_sample_state
-from rollex.exchange.state import Audit, AuditKind, State, Worker
+from rollex.exchange.state import Audit, AuditKind, State, Worker, decrement_count, increment_count
 from rollex.protocol.samples import Sample
 
 # Bounds the burst of optional checks after a period in which none could run.
@@ -56,7 +56,7 @@ def start_audit(state: State, sample: Sample, kind: AuditKind, accuser: str | No
     state.audit_queues[kind][sample.sample_id] = state.time_ms
     worker.samples_since_audit = 0
     if accuser is not None:
-        state.accusation_counts[accuser] = state.accusation_counts.get(accuser, 0) + 1
+        increment_count(state.accusation_counts, accuser)
     if kind is not AuditKind.PROBATION:
         state.audit_credit = _add_credit(state.audit_credit, -1)
 
@@ -68,9 +68,7 @@ def end_audit(state: State, sample_id: int) -> None:
     state.check_error_counts.pop(sample_id, None)
     state.blobs.unpin(audit.sample.payload_digest, state.time_ms, retain=False)
     if audit.accuser is not None:
-        state.accusation_counts[audit.accuser] -= 1
-        if state.accusation_counts[audit.accuser] == 0:
-            del state.accusation_counts[audit.accuser]
+        decrement_count(state.accusation_counts, audit.accuser)
 
 
 def start_probation(state: State, worker: Worker, count: int) -> None:

@@ -9,7 +9,7 @@ from rollex.exchange.audits import start_audit
 from rollex.exchange.leases import discard_sample
 from rollex.exchange.lifecycle import CLAIMED, CONSUMED, REJECTED, VERIFIED, set_sample_state
 from rollex.exchange.state import AuditKind, Batch, Group, State
-from rollex.exchange.tasks import finish_task
+from rollex.exchange.tasks import finish_tasks
 from rollex.protocol.commands import ClaimSamples, SealBatch
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import GetBatch
@@ -159,7 +159,7 @@ def _consume_samples(state: State, samples: list[Sample]) -> Batch:
         statistics[group.group_id] = group.statistics
         sample.step = state.version
         set_sample_state(state, sample, CONSUMED)
-        finish_task(state, sample.task_id)
+        finish_tasks(state, group, 1)
 
         lag = state.version - sample.version
         if lag >= len(step.lag_counts):

@@ -6,7 +6,7 @@ from itertools import islice
 from rollex.exchange.audits import advance_worker, remove_hold
 from rollex.exchange.lifecycle import ABANDONED, ACKNOWLEDGED, EXPIRED, set_sample_state
 from rollex.exchange.state import Session, State, Worker, increment_count
-from rollex.exchange.tasks import remove_open_task, reopen_task
+from rollex.exchange.tasks import reopen_task
 from rollex.exchange.throttling import is_outage, is_reliable, record_loss
 from rollex.protocol.limits import MAX_LEASES_PER_SESSION
 from rollex.protocol.samples import Sample, SampleState
@@ -33,14 +33,13 @@ _TIMEOUTS = {LeaseLoss.TIMED_OUT, LeaseLoss.AGED_OUT, LeaseLoss.OVERDUE}
 
 
 def hold_lease(state: State, session: Session, sample: Sample) -> None:
-    """Give `session` the lease. Unless it is a volunteer's check, its task must be open."""
-    if sample.repeated_sample_id is None:
-        remove_open_task(state, sample.task_id)
-        state.tasks[sample.task_id].holder_id = sample.sample_id
+    """Give `session` the lease. Unless it is a volunteer's check, the caller takes its task."""
     is_on_probation = state.workers[session.worker_id].probation_remaining > 0
     session.leases[sample.sample_id] = is_on_probation
     state.probation_lease_count += is_on_probation
     sample.session_id = session.session_id
+    if sample.sample_id > session.last_lease_id:
+        session.last_lease_id = sample.sample_id
 
 
 def detach_lease(state: State, sample: Sample) -> Session:
@@ -61,8 +60,7 @@ def lose_lease(state: State, sample: Sample, loss: LeaseLoss) -> None:
     increment_count(state.totals.lost_lease_counts, loss.value)
     state.totals.lost_slot_ms += elapsed_ms
     if loss is LeaseLoss.CANCELLED:
-        session.cancelled_ids.append(sample.sample_id)
-        del session.cancelled_ids[:-MAX_LEASES_PER_SESSION]
+        session.cancelled_ids = (*session.cancelled_ids, sample.sample_id)[-MAX_LEASES_PER_SESSION:]
     else:
         record_loss(state, worker, is_timeout=loss in _TIMEOUTS)
     if sample.repeated_sample_id is not None:
@@ -159,7 +157,7 @@ def _compute_failure_weight(state: State, worker: Worker, loss: LeaseLoss) -> fl
 def _expire_acknowledged_sample(state: State, sample: Sample) -> None:
     worker = state.workers[sample.worker_id]
     # Revealing after the step's last claim withholds a sample as surely as never revealing it.
-    if state.tasks[sample.task_id].is_winner_late:
+    if sample.sample_id in state.get_group(sample.task_id).late_winner_ids:
         record_loss(state, worker, is_timeout=True)
     discard_sample(state, sample, EXPIRED)
     advance_worker(state, worker)

@@ -21,6 +21,7 @@ from rollex.exchange import (
     bans,
     batches,
     leases,
+    migration,
     reports,
     scheduling,
     sessions,
@@ -39,7 +40,7 @@ from rollex.protocol.queries import Query
 R = TypeVar("R")
 _Handlers = dict[type, Callable[[State, Any], Any]]
 
-SNAPSHOT_FORMAT = 1
+SNAPSHOT_FORMAT = 2
 
 
 class Exchange:
@@ -90,9 +91,11 @@ class Exchange:
     def decode_snapshot(cls, data: bytes | memoryview) -> Self:
         try:
             format_version, body = msgspec.msgpack.decode(data, type=tuple[int, msgspec.Raw])
+            if format_version == 1:
+                return cls(migration.decode_format_1(body))
             if format_version != SNAPSHOT_FORMAT:
                 raise CorruptDataError(
-                    f"snapshot format is {format_version}; this release reads {SNAPSHOT_FORMAT}"
+                    f"snapshot format is {format_version}; this release reads 1 to {SNAPSHOT_FORMAT}"
                 )
             return cls(msgspec.msgpack.decode(body, type=State))
         except (msgspec.DecodeError, ValueError, RecursionError) as error:

@@ -1,7 +1,6 @@
 """Read-only views of the state, for operators and roles."""
 
 import heapq
-from collections import Counter
 from itertools import islice
 
 from rollex.exchange.state import State
@@ -37,7 +36,6 @@ def get_run_view(state: State, _query: GetRun) -> RunView | None:
 
 
 def get_status(state: State, _query: GetStatus) -> Status:
-    sessions = state.sessions.values()
     return Status(
         time_ms=state.time_ms,
         version=None if state.run is None else state.version,
@@ -45,9 +43,9 @@ def get_status(state: State, _query: GetStatus) -> Status:
         initial_metrics=state.initial_metrics,
         latest_metrics=state.latest_metrics,
         enrolled_worker_count=len(state.workers),
-        online_worker_count=len({session.worker_id for session in sessions}),
+        online_worker_count=state.online_worker_count,
         banned_worker_count=sum(not ban.is_lifted for ban in state.bans),
-        version_spread=Counter(s.version for s in sessions if s.version is not None),
+        version_spread=state.session_counts_by_version,
         last_sample_id=state.last_sample_id,
         sample_counts={value.name.lower(): state.state_counts[value] for value in SampleState},
         verifier_count=len(state.verifiers),

@@ -5,9 +5,9 @@ from itertools import islice
 from rollex.exchange.admission import count_probation_vacancies, find_admission_block
 from rollex.exchange.leases import hold_lease
 from rollex.exchange.lifecycle import LEASED, create_sample
-from rollex.exchange.sessions import get_session, renew_session
+from rollex.exchange.sessions import get_session, renew_session, set_session_version
 from rollex.exchange.state import Group, Session, State
-from rollex.exchange.tasks import open_group
+from rollex.exchange.tasks import open_group, take_open_task
 from rollex.exchange.throttling import count_allowed_leases, is_reliable
 from rollex.exchange.versions import get_run
 from rollex.exchange.volunteer_checks import lease_volunteer_checks
@@ -30,9 +30,10 @@ def request_leases(state: State, operation: RequestLeases) -> Grant:
             Reason.FUTURE_VERSION, f"version {demand.version} is above the latest, {state.version}"
         )
     renew_session(state, session)
-    session.version = demand.version
+    if session.version != demand.version:
+        set_session_version(state, session, demand.version)
 
-    cancelled_ids, session.cancelled_ids = session.cancelled_ids, []
+    cancelled_ids, session.cancelled_ids = [*session.cancelled_ids], ()
     if demand.count == 0:
         return Grant([], cancelled_ids, None)
 
@@ -103,7 +104,9 @@ def _lease_from(state: State, session: Session, version: int, group: Group, limi
     share = -(-state.settings.group_size // len(state.sessions))
     task_ids = group.open_task_ids[: share if share < limit else limit]
     for task_id in task_ids:
-        hold_lease(state, session, create_sample(state, session, task_id, version))
+        sample = create_sample(state, session, task_id, version)
+        take_open_task(state, group, task_id, sample.sample_id)
+        hold_lease(state, session, sample)
     return len(task_ids)
 
 

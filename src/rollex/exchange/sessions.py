@@ -1,17 +1,19 @@
 """Worker sessions: a session holds its leases for as long as heartbeats arrive."""
 
-from itertools import islice, takewhile
+from itertools import islice
 
 from rollex.exchange.accounts import check_not_banned, enroll_worker, get_worker
 from rollex.exchange.leases import LeaseLoss, abandon_sample, hold_lease, lose_lease
 from rollex.exchange.lifecycle import ACKNOWLEDGED
-from rollex.exchange.state import Session, State, Worker
-from rollex.exchange.tasks import is_task_open
+from rollex.exchange.state import Session, State, Worker, decrement_count, increment_count
+from rollex.exchange.tasks import is_task_open, take_open_task
 from rollex.exchange.throttling import record_session
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import MAX_SESSIONS_PER_WORKER, SESSION_TIMEOUT_S
 from rollex.protocol.messages import Welcome
 from rollex.protocol.operations import AttachSession, DetachSession, ReleaseLeases
+
+_SESSION_TIMEOUT_MS = int(SESSION_TIMEOUT_S * 1000)
 
 
 def attach_session(state: State, operation: AttachSession) -> Welcome:
@@ -34,9 +36,10 @@ def attach_session(state: State, operation: AttachSession) -> Welcome:
 
 
 def get_session(state: State, worker_id: int, session_id: int) -> Session:
-    check_not_banned(state, get_worker(state, worker_id))
     session = state.sessions.get(session_id)
+    # A ban ends the worker's sessions.
     if session is None or session.worker_id != worker_id:
+        check_not_banned(state, get_worker(state, worker_id))
         raise RefusedError(Reason.UNKNOWN_SESSION, f"session {session_id} has ended; reconnect")
     return session
 
@@ -44,6 +47,14 @@ def get_session(state: State, worker_id: int, session_id: int) -> Session:
 def renew_session(state: State, session: Session) -> None:
     session.last_seen_ms = state.time_ms
     state.sessions[session.session_id] = state.sessions.pop(session.session_id)
+
+
+def set_session_version(state: State, session: Session, version: int | None) -> None:
+    if session.version is not None:
+        decrement_count(state.session_counts_by_version, session.version)
+    if version is not None:
+        increment_count(state.session_counts_by_version, version)
+    session.version = version
 
 
 def release_leases(state: State, operation: ReleaseLeases) -> None:
@@ -63,15 +74,24 @@ def end_session(state: State, session: Session, loss: LeaseLoss) -> None:
     for sample_id in list(session.leases):
         lose_lease(state, state.samples[sample_id], loss)
     del state.sessions[session.session_id]
-    state.workers[session.worker_id].session_ids.remove(session.session_id)
+    set_session_version(state, session, None)
+    worker = state.workers[session.worker_id]
+    worker.session_ids.remove(session.session_id)
+    state.online_worker_count -= not worker.session_ids
     state.slot_count -= session.slot_count
 
 
 def expire_sessions(state: State, limit: int) -> bool:
     """End up to `limit` silent sessions, and return whether the limit was reached."""
-    cutoff_ms = state.time_ms - SESSION_TIMEOUT_S * 1000
-    oldest = islice(state.sessions.values(), limit)
-    expired = list(takewhile(lambda session: session.last_seen_ms < cutoff_ms, oldest))
+    # Finding the first session skips the entries that renewals have deleted, so it is done rarely.
+    if state.time_ms < state.next_session_expiry_ms:
+        return False
+    expired = []
+    for session in islice(state.sessions.values(), limit):
+        state.next_session_expiry_ms = session.last_seen_ms + _SESSION_TIMEOUT_MS + 1
+        if state.time_ms < state.next_session_expiry_ms:
+            break
+        expired.append(session)
     for session in expired:
         end_session(state, session, LeaseLoss.TIMED_OUT)
     return len(expired) == limit
@@ -84,6 +104,7 @@ def _open_session(state: State, worker: Worker, operation: AttachSession) -> Ses
         end_session(state, least_recent, LeaseLoss.RELEASED)
     session = Session(operation.session_id, worker.worker_id, operation.slot_count, state.time_ms)
     state.sessions[session.session_id] = session
+    state.online_worker_count += not worker.session_ids
     worker.session_ids.append(session.session_id)
     state.slot_count += session.slot_count
     record_session(worker, session)
@@ -105,5 +126,6 @@ def _resume_lease(state: State, session: Session, sample_id: int) -> bool:
         and is_task_open(state, sample.task_id)
     )
     if can_resume:
+        take_open_task(state, state.get_group(sample.task_id), sample.task_id, sample_id)
         hold_lease(state, session, sample)
     return can_resume

@@ -1,12 +1,13 @@
 """All replicated state, as plain data that one call encodes.
 
-Replicas must agree after a snapshot, so nothing here is derived lazily, records refer to each
+Replicas must agree after a snapshot, so no field is derived lazily, records refer to each
 other by ID, and sets are dicts with None values, whose order is defined.
 """
 
 import struct
 from enum import IntEnum
 from functools import cached_property
+from typing import TypeVar
 
 from blake3 import blake3
 from msgspec import Struct, field
@@ -20,6 +21,7 @@ from rollex.protocol.settings import RunSettings
 IdSet = dict[int, None]
 BlobList = list[tuple[bytes, int]]
 
+_Key = TypeVar("_Key")
 _unpack_uint64 = struct.Struct("<Q").unpack_from
 
 
@@ -58,23 +60,16 @@ class Session(Struct, array_like=True, gc=False):
     version: int | None = None
     # Held leases, each mapped to whether it counts against the probation budget.
     leases: dict[int, bool] = {}
-    cancelled_ids: list[int] = []
+    cancelled_ids: tuple[int, ...] = ()
     # Moving average for one slot; 0 until the first sample.
     tokens_per_ms: float = 0.0
-
-
-class Task(Struct, array_like=True, gc=False):
-    """A task that is neither consumed nor closed. With no holder and no winner it is open."""
-
-    holder_id: int | None = None
-    winner_id: int | None = None
-    # Failed attempts. One that the task probably did not cause counts as a fraction.
-    failure_count: float = 0.0
-    # Whether the winner was revealed in its last fresh step.
-    is_winner_late: bool = False
+    # No held lease has a higher ID.
+    last_lease_id: int = 0
 
 
 class Group(Struct, array_like=True, gc=False):
+    """The tasks of one problem. It exists until each is consumed or closed."""
+
     group_id: int
     problem_index: int
     open_task_ids: list[int]
@@ -86,6 +81,12 @@ class Group(Struct, array_like=True, gc=False):
     claimed_count: int = 0
     # The worker that last lost one of the group's leases.
     avoided_worker_id: int | None = None
+    # For each task, the last sample that held it, or 0. It still does if it has a session.
+    holder_ids: list[int] = []
+    # Failed attempts by task ID. One that the task probably did not cause counts as a fraction.
+    failure_counts: dict[int, float] = {}
+    # The samples that won a task in their last fresh step.
+    late_winner_ids: tuple[int, ...] = ()
 
 
 class AuditKind(IntEnum):
@@ -163,11 +164,15 @@ class State(Struct, dict=True):
     bans: list[Ban] = []
     # Least recently seen first.
     sessions: dict[int, Session] = {}
+    # No session times out before this.
+    next_session_expiry_ms: int = 0
     slot_count: int = 0
+    online_worker_count: int = 0
+    session_counts_by_version: dict[int, int] = {}
 
     # Tasks.
     groups: dict[int, Group] = {}
-    tasks: dict[int, Task] = {}
+    unfinished_task_count: int = 0
     next_group_id: int = 0
     open_group_ids: IdSet = {}
     reopened_group_ids: IdSet = {}
@@ -264,5 +269,12 @@ class State(Struct, dict=True):
         return self.groups[task_id // self.settings.group_size]
 
 
-def increment_count(counts: dict[str, int], key: str, amount: int = 1) -> None:
+def increment_count(counts: dict[_Key, int], key: _Key, amount: int = 1) -> None:
     counts[key] = counts.get(key, 0) + amount
+
+
+def decrement_count(counts: dict[_Key, int], key: _Key) -> None:
+    """Subtract one, and remove `key` when its count reaches zero."""
+    counts[key] -= 1
+    if counts[key] == 0:
+        del counts[key]

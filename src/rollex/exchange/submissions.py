@@ -5,7 +5,7 @@ from rollex.exchange.audits import start_verification
 from rollex.exchange.leases import LeaseLoss, detach_lease, lose_lease
 from rollex.exchange.lifecycle import ABANDONED, ACKNOWLEDGED, COMMITTED, LEASED, set_sample_state
 from rollex.exchange.state import State, Worker
-from rollex.exchange.tasks import is_task_open, remove_open_task
+from rollex.exchange.tasks import find_task_holder, is_task_open, take_open_task
 from rollex.exchange.throttling import record_delivery
 from rollex.exchange.volunteer_checks import finish_volunteer_check
 from rollex.protocol.errors import Reason, RefusedError
@@ -23,21 +23,18 @@ def commit_sample(state: State, operation: CommitSample) -> None:
         raise RefusedError(
             Reason.FUTURE_VERSION, f"version {commit.version} is above the latest, {state.version}"
         )
-    worker = get_worker(state, operation.worker_id)
-    sample = _get_own_sample(state, worker, commit.sample_id)
+    sample = _get_own_sample(state, operation.worker_id, commit.sample_id)
     if sample.commitment:
         _check_commitment(sample, commit.commitment)
     if sample.payload_digest:
         return
-    _check_usable(state, worker, sample)
-    if (commit.task_id, commit.seed) != (sample.task_id, sample.seed):
+    _check_usable(state, sample)
+    if commit.task_id != sample.task_id or commit.seed != sample.seed:
         raise RefusedError(
             Reason.UNKNOWN_LEASE, f"sample {sample.sample_id} has another task_id or seed"
         )
-    if (commit.version, commit.weights_hash) != (
-        sample.version,
-        state.weights_hashes[sample.version],
-    ):
+    weights_hash = state.weights_hashes[sample.version]
+    if commit.version != sample.version or commit.weights_hash != weights_hash:
         raise RefusedError(
             Reason.WRONG_WEIGHTS,
             f"sample {sample.sample_id} needs the weights of version {sample.version}",
@@ -48,12 +45,11 @@ def commit_sample(state: State, operation: CommitSample) -> None:
 
 
 def reveal_sample(state: State, operation: RevealSample) -> None:
-    worker = get_worker(state, operation.worker_id)
-    sample = _get_own_sample(state, worker, operation.sample_id)
+    sample = _get_own_sample(state, operation.worker_id, operation.sample_id)
     if sample.payload_digest:
         _check_commitment(sample, operation.commitment)
         return
-    _check_usable(state, worker, sample)
+    _check_usable(state, sample)
     if sample.state is LEASED:
         raise RefusedError(Reason.NOT_COMMITTED, f"sample {sample.sample_id} has no commitment")
     _check_commitment(sample, operation.commitment)
@@ -64,21 +60,25 @@ def reveal_sample(state: State, operation: RevealSample) -> None:
     sample.salt, sample.token_count = operation.salt, operation.token_count
     set_sample_state(state, sample, ACKNOWLEDGED)
     state.mean_payload_size = _average(state.mean_payload_size, sample.payload_size, _FLEET_WEIGHT)
+    worker = state.workers[operation.worker_id]
     worker.acknowledged_count += 1
     state.totals.acknowledged_count += 1
     if sample.session_id:
         _complete_lease(state, worker, sample)
+    else:
+        _take_over_task(state, sample)
     if sample.repeated_sample_id is None:
-        _win_task(state, sample)
+        _record_win(state, sample)
         start_verification(state, worker, sample)
     else:
         finish_volunteer_check(state, sample, state.samples[sample.repeated_sample_id])
 
 
-def _get_own_sample(state: State, worker: Worker, sample_id: int) -> Sample:
+def _get_own_sample(state: State, worker_id: int, sample_id: int) -> Sample:
     sample = state.samples.get(sample_id)
-    if sample is not None and sample.worker_id == worker.worker_id:
+    if sample is not None and sample.worker_id == worker_id:
         return sample
+    get_worker(state, worker_id)
     if get_page_index(sample_id) in state.archived_pages:
         raise RefusedError(Reason.ARCHIVED, f"sample {sample_id} is archived")
     raise RefusedError(Reason.UNKNOWN_LEASE, f"this worker has no lease {sample_id}")
@@ -91,15 +91,17 @@ def _check_commitment(sample: Sample, commitment: bytes) -> None:
         )
 
 
-def _check_usable(state: State, worker: Worker, sample: Sample) -> None:
-    check_not_banned(state, worker)
+def _check_usable(state: State, sample: Sample) -> None:
+    # While a lease is held, its worker is not banned and its task needs the sample.
+    if sample.session_id and sample.version >= state.min_version:
+        return
+    check_not_banned(state, state.workers[sample.worker_id])
     if sample.version < state.min_version:
         raise RefusedError(
             Reason.STALE, f"version {sample.version} is below min_version {state.min_version}"
         )
-    task = state.tasks.get(sample.task_id)
-    is_taken = task is None or (task.winner_id is not None and sample.repeated_sample_id is None)
-    if is_taken or sample.state is ABANDONED:
+    is_needed = is_task_open(state, sample.task_id) or find_task_holder(state, sample.task_id)
+    if not is_needed or sample.state is ABANDONED:
         raise RefusedError(Reason.DUPLICATE, f"task {sample.task_id} needs no sample any more")
 
 
@@ -111,14 +113,16 @@ def _complete_lease(state: State, worker: Worker, sample: Sample) -> None:
     session.tokens_per_ms = _average(session.tokens_per_ms, sample.token_count / elapsed_ms)
 
 
-def _win_task(state: State, sample: Sample) -> None:
-    task = state.tasks[sample.task_id]
-    if task.holder_id is not None and task.holder_id != sample.sample_id:
-        lose_lease(state, state.samples[task.holder_id], LeaseLoss.CANCELLED)
-    if is_task_open(state, sample.task_id):
-        remove_open_task(state, sample.task_id)
-    task.holder_id, task.winner_id = None, sample.sample_id
-    task.is_winner_late = state.version - sample.version >= state.settings.max_lag > 0
+def _take_over_task(state: State, sample: Sample) -> None:
+    """Give the task to a sample whose lease was lost, and cancel the lease that replaced it."""
+    if holder := find_task_holder(state, sample.task_id):
+        lose_lease(state, holder, LeaseLoss.CANCELLED)
+    take_open_task(state, state.get_group(sample.task_id), sample.task_id, sample.sample_id)
+
+
+def _record_win(state: State, sample: Sample) -> None:
+    if state.version - sample.version >= state.settings.max_lag > 0:
+        state.get_group(sample.task_id).late_winner_ids += (sample.sample_id,)
     known_count = state.problem_token_counts.get(sample.problem_index, 0)
     state.problem_token_counts[sample.problem_index] = int(
         _average(known_count, sample.token_count)

@@ -4,8 +4,8 @@ A task is open, held by a lease, won by an acknowledged sample, or finished: con
 It keeps its seed however often it is reopened, so abandoning a lease never redraws a result.
 """
 
-from rollex.exchange.state import Group, State, Task
-from rollex.protocol.samples import GroupStatistics
+from rollex.exchange.state import Group, State
+from rollex.protocol.samples import GroupStatistics, Sample
 
 _REPORTED_CLOSED_TASKS = 100
 
@@ -24,20 +24,28 @@ def open_group(state: State, problem_count: int) -> Group:
         expected_token_count=state.problem_token_counts.get(problem_index, 0),
         unfinished_count=size,
         statistics=GroupStatistics(),
+        holder_ids=[0] * size,
     )
-    for task_id in task_ids:
-        state.tasks[task_id] = Task()
+    state.unfinished_task_count += size
     state.open_group_ids[group_id] = None
     return group
 
 
 def is_task_open(state: State, task_id: int) -> bool:
-    task = state.tasks.get(task_id)
-    return task is not None and task.holder_id is None and task.winner_id is None
+    group = state.groups.get(task_id // state.settings.group_size)
+    return group is not None and task_id in group.open_task_ids
 
 
-def remove_open_task(state: State, task_id: int) -> None:
-    group = state.get_group(task_id)
+def find_task_holder(state: State, task_id: int) -> Sample | None:
+    """Return the sample whose lease holds the task, if there is one."""
+    group_id, task_index = divmod(task_id, state.settings.group_size)
+    group = state.groups.get(group_id)
+    sample = None if group is None else state.samples.get(group.holder_ids[task_index])
+    return sample if sample is not None and sample.session_id else None
+
+
+def take_open_task(state: State, group: Group, task_id: int, sample_id: int) -> None:
+    group.holder_ids[task_id % state.settings.group_size] = sample_id
     group.open_task_ids.remove(task_id)
     if not group.open_task_ids:
         state.open_group_ids.pop(group.group_id, None)
@@ -46,15 +54,14 @@ def remove_open_task(state: State, task_id: int) -> None:
 
 def reopen_task(state: State, task_id: int, worker_id: int, failure_weight: float) -> None:
     """Offer the task ahead of new ones, or close it after `max_attempts` failures."""
-    task = state.tasks[task_id]
     group = state.get_group(task_id)
-    task.holder_id = task.winner_id = None
-    task.failure_count += failure_weight
-    if failure_weight and task.failure_count >= state.settings.max_attempts:
+    if failure_weight:
+        group.failure_counts[task_id] = group.failure_counts.get(task_id, 0.0) + failure_weight
+    if failure_weight and group.failure_counts[task_id] >= state.settings.max_attempts:
         state.totals.closed_task_count += 1
         state.closed_tasks.append((task_id, group.problem_index))
         del state.closed_tasks[:-_REPORTED_CLOSED_TASKS]
-        finish_task(state, task_id)
+        finish_tasks(state, group, 1)
         return
     group.open_task_ids.append(task_id)
     group.opened_at_ms = state.time_ms
@@ -63,10 +70,9 @@ def reopen_task(state: State, task_id: int, worker_id: int, failure_weight: floa
     state.reopened_group_ids[group.group_id] = None
 
 
-def finish_task(state: State, task_id: int) -> None:
-    del state.tasks[task_id]
-    group = state.get_group(task_id)
-    group.unfinished_count -= 1
+def finish_tasks(state: State, group: Group, count: int) -> None:
+    state.unfinished_task_count -= count
+    group.unfinished_count -= count
     update_completeness(state, group)
     if group.unfinished_count == 0:
         del state.groups[group.group_id]
