@@ -17,6 +17,7 @@ import time
 from collections import defaultdict
 from dataclasses import dataclass
 from functools import partial
+from pathlib import Path
 
 import msgspec
 from blake3 import blake3
@@ -207,7 +208,7 @@ class Recorder(Harness):
 
 
 def read_records(path):
-    with open(path, "rb") as log:
+    with Path(path).open("rb") as log:
         while log.peek(1):
             yield pickle.load(log)
 
@@ -242,7 +243,8 @@ def replay_log(path):
 def print_report(durations_s, sample_count):
     print(f"{'':16} {'us/sample':>9} {'calls':>7} {'p99 ms':>7} {'max ms':>7} {'over 5 ms':>9}")
     rows = sorted(durations_s.items(), key=lambda item: -sum(item[1]))
-    for name, values in [*rows, ("all", [value for _, values in rows for value in values])]:
+    rows.append(("all", [value for _, values in rows for value in values]))
+    for name, values in rows:
         values.sort()
         print(
             f"{name:16} {sum(values) / sample_count * 1e6:9.2f} {len(values):7} "
@@ -266,7 +268,7 @@ def main():
         replay_log(options.path)
         return
     gc.disable()
-    with open(options.path, "wb") as output:
+    with Path(options.path).open("wb") as output:
         Recorder(LOADS[options.load], options, output).record_run()
 
 

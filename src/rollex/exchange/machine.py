@@ -95,7 +95,7 @@ class Exchange:
                 return cls(migration.decode_format_1(body))
             if format_version != SNAPSHOT_FORMAT:
                 raise CorruptDataError(
-                    f"snapshot format is {format_version}; this release reads 1 to {SNAPSHOT_FORMAT}"
+                    f"snapshot format is {format_version}; expected 1 to {SNAPSHOT_FORMAT}"
                 )
             return cls(msgspec.msgpack.decode(body, type=State))
         except (msgspec.DecodeError, ValueError, RecursionError) as error:

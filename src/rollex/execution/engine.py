@@ -7,14 +7,9 @@ from typing import TypeVar
 from rollex.environments.interface import Environment, Score
 from rollex.execution.interface import Failure, Job
 from rollex.policies.interface import Comparison, GenerationRequest, Policy
+from rollex.protocol.limits import MAX_ABSOLUTE_SCORE
 from rollex.protocol.manifests import Weights
-from rollex.protocol.payloads import (
-    MAX_ABSOLUTE_SCORE,
-    Generation,
-    Payload,
-    decode_payload,
-    encode_payload,
-)
+from rollex.protocol.payloads import Generation, Payload, decode_payload, encode_payload
 from rollex.protocol.run import SamplingParameters
 
 T = TypeVar("T")

@@ -9,6 +9,7 @@ from msgspec import Meta, Struct
 from rollex.protocol.blobs import Upload
 from rollex.protocol.decoding import decode_message
 from rollex.protocol.limits import (
+    MAX_ABSOLUTE_SCORE,
     MAX_BAN_DETAIL_LENGTH,
     MAX_SAMPLES_PER_COMMAND,
     Digest,
@@ -17,7 +18,6 @@ from rollex.protocol.limits import (
 )
 from rollex.protocol.manifests import Artifact
 from rollex.protocol.operations import Operation, OperationResult
-from rollex.protocol.payloads import MAX_ABSOLUTE_SCORE
 from rollex.protocol.records import Ban, Checkpoint, Invite, Run
 from rollex.protocol.samples import Sample, SealedBatch
 from rollex.protocol.settings import RunSettings

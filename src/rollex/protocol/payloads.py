@@ -9,10 +9,9 @@ from numpy.typing import NDArray
 
 from rollex.protocol.decoding import decode_message
 from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.limits import MAX_ABSOLUTE_SCORE
 
 PAYLOAD_FORMAT = 1
-# Keeps sums of squared rewards finite.
-MAX_ABSOLUTE_SCORE = 1e6
 
 
 class FinishReason(StrEnum):

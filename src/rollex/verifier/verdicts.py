@@ -6,8 +6,9 @@ from rollex.environments.interface import Score, ScoreStatus
 from rollex.execution.interface import Failure, Job, Runner
 from rollex.policies.interface import Agreement, Comparison
 from rollex.protocol.commands import Outcome, Verdict
+from rollex.protocol.limits import MAX_ABSOLUTE_SCORE
 from rollex.protocol.manifests import Weights
-from rollex.protocol.payloads import MAX_ABSOLUTE_SCORE, decode_payload
+from rollex.protocol.payloads import decode_payload
 from rollex.protocol.run import Problem
 from rollex.protocol.samples import Sample
 
