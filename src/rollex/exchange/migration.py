@@ -26,9 +26,9 @@ def decode_format_1(body: msgspec.Raw) -> State:
     for group in state.groups.values():
         group.holder_ids = [0] * group_size
     for task_id, task in tasks.items():
-        group = state.groups.get(task_id // group_size)
-        if group is None:
+        if task_id // group_size not in state.groups:
             raise ValueError(f"task {task_id} has no group")
+        group = state.get_group(task_id)
         group.holder_ids[task_id % group_size] = task.holder_id or 0
         if task.failure_count:
             group.failure_counts[task_id] = task.failure_count
