@@ -1,12 +1,13 @@
 """The client of the three blob stores: writes to all, reads from any."""
 
 import asyncio
-import contextlib
 import logging
 import random
-from collections.abc import AsyncIterator, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+from functools import partial
+from typing import TypeVar
 
-from msgspec.structs import replace
+import msgspec
 
 from rollex.ledger.store_connection import StoreConnection
 from rollex.protocol.blobs import (
@@ -17,7 +18,7 @@ from rollex.protocol.blobs import (
     compute_digest,
     get_receipt_lifetime_ms,
 )
-from rollex.protocol.errors import Reason, RefusedError, UnavailableError
+from rollex.protocol.errors import Reason, RefusedError, RollexError, UnavailableError
 from rollex.storage.blob_batch import (
     BULK_FLAG,
     MAX_BLOB_BYTES,
@@ -40,7 +41,10 @@ MIN_HEDGE_DELAY_S = 0.02
 MAX_HEDGE_DELAY_S = 0.5
 MAX_RETRY_DELAY_S = 0.25
 
+T = TypeVar("T")
+
 _logger = logging.getLogger(__name__)
+_receipt_decoder = msgspec.msgpack.Decoder(Receipt)
 
 
 class BlobClient:
@@ -81,8 +85,10 @@ class BlobClient:
             create_blob(digest, flags, data) for digest, data in zip(digests, blobs, strict=True)
         ]
         batches = [encode_batch(batch) for batch in _split_blobs(flagged)]
-        async with self._limit_time(timeout_s):
-            receipts = await self._collect_receipts(batches, is_bulk)
+        put = _Put(batches, is_bulk, self._record_error)
+        for store in self._writers[is_bulk]:
+            put.send_batch(store, [])
+        receipts = await self._wait_for_result(put.result, timeout_s)
         return Upload([(blob.digest, len(blob.data)) for blob in flagged], receipts)
 
     async def get_blobs(
@@ -107,8 +113,8 @@ class BlobClient:
                     await backoff.sleep()
 
         reader_count = min(len(offsets), MAX_CONCURRENT_READS_PER_CALL)
-        async with self._limit_time(timeout_s):
-            await asyncio.gather(*[read_batches() for _ in range(reader_count)])
+        readers = asyncio.gather(*[read_batches() for _ in range(reader_count)])
+        await self._wait_for_result(readers, timeout_s)
         return [found.get(digest) for digest in digests]
 
     def close(self) -> None:
@@ -116,54 +122,14 @@ class BlobClient:
             for store in stores:
                 store.close()
 
-    @contextlib.asynccontextmanager
-    async def _limit_time(self, timeout_s: float | None) -> AsyncIterator[None]:
+    async def _wait_for_result(self, result: Awaitable[T], timeout_s: float | None) -> T:
         try:
-            async with asyncio.timeout(timeout_s):
-                yield
+            return await asyncio.wait_for(result, timeout_s)
         except TimeoutError:
             raise UnavailableError(
                 f"the blob stores did not answer within {timeout_s:g} s; "
                 f"last error: {self._last_error}"
             ) from None
-
-    async def _collect_receipts(self, batches: list[list[Buffer]], is_bulk: bool) -> list[Receipt]:
-        tasks = {
-            asyncio.create_task(self._write_batches(store, batches)): store
-            for store in self._writers[is_bulk]
-        }
-        receipts: dict[StoreConnection, Receipt] = {}
-        try:
-            while len(receipts) < REQUIRED_COPY_COUNT:
-                done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-                receipts.update({tasks.pop(task): task.result() for task in done})
-                for store in _find_stale_receipts(receipts, is_bulk):
-                    del receipts[store]
-                    retry = self._write_batches(store, batches, delay_s=MAX_RETRY_DELAY_S)
-                    tasks[asyncio.create_task(retry)] = store
-        finally:
-            # What was sent is still written. Repair completes the slowest store's copy.
-            for task in tasks:
-                task.cancel()
-        return list(receipts.values())
-
-    async def _write_batches(
-        self, store: StoreConnection, batches: list[list[Buffer]], delay_s: float = 0.0
-    ) -> Receipt:
-        """Retry until one incarnation of `store` has taken every batch."""
-        if delay_s:
-            await asyncio.sleep(delay_s)
-        backoff = Backoff(max_s=MAX_RETRY_DELAY_S)
-        receipts: list[Receipt] = []
-        while len(receipts) < len(batches):
-            try:
-                receipts.append(await store.put_batch(batches[len(receipts)]))
-            except (RefusedError, UnavailableError) as error:
-                self._record_error(error)
-                await backoff.sleep()
-            if receipts and receipts[0].incarnation != receipts[-1].incarnation:
-                receipts.clear()
-        return replace(receipts[0], expires_at_ms=min(r.expires_at_ms for r in receipts))
 
     async def _read_hedged(
         self, digests: list[bytes], is_bulk: bool, required_flags: int, found: dict[bytes, bytes]
@@ -213,6 +179,66 @@ class BlobClient:
         _logger.debug("blob store call failed: %s", error)
         # The traceback would keep the call's blobs in memory.
         self._last_error = error.with_traceback(None)
+
+
+class _Put:
+    """Sends each store the batches in order, until `result` has receipts or is cancelled.
+
+    It runs on callbacks, since a task per store costs more than the rest of a small put. What was
+    sent is still written afterwards, and repair completes the slowest store's copy.
+    """
+
+    def __init__(
+        self, batches: list[list[Buffer]], is_bulk: bool, on_error: Callable[[Exception], None]
+    ) -> None:
+        self.result: asyncio.Future[list[Receipt]] = asyncio.Future()
+        self._batches = batches
+        self._is_bulk = is_bulk
+        self._on_error = on_error
+        self._backoff = Backoff(max_s=MAX_RETRY_DELAY_S)
+        # Each of these covers every batch.
+        self._receipts: dict[StoreConnection, Receipt] = {}
+
+    def send_batch(self, store: StoreConnection, receipts: list[Receipt]) -> None:
+        """Send the batch that follows those for which `store` has given `receipts`."""
+        if not self.result.done():
+            on_reply = partial(self._handle_reply, store, receipts)
+            store.start_put(self._batches[len(receipts)], on_reply)
+
+    def _handle_reply(
+        self, store: StoreConnection, receipts: list[Receipt], reply: memoryview | RollexError
+    ) -> None:
+        if self.result.done():
+            return
+        try:
+            if isinstance(reply, RollexError):
+                raise reply
+            receipts.append(_receipt_decoder.decode(reply))
+        except (RollexError, msgspec.DecodeError) as error:
+            self._on_error(error)
+            self._send_later(self._backoff.draw_delay(), store, receipts)
+            return
+        if receipts[0].incarnation != receipts[-1].incarnation:
+            self.send_batch(store, [])
+        elif len(receipts) < len(self._batches):
+            self.send_batch(store, receipts)
+        else:
+            self._add_receipt(store, min(receipts, key=lambda receipt: receipt.expires_at_ms))
+
+    def _add_receipt(self, store: StoreConnection, receipt: Receipt) -> None:
+        self._receipts[store] = receipt
+        if len(self._receipts) < REQUIRED_COPY_COUNT:
+            return
+        for stale_store in _find_stale_receipts(self._receipts, self._is_bulk):
+            del self._receipts[stale_store]
+            self._send_later(MAX_RETRY_DELAY_S, stale_store, [])
+        if len(self._receipts) == REQUIRED_COPY_COUNT:
+            self.result.set_result(list(self._receipts.values()))
+            # The call to the slowest store refers to this object until it expires.
+            self._batches = []
+
+    def _send_later(self, delay_s: float, store: StoreConnection, receipts: list[Receipt]) -> None:
+        self.result.get_loop().call_later(delay_s, self.send_batch, store, receipts)
 
 
 def _split_blobs(blobs: list[Blob]) -> Iterator[list[Blob]]:

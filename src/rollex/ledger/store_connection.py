@@ -7,14 +7,14 @@ were answered, counted from the first, and a batch of the blobs found among thos
 
 import asyncio
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from enum import IntEnum
 from functools import partial
+from typing import cast
 
 import msgspec
 
-from rollex.protocol.blobs import Receipt
-from rollex.protocol.errors import UnavailableError
+from rollex.protocol.errors import RollexError, UnavailableError
 from rollex.storage.blob_batch import COUNT, Blob, decode_batch, decode_count
 from rollex.transport.client import RpcClient
 from rollex.transport.frames import Buffer
@@ -29,10 +29,12 @@ SILENCE_TIMEOUT_S = 4.0
 MIN_REPLY_TIMEOUT_S = 1.0
 REPLY_TIMEOUT_LATENCY_FACTOR = 3
 MIN_SEND_BYTES_PER_S = 8 * 2**20
+MIN_EXPIRY_INTERVAL_S = 0.05
 PROBE_INTERVAL_S = 0.5
 LATENCY_SMOOTHING = 0.25
 
-_receipt_decoder = msgspec.msgpack.Decoder(Receipt)
+# Receives the body of the reply, or a RefusedError or UnavailableError.
+ReplyCallback = Callable[[memoryview | RollexError], None]
 
 
 class StoreMethod(IntEnum):
@@ -40,14 +42,15 @@ class StoreMethod(IntEnum):
     GET = 2
 
 
-class _Call(msgspec.Struct, gc=False):
+class _Call(msgspec.Struct):
     started_at: float
     expires_at: float
     byte_count: int
+    on_reply: ReplyCallback
 
 
 class StoreConnection:
-    """Calls raise RefusedError or UnavailableError. A cancelled call still counts as load."""
+    """A call counts as load until it is answered or expires, even if its caller is cancelled."""
 
     def __init__(self, address: str, security: Security) -> None:
         self._client = RpcClient(address, security, silence_timeout_s=SILENCE_TIMEOUT_S)
@@ -56,12 +59,13 @@ class StoreConnection:
         self._unanswered_bytes = 0
         self._mean_latency_s = 0.0
         self._last_call_at = 0.0
+        # One timer for all calls, which is set while there are any.
+        self._expiry_timer: asyncio.TimerHandle | None = None
 
     def estimate_latency(self) -> float:
         """Return the seconds that a call is expected to take."""
         if not self._client.is_connected:
             return SILENCE_TIMEOUT_S
-        self._forget_expired_calls()
         for call in self._calls.values():
             return max(self._mean_latency_s, time.monotonic() - call.started_at)
         return self._mean_latency_s
@@ -70,24 +74,29 @@ class StoreConnection:
         """Probe a store that is being avoided, so that its recovery is noticed."""
         if not self._calls and time.monotonic() - self._last_call_at > PROBE_INTERVAL_S:
             self._mean_latency_s = 0.0
-            self._start_call(StoreMethod.GET, [bytes(1)])
+            self._start_call(StoreMethod.GET, [bytes(1)], lambda _: None)
 
-    async def put_batch(self, parts: Sequence[Buffer]) -> Receipt:
-        """Store the blobs of an encoded batch."""
-        self._forget_expired_calls()
+    def start_put(self, parts: Sequence[Buffer], on_reply: ReplyCallback) -> None:
+        """Send an encoded batch. `on_reply` is called once, possibly before this returns."""
         if self._unanswered_bytes > MAX_UNANSWERED_BYTES:
-            raise UnavailableError(
-                f"{self._client.address}: more than {MAX_UNANSWERED_BYTES} bytes are unanswered"
-            )
-        reply = await self._call(StoreMethod.PUT, parts)
-        return _receipt_decoder.decode(reply)
+            detail = f"more than {MAX_UNANSWERED_BYTES} bytes are unanswered"
+            on_reply(UnavailableError(f"{self._client.address}: {detail}"))
+        else:
+            self._start_call(StoreMethod.PUT, parts, on_reply)
 
     async def fetch_blobs(
         self, digests: Sequence[bytes], required_flags: int = 0
     ) -> tuple[int, list[Blob]]:
-        """Return how many of the first `digests` were answered, and the intact blobs found."""
+        """Return how many of the first `digests` were answered, and the intact blobs found.
+
+        Raises RefusedError or UnavailableError.
+        """
         request = bytes([required_flags]) + b"".join(digests[:MAX_DIGESTS_PER_GET])
-        reply = await self._call(StoreMethod.GET, [request])
+        outcome: asyncio.Future[memoryview | RollexError] = asyncio.Future()
+        self._start_call(StoreMethod.GET, [request], outcome.set_result)
+        reply = await asyncio.shield(outcome)
+        if isinstance(reply, RollexError):
+            raise reply
         answered_count = decode_count(reply)
         blobs = decode_batch(reply[COUNT.size :])
         if answered_count == 0 or not all(blob.is_intact() for blob in blobs):
@@ -97,15 +106,7 @@ class StoreConnection:
     def close(self) -> None:
         self._client.close()
 
-    async def _call(self, method: int, parts: Sequence[Buffer]) -> memoryview:
-        future = self._start_call(method, parts)
-        timeout_s = self._calls[future].expires_at - time.monotonic()
-        await asyncio.wait([future], timeout=timeout_s)
-        if not future.done():
-            raise UnavailableError(f"{self._client.address}: no reply within {timeout_s:.1f} s")
-        return future.result()
-
-    def _start_call(self, method: int, parts: Sequence[Buffer]) -> asyncio.Future[memoryview]:
+    def _start_call(self, method: int, parts: Sequence[Buffer], on_reply: ReplyCallback) -> None:
         future = self._client.start_call(method, *parts)
         byte_count = sum(map(len, parts))
         timeout_s = (
@@ -114,22 +115,37 @@ class StoreConnection:
             + byte_count / MIN_SEND_BYTES_PER_S
         )
         self._last_call_at = now = time.monotonic()
-        self._calls[future] = _Call(now, now + timeout_s, byte_count)
+        self._calls[future] = _Call(now, now + timeout_s, byte_count, on_reply)
         self._unanswered_bytes += byte_count
         future.add_done_callback(partial(self._finish_call, now))
-        return future
+        if self._expiry_timer is None:
+            self._set_expiry_timer(MIN_REPLY_TIMEOUT_S)
 
     def _finish_call(self, started_at: float, future: asyncio.Future[memoryview]) -> None:
-        self._forget_call(future)
-        if future.exception() is None:
+        if error := future.exception():
+            self._end_call(future, cast(RollexError, error))
+        else:
             latency_s = time.monotonic() - started_at
             self._mean_latency_s += LATENCY_SMOOTHING * (latency_s - self._mean_latency_s)
+            self._end_call(future, future.result())
 
-    def _forget_expired_calls(self) -> None:
-        now = time.monotonic()
-        while self._calls and self._calls[oldest := next(iter(self._calls))].expires_at < now:
-            self._forget_call(oldest)
-
-    def _forget_call(self, future: asyncio.Future[memoryview]) -> None:
+    def _end_call(
+        self, future: asyncio.Future[memoryview], reply: memoryview | RollexError
+    ) -> None:
         if call := self._calls.pop(future, None):
             self._unanswered_bytes -= call.byte_count
+            call.on_reply(reply)
+
+    def _set_expiry_timer(self, delay_s: float) -> None:
+        self._expiry_timer = asyncio.get_running_loop().call_later(delay_s, self._expire_calls)
+
+    def _expire_calls(self) -> None:
+        now = time.monotonic()
+        for future, call in list(self._calls.items()):
+            if call.expires_at <= now:
+                detail = f"no reply within {call.expires_at - call.started_at:.1f} s"
+                self._end_call(future, UnavailableError(f"{self._client.address}: {detail}"))
+        self._expiry_timer = None
+        if self._calls:
+            delay_s = min(call.expires_at for call in self._calls.values()) - now
+            self._set_expiry_timer(min(max(delay_s, MIN_EXPIRY_INTERVAL_S), MIN_REPLY_TIMEOUT_S))

@@ -75,11 +75,12 @@ async def test_blob_stored_under_a_wrong_digest_is_not_returned(cluster: StoreCl
 async def test_blob_damaged_in_transit_gets_no_receipt(cluster: StoreCluster) -> None:
     blob = create_blob(compute_digest(b"sent"), 0, b"sent")
     blob.data = b"bent"
-    with (
-        contextlib.closing(StoreConnection(cluster.addresses[0], SECURITY)) as store,
-        pytest.raises(RefusedError, match="checksum"),
-    ):
-        await store.put_batch(encode_batch([blob]))
+    reply: asyncio.Future[object] = asyncio.Future()
+    with contextlib.closing(StoreConnection(cluster.addresses[0], SECURITY)) as store:
+        store.start_put(encode_batch([blob]), reply.set_result)
+        error = await reply
+    assert isinstance(error, RefusedError)
+    assert "checksum" in error.detail
 
 
 async def test_public_flag_hides_other_blobs_and_survives_repair(cluster: StoreCluster) -> None:
