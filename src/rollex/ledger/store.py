@@ -32,6 +32,7 @@ FEED_INTERVAL_S = 0.05
 # The timeout grows after each failure, because the next update is then the whole table.
 FEED_TIMEOUTS_S = (1.0, 8.0)
 REGISTRATION_TIMEOUT_S = 2.0
+REGISTRATION_CHECK_INTERVAL_S = 0.5
 CONCURRENT_REPAIR_COUNT = 3
 MAX_START_RETRY_DELAY_S = 1.0
 
@@ -174,7 +175,9 @@ class _Store:
                         await ledger.submit(command, timeout_s=REGISTRATION_TIMEOUT_S)
                     except (RefusedError, UnavailableError) as error:
                         _logger.debug("registration failed: %s", error)
-                await asyncio.sleep(FEED_INTERVAL_S)
+                await asyncio.sleep(
+                    REGISTRATION_CHECK_INTERVAL_S if inventory.is_registered else FEED_INTERVAL_S
+                )
         finally:
             await ledger.close()
 

@@ -17,7 +17,10 @@ from rollex.storage.pack_file import Pack
 from rollex.storage.pack_reader import PackReader
 from rollex.storage.pack_writer import PackWriter
 
-IDLE_INTERVAL_S = 0.1
+REPAIR_CHECK_INTERVAL_S = 0.1
+# Once the store is current, a missing blob is repaired after a delay in any case.
+CURRENT_REPAIR_CHECK_INTERVAL_S = 1.0
+COMPACTION_CHECK_INTERVAL_S = 0.2
 SCRUB_BYTES_PER_S = 8 * 2**20
 SCRUB_PAUSE_S = 60.0
 # Compaction runs only while garbage exceeds both limits. Payloads that arrive together mostly
@@ -53,8 +56,10 @@ class Maintenance:
             if digests:
                 absent_digests = await self._repair_blobs(digests)
                 self._inventory.finish_repairs(digests, absent_digests, time.monotonic())
+            elif self._inventory.is_current:
+                await asyncio.sleep(CURRENT_REPAIR_CHECK_INTERVAL_S)
             else:
-                await asyncio.sleep(IDLE_INTERVAL_S)
+                await asyncio.sleep(REPAIR_CHECK_INTERVAL_S)
 
     async def run_scrubs(self) -> None:
         """Read every blob in turn. The reader reports corrupt ones, which are then repaired."""
@@ -69,7 +74,7 @@ class Maintenance:
             await self._directory.release_packs()
             pack = select_pack_to_compact(list(self._directory.packs))
             if pack is None or not await self._compact_pack(pack):
-                await asyncio.sleep(IDLE_INTERVAL_S)
+                await asyncio.sleep(COMPACTION_CHECK_INTERVAL_S)
 
     async def _repair_blobs(self, digests: list[bytes]) -> set[bytes]:
         """Verify local copies and fetch the rest. Return the digests that every peer lacks."""

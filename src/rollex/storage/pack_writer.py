@@ -2,15 +2,17 @@
 
 import asyncio
 import logging
+import time
 from collections import deque
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 from msgspec import Struct
 from prometheus_client import Counter, Histogram
 
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.storage.blob_batch import ENTRY, Blob
+from rollex.storage.call_thread import CallThread
 from rollex.storage.pack_directory import PackDirectory
 from rollex.storage.pack_file import Pack
 
@@ -78,12 +80,12 @@ class PackWriter:
 
     async def run_commits(self) -> None:
         """Commit queued writes until cancelled."""
-        with ThreadPoolExecutor(1, f"pack-{self._lane}") as executor:
+        with CallThread(f"pack-{self._lane}") as thread:
             while True:
                 await self._has_writes.wait()
                 group = self._take_group()
                 try:
-                    await self._commit_group(group, executor)
+                    await self._commit_group(group, thread)
                 except OSError as error:
                     self._fail_writes(group, error)
                     await asyncio.sleep(WRITE_RETRY_DELAY_S)
@@ -99,13 +101,13 @@ class PackWriter:
             self._has_writes.clear()
         return group
 
-    async def _commit_group(self, group: list[_Write], executor: ThreadPoolExecutor) -> None:
+    async def _commit_group(self, group: list[_Write], thread: CallThread) -> None:
         if self._pack is None:
             self._pack = await self._directory.open_pack(self._reserve_share)
         blobs = [blob for write in group for blob in write.blobs]
-        loop = asyncio.get_running_loop()
-        with self._commit_seconds.time():
-            locations = await loop.run_in_executor(executor, self._pack.append_record, blobs)
+        started_at = time.monotonic()
+        locations = await thread.start_call(partial(self._pack.append_record, blobs))
+        self._commit_seconds.observe(time.monotonic() - started_at)
         for blob, location in zip(blobs, locations, strict=True):
             self._directory.add_blob(blob.digest, location)
         for write in group:

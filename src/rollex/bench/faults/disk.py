@@ -4,7 +4,6 @@ import contextlib
 import errno
 import os
 import time
-from collections.abc import Iterator
 from pathlib import Path
 
 from rollex.bench.roles.conditions import NodeConditions
@@ -49,26 +48,25 @@ class FaultyDisk(Disk):
         super().truncate_file(descriptor, size)
 
     def sync_file(self, descriptor: int) -> None:
-        with self._delay_sync():
-            super().sync_file(descriptor)
+        ends_at = self._begin_sync()
+        super().sync_file(descriptor)
+        _sleep_until(ends_at)
 
     def sync_directory(self, path: Path) -> None:
-        with self._delay_sync():
-            super().sync_directory(path)
+        ends_at = self._begin_sync()
+        super().sync_directory(path)
+        _sleep_until(ends_at)
 
     def get_space(self, path: Path) -> tuple[int, int]:
         if self._capacity_bytes is None:
             return super().get_space(path)
         return self._capacity_bytes, max(0, self._capacity_bytes - self._measure_usage())
 
-    @contextlib.contextmanager
-    def _delay_sync(self) -> Iterator[None]:
+    def _begin_sync(self) -> float:
+        """Return the earliest monotonic time at which the sync may end."""
         if self._conditions.is_fsync_failing:
             raise _create_error(errno.EIO)
-        ends_at = time.monotonic() + max(self._fsync_ms, self._conditions.fsync_ms) / 1000
-        yield
-        if (remaining_s := ends_at - time.monotonic()) > 0:
-            time.sleep(remaining_s)
+        return time.monotonic() + max(self._fsync_ms, self._conditions.fsync_ms) / 1000
 
     def _allocate_space(self, descriptor: int, size: int) -> None:
         if self._capacity_bytes is None:
@@ -83,14 +81,29 @@ class FaultyDisk(Disk):
         started_at = time.monotonic()
         if started_at >= self._usage_expires_at:
             started_cpu_s = time.thread_time()
-            used_bytes = 0
-            for path in self._directory.rglob("*"):
-                with contextlib.suppress(FileNotFoundError):
-                    used_bytes += path.stat().st_size if path.is_file() else 0
-            self._used_bytes = used_bytes
+            self._used_bytes = _measure_directory(self._directory)
             interval_s = (time.thread_time() - started_cpu_s) / MAX_MEASURING_CPU_SHARE
             self._usage_expires_at = started_at + max(USAGE_REFRESH_INTERVAL_S, interval_s)
         return self._used_bytes
+
+
+def _measure_directory(path: Path | str) -> int:
+    """Return the size of the files below `path`. `Path.rglob` takes several times as long."""
+    used_bytes = 0
+    with contextlib.suppress(FileNotFoundError), os.scandir(path) as entries:
+        for entry in entries:
+            try:
+                used_bytes += (
+                    _measure_directory(entry.path) if entry.is_dir() else entry.stat().st_size
+                )
+            except FileNotFoundError:
+                continue
+    return used_bytes
+
+
+def _sleep_until(ends_at: float) -> None:
+    if (remaining_s := ends_at - time.monotonic()) > 0:
+        time.sleep(remaining_s)
 
 
 def _create_error(error_number: int) -> OSError:
