@@ -84,7 +84,9 @@ class _Store:
         self._inventory = Inventory(options.node_index, directory.index, SystemRandom())
         self._reader = PackReader(directory, self._record_corruption)
         # On a filling disk samples stop first, so that the checkpoint which frees them still fits.
-        self._sample_writer = PackWriter(directory, "sample", reserve_share=1.0)
+        self._sample_writer = PackWriter(
+            directory, "sample", reserve_share=1.0, prepares_packs=True
+        )
         self._bulk_writer = PackWriter(directory, "bulk", reserve_share=0.5)
         self._maintenance_writer = PackWriter(directory, "maintenance", reserve_share=0.5)
 

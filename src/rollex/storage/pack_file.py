@@ -124,6 +124,12 @@ class Pack:
         self.file_bytes = max(self.file_bytes, self.end_offset)
         return locations
 
+    def append_zeros(self, byte_count: int) -> None:
+        """Durably grow the file, so that the records which overwrite the zeros need not."""
+        self._disk.write_at(self.descriptor, bytes(byte_count), self.file_bytes)
+        self.file_bytes += byte_count
+        self._disk.sync_file(self.descriptor)
+
     def scan_records(self) -> list[tuple[bytes, Location]]:
         """List the blobs of every record with intact entries. The blobs are not verified."""
         found = []

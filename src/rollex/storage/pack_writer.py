@@ -1,6 +1,7 @@
 """Group commit: one lane of writes, with its own queue, thread and pack file."""
 
 import asyncio
+import contextlib
 import logging
 import time
 from collections import deque
@@ -23,6 +24,10 @@ MIN_FILL_SHARE = 0.9
 MAX_GROUP_BYTES = 4 * 2**20
 MAX_QUEUED_BYTES = 64 * 2**20
 WRITE_RETRY_DELAY_S = 0.1
+# The share of a pack that is written before the next one is prepared.
+PREPARATION_START_SHARE = 0.125
+# The next pack is filled with zeros in steps, so that a commit waits behind one step at most.
+ZERO_FILL_BYTES = 2**20
 
 _logger = logging.getLogger(__name__)
 _WRITTEN_BYTES = Counter("rollex_store_written_bytes", "Bytes of blobs made durable.", ["lane"])
@@ -44,9 +49,20 @@ class _Write(Struct):
 
 
 class PackWriter:
-    """Writes whatever was queued during the previous fsync as one record."""
+    """Writes whatever was queued during the previous fsync as one record.
 
-    def __init__(self, directory: PackDirectory, lane: str, reserve_share: float) -> None:
+    With `prepares_packs`, the next pack is opened and filled with zeros ahead of its use. An fsync
+    then changes no metadata, which halves its time and CPU cost (journal/blob-store-latency.md).
+    """
+
+    def __init__(
+        self,
+        directory: PackDirectory,
+        lane: str,
+        reserve_share: float,
+        *,
+        prepares_packs: bool = False,
+    ) -> None:
         self._directory = directory
         self._lane = lane
         self._reserve_share = reserve_share
@@ -54,6 +70,9 @@ class PackWriter:
         self._queued_bytes = 0
         self._has_writes = asyncio.Event()
         self._pack: Pack | None = None
+        self._prepares_packs = prepares_packs
+        self._next_pack: asyncio.Task[Pack | None] | None = None
+        self._is_waiting_for_pack = False
         self._is_failing = False
         self._written_bytes = _WRITTEN_BYTES.labels(lane)
         self._commit_seconds = _COMMIT_SECONDS.labels(lane)
@@ -80,15 +99,27 @@ class PackWriter:
 
     async def run_commits(self) -> None:
         """Commit queued writes until cancelled."""
-        with CallThread(f"pack-{self._lane}") as thread:
-            while True:
-                await self._has_writes.wait()
-                group = self._take_group()
-                try:
-                    await self._commit_group(group, thread)
-                except OSError as error:
-                    self._fail_writes(group, error)
-                    await asyncio.sleep(WRITE_RETRY_DELAY_S)
+        with (
+            CallThread(f"pack-{self._lane}") as thread,
+            CallThread(f"fill-{self._lane}") as fill_thread,
+        ):
+            try:
+                while True:
+                    await self._has_writes.wait()
+                    await self._commit_next_group(thread)
+                    if self._needs_next_pack():
+                        self._next_pack = asyncio.create_task(self._prepare_pack(fill_thread))
+            finally:
+                if self._next_pack is not None:
+                    self._next_pack.cancel()
+
+    async def _commit_next_group(self, thread: CallThread) -> None:
+        group = self._take_group()
+        try:
+            await self._commit_group(group, thread)
+        except OSError as error:
+            self._fail_writes(group, error)
+            await asyncio.sleep(WRITE_RETRY_DELAY_S)
 
     def _take_group(self) -> list[_Write]:
         group = []
@@ -103,7 +134,7 @@ class PackWriter:
 
     async def _commit_group(self, group: list[_Write], thread: CallThread) -> None:
         if self._pack is None:
-            self._pack = await self._directory.open_pack(self._reserve_share)
+            self._pack = await self._take_next_pack()
         blobs = [blob for write in group for blob in write.blobs]
         started_at = time.monotonic()
         locations = await thread.start_call(partial(self._pack.append_record, blobs))
@@ -118,6 +149,33 @@ class PackWriter:
             _logger.info("lane %s writes again", self._lane)
         if self._pack.end_offset >= max(PACK_BYTES, MIN_FILL_SHARE * self._pack.file_bytes):
             self._release_pack()
+
+    def _needs_next_pack(self) -> bool:
+        return (
+            self._prepares_packs
+            and self._next_pack is None
+            and self._pack is not None
+            and self._pack.end_offset >= PREPARATION_START_SHARE * PACK_BYTES
+        )
+
+    async def _prepare_pack(self, thread: CallThread) -> Pack | None:
+        """Return an open pack, filled as far as time and the disk allow, or None if none opens."""
+        pack = None
+        # A lasting error recurs, and is reported, when the pack is needed.
+        with contextlib.suppress(OSError):
+            pack = await self._directory.open_pack(self._reserve_share)
+            while pack.file_bytes < PACK_BYTES and not self._is_waiting_for_pack:
+                byte_count = min(ZERO_FILL_BYTES, PACK_BYTES - pack.file_bytes)
+                await thread.start_call(partial(pack.append_zeros, byte_count))
+        return pack
+
+    async def _take_next_pack(self) -> Pack:
+        pack = None
+        if self._next_pack is not None:
+            self._is_waiting_for_pack = True
+            pack = await self._next_pack
+            self._next_pack, self._is_waiting_for_pack = None, False
+        return pack or await self._directory.open_pack(self._reserve_share)
 
     def _fail_writes(self, group: list[_Write], error: OSError) -> None:
         _WRITE_ERRORS.labels(self._lane).inc()
