@@ -119,8 +119,6 @@ class Maintenance:
             result = await self._reader.read_blobs(digests)
             digests = digests[result.answered_count :]
             yield result.blobs
-            # Cached reads do not suspend, and would otherwise starve clients.
-            await asyncio.sleep(0)
 
     async def _write_copies(self, blobs: list[Blob]) -> None:
         if not blobs:

@@ -10,7 +10,7 @@ from rollex.storage.pack_directory import PackDirectory
 from rollex.storage.pack_file import Location
 
 # Bounds the size of a reply, and the time that one read holds the event loop.
-MAX_READ_BYTES = 2 * 2**20
+MAX_READ_BYTES = 2**20
 # A cached blob up to this size is read on the event loop, which costs less than a thread switch.
 MAX_INLINE_BLOB_BYTES = 128 * 2**10
 
@@ -28,9 +28,14 @@ class PackReader:
     def __init__(self, directory: PackDirectory, on_corrupt: Callable[[bytes], None]) -> None:
         self._directory = directory
         self._on_corrupt = on_corrupt
+        self._admission_lock = asyncio.Lock()
 
     async def read_blobs(self, digests: Sequence[bytes], required_flags: int = 0) -> ReadResult:
         """Read a prefix of `digests`: at least one, and about MAX_READ_BYTES at most."""
+        # Cached reads do not suspend. Admitting them one at a time lets the event loop serve
+        # puts between any two, however many have arrived together.
+        async with self._admission_lock:
+            await asyncio.sleep(0)
         index = self._directory.index
         result = ReadResult(0, [])
         uncached: list[tuple[bytes, Location]] = []
