@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import gc
 import logging
+import sys
 import time
 from dataclasses import dataclass
 from pathlib import Path
@@ -35,6 +37,8 @@ REGISTRATION_TIMEOUT_S = 2.0
 REGISTRATION_CHECK_INTERVAL_S = 0.5
 CONCURRENT_REPAIR_COUNT = 3
 MAX_START_RETRY_DELAY_S = 1.0
+# A lane's thread needs the interpreter lock three times per commit; the default wait is 5 ms.
+THREAD_SWITCH_INTERVAL_S = 0.0005
 
 _logger = logging.getLogger(__name__)
 _update_decoder = msgspec.msgpack.Decoder(FeedUpdate)
@@ -64,7 +68,11 @@ async def run_store(options: StoreOptions, disk: Disk | None = None) -> None:
     """Run the store until cancelled. No other process may use `options.directory`."""
     directory = await _open_directory(disk or Disk(), options.directory)
     with contextlib.closing(directory):
-        await _Store(options, directory).run()
+        store = _Store(options, directory)
+        sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
+        # Full collections then skip the modules and the inventory's sets of digests.
+        gc.freeze()
+        await store.run()
 
 
 async def _open_directory(disk: Disk, path: Path) -> PackDirectory:
@@ -162,9 +170,17 @@ class _Store:
                     _logger.debug("no feed update: %s", error)
                 else:
                     timeouts.reset()
-                    self._inventory.apply_update(_update_decoder.decode(reply), time.monotonic())
-                    self._directory.remove_blobs(self._inventory.collect_garbage())
+                    await self._apply_update(_update_decoder.decode(reply))
                 await asyncio.sleep(FEED_INTERVAL_S)
+
+    async def _apply_update(self, update: FeedUpdate) -> None:
+        """A checkpoint changes many blobs on all stores at once, so puts run between the steps."""
+        inventory = self._inventory
+        for _ in inventory.apply_update_in_steps(update, time.monotonic()):
+            await asyncio.sleep(0)
+        while inventory.has_garbage_checks:
+            self._directory.remove_blobs(inventory.collect_garbage())
+            await asyncio.sleep(0)
 
     async def _maintain_registration(self) -> None:
         inventory = self._inventory

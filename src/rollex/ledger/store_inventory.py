@@ -9,11 +9,11 @@ earlier runs of this store. No later log entry can then pin it with a receipt of
 
 import heapq
 import itertools
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
 from random import Random
 
 from rollex.ledger.blob_feed import FeedRequest, FeedUpdate, split_digests
-from rollex.protocol.blobs import Receipt, get_receipt_lifetime_ms
+from rollex.protocol.blobs import DIGEST_BYTES, Receipt, get_receipt_lifetime_ms
 
 # A blob is often pinned before its third copy has arrived from the writer.
 REPAIR_DELAY_S = 1.0
@@ -21,8 +21,8 @@ REPAIR_RETRY_DELAY_S = 0.5
 # The delay before peers that lacked a blob are asked for it again.
 ABSENT_RETRY_DELAY_S = 10.0
 DIGESTS_PER_BATCH = 256
-# Bounds the time that one `collect_garbage` call holds the event loop.
-MAX_GARBAGE_CHECKS_PER_CALL = 8192
+# Bounds the time that a step of an update, or a `collect_garbage` call, holds the event loop.
+DIGESTS_PER_STEP = 512
 # Random low bits keep incarnations distinct when a store sees an old ledger state.
 INCARNATION_RANDOM_BITS = 30
 
@@ -31,17 +31,21 @@ class _Schedule:
     """Batches of digests, each due at some time."""
 
     def __init__(self) -> None:
-        self._heap: list[tuple[float, int, list[bytes]]] = []
+        # The cyclic garbage collector stops visiting a tuple that holds no container.
+        self._heap: list[tuple[float, int, tuple[bytes, ...]]] = []
         self._order = itertools.count()
 
     def add_digests(self, due_at: float, digests: list[bytes]) -> None:
         for offset in range(0, len(digests), DIGESTS_PER_BATCH):
-            batch = digests[offset : offset + DIGESTS_PER_BATCH]
+            batch = tuple(digests[offset : offset + DIGESTS_PER_BATCH])
             heapq.heappush(self._heap, (due_at, next(self._order), batch))
 
-    def pop_batch(self, now: float) -> list[bytes]:
-        """Return a batch that was due before `now`, or an empty list."""
-        return heapq.heappop(self._heap)[2] if self._heap and self._heap[0][0] < now else []
+    def is_due(self, now: float) -> bool:
+        return bool(self._heap) and self._heap[0][0] < now
+
+    def pop_batch(self, now: float) -> tuple[bytes, ...]:
+        """Return a batch that was due before `now`, or an empty one."""
+        return heapq.heappop(self._heap)[2] if self.is_due(now) else ()
 
 
 class Inventory:
@@ -90,33 +94,39 @@ class Inventory:
         """Whether this run has registered, and verified or fetched all that was live by then."""
         return self.is_registered and not self._unrepaired
 
+    @property
+    def has_garbage_checks(self) -> bool:
+        """Whether `collect_garbage` has work to do."""
+        return self._may_delete and self._garbage_checks.is_due(self._time_ms)
+
     def create_feed_request(self) -> FeedRequest:
         completed_check_id = None if self._check_blockers else self._check_id
         return FeedRequest(self._position, completed_check_id, len(self._unrepaired))
 
     def apply_update(self, update: FeedUpdate, now_s: float) -> None:
-        """Apply the answer to the latest `create_feed_request`."""
-        self._position = update.position
-        was_registered = self.is_registered
-        self._update_incarnation(update)
-        # A restarted replica replays states that lack blobs which were already seen to be live.
-        self._may_delete = update.time_ms > self._time_ms and update.incarnation == self.incarnation
-        self._time_ms = max(self._time_ms, update.time_ms)
+        """Take all steps of `apply_update_in_steps` at once."""
+        for _ in self.apply_update_in_steps(update, now_s):
+            pass
 
-        changes = dict.fromkeys(split_digests(update.kept), False)
-        changes.update(dict.fromkeys(split_digests(update.pinned), True))
-        if update.is_complete:
-            self._remove_live([digest for digest in self._live if digest not in changes])
-        else:
-            self._remove_live(split_digests(update.deleted))
-        self._add_live(changes, now_s + (0 if update.is_complete else REPAIR_DELAY_S))
+    def apply_update_in_steps(self, update: FeedUpdate, now_s: float) -> Iterator[None]:
+        """Apply the answer to the latest `create_feed_request`, a step for each iteration.
 
-        has_new_check = update.check_id not in (None, self._check_id)
-        if update.incarnation == self.incarnation and (has_new_check or not was_registered):
-            self._check_id = update.check_id
-            self._unrepaired = set(self._missing)
-            self._check_blockers = {digest for digest in self._missing if self._live[digest]}
-            self._schedule_repairs(sorted(self._check_blockers), now_s)
+        Any other method may be called between two steps. Until the last step the store deletes
+        nothing, and its receipts are those that it would give had the update not yet arrived.
+        """
+        self._may_delete = False
+        listed: set[bytes] = set()
+        due_at_s = now_s + (0 if update.is_complete else REPAIR_DELAY_S)
+        for data, is_pinned in ((update.kept, False), (update.pinned, True)):
+            for digests in _split_steps(data):
+                self._add_live(digests, is_pinned, due_at_s)
+                if update.is_complete:
+                    listed.update(digests)
+                yield
+        for digests in _split_steps(b"".join(self._live) if update.is_complete else update.deleted):
+            self._remove_live([digest for digest in digests if digest not in listed])
+            yield
+        self._finish_update(update, now_s)
 
     def issue_receipt(self, digests: list[bytes], *, is_bulk: bool) -> Receipt:
         """Guarantee blobs that have just been fsynced. Requires `is_registered`."""
@@ -132,16 +142,14 @@ class Inventory:
         """Note that the local copy failed its checksum and has been dropped."""
         self._held.pop(digest, None)
         if digest in self._live:
-            self._add_live({digest: self._live[digest]}, now_s)
+            self._add_live([digest], self._live[digest], now_s)
 
     def collect_garbage(self) -> list[bytes]:
         """Return blobs that the caller must delete before it records another write."""
         garbage = []
         check_count = 0
-        while self._may_delete and check_count < MAX_GARBAGE_CHECKS_PER_CALL:
+        while check_count < DIGESTS_PER_STEP and self.has_garbage_checks:
             batch = self._garbage_checks.pop_batch(self._time_ms)
-            if not batch:
-                break
             check_count += len(batch)
             for digest in batch:
                 if digest not in self._live and self._held.get(digest, 0) < self._time_ms:
@@ -174,6 +182,21 @@ class Inventory:
         self._schedule_repairs(absent, now_s + ABSENT_RETRY_DELAY_S)
         self._schedule_repairs(unfetched, now_s + REPAIR_RETRY_DELAY_S)
 
+    def _finish_update(self, update: FeedUpdate, now_s: float) -> None:
+        self._position = update.position
+        was_registered = self.is_registered
+        self._update_incarnation(update)
+        # A restarted replica replays states that lack blobs which were already seen to be live.
+        self._may_delete = update.time_ms > self._time_ms and update.incarnation == self.incarnation
+        self._time_ms = max(self._time_ms, update.time_ms)
+
+        has_new_check = update.check_id not in (None, self._check_id)
+        if update.incarnation == self.incarnation and (has_new_check or not was_registered):
+            self._check_id = update.check_id
+            self._unrepaired = set(self._missing)
+            self._check_blockers = {digest for digest in self._missing if self._live[digest]}
+            self._schedule_repairs(sorted(self._check_blockers), now_s)
+
     def _update_incarnation(self, update: FeedUpdate) -> None:
         if self.incarnation == 0 or update.incarnation > self.incarnation:
             generation = (update.incarnation >> INCARNATION_RANDOM_BITS) + 1
@@ -192,17 +215,17 @@ class Inventory:
         self._clear_missing(digests)
         self._garbage_checks.add_digests(0, digests)
 
-    def _add_live(self, changes: dict[bytes, bool], due_at_s: float) -> None:
+    def _add_live(self, digests: list[bytes], is_pinned: bool, due_at_s: float) -> None:
         # A missing blob is already scheduled, and is scheduled again only to raise its priority.
         unscheduled = [
             digest
-            for digest, is_pinned in changes.items()
+            for digest in digests
             if digest not in self._held
             and (digest not in self._missing or is_pinned > self._live[digest])
         ]
-        self._live.update(changes)
+        self._live.update(dict.fromkeys(digests, is_pinned))
         self._missing.update(unscheduled)
-        self._schedule_repairs(unscheduled, due_at_s)
+        self._repairs[is_pinned].add_digests(due_at_s, unscheduled)
 
     def _schedule_repairs(self, digests: list[bytes], due_at_s: float) -> None:
         for is_pinned, schedule in self._repairs.items():
@@ -221,3 +244,9 @@ class Inventory:
             self._missing.difference_update(digests)
             self._unrepaired.difference_update(digests)
             self._check_blockers.difference_update(digests)
+
+
+def _split_steps(data: bytes) -> Iterator[list[bytes]]:
+    step_bytes = DIGESTS_PER_STEP * DIGEST_BYTES
+    for offset in range(0, len(data), step_bytes):
+        yield split_digests(data[offset : offset + step_bytes])

@@ -55,7 +55,7 @@ class PackDirectory:
             self.remove_blobs([digest])
         self.index[digest] = location
         pack = location.pack
-        pack.digests.append(digest)
+        pack.digests[digest] = None
         pack.indexed_count += 1
         pack.indexed_bytes += location.size
 
@@ -70,7 +70,7 @@ class PackDirectory:
         """Return the digests of the blobs whose indexed copy is in `pack`."""
         return [
             digest
-            for digest in dict.fromkeys(pack.digests)
+            for digest in pack.digests
             if (location := self.index.get(digest)) is not None and location.pack is pack
         ]
 

@@ -87,7 +87,8 @@ class Pack:
         self.file_bytes = os.fstat(self.descriptor).st_size
         self.end_offset = 0
         # Every digest ever indexed in this pack, and the count and size of those that still are.
-        self.digests: list[bytes] = []
+        # Unlike a list, a dict of bytes is not visited by the cyclic garbage collector.
+        self.digests: dict[bytes, None] = {}
         self.indexed_count = 0
         self.indexed_bytes = 0
         # Reads and the writing lane. A pack is neither deleted nor recycled while it has users.
