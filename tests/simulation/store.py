@@ -16,6 +16,7 @@ if TYPE_CHECKING:
     from tests.simulation.cluster import Cluster
 
 _POLL_INTERVAL = 250
+_STEP_INTERVAL = 5
 _PEER_TIMEOUT = 100
 
 _FEED_TIMEOUT = 200
@@ -78,7 +79,10 @@ class SimulatedStore:
                 if not self.is_alive:
                     return
                 if update is not None and (world.is_healed or world.draw_chance(0.97)):
-                    inventory.apply_update(update, self._read_clock())
+                    for _ in inventory.apply_update_in_steps(update, self._read_clock()):
+                        yield world.draw_duration(_STEP_INTERVAL)
+                        if not self.is_alive:
+                            return
                     self._delete_blobs(inventory.collect_garbage())
             if inventory.needs_registration and not self._is_registering:
                 self._is_registering = True

@@ -117,7 +117,9 @@ class Applier:
             self._feed.start_repair_check()
             self._is_repair_check_started = True
         exchange = self.exchange
-        return _encoder.encode(self._feed.create_update(request, exchange.blobs, exchange.time_ms))
+        disk_limit_mb = exchange.state.settings.retention.disk_limit_mb
+        update = self._feed.create_update(request, exchange.blobs, exchange.time_ms, disk_limit_mb)
+        return _encoder.encode(update)
 
     def _update_watches(self, job: Job) -> list[int]:
         watches = self._watches

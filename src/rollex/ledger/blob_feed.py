@@ -35,6 +35,8 @@ class FeedUpdate(Struct, frozen=True, array_like=True):
     deleted: bytes
     # Asks the store to report when it holds a verified copy of every pinned blob.
     check_id: int | None
+    # The run's limit on each node's disk use, within which the store may postpone compaction.
+    disk_limit_mb: float | None = None
 
 
 def split_digests(data: bytes) -> list[bytes]:
@@ -65,7 +67,13 @@ class BlobFeed:
         self._check_id = self._position
         self._is_repaired = False
 
-    def create_update(self, request: FeedRequest, table: BlobTable, time_ms: int) -> FeedUpdate:
+    def create_update(
+        self,
+        request: FeedRequest,
+        table: BlobTable,
+        time_ms: int,
+        disk_limit_mb: float | None = None,
+    ) -> FeedUpdate:
         """Answer a poll from the applied state, which must contain committed entries only."""
         if self._check_id is not None and request.completed_check_id == self._check_id:
             self._check_id = None
@@ -90,4 +98,5 @@ class BlobFeed:
             kept=b"".join(groups[BlobState.KEPT]),
             deleted=b"".join(groups[BlobState.DELETED]),
             check_id=self._check_id,
+            disk_limit_mb=disk_limit_mb,
         )

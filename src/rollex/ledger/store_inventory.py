@@ -60,6 +60,7 @@ class Inventory:
         self.incarnation = 0
         # True from the first state that has `incarnation` on record. Receipts need it.
         self.is_registered = False
+        self.disk_limit_mb: float | None = None
         self._random = random
         self._position: int | None = None
         self._time_ms = 0
@@ -102,11 +103,6 @@ class Inventory:
     def create_feed_request(self) -> FeedRequest:
         completed_check_id = None if self._check_blockers else self._check_id
         return FeedRequest(self._position, completed_check_id, len(self._unrepaired))
-
-    def apply_update(self, update: FeedUpdate, now_s: float) -> None:
-        """Take all steps of `apply_update_in_steps` at once."""
-        for _ in self.apply_update_in_steps(update, now_s):
-            pass
 
     def apply_update_in_steps(self, update: FeedUpdate, now_s: float) -> Iterator[None]:
         """Apply the answer to the latest `create_feed_request`, a step for each iteration.
@@ -184,6 +180,7 @@ class Inventory:
 
     def _finish_update(self, update: FeedUpdate, now_s: float) -> None:
         self._position = update.position
+        self.disk_limit_mb = update.disk_limit_mb
         was_registered = self.is_registered
         self._update_incarnation(update)
         # A restarted replica replays states that lack blobs which were already seen to be live.

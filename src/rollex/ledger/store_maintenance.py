@@ -12,7 +12,7 @@ from rollex.ledger.store_connection import StoreConnection
 from rollex.ledger.store_inventory import Inventory
 from rollex.protocol.errors import RefusedError, UnavailableError
 from rollex.storage.blob_batch import Blob
-from rollex.storage.pack_directory import PackDirectory
+from rollex.storage.pack_directory import PackDirectory, Space
 from rollex.storage.pack_file import Pack
 from rollex.storage.pack_reader import PackReader
 from rollex.storage.pack_writer import PackWriter
@@ -20,13 +20,20 @@ from rollex.storage.pack_writer import PackWriter
 REPAIR_CHECK_INTERVAL_S = 0.1
 # Once the store is current, a missing blob is repaired after a delay in any case.
 CURRENT_REPAIR_CHECK_INTERVAL_S = 1.0
-COMPACTION_CHECK_INTERVAL_S = 0.2
+COMPACTION_CHECK_INTERVAL_S = 0.25
 SCRUB_BYTES_PER_S = 8 * 2**20
 SCRUB_PAUSE_S = 60.0
-# Compaction runs only while garbage exceeds both limits. Payloads that arrive together mostly
-# die together, so waiting frees most packs without copying (journal/blob-disk-layout.md).
+# Payloads that arrive together mostly die together, so every wait frees packs without copying
+# (journal/blob-store-latency.md). Compaction runs while garbage exceeds both MIN_GARBAGE_BYTES and
+# a ratio to the live bytes. Under a disk limit the ratio follows the space that is left.
 MIN_GARBAGE_BYTES = 128 * 2**20
-MAX_GARBAGE_SHARE = 0.2
+DEFAULT_GARBAGE_RATIO = 0.25
+GARBAGE_RATIO_RANGE = (0.125, 1.5)
+# Garbage may fill this share of the limit, while this multiple of the log's reserve stays free.
+PACK_SHARE_OF_DISK_LIMIT = 0.8
+GARBAGE_RESERVE_SHARE = 2.0
+# Spare packs are deleted when less than this share of the log's reserve is free.
+SPARE_RESERVE_SHARE = 0.5
 
 _logger = logging.getLogger(__name__)
 _REPAIRED_BLOBS = Counter("rollex_store_repaired_blobs", "Blobs fetched from another store.")
@@ -71,10 +78,20 @@ class Maintenance:
 
     async def run_compactions(self) -> None:
         while True:
-            await self._directory.release_packs()
-            pack = select_pack_to_compact(list(self._directory.packs))
+            space = await self._directory.measure_space()
+            budget_bytes = self._compute_budget(space)
+            await self._directory.release_packs(-space.count_usable_bytes(SPARE_RESERVE_SHARE))
+            pack = select_pack_to_compact(list(self._directory.packs), budget_bytes)
             if pack is None or not await self._compact_pack(pack):
                 await asyncio.sleep(COMPACTION_CHECK_INTERVAL_S)
+
+    def _compute_budget(self, space: Space) -> float | None:
+        """Return the size up to which the packs may grow by garbage, if the run sets a limit."""
+        if (limit_mb := self._inventory.disk_limit_mb) is None:
+            return None
+        free_bytes = space.count_usable_bytes(GARBAGE_RESERVE_SHARE)
+        file_bytes = sum(pack.file_bytes for pack in self._directory.list_open_packs())
+        return min(PACK_SHARE_OF_DISK_LIMIT * limit_mb * 1e6, file_bytes + free_bytes)
 
     async def _repair_blobs(self, digests: list[bytes]) -> set[bytes]:
         """Verify local copies and fetch the rest. Return the digests that every peer lacks."""
@@ -135,11 +152,17 @@ class Maintenance:
             raise error
 
 
-def select_pack_to_compact(packs: Sequence[Pack]) -> Pack | None:
+def select_pack_to_compact(packs: Sequence[Pack], budget_bytes: float | None) -> Pack | None:
     """Return the idle pack with the most garbage per copied byte, if there is too much garbage."""
     idle_packs = [pack for pack in packs if pack.user_count == 0 and pack.indexed_count > 0]
-    file_bytes = sum(pack.file_bytes for pack in idle_packs)
-    garbage_bytes = file_bytes - sum(pack.count_needed_bytes() for pack in idle_packs)
-    if garbage_bytes <= max(MIN_GARBAGE_BYTES, MAX_GARBAGE_SHARE * file_bytes):
+    live_bytes = sum(pack.count_needed_bytes() for pack in idle_packs)
+    garbage_bytes = sum(pack.file_bytes for pack in idle_packs) - live_bytes
+    if budget_bytes is None:
+        allowed_bytes = DEFAULT_GARBAGE_RATIO * live_bytes
+    else:
+        unused_bytes = budget_bytes - sum(pack.file_bytes for pack in packs)
+        min_bytes, max_bytes = (ratio * live_bytes for ratio in GARBAGE_RATIO_RANGE)
+        allowed_bytes = min(max(garbage_bytes + unused_bytes, min_bytes), max_bytes)
+    if garbage_bytes <= max(MIN_GARBAGE_BYTES, allowed_bytes):
         return None
     return min(idle_packs, key=lambda pack: pack.count_needed_bytes() / pack.file_bytes)

@@ -8,6 +8,7 @@ import time
 from collections import deque
 from collections.abc import Iterable
 from pathlib import Path
+from typing import NamedTuple
 
 from rollex.storage.disk import Disk
 from rollex.storage.pack_file import Location, Pack, create_pack_name, find_pack_paths
@@ -20,6 +21,15 @@ MAX_RESERVED_BYTES = 512 * 2**20
 MAX_RESERVED_SHARE = 0.04
 
 _logger = logging.getLogger(__name__)
+
+
+class Space(NamedTuple):
+    free_bytes: int
+    reserved_bytes: int
+
+    def count_usable_bytes(self, reserve_share: float) -> int:
+        """Return the free bytes less `reserve_share` of the reserved ones. May be negative."""
+        return self.free_bytes - int(reserve_share * self.reserved_bytes)
 
 
 class PackDirectory:
@@ -89,7 +99,7 @@ class PackDirectory:
                 raise
             self._disk.close_file(spare.descriptor)
         else:
-            self._check_free_space(reserve_share)
+            await self._check_free_space(reserve_share)
         pack = await asyncio.to_thread(Pack, self._disk, path)
         self.packs[pack] = None
         pack.user_count += 1
@@ -100,17 +110,21 @@ class PackDirectory:
             raise
         return pack
 
-    async def release_packs(self) -> None:
-        """Turn packs without blobs into spares, and delete the spares that are not needed."""
+    async def release_packs(self, missing_bytes: int = 0) -> None:
+        """Turn packs without blobs into spares. Delete old spares, and `missing_bytes` more."""
         now = time.monotonic()
         for pack in [p for p in self.packs if p.indexed_count == 0 and p.user_count == 0]:
             del self.packs[pack]
             pack.digests.clear()
             self._spares.append((now, pack))
-        while self._spares and (
-            now - self._spares[0][0] > SPARE_LIFETIME_S or self._count_missing_bytes(0.5) > 0
-        ):
-            await asyncio.to_thread(self._delete_pack, self._spares.popleft()[1])
+        while self._spares and (now - self._spares[0][0] > SPARE_LIFETIME_S or missing_bytes > 0):
+            pack = self._spares.popleft()[1]
+            missing_bytes -= pack.file_bytes
+            await asyncio.to_thread(self._delete_pack, pack)
+
+    async def measure_space(self) -> Space:
+        total_bytes, free_bytes = await asyncio.to_thread(self._disk.get_space, self._path)
+        return Space(free_bytes, int(min(MAX_RESERVED_BYTES, MAX_RESERVED_SHARE * total_bytes)))
 
     def close(self) -> None:
         for pack in self.list_open_packs():
@@ -132,13 +146,8 @@ class PackDirectory:
         except OSError as error:
             _logger.warning("cannot delete %s: %s", pack.path, error)
 
-    def _count_missing_bytes(self, reserve_share: float) -> int:
-        total_bytes, free_bytes = self._disk.get_space(self._path)
-        reserved_bytes = min(MAX_RESERVED_BYTES, MAX_RESERVED_SHARE * total_bytes)
-        return int(reserve_share * reserved_bytes) - free_bytes
-
-    def _check_free_space(self, reserve_share: float) -> None:
-        missing_bytes = self._count_missing_bytes(reserve_share)
+    async def _check_free_space(self, reserve_share: float) -> None:
+        missing_bytes = -(await self.measure_space()).count_usable_bytes(reserve_share)
         if missing_bytes > 0:
             raise OSError(
                 errno.ENOSPC, f"free space is {missing_bytes} bytes below the log's reserve"

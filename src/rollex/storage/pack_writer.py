@@ -164,7 +164,10 @@ class PackWriter:
         # A lasting error recurs, and is reported, when the pack is needed.
         with contextlib.suppress(OSError):
             pack = await self._directory.open_pack(self._reserve_share)
-            while pack.file_bytes < PACK_BYTES and not self._is_waiting_for_pack:
+            space = await self._directory.measure_space()
+            # The current pack may still grow too.
+            has_space = space.count_usable_bytes(self._reserve_share) > 2 * PACK_BYTES
+            while has_space and pack.file_bytes < PACK_BYTES and not self._is_waiting_for_pack:
                 byte_count = min(ZERO_FILL_BYTES, PACK_BYTES - pack.file_bytes)
                 await thread.start_call(partial(pack.append_zeros, byte_count))
         return pack

@@ -4,7 +4,12 @@ from random import Random
 
 from rollex.exchange.blobs import BlobTable
 from rollex.ledger.blob_feed import BlobFeed
-from rollex.ledger.store_inventory import ABSENT_RETRY_DELAY_S, DIGESTS_PER_BATCH, Inventory
+from rollex.ledger.store_inventory import (
+    ABSENT_RETRY_DELAY_S,
+    DIGESTS_PER_BATCH,
+    DIGESTS_PER_STEP,
+    Inventory,
+)
 
 A, B = b"a" * 32, b"b" * 32
 
@@ -20,7 +25,8 @@ class Node:
     def poll_feed(self, time_ms: int) -> list[bytes]:
         """Apply one update and return the garbage."""
         update = self.feed.create_update(self.inventory.create_feed_request(), self.table, time_ms)
-        self.inventory.apply_update(update, now_s=0)
+        for _ in self.inventory.apply_update_in_steps(update, now_s=0):
+            assert self.inventory.collect_garbage() == []
         return self.inventory.collect_garbage()
 
     def register_store(self) -> list[bytes]:
@@ -86,6 +92,30 @@ def test_lost_update_is_replaced_by_the_whole_table() -> None:
 
     assert node.poll_feed(4) == [A]
     assert node.inventory.take_repairs(now_s=10) == [B]
+
+
+def test_large_update_takes_steps_and_keeps_a_blob_that_is_put_between_them() -> None:
+    digests = [number.to_bytes(32) for number in range(3 * DIGESTS_PER_STEP)]
+    node = Node(digests)
+    for digest in digests:
+        node.table.pin(digest, 1)
+    node.register_store()
+    for digest in digests:
+        node.table.unpin(digest, 0, retain=False)
+    inventory = node.inventory
+    update = node.feed.create_update(inventory.create_feed_request(), node.table, 3)
+
+    step_count = 0
+    for _ in inventory.apply_update_in_steps(update, now_s=0):
+        step_count += 1
+        inventory.issue_receipt([digests[0], digests[-1]], is_bulk=False)
+        assert not inventory.has_garbage_checks
+    garbage = set()
+    while inventory.has_garbage_checks:
+        garbage.update(inventory.collect_garbage())
+
+    assert step_count == 3
+    assert garbage == set(digests[1:-1])
 
 
 def test_pinned_blobs_are_repaired_first() -> None:

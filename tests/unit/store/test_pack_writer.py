@@ -1,0 +1,100 @@
+import asyncio
+import contextlib
+import os
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+import pytest
+
+from rollex.protocol.errors import RefusedError
+from rollex.storage import pack_writer
+from rollex.storage.call_thread import CallThread
+from rollex.storage.pack_directory import PackDirectory
+from rollex.storage.pack_file import BLOCK_BYTES
+from rollex.storage.pack_reader import PackReader
+from rollex.storage.pack_writer import PackWriter
+from tests.support.stores import FaultyDisk
+from tests.support.waiting import wait_until
+from tests.unit.store.test_packs import hash_blob, read_intact_blobs
+
+PACK_BYTES = 8 * BLOCK_BYTES
+
+
+class Lane:
+    def __init__(self, path: Path) -> None:
+        self.disk = FaultyDisk()
+        self.directory = PackDirectory(self.disk, path)
+        self.writer = PackWriter(self.directory, "sample", reserve_share=0, prepares_packs=True)
+
+    async def write_blob(self, data: bytes) -> RefusedError | None:
+        error: asyncio.Future[RefusedError | None] = asyncio.Future()
+        self.writer.queue_blobs([hash_blob(data)], error.set_result)
+        return await error
+
+    def list_file_sizes(self) -> list[int]:
+        return [pack.file_bytes for pack in self.directory.packs]
+
+
+@pytest.fixture
+async def lane(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> AsyncIterator[Lane]:
+    monkeypatch.setattr(pack_writer, "PACK_BYTES", PACK_BYTES)
+    monkeypatch.setattr(pack_writer, "ZERO_FILL_BYTES", BLOCK_BYTES)
+    lane = Lane(tmp_path)
+    task = asyncio.create_task(lane.writer.run_commits())
+    yield lane
+    task.cancel()
+    with contextlib.suppress(asyncio.CancelledError):
+        await task
+    lane.directory.close()
+
+
+async def test_next_pack_has_its_full_size_before_it_is_used(lane: Lane, tmp_path: Path) -> None:
+    await lane.write_blob(b"first")
+    await wait_until(lambda: lane.list_file_sizes() == [BLOCK_BYTES, PACK_BYTES])
+    blobs = [bytes(PACK_BYTES), b"last"]
+    for data in blobs:
+        assert await lane.write_blob(data) is None
+
+    assert lane.list_file_sizes()[1] == PACK_BYTES
+    assert read_intact_blobs(tmp_path) == {b"first", *blobs}
+
+
+async def test_zeros_never_overwrite_a_record_when_packs_are_needed_early(
+    lane: Lane, tmp_path: Path
+) -> None:
+    blobs = {os.urandom(PACK_BYTES // 3) for _ in range(200)}
+    for data in blobs:
+        assert await lane.write_blob(data) is None
+    assert read_intact_blobs(tmp_path) == blobs
+
+
+@pytest.mark.parametrize("operation", ["write", "sync"])
+async def test_lane_recovers_from_a_disk_that_fails_during_preparation(
+    lane: Lane, operation: str, tmp_path: Path
+) -> None:
+    await lane.write_blob(b"first")
+    lane.disk.failing_operation = operation
+    assert await lane.write_blob(b"refused") is not None
+    lane.disk.failing_operation = None
+    assert await lane.write_blob(b"last") is None
+    assert read_intact_blobs(tmp_path) == {b"first", b"last"}
+
+
+async def test_event_loop_runs_between_reads_that_arrive_together(lane: Lane) -> None:
+    reader = PackReader(lane.directory, lambda _: None)
+    reads = [asyncio.create_task(reader.read_blobs([bytes(32)])) for _ in range(5)]
+    done_counts = {0}
+    while max(done_counts) < len(reads):
+        await asyncio.sleep(0)
+        done_counts.add(sum(read.done() for read in reads))
+    assert done_counts == set(range(len(reads) + 1))
+
+
+async def test_call_thread_reports_errors_and_finishes_cancelled_calls() -> None:
+    finished: list[bool] = []
+    with CallThread("test") as thread:
+        with pytest.raises(ZeroDivisionError):
+            await thread.start_call(lambda: 1 / 0)
+        assert await thread.start_call(lambda: 2) == 2
+        thread.start_call(lambda: finished.append(True)).cancel()
+    assert finished
