@@ -1,0 +1,259 @@
+"""Measures three store processes and their clients alone: `python -m benchmarks.blob_store -h`.
+
+Writer processes put payloads as gateways do. The main process stands in for the ledger, the
+verifier and the learner: it reads each payload at once and again when its group is complete,
+unpins it at the next checkpoint, and retains it by the ledger's rule.
+"""
+
+import argparse
+import asyncio
+import heapq
+import json
+import multiprocessing
+import os
+import random
+import socket
+import statistics
+import tempfile
+import time
+from multiprocessing.connection import Connection
+from pathlib import Path
+
+import msgspec
+import psutil
+import uvloop
+from prometheus_client import REGISTRY
+
+from rollex.bench.faults.disk import FaultyDisk
+from rollex.bench.roles.conditions import NodeConditions
+from rollex.ledger.blob_client import BlobClient
+from rollex.ledger.blob_feed import FeedRequest
+from rollex.ledger.store import StoreOptions, run_store
+from rollex.protocol.blobs import compute_digest
+from rollex.transport.batcher import Batcher
+from rollex.transport.server import Request
+from tests.support.stores import NODE_INDEXES, SECURITY, StoreCluster
+
+REGISTRY_STEP_S = 30
+WRITE_INTERVAL_S = 0.006
+SAMPLES_PER_CLAIM = 8192
+CLAIMS_PER_STEP = 16
+RETAINED_SHARE_OF_DISK = 0.4
+DEFAULT_RETAINED_BYTES = 2 * 10**9
+
+
+def serve_store(options: StoreOptions, arguments: argparse.Namespace, pipe: Connection) -> None:
+    async def serve() -> None:
+        capacity_bytes = arguments.disk_mb and round(arguments.disk_mb * 1e6)
+        disk = FaultyDisk(options.directory, NodeConditions(), arguments.fsync_ms, capacity_bytes)
+        asyncio.get_running_loop().add_reader(pipe, send_metrics)
+        await run_store(options, disk)
+
+    def send_metrics() -> None:
+        pipe.recv()
+        names = ("compacted_bytes_total", "disk_bytes")
+        pipe.send([REGISTRY.get_sample_value(f"rollex_store_{name}") or 0 for name in names])
+
+    uvloop.run(serve())
+
+
+async def write_payloads(
+    addresses: list[str], rate_per_s: float, pin_socket: socket.socket
+) -> None:
+    """Send a line of (latency, blobs) to `pin_socket` for each put."""
+    client = BlobClient(addresses, SECURITY)
+    _, pin_writer = await asyncio.open_connection(sock=pin_socket)
+    content = os.urandom(2**17)
+
+    async def put_payloads(sizes: list[int]) -> None:
+        payloads = [os.urandom(16) + content[:size] for size in sizes]
+        digests = [compute_digest(payload) for payload in payloads]
+        started_at = time.monotonic()
+        upload = await client.put_blobs(payloads, digests=digests)
+        pin_writer.write(msgspec.json.encode((time.monotonic() - started_at, upload.blobs)) + b"\n")
+
+    batcher = Batcher(put_payloads, 256, WRITE_INTERVAL_S)
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(batcher.run())
+        tasks.create_task(batcher.run())
+        arrives_at = time.monotonic()
+        while True:
+            await asyncio.sleep(max(0.001, arrives_at - time.monotonic()))
+            while arrives_at <= time.monotonic():
+                arrives_at += random.expovariate(rate_per_s)
+                if len(batcher) < 1024:
+                    batcher.add_item(int(12_400 * random.lognormvariate(0, 0.7)))
+
+
+def run_writer(addresses: list[str], rate_per_s: float, pin_socket: socket.socket) -> None:
+    uvloop.run(write_payloads(addresses, rate_per_s, pin_socket))
+
+
+class Ledger(StoreCluster):
+    """Its time runs faster than real time by REGISTRY_STEP_S / `step_s`."""
+
+    def __init__(self, directory: Path, arguments: argparse.Namespace) -> None:
+        super().__init__(directory)
+        self.latencies_s: list[float] = []
+        self.payload_bytes = 0
+        self._arguments = arguments
+        self._unverified: list[bytes] = []
+        # (Time at which the group is complete, digest)
+        self._unconsumed: list[tuple[float, bytes]] = []
+        self._consumed: list[bytes] = []
+
+    async def add_resident_blobs(self, count: int) -> None:
+        for _ in range(count // 1000):
+            upload = await self.client.put_blobs([os.urandom(16) for _ in range(1000)])
+            for table in self.tables:
+                for digest, size in upload.blobs:
+                    table.keep_forever(digest, size)
+
+    async def pin_payloads(self, pin_socket: socket.socket) -> None:
+        reader, _writer = await asyncio.open_connection(sock=pin_socket)
+        decoder = msgspec.json.Decoder(tuple[float, list[tuple[bytes, int]]])
+        async for line in reader:
+            latency_s, blobs = decoder.decode(line)
+            self.latencies_s += [latency_s] * len(blobs)
+            for digest, size in blobs:
+                self.payload_bytes += size
+                for table in self.tables:
+                    table.pin(digest, size)
+                self._unverified.append(digest)
+
+    async def verify_payloads(self) -> None:
+        while True:
+            digests, self._unverified = self._unverified, []
+            await asyncio.gather(self._read_payloads(digests), asyncio.sleep(0.02))
+            for digest in digests:
+                delay_s = self._arguments.step_s * random.expovariate(2)
+                heapq.heappush(self._unconsumed, (time.monotonic() + delay_s, digest))
+
+    async def consume_payloads(self) -> None:
+        while True:
+            await asyncio.sleep(self._arguments.step_s / CLAIMS_PER_STEP)
+            digests = []
+            while self._unconsumed and self._unconsumed[0][0] < time.monotonic():
+                digests.append(heapq.heappop(self._unconsumed)[1])
+            for offset in range(0, len(digests), SAMPLES_PER_CLAIM):
+                claim = digests[offset : offset + SAMPLES_PER_CLAIM]
+                await asyncio.gather(*[self._read_payloads(claim[i::4]) for i in range(4)])
+            self._consumed += digests
+
+    async def release_payloads(self) -> None:
+        covered: list[bytes] = []
+        checkpoint_at = time.monotonic()
+        while True:
+            await asyncio.sleep(0.02)
+            if time.monotonic() > checkpoint_at:
+                checkpoint_at += self._arguments.step_s
+                covered, self._consumed = covered + self._consumed, []
+            digests, covered = covered[:4096], covered[4096:]
+            for table in self.tables:
+                for digest in digests:
+                    table.unpin(digest, self.time_ms, retain=True)
+                max_bytes = DEFAULT_RETAINED_BYTES
+                if disk_mb := self._arguments.disk_mb:
+                    max_bytes = int(disk_mb * 1e6 * RETAINED_SHARE_OF_DISK) - table.pinned_bytes
+                table.enforce_retention(
+                    self.time_ms, min(max_bytes, DEFAULT_RETAINED_BYTES), 2**62, 4096
+                )
+
+    async def _read_payloads(self, digests: list[bytes]) -> None:
+        assert None not in await self.client.get_blobs(digests)
+
+    def _serve_feed(self, node_index: int, request: Request) -> None:
+        self.time_ms = int(time.monotonic() * 1000 * REGISTRY_STEP_S / self._arguments.step_s)
+        feed_request = msgspec.msgpack.decode(request.body, type=FeedRequest)
+        update = self.feeds[node_index].create_update(
+            feed_request, self.tables[node_index], self.time_ms, self._arguments.disk_mb
+        )
+        request.reply(msgspec.msgpack.encode(update))
+
+
+def count_cpu_s(pids: list[int | None]) -> float:
+    return sum(sum(psutil.Process(pid).cpu_times()[:2]) for pid in pids)
+
+
+async def measure_stores(directory: Path, arguments: argparse.Namespace) -> dict[str, float]:
+    context = multiprocessing.get_context("spawn")
+    ledger = Ledger(directory, arguments)
+    replica_addresses = [await replica.listen("127.0.0.1:0") for replica in ledger.replicas]
+    stores, writers, pipes = [], [], []
+    for index in NODE_INDEXES:
+        path, address = ledger.directories[index], ledger.addresses[index]
+        options = StoreOptions(index, path, address, ledger.addresses, replica_addresses, SECURITY)
+        pipe, store_pipe = context.Pipe()
+        pipes.append(pipe)
+        stores.append(
+            context.Process(target=serve_store, args=(options, arguments, store_pipe), daemon=True)
+        )
+        stores[-1].start()
+    await ledger.add_resident_blobs(arguments.resident_count)
+    jobs = [ledger.verify_payloads(), ledger.consume_payloads(), ledger.release_payloads()]
+    for _ in range(arguments.writer_count):
+        pin_socket, writer_socket = socket.socketpair()
+        writer_arguments = (
+            ledger.addresses,
+            arguments.rate / arguments.writer_count,
+            writer_socket,
+        )
+        writers.append(context.Process(target=run_writer, args=writer_arguments, daemon=True))
+        writers[-1].start()
+        jobs.append(ledger.pin_payloads(pin_socket))
+    tasks = [asyncio.create_task(job) for job in jobs]
+
+    def read_store_metrics() -> list[float]:
+        pipes[0].send(None)
+        return list(pipes[0].recv())
+
+    def read_counters() -> dict[str, float]:
+        return {
+            "store_cores": count_cpu_s([store.pid for store in stores]) / len(stores),
+            "writer_cores": count_cpu_s([writer.pid for writer in writers]),
+            "reader_cores": count_cpu_s([None]),
+            "payload_mb_s": ledger.payload_bytes / 1e6,
+            "compacted_mb_s": read_store_metrics()[0] / 1e6,
+            "accounted_mb_s": psutil.Process(stores[0].pid).io_counters().write_bytes / 1e6,
+            "samples_per_s": len(ledger.latencies_s),
+        }
+
+    await asyncio.sleep(arguments.warmup_s)
+    ledger.latencies_s.clear()
+    before = read_counters()
+    peak_bytes = 0.0
+    for _ in range(arguments.duration_s):
+        await asyncio.sleep(1)
+        peak_bytes = max(peak_bytes, (await asyncio.to_thread(read_store_metrics))[1])
+    result = {k: (v - before[k]) / arguments.duration_s for k, v in read_counters().items()}
+    for task in tasks:
+        if not task.cancel():
+            task.result()
+    for process in (*writers, *stores):
+        process.kill()
+        process.join()
+    quantiles = statistics.quantiles([1000 * s for s in ledger.latencies_s], n=1000)
+    result.update(p50_ms=quantiles[499], p99_ms=quantiles[989], p999_ms=quantiles[998])
+    return {name: round(value, 3) for name, value in result.items()} | {
+        "peak_disk_mb": peak_bytes // 1e6
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--rate", type=float, default=4650, help="offered samples per second")
+    parser.add_argument("--writer-count", type=int, default=2)
+    parser.add_argument("--resident-count", type=int, default=0, help="small permanent blobs")
+    parser.add_argument("--step-s", type=float, default=REGISTRY_STEP_S)
+    parser.add_argument("--disk-mb", type=float, help="each node's capacity and disk_limit_mb")
+    parser.add_argument("--fsync-ms", type=float, default=0, help="the least time per fsync")
+    parser.add_argument("--warmup-s", type=float, default=5)
+    parser.add_argument("--duration-s", type=int, default=30)
+    parser.add_argument("--directory", type=Path)
+    arguments = parser.parse_args()
+    with tempfile.TemporaryDirectory(dir=arguments.directory) as directory:
+        print(json.dumps(uvloop.run(measure_stores(Path(directory), arguments))))
+
+
+if __name__ == "__main__":
+    main()
