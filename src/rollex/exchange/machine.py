@@ -41,6 +41,8 @@ R = TypeVar("R")
 _Handlers = dict[type, Callable[[State, Any], Any]]
 
 SNAPSHOT_FORMAT = 2
+# Per tick. Ending a session costs about as much as eight other records.
+_MAX_EXPIRED_SESSIONS = 256
 
 
 class Exchange:
@@ -115,7 +117,7 @@ def _apply_intake(state: State, command: commands.Intake) -> list[operations.Ope
 
 def _apply_tick(state: State, command: commands.Tick) -> bool:
     limit = command.limit
-    has_more_work = sessions.expire_sessions(state, limit // 16)
+    has_more_work = sessions.expire_sessions(state, min(limit // 8, _MAX_EXPIRED_SESSIONS))
     has_more_work |= leases.expire_stale_samples(state, limit)
     has_more_work |= leases.expire_overdue_leases(state, 2 * limit)
     has_more_work |= audits.expire_holds(state, limit)

@@ -25,8 +25,6 @@ from rollex.ledger.blob_feed import BlobFeed
 from rollex.protocol.errors import RollexError
 
 FRAME_HEADER = struct.Struct("<Q")
-# A full collection would visit the whole state, which has no reference cycles.
-_NO_FULL_COLLECTIONS = (10_000, 10, 2**31 - 1)
 
 
 def serve_jobs(applier: Applier, job_socket: socket.socket, pipe_socket: socket.socket) -> None:
@@ -66,8 +64,6 @@ def _start_snapshot(exchange: Exchange, pipe_descriptor: int, job_socket: socket
 
 def _write_snapshot(exchange: Exchange, pipe_descriptor: int) -> NoReturn:
     try:
-        # A collection would touch, and so copy, pages of the state.
-        gc.disable()
         data = exchange.encode_snapshot()
         with os.fdopen(pipe_descriptor, "wb") as pipe:
             pipe.write(FRAME_HEADER.pack(len(data)))
@@ -80,7 +76,8 @@ def _run_process(node_index: int, job_descriptor: int, pipe_descriptor: int) -> 
     # The replica handles the signals that its process group gets. Children are reaped at exit.
     for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGCHLD):
         signal.signal(signal_number, signal.SIG_IGN)
-    gc.set_threshold(*_NO_FULL_COLLECTIONS)
+    # The applier creates no reference cycles, and a collection would visit the whole state.
+    gc.disable()
     applier = Applier(BlobFeed(node_index, secrets.randbits(62)))
     job_socket, pipe_socket = (socket.socket(fileno=d) for d in (job_descriptor, pipe_descriptor))
     with contextlib.suppress(ConnectionError):

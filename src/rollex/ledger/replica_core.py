@@ -29,8 +29,8 @@ BATCH_INTERVAL_MS = 10
 FULL_BATCH_BYTES = 12 * 2**10
 BATCH_BURST_MS = 100
 # Commands wait behind a tick, so each does little. This many bytes of commands, about 130 samples,
-# cause a tick too, which keeps maintenance at four times the rate of intake.
-TICK_LIMIT = 512
+# cause a tick too, which keeps maintenance at twice the rate of intake.
+TICK_LIMIT = 256
 LOG_BYTES_PER_TICK = 64 * 2**10
 # The interval between ticks while they leave work undone.
 BUSY_TICK_INTERVAL_MS = 20

@@ -34,7 +34,7 @@ def test_limit_bounds_the_expiry_of_sessions():
     for _ in range(5):
         harness.join()
     harness.time_ms += 60_000
-    assert count_busy_ticks(harness, 32) == 2
+    assert count_busy_ticks(harness, 16) == 2
     assert not harness.state.sessions
 
 
