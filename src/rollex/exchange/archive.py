@@ -11,7 +11,8 @@ _CONSUMED = SampleState.CONSUMED
 
 
 def register_sample(state: State, sample_id: int) -> None:
-    state.page_reference_counts.setdefault(get_page_index(sample_id), SAMPLES_PER_ARCHIVE_PAGE)
+    if sample_id % SAMPLES_PER_ARCHIVE_PAGE == 1:
+        state.page_reference_counts[get_page_index(sample_id)] = SAMPLES_PER_ARCHIVE_PAGE
 
 
 def release_sample(state: State, sample: Sample) -> None:

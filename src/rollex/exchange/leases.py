@@ -36,7 +36,8 @@ def hold_lease(state: State, session: Session, sample: Sample) -> None:
     """Give `session` the lease. Unless it is a volunteer's check, the caller takes its task."""
     is_on_probation = state.workers[session.worker_id].probation_remaining > 0
     session.leases[sample.sample_id] = is_on_probation
-    state.probation_lease_count += is_on_probation
+    if is_on_probation:
+        state.probation_lease_count += 1
     sample.session_id = session.session_id
     if sample.sample_id > session.last_lease_id:
         session.last_lease_id = sample.sample_id
@@ -44,7 +45,8 @@ def hold_lease(state: State, session: Session, sample: Sample) -> None:
 
 def detach_lease(state: State, sample: Sample) -> Session:
     session = state.sessions[sample.session_id]
-    state.probation_lease_count -= session.leases.pop(sample.sample_id)
+    if session.leases.pop(sample.sample_id):
+        state.probation_lease_count -= 1
     sample.session_id = 0
     return session
 

@@ -1,7 +1,7 @@
 """The sample state table. Every change of a sample's state goes through this module."""
 
 from rollex.exchange.archive import register_sample, release_sample
-from rollex.exchange.state import Session, State
+from rollex.exchange.state import Group, Session, State
 from rollex.exchange.tasks import update_completeness
 from rollex.protocol.samples import Sample, SampleState
 
@@ -30,6 +30,7 @@ _TRANSITIONS = {
 def create_sample(
     state: State,
     session: Session,
+    group: Group,
     task_id: int,
     version: int,
     repeated_sample_id: int | None = None,
@@ -38,7 +39,7 @@ def create_sample(
     sample = state.samples[sample_id] = Sample(
         sample_id,
         task_id,
-        state.get_group(task_id).problem_index,
+        group.problem_index,
         state.draw_integer(b"seed", task_id),
         version,
         session.worker_id,
@@ -48,7 +49,9 @@ def create_sample(
     )
     state.state_counts[LEASED] += 1
     state.workers[session.worker_id].sample_ids[sample_id] = None
-    state.live_ids_by_version.setdefault(version, {})[sample_id] = None
+    if version not in state.live_ids_by_version:
+        state.live_ids_by_version[version] = {}
+    state.live_ids_by_version[version][sample_id] = None
     register_sample(state, sample_id)
     return sample
 

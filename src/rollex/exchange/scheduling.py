@@ -6,7 +6,7 @@ from rollex.exchange.admission import count_probation_vacancies, find_admission_
 from rollex.exchange.leases import hold_lease
 from rollex.exchange.lifecycle import LEASED, create_sample
 from rollex.exchange.sessions import get_session, renew_session, set_session_version
-from rollex.exchange.state import Group, Session, State
+from rollex.exchange.state import Group, IdSet, Session, State
 from rollex.exchange.tasks import open_group, take_open_task
 from rollex.exchange.throttling import count_allowed_leases, is_reliable
 from rollex.exchange.versions import get_run
@@ -14,7 +14,7 @@ from rollex.exchange.volunteer_checks import lease_volunteer_checks
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.messages import Grant, WaitReason
 from rollex.protocol.operations import RequestLeases
-from rollex.protocol.samples import Lease
+from rollex.protocol.samples import Lease, Sample
 
 # Groups that one request may pass over as unsuitable.
 _MAX_SKIPPED_GROUPS = 16
@@ -34,21 +34,26 @@ def request_leases(state: State, operation: RequestLeases) -> Grant:
         set_session_version(state, session, demand.version)
 
     cancelled_ids, session.cancelled_ids = [*session.cancelled_ids], ()
-    if demand.count == 0:
-        return Grant([], cancelled_ids, None)
-
-    # Leases whose grant was lost are sent again, and count toward the demand.
-    unseen = [state.samples[key] for key in session.leases if key > demand.last_sample_id]
-    samples = [sample for sample in unseen if sample.state is LEASED]
-    first_id, missing_count = state.last_sample_id + 1, demand.count - len(samples)
-    wait_reason = _grant_leases(state, session, missing_count) if missing_count > 0 else None
-    samples += map(state.samples.__getitem__, range(first_id, state.last_sample_id + 1))
-    leases = [Lease(s.sample_id, s.task_id, s.problem_index, s.seed, s.version) for s in samples]
+    leases: list[Lease] = []
+    wait_reason = None
+    if demand.count:
+        if session.last_lease_id > demand.last_sample_id:
+            leases = _list_unseen_leases(state, session, demand.last_sample_id)
+        if len(leases) < demand.count:
+            wait_reason = _grant_leases(state, session, demand.count - len(leases), leases)
     return Grant(leases, cancelled_ids, wait_reason)
 
 
-def _grant_leases(state: State, session: Session, count: int) -> WaitReason | None:
-    """Lease up to `count` tasks, and return the reason if there were fewer."""
+def _list_unseen_leases(state: State, session: Session, last_seen_id: int) -> list[Lease]:
+    """Return the leases whose grant was lost. They are sent again, and count toward the demand."""
+    samples = [state.samples[key] for key in session.leases if key > last_seen_id]
+    return [_describe_lease(sample) for sample in samples if sample.state is LEASED]
+
+
+def _grant_leases(
+    state: State, session: Session, count: int, leases: list[Lease]
+) -> WaitReason | None:
+    """Append up to `count` new leases to `leases`, and return the reason if there were fewer."""
     version = session.version
     # A lease on the oldest fresh version would go stale at the next publication.
     if (
@@ -66,48 +71,59 @@ def _grant_leases(state: State, session: Session, count: int) -> WaitReason | No
 
     if state.checker_credit >= 1:
         limit = min(count, int(state.checker_credit))
-        check_count = lease_volunteer_checks(state, session, version, limit)
-        state.checker_credit -= check_count
-        count -= check_count
-    count -= _lease_open_tasks(state, session, version, count)
-    count -= _lease_new_tasks(state, session, version, count)
-    if count and state.settings.verification.check_with_idle_slots:
-        count -= lease_volunteer_checks(state, session, version, count)
-    return (find_admission_block(state) or WaitReason.LEARNER_BUSY) if count else wait_reason
-
-
-def _lease_open_tasks(state: State, session: Session, version: int, count: int) -> int:
-    """Lease from reopened groups first: the rest of each is already waiting, and aging."""
-    leased_count = 0
+        checks = lease_volunteer_checks(state, session, version, limit)
+        leases += map(_describe_lease, checks)
+        state.checker_credit -= len(checks)
+        count -= len(checks)
+    # Reopened groups come first: the rest of each is already waiting, and aging.
     for group_ids in (state.reopened_group_ids, state.open_group_ids):
-        for group_id in list(islice(group_ids, count + _MAX_SKIPPED_GROUPS)):
-            if leased_count == count:
-                return leased_count
-            group = state.groups[group_id]
-            if _is_suitable(state, session, group):
-                leased_count += _lease_from(state, session, version, group, count - leased_count)
-    return leased_count
-
-
-def _lease_new_tasks(state: State, session: Session, version: int, count: int) -> int:
-    leased_count = 0
-    while leased_count < count and find_admission_block(state) is None:
+        if group_ids and count:
+            count -= _lease_open_tasks(state, session, version, group_ids, count, leases)
+    while count and find_admission_block(state) is None:
         group = open_group(state, get_run(state).problem_count)
         # A slow machine leaves a long problem to others, until enough of them are waiting.
         if _is_suitable(state, session, group) or len(state.open_group_ids) > _MAX_SKIPPED_GROUPS:
-            leased_count += _lease_from(state, session, version, group, count - leased_count)
+            count -= _lease_from(state, session, version, group, count, leases)
+    if count and state.settings.verification.check_with_idle_slots:
+        checks = lease_volunteer_checks(state, session, version, count)
+        leases += map(_describe_lease, checks)
+        count -= len(checks)
+    return (find_admission_block(state) or WaitReason.LEARNER_BUSY) if count else wait_reason
+
+
+def _lease_open_tasks(
+    state: State, session: Session, version: int, group_ids: IdSet, count: int, leases: list[Lease]
+) -> int:
+    leased_count, limit = 0, count + _MAX_SKIPPED_GROUPS
+    for group_id in [*group_ids] if len(group_ids) <= limit else [*islice(group_ids, limit)]:
+        group = state.groups[group_id]
+        if _is_suitable(state, session, group):
+            leased_count += _lease_from(
+                state, session, version, group, count - leased_count, leases
+            )
+            if leased_count == count:
+                break
     return leased_count
 
 
-def _lease_from(state: State, session: Session, version: int, group: Group, limit: int) -> int:
+def _lease_from(
+    state: State, session: Session, version: int, group: Group, limit: int, leases: list[Lease]
+) -> int:
     """Lease the session's even share of the group, so that no group waits on one machine."""
     share = -(-state.settings.group_size // len(state.sessions))
     task_ids = group.open_task_ids[: share if share < limit else limit]
     for task_id in task_ids:
-        sample = create_sample(state, session, task_id, version)
+        sample = create_sample(state, session, group, task_id, version)
         take_open_task(state, group, task_id, sample.sample_id)
         hold_lease(state, session, sample)
+        leases.append(_describe_lease(sample))
     return len(task_ids)
+
+
+def _describe_lease(sample: Sample) -> Lease:
+    return Lease(
+        sample.sample_id, sample.task_id, sample.problem_index, sample.seed, sample.version
+    )
 
 
 def _is_suitable(state: State, session: Session, group: Group) -> bool:

@@ -18,11 +18,13 @@ _MAX_ACCUSATIONS_PER_ACCOUNT = 8
 _MAX_CANDIDATES = 64
 
 
-def lease_volunteer_checks(state: State, session: Session, version: int, count: int) -> int:
-    """Lease up to `count` checks of the riskiest recent samples, and return how many."""
+def lease_volunteer_checks(
+    state: State, session: Session, version: int, count: int
+) -> list[Sample]:
+    """Lease up to `count` checks of the riskiest recent samples."""
     checker = state.workers[session.worker_id]
     if checker.probation_remaining or not _can_accuse(state, checker.account):
-        return 0
+        return []
     recent_ids = islice(reversed(state.checkable_ids), _MAX_CANDIDATES)
     candidates = [
         sample
@@ -30,13 +32,16 @@ def lease_volunteer_checks(state: State, session: Session, version: int, count: 
         if sample.version == version and state.workers[sample.worker_id].account != checker.account
     ]
     candidates.sort(key=lambda sample: -state.hold_risks[sample.sample_id])
+    checks = []
     for sample in candidates[:count]:
         # The hold stays: otherwise a colluder's lease would cancel the chance of a spare audit.
         del state.checkable_ids[sample.sample_id]
-        check = create_sample(state, session, sample.task_id, version, sample.sample_id)
+        group = state.get_group(sample.task_id)
+        check = create_sample(state, session, group, sample.task_id, version, sample.sample_id)
         hold_lease(state, session, check)
         state.volunteer_checks[sample.sample_id] = check.sample_id
-    return min(count, len(candidates))
+        checks.append(check)
+    return checks
 
 
 def finish_volunteer_check(state: State, check: Sample, repeated: Sample) -> None:
