@@ -7,11 +7,18 @@ one that is drawn.
 
 import heapq
 import math
-from itertools import islice, takewhile
+from itertools import islice
+from operator import itemgetter
 
 from msgspec.structs import replace
 
-from rollex.exchange.lifecycle import ACKNOWLEDGED, CLAIMED, VERIFIED, set_sample_state
+from rollex.exchange.lifecycle import (
+    ACKNOWLEDGED,
+    CLAIMED,
+    VERIFIED,
+    set_sample_state,
+    verify_sample,
+)
 from rollex.exchange.state import Audit, AuditKind, State, Worker, decrement_count, increment_count
 from rollex.protocol.samples import Sample
 
@@ -84,49 +91,57 @@ def start_probation(state: State, worker: Worker, count: int) -> None:
 
 def advance_worker(state: State, worker: Worker) -> None:
     """Mark the worker's samples verified, in order, up to the first with a pending check."""
+    unverified_ids = worker.unverified_ids
     released_count = 0
-    for sample_id in worker.unverified_ids:
+    for sample_id in unverified_ids:
         if (
             sample_id in state.audits
             or sample_id in state.hold_deadlines
             or sample_id in state.volunteer_checks
         ):
             break
-        if sample_id in worker.sample_ids:
-            sample = state.samples[sample_id]
+        sample = state.samples.get(sample_id)
+        if sample is not None and sample.state is ACKNOWLEDGED:
             if sample.reward is None:
                 break
-            set_sample_state(state, sample, VERIFIED)
+            verify_sample(state, sample)
         released_count += 1
-    del worker.unverified_ids[:released_count]
+    if released_count:
+        del unverified_ids[:released_count]
 
 
-def hold_for_spare_capacity(state: State, worker: Worker, sample: Sample) -> None:
-    """Give idle verifiers and volunteer checkers a chance at a rescored sample."""
+def hold_for_spare_capacity(state: State, worker: Worker, sample: Sample) -> bool:
+    """Give idle verifiers and checkers a chance at a rescored sample; return whether it is held."""
     settings = state.settings.verification
-    has_checkers = settings.checker_rate > 0 or settings.check_with_idle_slots
+    has_checkers = settings.checker_rate > 0.0 or settings.check_with_idle_slots
     has_optional_checks = has_checkers or settings.max_audit_rate > settings.min_audit_rate
-    if has_optional_checks and not sample.is_reexecuted and sample.sample_id not in state.audits:
-        state.hold_deadlines[sample.sample_id] = state.time_ms + int(settings.audit_hold_s * 1000)
-        state.hold_risks[sample.sample_id] = _estimate_risk(state, worker, sample)
-        if has_checkers:
-            state.checkable_ids[sample.sample_id] = None
+    if not has_optional_checks or sample.is_reexecuted or sample.sample_id in state.audits:
+        return False
+    state.hold_deadlines[sample.sample_id] = state.time_ms + int(settings.audit_hold_s * 1000)
+    state.hold_risks[sample.sample_id] = _estimate_risk(state, worker, sample)
+    if has_checkers:
+        state.checkable_ids[sample.sample_id] = None
+    return True
 
 
 def remove_hold(state: State, sample_id: int) -> None:
     if state.hold_deadlines.pop(sample_id, None) is not None:
         del state.hold_risks[sample_id]
-        state.checkable_ids.pop(sample_id, None)
+        if state.checkable_ids:
+            state.checkable_ids.pop(sample_id, None)
 
 
 def expire_holds(state: State, limit: int) -> bool:
     """End up to `limit` holds that are due, and return whether the limit was reached."""
-    oldest = islice(state.hold_deadlines.items(), limit)
-    expired = list(takewhile(lambda item: item[1] <= state.time_ms, oldest))
-    for sample_id, _ in expired:
+    expired_ids, time_ms = [], state.time_ms
+    for sample_id, deadline_ms in islice(state.hold_deadlines.items(), limit):
+        if deadline_ms > time_ms:
+            break
+        expired_ids.append(sample_id)
+    for sample_id in expired_ids:
         remove_hold(state, sample_id)
         advance_worker(state, state.workers[state.samples[sample_id].worker_id])
-    return len(expired) == limit
+    return len(expired_ids) == limit
 
 
 def count_spare_audits(state: State) -> int:
@@ -136,8 +151,8 @@ def count_spare_audits(state: State) -> int:
 def start_spare_audits(state: State, count: int) -> None:
     count = min(count, count_spare_audits(state))
     # Ranks the holds that end next; the others come to the front later.
-    candidates = islice(state.hold_risks, max(_MIN_SPARE_CANDIDATES, 8 * count))
-    for sample_id in heapq.nlargest(count, candidates, key=state.hold_risks.__getitem__):
+    candidates = islice(state.hold_risks.items(), max(_MIN_SPARE_CANDIDATES, 8 * count))
+    for sample_id, _ in heapq.nlargest(count, candidates, key=itemgetter(1)):
         start_audit(state, state.samples[sample_id], AuditKind.SPARE)
 
 

@@ -78,9 +78,10 @@ def _exclude_samples(state: State, worker: Worker) -> int:
         else:
             discard_sample(state, sample, EXCLUDED)
             excluded_count += 1
-    for sample_id in [
-        key for key in state.audits if state.audits[key].sample.worker_id == worker.worker_id
-    ]:
-        end_audit(state, sample_id)
+    # An audited sample stays in `unverified_ids`, unless it is a check that accuses another.
+    for sample_id in [*(state.audits if state.accusation_counts else worker.unverified_ids)]:
+        audit = state.audits.get(sample_id)
+        if audit is not None and audit.sample.worker_id == worker.worker_id:
+            end_audit(state, sample_id)
     worker.unverified_ids.clear()
     return excluded_count

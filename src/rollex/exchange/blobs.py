@@ -57,12 +57,11 @@ class BlobTable(Struct, dict=True):
 
     def check_receipts(self, receipts: Iterable[Receipt], time_ms: int) -> None:
         """Refuse unless two distinct stores, not restarted since, still guarantee the blobs."""
-        node_indexes = {
-            receipt.node_index
-            for receipt in receipts
-            if receipt.incarnation == self.incarnations.get(receipt.node_index)
-            and time_ms <= receipt.expires_at_ms
-        }
+        node_indexes = {}
+        for receipt in receipts:
+            is_current = receipt.incarnation == self.incarnations.get(receipt.node_index)
+            if is_current and time_ms <= receipt.expires_at_ms:
+                node_indexes[receipt.node_index] = None
         if len(node_indexes) < REQUIRED_COPY_COUNT:
             raise RefusedError(
                 Reason.INVALID_RECEIPT,

@@ -62,8 +62,7 @@ def set_sample_state(state: State, sample: Sample, target: SampleState) -> None:
     if target not in _TRANSITIONS.get(source, ()):
         raise AssertionError(f"sample {sample.sample_id}: {source.name} -> {target.name}")
     sample.state = target
-    state.state_counts[source] -= 1
-    state.state_counts[target] += 1
+    _move_counts(state, source, target, 1)
 
     if source is VERIFIED or source is CLAIMED or target is VERIFIED:
         group = state.get_group(sample.task_id)
@@ -81,3 +80,20 @@ def set_sample_state(state: State, sample: Sample, target: SampleState) -> None:
         # A consumed sample is released later, when a checkpoint covers its step.
         if target is not CONSUMED:
             release_sample(state, sample)
+
+
+# The common transitions, with the effect of `set_sample_state` at a fraction of its cost.
+
+
+def verify_sample(state: State, sample: Sample) -> None:
+    """Move `sample` from ACKNOWLEDGED to VERIFIED."""
+    sample.state = VERIFIED
+    _move_counts(state, ACKNOWLEDGED, VERIFIED, 1)
+    group = state.get_group(sample.task_id)
+    group.verified_ids.append(sample.sample_id)
+    update_completeness(state, group)
+
+
+def _move_counts(state: State, source: SampleState, target: SampleState, count: int) -> None:
+    state.state_counts[source] -= count
+    state.state_counts[target] += count

@@ -84,5 +84,5 @@ def update_completeness(state: State, group: Group) -> None:
     if count and count + group.claimed_count == group.unfinished_count:
         state.complete_sample_count += count - state.complete_groups.get(group.group_id, 0)
         state.complete_groups[group.group_id] = count
-    else:
-        state.complete_sample_count -= state.complete_groups.pop(group.group_id, 0)
+    elif group.group_id in state.complete_groups:
+        state.complete_sample_count -= state.complete_groups.pop(group.group_id)

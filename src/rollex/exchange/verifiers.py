@@ -49,9 +49,9 @@ def take_checks(state: State, command: TakeChecks) -> Checks:
         verifier.last_audit_ids = _pop_audits(state, command.audit_count)
         verifier.rescore_ids.update(dict.fromkeys(verifier.last_rescore_ids))
         verifier.audit_ids.update(dict.fromkeys(verifier.last_audit_ids))
-    rescores = [_find_unscored_sample(state, key) for key in verifier.last_rescore_ids]
+    rescores = map(state.samples.get, verifier.last_rescore_ids)
     return Checks(
-        [sample for sample in rescores if sample is not None],
+        [sample for sample in rescores if sample is not None and _is_unscored(sample)],
         [state.audits[key].sample for key in verifier.last_audit_ids if key in state.audits],
     )
 
@@ -65,12 +65,12 @@ def report_verdicts(state: State, command: ReportVerdicts) -> None:
     verifier.last_seen_ms = state.time_ms
     for verdict in command.verdicts:
         assigned_ids = verifier.audit_ids if verdict.is_audit else verifier.rescore_ids
-        is_assigned = verdict.sample_id in assigned_ids
-        assigned_ids.pop(verdict.sample_id, None)
+        if verdict.sample_id in assigned_ids:
+            del assigned_ids[verdict.sample_id]
+        elif verdict.outcome is _ERROR:
+            continue
         if verdict.outcome is _FAIL:
             _apply_failure(state, verdict)
-        elif verdict.outcome is _ERROR and not is_assigned:
-            continue
         elif verdict.is_audit:
             _apply_audit_verdict(state, verdict)
         else:
@@ -87,7 +87,8 @@ def expire_verifiers(state: State) -> None:
         if len(sequences) > _REMEMBERED_VERIFIER_COUNT:
             del sequences[next(iter(sequences))]
         for sample_id in verifier.rescore_ids:
-            if _find_unscored_sample(state, sample_id) is not None:
+            sample = state.samples.get(sample_id)
+            if sample is not None and _is_unscored(sample):
                 state.rescore_queue[sample_id] = state.time_ms
         for sample_id in verifier.audit_ids:
             if sample_id in state.audits:
@@ -121,9 +122,8 @@ def _find_unverified_sample(state: State, sample_id: int) -> Sample | None:
     return sample if sample is not None and sample.state is ACKNOWLEDGED else None
 
 
-def _find_unscored_sample(state: State, sample_id: int) -> Sample | None:
-    sample = _find_unverified_sample(state, sample_id)
-    return sample if sample is not None and sample.reward is None else None
+def _is_unscored(sample: Sample) -> bool:
+    return sample.state is ACKNOWLEDGED and sample.reward is None
 
 
 def _get_evidence(verdict: Verdict) -> Sample:
@@ -139,8 +139,8 @@ def _apply_failure(state: State, verdict: Verdict) -> None:
 
 
 def _apply_rescore_verdict(state: State, verdict: Verdict) -> None:
-    sample = _find_unscored_sample(state, verdict.sample_id)
-    if sample is None:
+    sample = state.samples.get(verdict.sample_id)
+    if sample is None or not _is_unscored(sample):
         return
     worker = state.workers[sample.worker_id]
     is_pass = verdict.outcome is _PASS
@@ -148,8 +148,10 @@ def _apply_rescore_verdict(state: State, verdict: Verdict) -> None:
     if is_pass:
         sample.reward = verdict.reward
         state.rescore_queue.pop(sample.sample_id, None)
-        state.check_error_counts.pop(sample.sample_id, None)
-        hold_for_spare_capacity(state, worker, sample)
+        if state.check_error_counts:
+            state.check_error_counts.pop(sample.sample_id, None)
+        if hold_for_spare_capacity(state, worker, sample):
+            return
     elif _can_retry(state, verdict):
         state.rescore_queue[sample.sample_id] = state.time_ms
     else:
@@ -164,7 +166,8 @@ def _apply_audit_verdict(state: State, verdict: Verdict) -> None:
     if verdict.outcome is _PASS:
         worker = state.workers[audit.sample.worker_id]
         worker.passed_audit_count += 1
-        worker.probation_remaining = max(0, worker.probation_remaining - 1)
+        if worker.probation_remaining:
+            worker.probation_remaining -= 1
         state.step.audit_count += 1
         state.totals.reexecuted_count += 1
         if sample := _find_unverified_sample(state, verdict.sample_id):
