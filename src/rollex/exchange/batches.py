@@ -1,15 +1,21 @@
 """Claims and seals. A claim only reserves; the seal is the moment of consumption."""
 
-import copy
 from collections.abc import Iterator
+from itertools import groupby
 
 from rollex.exchange.admission import count_excess_waiting_samples
 from rollex.exchange.archive import release_sample
 from rollex.exchange.audits import start_audit
 from rollex.exchange.leases import discard_sample
-from rollex.exchange.lifecycle import CLAIMED, CONSUMED, REJECTED, VERIFIED, set_sample_state
+from rollex.exchange.lifecycle import (
+    CLAIMED,
+    REJECTED,
+    VERIFIED,
+    claim_members,
+    consume_members,
+    set_sample_state,
+)
 from rollex.exchange.state import AuditKind, Batch, Group, State
-from rollex.exchange.tasks import finish_tasks
 from rollex.protocol.commands import ClaimSamples, SealBatch
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import GetBatch
@@ -42,9 +48,10 @@ def claim_samples(state: State, command: ClaimSamples) -> list[Sample]:
         raise RefusedError(Reason.OVERSIZED, f"{_MAX_OPEN_CLAIMS} claims are not sealed yet")
     else:
         state.last_claim_index = command.claim_index
-        samples = _select_samples(state, command)
-        for sample in samples:
-            set_sample_state(state, sample, CLAIMED)
+        samples = []
+        for group, members in _select_samples(state, command):
+            claim_members(state, group, members)
+            samples += members
         state.step.is_drained |= not state.complete_groups
     if samples:
         state.claims[command.claim_index] = [sample.sample_id for sample in samples]
@@ -64,7 +71,8 @@ def seal_batch(state: State, command: SealBatch) -> SealedBatch:
     batches = state.batches[state.version]
     if (command.step, command.index) == (state.version, len(batches)):
         claimed = _list_claimed_samples(state, state.claims.pop(command.claim_index, []))
-        _remove_flagged_samples(state, claimed, command)
+        if command.withheld_sample_ids or command.unreadable_sample_ids:
+            _remove_flagged_samples(state, claimed, command)
         # A ban has already moved its worker's samples out of CLAIMED. Expiry is incremental,
         # so the version is tested here.
         samples = [s for s in claimed if s.state is CLAIMED and s.version >= state.min_version]
@@ -112,22 +120,23 @@ def _remove_flagged_samples(state: State, claimed: list[Sample], command: SealBa
             start_audit(state, sample, AuditKind.SUSPICION)
 
 
-def _select_samples(state: State, command: ClaimSamples) -> list[Sample]:
-    selected: list[Sample] = []
-    seen_group_ids = set()
+def _select_samples(state: State, command: ClaimSamples) -> list[tuple[Group, list[Sample]]]:
+    selected: dict[int, tuple[Group, list[Sample]]] = {}
+    selected_count = 0
     for group, is_optional in _iterate_candidate_groups(state, command.allow_partial):
-        if group.group_id in seen_group_ids:
+        if group.group_id in selected:
             continue
-        seen_group_ids.add(group.group_id)
-        members = [state.samples[sample_id] for sample_id in group.verified_ids]
-        members = [sample for sample in members if sample.version >= state.min_version]
-        vacancy_count = command.max_count - len(selected)
+        verified = map(state.samples.__getitem__, group.verified_ids)
+        members = [sample for sample in verified if sample.version >= state.min_version]
+        vacancy_count = command.max_count - selected_count
         # A group is split only to reach `min_count`.
         would_split = is_optional or len(members) > vacancy_count
-        if vacancy_count == 0 or (would_split and len(selected) >= command.min_count):
+        if vacancy_count == 0 or (would_split and selected_count >= command.min_count):
             break
-        selected += members[:vacancy_count]
-    return selected
+        del members[vacancy_count:]
+        selected[group.group_id] = group, members
+        selected_count += len(members)
+    return list(selected.values())
 
 
 def _iterate_candidate_groups(state: State, allow_partial: bool) -> Iterator[tuple[Group, bool]]:
@@ -141,6 +150,8 @@ def _iterate_candidate_groups(state: State, allow_partial: bool) -> Iterator[tup
     for group_id in state.complete_groups:
         yield state.groups[group_id], False
     excess_count = count_excess_waiting_samples(state)
+    if excess_count <= 0 and not allow_partial:
+        return
     for group in state.groups.values():
         if excess_count <= 0 and not allow_partial:
             return
@@ -150,41 +161,49 @@ def _iterate_candidate_groups(state: State, allow_partial: bool) -> Iterator[tup
 
 
 def _consume_samples(state: State, samples: list[Sample]) -> Batch:
-    step, totals, group_size = state.step, state.totals, state.settings.group_size
+    """Consume `samples`, in which the members of each group are adjacent."""
+    group_size = state.settings.group_size
     statistics: dict[int, GroupStatistics] = {}
+    for group_id, adjacent in groupby(samples, lambda sample: sample.task_id // group_size):
+        group, members = state.groups[group_id], list(adjacent)
+        # A new object: a batch replays with the values at its seal, whatever later seals add.
+        group.statistics = statistics[group_id] = _add_rewards(group.statistics, members)
+        if group.statistics.squared_deviation_sum == 0:
+            state.step.zero_signal_count += len(members)
+        consume_members(state, group, members)
+    _credit_samples(state, samples)
+    return Batch([sample.sample_id for sample in samples], statistics)
+
+
+def _add_rewards(statistics: GroupStatistics, samples: list[Sample]) -> GroupStatistics:
+    """Welford's update."""
+    count, mean, squared_sum = statistics.count, statistics.mean, statistics.squared_deviation_sum
     for sample in samples:
         reward = sample.reward or 0.0
-        group = state.get_group(sample.task_id)
-        _add_reward(group.statistics, reward)
-        statistics[group.group_id] = group.statistics
-        sample.step = state.version
-        set_sample_state(state, sample, CONSUMED)
-        finish_tasks(state, group, 1)
+        count += 1
+        deviation = reward - mean
+        mean += deviation / count
+        squared_sum += deviation * (reward - mean)
+    return GroupStatistics(count, mean, squared_sum)
 
+
+def _credit_samples(state: State, samples: list[Sample]) -> None:
+    """Add consumed samples to the totals of the step, the run, their workers and their accounts."""
+    step, totals = state.step, state.totals
+    token_count, reward_sum = 0, step.reward_sum
+    for sample in samples:
         lag = state.version - sample.version
         if lag >= len(step.lag_counts):
             step.lag_counts += [0] * (lag + 1 - len(step.lag_counts))
             totals.max_observed_lag = max(totals.max_observed_lag, lag)
         step.lag_counts[lag] += 1
-        step.token_count += sample.token_count
-        step.reward_sum += reward
-        totals.consumed_token_count += sample.token_count
+        token_count += sample.token_count
+        reward_sum += sample.reward or 0.0
         worker = state.workers[sample.worker_id]
         worker.consumed_count += 1
         account = state.accounts[worker.account]
         account.consumed_count += 1
         account.consumed_token_count += sample.token_count
-    step.zero_signal_count += sum(
-        statistics[sample.task_id // group_size].squared_deviation_sum == 0 for sample in samples
-    )
-    # Later seals change a group's statistics; this batch must replay with the values at its seal.
-    frozen = {group_id: copy.copy(value) for group_id, value in statistics.items()}
-    return Batch([sample.sample_id for sample in samples], frozen)
-
-
-def _add_reward(statistics: GroupStatistics, reward: float) -> None:
-    """Welford's update."""
-    statistics.count += 1
-    deviation = reward - statistics.mean
-    statistics.mean += deviation / statistics.count
-    statistics.squared_deviation_sum += deviation * (reward - statistics.mean)
+    step.token_count += token_count
+    step.reward_sum = reward_sum
+    totals.consumed_token_count += token_count

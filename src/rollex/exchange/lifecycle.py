@@ -2,7 +2,7 @@
 
 from rollex.exchange.archive import register_sample, release_sample
 from rollex.exchange.state import Group, Session, State
-from rollex.exchange.tasks import update_completeness
+from rollex.exchange.tasks import finish_tasks, update_completeness
 from rollex.protocol.samples import Sample, SampleState
 
 LEASED = SampleState.LEASED
@@ -18,12 +18,13 @@ EXPIRED = SampleState.EXPIRED
 EXCLUDED = SampleState.EXCLUDED
 
 _DISCARDED = {REJECTED, EXPIRED, EXCLUDED}
+# Without those that `verify_sample`, `claim_members` and `consume_members` make.
 _TRANSITIONS = {
     LEASED: {COMMITTED, ABANDONED},
     COMMITTED: {ACKNOWLEDGED, ABANDONED},
-    ACKNOWLEDGED: {VERIFIED, DUPLICATE, *_DISCARDED},
-    VERIFIED: {CLAIMED, ACKNOWLEDGED, *_DISCARDED},
-    CLAIMED: {CONSUMED, VERIFIED, ACKNOWLEDGED, *_DISCARDED},
+    ACKNOWLEDGED: {DUPLICATE, *_DISCARDED},
+    VERIFIED: {ACKNOWLEDGED, *_DISCARDED},
+    CLAIMED: {VERIFIED, ACKNOWLEDGED, *_DISCARDED},
 }
 
 
@@ -64,25 +65,19 @@ def set_sample_state(state: State, sample: Sample, target: SampleState) -> None:
     sample.state = target
     _move_counts(state, source, target, 1)
 
-    if source is VERIFIED or source is CLAIMED or target is VERIFIED:
+    if source is VERIFIED or source is CLAIMED:
         group = state.get_group(sample.task_id)
         if source is VERIFIED:
             group.verified_ids.remove(sample.sample_id)
-        elif target is VERIFIED:
+        else:
+            group.claimed_count -= 1
+        if target is VERIFIED:
             group.verified_ids.append(sample.sample_id)
-        group.claimed_count += (target is CLAIMED) - (source is CLAIMED)
         update_completeness(state, group)
 
-    if target >= CONSUMED:
-        sample.signature = sample.salt = b""
-        del state.workers[sample.worker_id].sample_ids[sample.sample_id]
-        del state.live_ids_by_version[sample.version][sample.sample_id]
-        # A consumed sample is released later, when a checkpoint covers its step.
-        if target is not CONSUMED:
-            release_sample(state, sample)
-
-
-# The common transitions, with the effect of `set_sample_state` at a fraction of its cost.
+    if target > CONSUMED:
+        _end_sample(state, sample)
+        release_sample(state, sample)
 
 
 def verify_sample(state: State, sample: Sample) -> None:
@@ -92,6 +87,37 @@ def verify_sample(state: State, sample: Sample) -> None:
     group = state.get_group(sample.task_id)
     group.verified_ids.append(sample.sample_id)
     update_completeness(state, group)
+
+
+def claim_members(state: State, group: Group, samples: list[Sample]) -> None:
+    """Move `samples` of `group` from VERIFIED to CLAIMED."""
+    for sample in samples:
+        sample.state = CLAIMED
+        group.verified_ids.remove(sample.sample_id)
+    _move_counts(state, VERIFIED, CLAIMED, len(samples))
+    group.claimed_count += len(samples)
+    update_completeness(state, group)
+
+
+def consume_members(state: State, group: Group, samples: list[Sample]) -> None:
+    """Move `samples` of `group` from CLAIMED to CONSUMED, and finish their tasks.
+
+    They are released later, when a checkpoint covers their step.
+    """
+    for sample in samples:
+        sample.state, sample.step = CONSUMED, state.version
+        _end_sample(state, sample)
+    _move_counts(state, CLAIMED, CONSUMED, len(samples))
+    group.claimed_count -= len(samples)
+    # The group is incomplete for a moment, which puts what is left of it behind the others.
+    update_completeness(state, group)
+    finish_tasks(state, group, len(samples))
+
+
+def _end_sample(state: State, sample: Sample) -> None:
+    sample.signature = sample.salt = b""
+    del state.workers[sample.worker_id].sample_ids[sample.sample_id]
+    del state.live_ids_by_version[sample.version][sample.sample_id]
 
 
 def _move_counts(state: State, source: SampleState, target: SampleState, count: int) -> None:
