@@ -21,8 +21,9 @@ def release_sample(state: State, sample: Sample) -> None:
         is_exportable = sample.state is _CONSUMED
         state.blobs.unpin(sample.payload_digest, state.time_ms, retain=is_exportable)
     page_index = get_page_index(sample.sample_id)
-    state.page_reference_counts[page_index] -= 1
-    if state.page_reference_counts[page_index] == 0:
+    if reference_count := state.page_reference_counts[page_index] - 1:
+        state.page_reference_counts[page_index] = reference_count
+    else:
         del state.page_reference_counts[page_index]
         state.finished_page_indexes.append(page_index)
 

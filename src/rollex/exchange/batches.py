@@ -93,11 +93,19 @@ def get_batch(state: State, query: GetBatch) -> SealedBatch:
 
 
 def release_covered_batches(state: State, limit: int) -> bool:
-    """Unpin about `limit` payloads that no learner can need again; return whether any remain."""
-    while state.covered_batches and limit > 0:
-        batch = state.covered_batches.pop(0)
-        limit -= len(batch.sample_ids)
-        for sample_id in batch.sample_ids:
+    """Unpin payloads that no learner can need again, and return whether any remain.
+
+    It stops after the batch that reaches `limit`. Only a batch larger than `limit` is split.
+    """
+    released_count = 0
+    while state.covered_batches and released_count < limit:
+        remaining_ids = state.covered_batches[0].sample_ids
+        sample_ids = remaining_ids[:limit]
+        del remaining_ids[:limit]
+        if not remaining_ids:
+            del state.covered_batches[0]
+        released_count += len(sample_ids)
+        for sample_id in sample_ids:
             release_sample(state, state.samples[sample_id])
     return bool(state.covered_batches)
 

@@ -1,5 +1,6 @@
 """Which blobs the stores must hold, and which receipts prove that they do."""
 
+from collections import deque
 from collections.abc import Iterable
 from enum import IntEnum
 from itertools import islice
@@ -13,6 +14,7 @@ from rollex.protocol.errors import Reason, RefusedError
 MAX_RETAINED_COUNT = 500_000
 # Bounds memory while the store that follows the table is paused.
 MAX_TRACKED_CHANGES = 250_000
+_LOOKAHEAD_COUNT = 1024
 
 
 class BlobState(IntEnum):
@@ -48,8 +50,10 @@ class BlobTable(Struct, dict=True):
     permanent_bytes: int = 0
 
     def __post_init__(self) -> None:
-        # Not a field: it is local to one replica, and no snapshot contains it.
+        # Not fields: they are local to one replica, and no snapshot contains them.
         self._changes: dict[bytes, BlobState] | None = None
+        # The first items of `retained`. Finding them means skipping every evicted entry.
+        self._oldest_retained: deque[tuple[bytes, tuple[int, int]]] = deque()
 
     def register_store(self, node_index: int, incarnation: int) -> None:
         """Supersede the node's earlier receipts. A delayed older registration has no effect."""
@@ -57,7 +61,7 @@ class BlobTable(Struct, dict=True):
 
     def check_receipts(self, receipts: Iterable[Receipt], time_ms: int) -> None:
         """Refuse unless two distinct stores, not restarted since, still guarantee the blobs."""
-        node_indexes = {}
+        node_indexes: dict[int, None] = {}
         for receipt in receipts:
             is_current = receipt.incarnation == self.incarnations.get(receipt.node_index)
             if is_current and time_ms <= receipt.expires_at_ms:
@@ -76,46 +80,52 @@ class BlobTable(Struct, dict=True):
             return
         self.pinned[digest] = size
         self.pinned_bytes += size
-        self._record_change(digest)
+        self._record_change(digest, _PINNED)
 
     def unpin(self, digest: bytes, time_ms: int, *, retain: bool) -> None:
         """Release one pin. With `retain`, the blob stays until `enforce_retention` evicts it."""
         size = self.pinned[digest]
         if retain:
-            if self.retained.pop(digest, None) is None:
+            if digest in self.retained:
+                del self.retained[digest]
+            else:
                 self.retained_bytes += size
             self.retained[digest] = (size, time_ms)
-        extra_pin_count = self.extra_pin_counts.pop(digest, 0)
-        if extra_pin_count > 1:
-            self.extra_pin_counts[digest] = extra_pin_count - 1
-        elif extra_pin_count == 0:
+        if digest not in self.extra_pin_counts:
             del self.pinned[digest]
             self.pinned_bytes -= size
-            self._record_change(digest)
+            self._record_change(digest, _KEPT if retain else self.get_state(digest))
+        elif extra_pin_count := self.extra_pin_counts.pop(digest) - 1:
+            self.extra_pin_counts[digest] = extra_pin_count
 
     def keep_forever(self, digest: bytes, size: int) -> None:
         if digest not in self.permanent:
             self.permanent[digest] = size
             self.permanent_bytes += size
-            self._record_change(digest)
+            self._record_change(digest, self.get_state(digest))
 
     def enforce_retention(self, time_ms: int, max_bytes: int, max_age_ms: int, limit: int) -> bool:
         """Evict up to `limit` of the oldest excess blobs; return whether the limit was reached."""
-        evicted_digests: list[bytes] = []
-        excess_count = len(self.retained) - MAX_RETAINED_COUNT
-        for digest, (size, since_ms) in islice(self.retained.items(), limit):
-            if (
-                self.retained_bytes <= max_bytes
-                and time_ms - since_ms <= max_age_ms
-                and len(evicted_digests) >= excess_count
-            ):
-                break
-            self.retained_bytes -= size
-            evicted_digests.append(digest)
-        for digest in evicted_digests:
-            del self.retained[digest]
-            self._record_change(digest)
-        return len(evicted_digests) == limit
+        retained, oldest, cutoff_ms = self.retained, self._oldest_retained, time_ms - max_age_ms
+        while limit and retained:
+            if not oldest:
+                oldest += islice(retained.items(), _LOOKAHEAD_COUNT)
+            digest, entry = oldest[0]
+            # Otherwise the blob was retained again, and has moved to the end.
+            if retained[digest] is entry:
+                size, since_ms = entry
+                if (
+                    self.retained_bytes <= max_bytes
+                    and since_ms >= cutoff_ms
+                    and len(retained) <= MAX_RETAINED_COUNT
+                ):
+                    break
+                del retained[digest]
+                self.retained_bytes -= size
+                self._record_change(digest, self.get_state(digest))
+                limit -= 1
+            oldest.popleft()
+        return limit == 0
 
     def get_state(self, digest: bytes) -> BlobState:
         if digest in self.pinned:
@@ -132,9 +142,9 @@ class BlobTable(Struct, dict=True):
         changes, self._changes = self._changes, {}
         return changes
 
-    def _record_change(self, digest: bytes) -> None:
-        # The state is looked up now, while the blob's entries are in the CPU's cache.
-        if self._changes is not None:
-            self._changes[digest] = self.get_state(digest)
-            if len(self._changes) > MAX_TRACKED_CHANGES:
+    def _record_change(self, digest: bytes, state: BlobState) -> None:
+        changes = self._changes
+        if changes is not None:
+            changes[digest] = state
+            if len(changes) > MAX_TRACKED_CHANGES:
                 self._changes = None
