@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import os
 import sys
 import time
 from collections import defaultdict
@@ -56,8 +57,9 @@ _logger = logging.getLogger(__name__)
 class IntakeResult(msgspec.Struct, frozen=True):
     """Rates and latencies cover the measured window; `error_count` covers the whole run.
 
-    `cpu_cores` is the mean number of busy cores by role. `slowest_10s_per_s` is the consumption
-    rate of the worst whole ten seconds, if there are any.
+    `cpu_cores` is the mean number of busy cores by role, and `busiest_process_cores` the most
+    that one process of the role used, where 1 marks a bottleneck. `slowest_10s_per_s` is the
+    consumption rate of the worst whole ten seconds, if there are any.
     """
 
     consumed_per_s: float
@@ -70,12 +72,14 @@ class IntakeResult(msgspec.Struct, frozen=True):
     version: int | None
     election_count: int
     cpu_cores: dict[str, float]
+    busiest_process_cores: dict[str, float]
 
 
 class Reading(msgspec.Struct, frozen=True):
     time_s: float
     term: int
-    cpu_seconds: dict[str, float]
+    # By role and process ID.
+    cpu_seconds: dict[tuple[str, int], float]
 
 
 async def measure_intake(options: SaturateOptions, directory: Path) -> IntakeResult:
@@ -168,12 +172,12 @@ async def _watch_cluster(cluster: LocalCluster, duration_s: float, consumed: Sam
 
 async def take_reading(cluster: LocalCluster) -> Reading:
     statuses = await cluster.ledger.get_node_statuses()
-    cpu_seconds = defaultdict(float, learner=time.process_time())
+    cpu_seconds = {("learner", os.getpid()): time.process_time()}
     for name, process in cluster.processes.items():
         with contextlib.suppress(psutil.NoSuchProcess):
             root = psutil.Process(process.pid)
             for member in (root, *root.children()):
-                cpu_seconds[name.partition("-")[0]] += sum(member.cpu_times()[:4])
+                cpu_seconds[name.partition("-")[0], member.pid] = sum(member.cpu_times()[:4])
     term = max((status.term for status in statuses if status is not None), default=0)
     return Reading(time.monotonic(), term, cpu_seconds)
 
@@ -195,7 +199,9 @@ def _summarize_run(
     times_s = select_window(consumed, start.time_s, end.time_s)["time_s"]
     counts = np.diff(np.searchsorted(times_s, np.arange(start.time_s, end.time_s, 10)))
     p50_ms, p99_ms, max_ms = np.percentile(latencies_ms, [50, 99, 100]).round(1).tolist()
-    cpu_seconds = {role: total - start.cpu_seconds[role] for role, total in end.cpu_seconds.items()}
+    cores_by_role = defaultdict(list)
+    for (role, pid), total_s in end.cpu_seconds.items():
+        cores_by_role[role].append((total_s - start.cpu_seconds.get((role, pid), 0)) / duration_s)
     return IntakeResult(
         consumed_per_s=round(len(times_s) / duration_s, 1),
         ack_p50_ms=p50_ms,
@@ -206,5 +212,6 @@ def _summarize_run(
         slowest_10s_per_s=int(counts.min()) / 10 if len(counts) else None,
         version=status.version,
         election_count=end.term - start.term,
-        cpu_cores={role: round(seconds / duration_s, 2) for role, seconds in cpu_seconds.items()},
+        cpu_cores={role: round(sum(cores), 2) for role, cores in cores_by_role.items()},
+        busiest_process_cores={role: round(max(cores), 2) for role, cores in cores_by_role.items()},
     )
