@@ -1,6 +1,7 @@
 """One worker's WebSocket: rate-limited reads and writes that never block."""
 
 import asyncio
+import struct
 import time
 
 import msgspec
@@ -9,7 +10,6 @@ from aiohttp import WSMessage, WSMsgType, web
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import MAX_MESSAGE_BYTES
 from rollex.protocol.messages import GatewayMessage, WorkerMessage, decode_worker_message
-from rollex.transport.websocket import encode_server_frame
 
 # Each frame costs one credit. Leases earn more, so only unproductive traffic is slowed.
 _CREDITS_PER_SECOND = 20.0
@@ -22,6 +22,7 @@ _MAX_CHANNELS_PER_FLUSH = 256
 
 _encoder = msgspec.msgpack.Encoder()
 _CONTROL_FRAME_TYPES = (WSMsgType.PING, WSMsgType.PONG)
+_FINAL_FRAME_BIT = 0x80
 
 
 class FrameWriter:
@@ -43,6 +44,16 @@ class FrameWriter:
             self._loop.call_soon(self._flush_channels)
         for channel in channels:
             channel.flush_frames()
+
+
+def encode_frame_header(frame_type: WSMsgType, byte_count: int) -> bytes:
+    """Return the header of an unmasked, unfragmented frame (RFC 6455, section 5.2)."""
+    first_byte = _FINAL_FRAME_BIT | frame_type
+    if byte_count < 126:
+        return struct.pack("!BB", first_byte, byte_count)
+    if byte_count < 2**16:
+        return struct.pack("!BBH", first_byte, 126, byte_count)
+    return struct.pack("!BBQ", first_byte, 127, byte_count)
 
 
 class Channel:
@@ -89,7 +100,7 @@ class Channel:
         if not self.is_closed:
             if not self._buffers:
                 self._writer.schedule_flush(self)
-            self._buffers += encode_server_frame(frame_type, data)
+            self._buffers += (encode_frame_header(frame_type, len(data)), data)
 
     def close(self) -> None:
         """Close the connection after the frames that are already queued."""

@@ -6,14 +6,13 @@ import os
 import ssl
 from collections import deque
 from http import HTTPStatus
-from typing import Any, Protocol, cast
+from typing import Protocol
 
 import aiohttp
 
 from rollex.protocol.errors import Reason, RefusedError, UnavailableError
 from rollex.protocol.messages import PROTOCOL_VERSION, SESSION_PATH
 from rollex.transport.http import find_proxy
-from rollex.transport.websocket import encode_client_frame
 
 # Bounds a manifest, which is the largest message from a gateway.
 MAX_RECEIVED_MESSAGE_BYTES = 16 * 2**20
@@ -60,9 +59,7 @@ class WebSocketLink:
     ) -> None:
         self._upload_bytes_per_s = upload_bytes_per_s
         connector = connector or aiohttp.TCPConnector(ssl=ssl_context or True, limit=0)
-        self._session = aiohttp.ClientSession(
-            connector=connector, timeout=aiohttp.ClientTimeout(), ws_response_class=_Socket
-        )
+        self._session = aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout())
 
     async def connect(self, gateway_url: str) -> Connection:
         try:
@@ -79,32 +76,27 @@ class WebSocketLink:
             ) from error
         except (aiohttp.ClientError, OSError, ValueError) as error:
             raise UnavailableError(describe_connection_error(error)) from error
-        return _WebSocketConnection(cast(_Socket, socket), self._upload_bytes_per_s)
+        return _WebSocketConnection(socket, self._upload_bytes_per_s)
 
     async def close(self) -> None:
         await self._session.close()
 
 
-class _Socket(aiohttp.ClientWebSocketResponse):
-    def __init__(self, reader: Any, writer: Any, *args: Any, **kwargs: Any) -> None:
-        super().__init__(reader, writer, *args, **kwargs)
-        self.transport: asyncio.Transport = writer.transport
-
-
 class _WebSocketConnection:
     """The queue is bounded by its senders: the outbox, and one ping or demand per timer."""
 
-    def __init__(self, socket: _Socket, upload_bytes_per_s: float | None) -> None:
+    def __init__(
+        self, socket: aiohttp.ClientWebSocketResponse, upload_bytes_per_s: float | None
+    ) -> None:
         self._socket = socket
         self._upload_bytes_per_s = upload_bytes_per_s
-        self._loop = asyncio.get_running_loop()
         self._frames: deque[bytes] = deque()
-        self._pending_write: asyncio.Handle | None = None
+        self._has_frames = asyncio.Event()
+        self._writer = asyncio.create_task(self._write_frames())
 
     def send(self, data: bytes) -> None:
         self._frames.append(data)
-        if self._pending_write is None:
-            self._pending_write = self._loop.call_soon(self._write_frames)
+        self._has_frames.set()
 
     async def receive(self) -> bytes:
         message = await self._socket.receive()
@@ -116,27 +108,23 @@ class _WebSocketConnection:
         raise UnavailableError("the connection closed")
 
     async def close(self) -> None:
-        self._frames.clear()
-        if self._socket.transport.get_write_buffer_size():
-            # The next connection sends these reveals again.
-            self._socket.transport.abort()
+        self._writer.cancel()
         # aiohttp closes the socket when the timeout cancels the closing handshake.
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(CLOSE_TIMEOUT_S):
                 await self._socket.close()
 
-    def _write_frames(self) -> None:
-        self._pending_write = None
-        parts: list[bytes | memoryview] = []
-        while self._frames and self._pending_write is None:
-            frame = self._frames.popleft()
-            parts += encode_client_frame(frame)
-            if self._upload_bytes_per_s is not None:
-                delay_s = len(frame) / self._upload_bytes_per_s
-                self._pending_write = self._loop.call_later(delay_s, self._write_frames)
+    async def _write_frames(self) -> None:
         # `receive` reports a failed connection.
-        if parts and not self._socket.transport.is_closing():
-            self._socket.transport.write(b"".join(parts))
+        with contextlib.suppress(aiohttp.ClientError, OSError, RuntimeError):
+            while True:
+                await self._has_frames.wait()
+                while self._frames:
+                    frame = self._frames.popleft()
+                    await self._socket.send_bytes(frame)
+                    if self._upload_bytes_per_s is not None:
+                        await asyncio.sleep(len(frame) / self._upload_bytes_per_s)
+                self._has_frames.clear()
 
 
 def create_ssl_context(ca_certificate: bytes | None) -> ssl.SSLContext:

@@ -134,8 +134,6 @@ class Scheduler:
     def handle_batch_end(
         self, results: Sequence[tuple[Assignment, bytes | Failure]], duration_s: float
     ) -> None:
-        # Requested first, so that the next demand shares one write with the commits.
-        self.request_update()
         failed_ids = []
         for assignment, output in results:
             lease = assignment.lease
@@ -157,6 +155,7 @@ class Scheduler:
             self._failure_count += 1
             if self._failure_count >= MAX_CONSECUTIVE_FAILURES:
                 self._failing_until = time.monotonic() + self._failure_backoff.draw_delay()
+        self.request_update()
 
     def _queue_lease(self, lease: Lease) -> None:
         constraints = self._constraints

@@ -1,4 +1,4 @@
-"""The frames that a gateway's channel and a worker's link write, as aiohttp parses them."""
+"""The frames that a gateway's channel writes, as a WebSocket client parses them."""
 
 import os
 
@@ -7,9 +7,7 @@ import pytest
 from aiohttp import web
 
 from rollex.gateway.channel import Channel, FrameWriter
-from rollex.protocol.messages import SESSION_PATH
 from rollex.transport.http import serve_http
-from rollex.worker.link import WebSocketLink
 
 # Each boundary between two encodings of a frame's length.
 FRAME_SIZES = [0, 1, 125, 126, 127, 65_535, 65_536]
@@ -38,25 +36,3 @@ async def test_queued_frames_arrive_in_order_before_the_close(is_flushed_before_
         http.ws_connect(f"http://127.0.0.1:{port}/") as socket,
     ):
         assert [message.data async for message in socket] == frames
-
-
-async def test_masked_frames_of_one_write_arrive_in_order():
-    frames = [os.urandom(size) for size in FRAME_SIZES]
-
-    async def echo_frames(request):
-        socket = web.WebSocketResponse()
-        await socket.prepare(request)
-        async for message in socket:
-            await socket.send_bytes(message.data)
-        return socket
-
-    app = web.Application()
-    app.router.add_get(SESSION_PATH, echo_frames)
-    async with serve_http(app, "127.0.0.1", 0) as port:
-        link = WebSocketLink()
-        connection = await link.connect(f"http://127.0.0.1:{port}")
-        for frame in frames:
-            connection.send(frame)
-        assert [await connection.receive() for _ in frames] == frames
-        await connection.close()
-        await link.close()

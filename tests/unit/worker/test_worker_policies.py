@@ -5,7 +5,6 @@ import io
 import math
 import subprocess
 import sys
-from unittest.mock import Mock
 
 import pytest
 from rich.console import Console
@@ -20,6 +19,7 @@ from rollex.worker.gateways import GatewayRotation
 from rollex.worker.prefetch import Prefetcher
 from rollex.worker.status import StatusTracker
 from rollex.worker.submitter import MAX_RETRY_AFTER_S, draw_retry_after
+from tests.support.waiting import wait_until
 from tests.unit.worker.test_worker_files import create_submission
 
 
@@ -82,26 +82,27 @@ def test_retry_after_from_a_server_is_bounded(retry_after_s):
 
 
 async def test_upload_cap_pauses_in_proportion_to_each_frame(monkeypatch):
-    events, loop = [], asyncio.get_running_loop()
-    real_call_later = loop.call_later
+    events, real_sleep = [], asyncio.sleep
 
-    def record_delay(delay_s, *args, **kwargs):
-        if delay_s < 1:
-            return real_call_later(delay_s, *args, **kwargs)
-        events.append(f"{delay_s:g} s")
-        return real_call_later(0, *args, **kwargs)
+    class Socket:
+        async def send_bytes(self, data):
+            events.append(len(data))
 
-    socket = Mock()
-    socket.transport.is_closing.return_value = False
-    socket.transport.write = lambda data: events.append(len(data))
-    connection = link._WebSocketConnection(socket, upload_bytes_per_s=100)
-    monkeypatch.setattr(loop, "call_later", record_delay)
+        async def close(self):
+            events.append("closed")
+
+    async def record_sleep(delay_s):
+        if delay_s >= 1:
+            events.append(f"{delay_s:g} s")
+        await real_sleep(0)
+
+    monkeypatch.setattr(asyncio, "sleep", record_sleep)
+    connection = link._WebSocketConnection(Socket(), upload_bytes_per_s=100)
     connection.send(bytes(300))
     connection.send(bytes(100))
-    while len(events) < 4:
-        await asyncio.sleep(0)
-    # A header and a masking key precede each body.
-    assert events == [8 + 300, "3 s", 6 + 100, "1 s"]
+    await wait_until(lambda: len(events) == 4)
+    await connection.close()
+    assert events == [300, "3 s", 100, "1 s", "closed"]
 
 
 @pytest.mark.parametrize("reason", [*Hold, *WaitReason])
