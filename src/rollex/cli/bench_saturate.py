@@ -49,7 +49,12 @@ def run_saturate(
     """Measure the intake path on a local cluster. Exits with 1 if error_count is not 0."""
     from rollex.bench.saturate.options import SaturateOptions
     from rollex.bench.saturate.run import run_benchmark
-    from rollex.cluster.runtime import count_usable_cores, run_event_loop, run_until_signal
+    from rollex.cluster.runtime import (
+        count_usable_cores,
+        reduce_garbage_collection,
+        run_event_loop,
+        run_until_signal,
+    )
 
     logging.basicConfig(level=logging.INFO, format="%(message)s")
     options = SaturateOptions(
@@ -61,6 +66,7 @@ def run_saturate(
         directory=directory.absolute(),
         nats_server_path=compare_nats and compare_nats.absolute(),
     )
+    reduce_garbage_collection()
     figures = run_event_loop(run_until_signal(run_benchmark(options)))
     if figures is None:
         raise typer.Exit(_INTERRUPTED_EXIT_CODE)

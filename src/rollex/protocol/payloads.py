@@ -74,7 +74,8 @@ def decode_payload(data: bytes) -> Payload:
         )
     log_probabilities = np.frombuffer(encoded.log_probabilities, "<f4")
     score = encoded.score
-    if not (np.isfinite(log_probabilities).all() and math.isfinite(score or 0.0)):
+    # Searching the bytes for False takes a fraction of the time of `all`.
+    if 0 in np.isfinite(log_probabilities).tobytes() or not math.isfinite(score or 0.0):
         raise RefusedError(Reason.NON_FINITE, "score or log_probabilities is NaN or infinite")
     if score is not None and abs(score) > MAX_ABSOLUTE_SCORE:
         raise RefusedError(Reason.MALFORMED, f"score {score} is outside ±{MAX_ABSOLUTE_SCORE:g}")
