@@ -23,8 +23,8 @@ SAMPLES_PER_ARCHIVE_PAGE = 4
 @contextlib.contextmanager
 def use_small_pages() -> Iterator[None]:
     with contextlib.ExitStack() as stack:
-        for module in ("rollex.protocol.samples", "rollex.exchange.archive"):
-            name = f"{module}.SAMPLES_PER_ARCHIVE_PAGE"
+        for module in ("protocol.samples", "exchange.archive", "exchange.tables"):
+            name = f"rollex.{module}.SAMPLES_PER_ARCHIVE_PAGE"
             stack.enter_context(mock.patch(name, SAMPLES_PER_ARCHIVE_PAGE))
         yield
 

@@ -237,7 +237,7 @@ class Harness:
 
 def check_invariants(state):
     """Recompute every index and counter from the records, and compare."""
-    samples = state.samples.values()
+    samples = list(state.samples)
     live = [s for s in samples if not s.state.is_terminal]
     live_ids = {s.sample_id for s in live}
     assert sum(state.state_counts) == state.last_sample_id
@@ -245,7 +245,7 @@ def check_invariants(state):
         state.totals.acknowledged_count + state.state_counts[SampleState.ABANDONED]
     )
     assert live_ids == {key for w in state.workers for key in w.sample_ids}
-    assert live_ids == {key for keys in state.live_ids_by_version.values() for key in keys}
+    assert live_ids == set().union(*map(state.iterate_live_ids, state.live_ids_by_version))
     assert not any(w.sample_ids for w in state.workers if w.ban_index is not None)
 
     leases = {key: flag for s in state.sessions.values() for key, flag in s.leases.items()}
@@ -301,6 +301,10 @@ def check_invariants(state):
     for digest, count in pins.items():
         assert digest in state.blobs.pinned
         assert state.blobs.extra_pin_counts.get(digest, 0) == count - 1
+    segments = state.blobs.retention_segments
+    segment_keys = [(digest, key) for key in segments for digest in segments[key]]
+    assert sorted(segment_keys) == sorted(state.blobs.retained.items())
+    assert state.blobs.retained_count == len(segment_keys)
     unissued_count = -state.last_sample_id % SAMPLES_PER_ARCHIVE_PAGE
     references = Counter(get_page_index(s.sample_id) for s in needed)
     references[get_page_index(state.last_sample_id)] += unissued_count

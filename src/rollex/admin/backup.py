@@ -94,7 +94,7 @@ def _replay_log(durable: DurableState, chunks: list[bytes], last_index: int) -> 
 
 def _group_digests(state: State) -> Iterator[list[bytes]]:
     """Yield the digests of all blobs in groups, first the checkpoint's, which is deleted first."""
-    sizes = dict(state.checkpoint_blobs) | state.blobs.pinned | state.blobs.permanent
+    sizes = dict(state.checkpoint_blobs) | dict(state.blobs.pinned.items()) | state.blobs.permanent
     digests: list[bytes] = []
     byte_count = 0
     for digest, size in sizes.items():

@@ -5,14 +5,17 @@ from rollex.protocol.commands import ArchivePage
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import SAMPLES_PER_ARCHIVE_PAGE
 from rollex.protocol.queries import GetFinishedPage, ReadSamples, UnarchivedPage
-from rollex.protocol.samples import Sample, SampleState, get_page_index, get_page_sample_ids
+from rollex.protocol.samples import Sample, SampleState, get_page_index
 
 _CONSUMED = SampleState.CONSUMED
 
 
-def register_sample(state: State, sample_id: int) -> None:
-    if sample_id % SAMPLES_PER_ARCHIVE_PAGE == 1:
-        state.page_reference_counts[get_page_index(sample_id)] = SAMPLES_PER_ARCHIVE_PAGE
+def register_sample(state: State, sample: Sample, page_index: int) -> None:
+    """Store a new sample, whose ID follows the previous one's."""
+    if page_index not in state.samples.pages:
+        state.samples.pages[page_index] = []
+        state.page_reference_counts[page_index] = SAMPLES_PER_ARCHIVE_PAGE
+    state.samples.pages[page_index].append(sample)
 
 
 def release_sample(state: State, sample: Sample) -> None:
@@ -32,8 +35,7 @@ def get_finished_page(state: State, _query: GetFinishedPage) -> UnarchivedPage |
     if not state.finished_page_indexes:
         return None
     page_index = state.finished_page_indexes[0]
-    samples = [state.samples[sample_id] for sample_id in get_page_sample_ids(page_index)]
-    return UnarchivedPage(page_index, samples)
+    return UnarchivedPage(page_index, state.samples.pages[page_index])
 
 
 def archive_page(state: State, command: ArchivePage) -> None:
@@ -46,8 +48,7 @@ def archive_page(state: State, command: ArchivePage) -> None:
     state.blobs.keep_forever(digest, size)
     state.archived_pages[command.page_index] = digest
     state.finished_page_indexes.remove(command.page_index)
-    for sample_id in get_page_sample_ids(command.page_index):
-        del state.samples[sample_id]
+    del state.samples.pages[command.page_index]
 
 
 def read_samples(state: State, query: ReadSamples) -> list[Sample | bytes | None]:

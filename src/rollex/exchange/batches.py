@@ -77,6 +77,7 @@ def seal_batch(state: State, command: SealBatch) -> SealedBatch:
         # so the version is tested here.
         samples = [s for s in claimed if s.state is CLAIMED and s.version >= state.min_version]
         batches.append(_consume_samples(state, samples))
+        return SealedBatch(command.step, command.index, samples, batches[-1].statistics)
     return get_batch(state, GetBatch(command.step, command.index))
 
 
@@ -111,8 +112,7 @@ def release_covered_batches(state: State, limit: int) -> bool:
 
 
 def _list_claimed_samples(state: State, sample_ids: list[int]) -> list[Sample]:
-    samples = map(state.samples.get, sample_ids)
-    return [sample for sample in samples if sample is not None and sample.state is CLAIMED]
+    return [sample for sample in state.samples.find_all(sample_ids) if sample.state is CLAIMED]
 
 
 def _remove_flagged_samples(state: State, claimed: list[Sample], command: SealBatch) -> None:
@@ -134,7 +134,7 @@ def _select_samples(state: State, command: ClaimSamples) -> list[tuple[Group, li
     for group, is_optional in _iterate_candidate_groups(state, command.allow_partial):
         if group.group_id in selected:
             continue
-        verified = map(state.samples.__getitem__, group.verified_ids)
+        verified = state.samples.find_all(group.verified_ids)
         members = [sample for sample in verified if sample.version >= state.min_version]
         vacancy_count = command.max_count - selected_count
         # A group is split only to reach `min_count`.
@@ -151,7 +151,7 @@ def _iterate_candidate_groups(state: State, allow_partial: bool) -> Iterator[tup
     """Yield groups in claim order, each with whether it is incomplete and can still wait."""
     # With max_lag 0 every sample is in its last fresh step, so that says nothing about order.
     if state.settings.max_lag > 0:
-        for sample_id in state.live_ids_by_version.get(state.version - state.settings.max_lag, ()):
+        for sample_id in state.iterate_live_ids(state.version - state.settings.max_lag):
             sample = state.samples[sample_id]
             if sample.state is VERIFIED:
                 yield state.get_group(sample.task_id), False

@@ -1,12 +1,12 @@
 """Which blobs the stores must hold, and which receipts prove that they do."""
 
-from collections import deque
 from collections.abc import Iterable
 from enum import IntEnum
 from itertools import islice
 
 from msgspec import Struct, field
 
+from rollex.exchange.tables import DigestMap
 from rollex.protocol.blobs import REQUIRED_COPY_COUNT, Receipt
 from rollex.protocol.errors import Reason, RefusedError
 
@@ -14,7 +14,8 @@ from rollex.protocol.errors import Reason, RefusedError
 MAX_RETAINED_COUNT = 500_000
 # Bounds memory while the store that follows the table is paused.
 MAX_TRACKED_CHANGES = 250_000
-_LOOKAHEAD_COUNT = 1024
+# Finding the oldest entry of a dict means skipping every deleted one, so the dicts are short.
+_SEGMENT_LENGTH = 1024
 
 
 class BlobState(IntEnum):
@@ -38,11 +39,15 @@ class BlobTable(Struct, dict=True):
     # Node index to the only incarnation whose receipts are valid.
     incarnations: dict[int, int] = field(default_factory=dict)
     # Digest to size.
-    pinned: dict[bytes, int] = field(default_factory=dict)
+    pinned: DigestMap[int] = field(default_factory=DigestMap)
     # Digest to the number of pins beyond the first.
     extra_pin_counts: dict[bytes, int] = field(default_factory=dict)
-    # Digest to (size, time of retention in ms), oldest first.
-    retained: dict[bytes, tuple[int, int]] = field(default_factory=dict)
+    # Digest to the key of its segment.
+    retained: DigestMap[int] = field(default_factory=DigestMap)
+    # Segments map a digest to (size, time of retention in ms). Both levels are oldest first.
+    retention_segments: dict[int, dict[bytes, tuple[int, int]]] = field(default_factory=dict)
+    last_segment_key: int = 0
+    retained_count: int = 0
     # Digest to size.
     permanent: dict[bytes, int] = field(default_factory=dict)
     pinned_bytes: int = 0
@@ -50,10 +55,8 @@ class BlobTable(Struct, dict=True):
     permanent_bytes: int = 0
 
     def __post_init__(self) -> None:
-        # Not fields: they are local to one replica, and no snapshot contains them.
+        # Not a field: it is local to one replica, and no snapshot contains it.
         self._changes: dict[bytes, BlobState] | None = None
-        # The first items of `retained`. Finding them means skipping every evicted entry.
-        self._oldest_retained: deque[tuple[bytes, tuple[int, int]]] = deque()
 
     def register_store(self, node_index: int, incarnation: int) -> None:
         """Supersede the node's earlier receipts. A delayed older registration has no effect."""
@@ -75,28 +78,41 @@ class BlobTable(Struct, dict=True):
 
     def pin(self, digest: bytes, size: int) -> None:
         """Keep the blob until `unpin` has been called once for every call of `pin`."""
-        if digest in self.pinned:
+        pinned = self.pinned.get_shard(digest)
+        if digest in pinned:
             self.extra_pin_counts[digest] = self.extra_pin_counts.get(digest, 0) + 1
             return
-        self.pinned[digest] = size
+        pinned[digest] = size
         self.pinned_bytes += size
         self._record_change(digest, _PINNED)
 
     def unpin(self, digest: bytes, time_ms: int, *, retain: bool) -> None:
         """Release one pin. With `retain`, the blob stays until `enforce_retention` evicts it."""
-        size = self.pinned[digest]
+        pinned = self.pinned.get_shard(digest)
+        size = pinned[digest]
         if retain:
-            if digest in self.retained:
-                del self.retained[digest]
-            else:
-                self.retained_bytes += size
-            self.retained[digest] = (size, time_ms)
+            self.retain(digest, size, time_ms)
         if digest not in self.extra_pin_counts:
-            del self.pinned[digest]
+            del pinned[digest]
             self.pinned_bytes -= size
             self._record_change(digest, _KEPT if retain else self.get_state(digest))
         elif extra_pin_count := self.extra_pin_counts.pop(digest) - 1:
             self.extra_pin_counts[digest] = extra_pin_count
+
+    def retain(self, digest: bytes, size: int, time_ms: int) -> None:
+        """Make a live blob the last that `enforce_retention` evicts."""
+        retained, segments = self.retained.get_shard(digest), self.retention_segments
+        if digest in retained:
+            del segments[retained[digest]][digest]
+        else:
+            self.retained_bytes += size
+            self.retained_count += 1
+        key = self.last_segment_key
+        if key not in segments or len(segments[key]) >= _SEGMENT_LENGTH:
+            key = self.last_segment_key = key + 1
+            segments[key] = {}
+        segments[key][digest] = (size, time_ms)
+        retained[digest] = key
 
     def keep_forever(self, digest: bytes, size: int) -> None:
         if digest not in self.permanent:
@@ -106,31 +122,33 @@ class BlobTable(Struct, dict=True):
 
     def enforce_retention(self, time_ms: int, max_bytes: int, max_age_ms: int, limit: int) -> bool:
         """Evict up to `limit` of the oldest excess blobs; return whether the limit was reached."""
-        retained, oldest, cutoff_ms = self.retained, self._oldest_retained, time_ms - max_age_ms
-        while limit and retained:
-            if not oldest:
-                oldest += islice(retained.items(), _LOOKAHEAD_COUNT)
-            digest, entry = oldest[0]
-            # Otherwise the blob was retained again, and has moved to the end.
-            if retained[digest] is entry:
-                size, since_ms = entry
+        cutoff_ms = time_ms - max_age_ms
+        while limit and self.retention_segments:
+            key, segment = next(iter(self.retention_segments.items()))
+            evicted_digests = []
+            for digest, (size, since_ms) in islice(segment.items(), limit):
                 if (
                     self.retained_bytes <= max_bytes
                     and since_ms >= cutoff_ms
-                    and len(retained) <= MAX_RETAINED_COUNT
+                    and self.retained_count <= MAX_RETAINED_COUNT
                 ):
                     break
-                del retained[digest]
                 self.retained_bytes -= size
+                self.retained_count -= 1
+                evicted_digests.append(digest)
+            for digest in evicted_digests:
+                del segment[digest], self.retained.get_shard(digest)[digest]
                 self._record_change(digest, self.get_state(digest))
-                limit -= 1
-            oldest.popleft()
+            limit -= len(evicted_digests)
+            if segment:
+                break
+            del self.retention_segments[key]
         return limit == 0
 
     def get_state(self, digest: bytes) -> BlobState:
-        if digest in self.pinned:
+        if digest in self.pinned.get_shard(digest):
             return _PINNED
-        if digest in self.retained or digest in self.permanent:
+        if digest in self.retained.get_shard(digest) or digest in self.permanent:
             return _KEPT
         return _DELETED
 

@@ -113,15 +113,14 @@ def expire_stale_samples(state: State, limit: int) -> bool:
     for version in [
         version for version in state.live_ids_by_version if version < state.min_version
     ]:
-        sample_ids = state.live_ids_by_version[version]
-        for sample_id in list(islice(sample_ids, limit)):
+        for sample_id in list(islice(state.iterate_live_ids(version), limit)):
             limit -= 1
             sample = state.samples[sample_id]
             if sample.state < ACKNOWLEDGED:
                 abandon_sample(state, sample, LeaseLoss.AGED_OUT)
             elif not sample.state.is_terminal:
                 _expire_acknowledged_sample(state, sample)
-        if sample_ids:
+        if state.live_ids_by_version[version]:
             return True
         del state.live_ids_by_version[version]
     return False

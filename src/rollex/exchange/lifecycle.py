@@ -3,7 +3,7 @@
 from rollex.exchange.archive import register_sample, release_sample
 from rollex.exchange.state import Group, Session, State
 from rollex.exchange.tasks import finish_tasks, update_completeness
-from rollex.protocol.samples import Sample, SampleState
+from rollex.protocol.samples import Sample, SampleState, get_page_index
 
 LEASED = SampleState.LEASED
 COMMITTED = SampleState.COMMITTED
@@ -37,7 +37,7 @@ def create_sample(
     repeated_sample_id: int | None = None,
 ) -> Sample:
     state.last_sample_id = sample_id = state.last_sample_id + 1
-    sample = state.samples[sample_id] = Sample(
+    sample = Sample(
         sample_id,
         task_id,
         group.problem_index,
@@ -50,11 +50,17 @@ def create_sample(
     )
     state.state_counts[LEASED] += 1
     state.workers[session.worker_id].sample_ids[sample_id] = None
-    if version not in state.live_ids_by_version:
-        state.live_ids_by_version[version] = {}
-    state.live_ids_by_version[version][sample_id] = None
-    register_sample(state, sample_id)
+    page_index = get_page_index(sample_id)
+    register_sample(state, sample, page_index)
+    add_live_id(state, version, page_index, sample_id)
     return sample
+
+
+def add_live_id(state: State, version: int, page_index: int, sample_id: int) -> None:
+    try:
+        state.live_ids_by_version[version][page_index][sample_id] = None
+    except KeyError:
+        state.live_ids_by_version.setdefault(version, {})[page_index] = {sample_id: None}
 
 
 def set_sample_state(state: State, sample: Sample, target: SampleState) -> None:
@@ -117,7 +123,10 @@ def consume_members(state: State, group: Group, samples: list[Sample]) -> None:
 def _end_sample(state: State, sample: Sample) -> None:
     sample.signature = sample.salt = b""
     del state.workers[sample.worker_id].sample_ids[sample.sample_id]
-    del state.live_ids_by_version[sample.version][sample.sample_id]
+    pages, page_index = state.live_ids_by_version[sample.version], get_page_index(sample.sample_id)
+    del pages[page_index][sample.sample_id]
+    if not pages[page_index]:
+        del pages[page_index]
 
 
 def _move_counts(state: State, source: SampleState, target: SampleState, count: int) -> None:

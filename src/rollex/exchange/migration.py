@@ -1,9 +1,12 @@
 """Reads the state in the snapshot formats of earlier releases."""
 
-import msgspec
-from msgspec import Struct
+from typing import Any
 
-from rollex.exchange.state import State, increment_count
+from msgspec import Raw, Struct, field, msgpack
+
+from rollex.exchange.lifecycle import add_live_id
+from rollex.exchange.state import IdSet, State, increment_count
+from rollex.protocol.samples import Sample, get_page_index
 
 
 class _Format1Task(Struct, array_like=True, gc=False):
@@ -13,14 +16,49 @@ class _Format1Task(Struct, array_like=True, gc=False):
     is_winner_late: bool = False
 
 
-class _Format1Tasks(Struct):
+class _Format1Blobs(Struct):
+    pinned: dict[bytes, int] = {}
+    retained: dict[bytes, tuple[int, int]] = {}
+
+
+class _Format1Fields(Struct):
+    """The fields of the state whose layout has changed."""
+
+    samples: dict[int, Sample] = {}
+    live_ids_by_version: dict[int, IdSet] = {}
     tasks: dict[int, _Format1Task] = {}
+    blobs: _Format1Blobs = field(default_factory=_Format1Blobs)
 
 
-def decode_format_1(body: msgspec.Raw) -> State:
-    """Move each task's record into its group, and compute the counters that format 1 lacks."""
-    state = msgspec.msgpack.decode(body, type=State)
-    tasks = msgspec.msgpack.decode(body, type=_Format1Tasks).tasks
+def decode_format_1(body: Raw) -> State:
+    old = msgpack.decode(body, type=_Format1Fields)
+    fields = _decode_fields(body, except_names=["samples", "live_ids_by_version"])
+    if "blobs" in fields:
+        fields["blobs"] = _decode_fields(fields["blobs"], except_names=["pinned", "retained"])
+    state = msgpack.decode(msgpack.encode(fields), type=State)
+
+    for sample in old.samples.values():
+        state.samples.pages.setdefault(get_page_index(sample.sample_id), []).append(sample)
+    for version, sample_ids in old.live_ids_by_version.items():
+        state.live_ids_by_version[version] = {}
+        for sample_id in sample_ids:
+            add_live_id(state, version, get_page_index(sample_id), sample_id)
+    for digest, size in old.blobs.pinned.items():
+        state.blobs.pinned.get_shard(digest)[digest] = size
+    state.blobs.retained_bytes = 0
+    for digest, (size, since_ms) in old.blobs.retained.items():
+        state.blobs.retain(digest, size, since_ms)
+    _move_tasks_into_groups(state, old.tasks)
+    _count_sessions(state)
+    return state
+
+
+def _decode_fields(record: Raw, except_names: list[str]) -> dict[str, Any]:
+    fields = msgpack.decode(record, type=dict[str, Raw])
+    return {name: value for name, value in fields.items() if name not in except_names}
+
+
+def _move_tasks_into_groups(state: State, tasks: dict[int, _Format1Task]) -> None:
     group_size = state.settings.group_size
     state.unfinished_task_count = len(tasks)
     for group in state.groups.values():
@@ -35,9 +73,10 @@ def decode_format_1(body: msgspec.Raw) -> State:
         if task.winner_id is not None and task.is_winner_late:
             group.late_winner_ids += (task.winner_id,)
 
+
+def _count_sessions(state: State) -> None:
     state.online_worker_count = sum(bool(worker.session_ids) for worker in state.workers)
     for session in state.sessions.values():
         session.last_lease_id = max(session.leases, default=0)
         if session.version is not None:
             increment_count(state.session_counts_by_version, session.version)
-    return state

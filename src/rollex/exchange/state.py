@@ -5,14 +5,17 @@ other by ID, and sets are dicts with None values, whose order is defined.
 """
 
 import struct
+from collections.abc import Iterator
 from enum import IntEnum
 from functools import cached_property
+from itertools import chain
 from typing import TypeVar
 
 from blake3 import blake3
 from msgspec import Struct, field
 
 from rollex.exchange.blobs import BlobTable
+from rollex.exchange.tables import SampleTable
 from rollex.protocol.manifests import Artifact
 from rollex.protocol.records import Account, Ban, Checkpoint, Invite, Run, StepSummary, Totals
 from rollex.protocol.samples import GroupStatistics, Sample, SampleState
@@ -193,10 +196,11 @@ class State(Struct, dict=True):
     fleet_loss_rate: float = 0.0
 
     # Samples. `samples` also holds terminal ones until their page is archived.
-    samples: dict[int, Sample] = {}
+    samples: SampleTable = field(default_factory=SampleTable)
     last_sample_id: int = 0
     state_counts: list[int] = field(default_factory=lambda: [0] * len(SampleState))
-    live_ids_by_version: dict[int, IdSet] = {}
+    # The samples that are not terminal, by version and then by page, in order of ID.
+    live_ids_by_version: dict[int, dict[int, IdSet]] = {}
     # Leases up to this ID have been tested for being overdue.
     overdue_cursor: int = 0
     # Per page, the IDs that are unissued, not terminal, or consumed after the checkpoint.
@@ -264,6 +268,9 @@ class State(Struct, dict=True):
     def draw_uniform(self, purpose: bytes, first: int, second: int = 0) -> float:
         """Like `draw_integer`, in [0, 1)."""
         return (self.draw_integer(purpose, first, second) >> 10) * 2.0**-53
+
+    def iterate_live_ids(self, version: int) -> Iterator[int]:
+        return chain.from_iterable(self.live_ids_by_version.get(version, {}).values())
 
     def get_group(self, task_id: int) -> Group:
         return self.groups[task_id // self.settings.group_size]

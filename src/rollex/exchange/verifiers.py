@@ -49,9 +49,9 @@ def take_checks(state: State, command: TakeChecks) -> Checks:
         verifier.last_audit_ids = _pop_audits(state, command.audit_count)
         verifier.rescore_ids.update(dict.fromkeys(verifier.last_rescore_ids))
         verifier.audit_ids.update(dict.fromkeys(verifier.last_audit_ids))
-    rescores = map(state.samples.get, verifier.last_rescore_ids)
+    rescores = state.samples.find_all(verifier.last_rescore_ids)
     return Checks(
-        [sample for sample in rescores if sample is not None and _is_unscored(sample)],
+        [sample for sample in rescores if _is_unscored(sample)],
         [state.audits[key].sample for key in verifier.last_audit_ids if key in state.audits],
     )
 
@@ -86,10 +86,9 @@ def expire_verifiers(state: State) -> None:
         sequences[verifier_id] = verifier.sequence
         if len(sequences) > _REMEMBERED_VERIFIER_COUNT:
             del sequences[next(iter(sequences))]
-        for sample_id in verifier.rescore_ids:
-            sample = state.samples.get(sample_id)
-            if sample is not None and _is_unscored(sample):
-                state.rescore_queue[sample_id] = state.time_ms
+        for sample in state.samples.find_all(verifier.rescore_ids):
+            if _is_unscored(sample):
+                state.rescore_queue[sample.sample_id] = state.time_ms
         for sample_id in verifier.audit_ids:
             if sample_id in state.audits:
                 state.audit_queues[state.audits[sample_id].kind][sample_id] = state.time_ms

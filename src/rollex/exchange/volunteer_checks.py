@@ -28,7 +28,7 @@ def lease_volunteer_checks(
     recent_ids = islice(reversed(state.checkable_ids), _MAX_CANDIDATES)
     candidates = [
         sample
-        for sample in map(state.samples.__getitem__, recent_ids)
+        for sample in state.samples.find_all(recent_ids)
         if sample.version == version and state.workers[sample.worker_id].account != checker.account
     ]
     candidates.sort(key=lambda sample: -state.hold_risks[sample.sample_id])

@@ -88,8 +88,3 @@ class SealedBatch(Struct):
 def get_page_index(sample_id: int) -> int:
     """Return the archive page of a sample. IDs start at 1."""
     return (sample_id - 1) // SAMPLES_PER_ARCHIVE_PAGE
-
-
-def get_page_sample_ids(page_index: int) -> range:
-    first_id = page_index * SAMPLES_PER_ARCHIVE_PAGE + 1
-    return range(first_id, first_id + SAMPLES_PER_ARCHIVE_PAGE)

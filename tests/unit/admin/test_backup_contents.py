@@ -68,10 +68,10 @@ def test_a_backup_ends_work_in_flight_and_keeps_what_the_checkpoint_does_not_cov
     begin_restored_run(state, b"new run", epoch=1000)
 
     check_invariants(state)
-    assert all(sample.state.is_terminal for sample in state.samples.values())
-    assert (state.sessions, state.audits, state.blobs.retained) == ({}, {}, {})
+    assert all(sample.state.is_terminal for sample in state.samples)
+    assert (state.sessions, state.audits, len(state.blobs.retained)) == ({}, {}, 0)
     assert state.workers[volunteer.worker_id].consumed_count == credit == 8
     assert harness.exchange.query(GetBatch(1, 0)).samples == sealed
-    assert {sample.payload_digest for sample in sealed} <= state.blobs.pinned.keys()
+    assert {sample.payload_digest for sample in sealed} <= set(state.blobs.pinned)
     assert state.run.description.run_id == b"new run"
     assert harness.open_session().epoch > 1000

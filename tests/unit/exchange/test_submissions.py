@@ -107,7 +107,7 @@ def test_finished_samples_leave_memory_once_a_checkpoint_covers_them():
     harness.publish()
     harness.advance_time()
     harness.archive_pages()
-    assert harness.state.samples == {}
+    assert not harness.state.samples
     assert harness.state.blobs.retained_bytes == 2048 * 800
     assert harness.exchange.query(ReadSamples([1, 2049])) == [hash_text("page 0"), None]
     with pytest.raises(RefusedError, match=Reason.ARCHIVED):
