@@ -260,8 +260,8 @@ def main():
     record = actions.add_parser("record")
     record.add_argument("load", choices=LOADS)
     record.add_argument("path")
-    record.add_argument("--claim-size", type=int, default=512)
-    record.add_argument("--tick-limit", type=int, default=512)
+    record.add_argument("--claim-size", type=int, default=256)
+    record.add_argument("--tick-limit", type=int, default=256)
     actions.add_parser("replay").add_argument("path")
     options = parser.parse_args()
     if options.action == "replay":
