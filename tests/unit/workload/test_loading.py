@@ -33,6 +33,15 @@ def test_shipped_workloads_cover_every_event_adversary_and_fault() -> None:
     assert {fault.trigger for fault in faults} == {None, *Trigger}
 
 
+@pytest.mark.parametrize("path", SHIPPED_PATHS, ids=lambda path: path.stem)
+def test_shipped_workload_allows_no_violation_ban_or_starved_step(path: Path) -> None:
+    criteria = load_workload(path).criteria
+    assert criteria.max_promise_violations == criteria.max_honest_bans == 0
+    # The faults of these two outlast their short steps.
+    if path.stem not in ("smoke", "soak"):
+        assert criteria.max_starved_steps == 0
+
+
 @pytest.mark.parametrize(
     ("override", "expected_text"),
     [
