@@ -123,12 +123,13 @@ class Swarm:
         storage: Storage | None = None,
         held: Weights | None = None,
         uses_peers: bool = True,
+        slot_count: int = 1,
     ) -> AttachedWorker:
         options = FollowerOptions(uses_peers=uses_peers)
         worker = AttachedWorker(transport or HttpTransport(), storage or MemoryStorage(), options)
         if held is not None:
             worker.follower.store.add_version(held)
-        worker.member = self.service.add_worker(LOOPBACK, worker.receive_notice)
+        worker.member = self.service.add_worker(LOOPBACK, worker.receive_notice, slot_count)
         worker.follower.connect(
             self.url, lambda request: self.service.handle_request(worker.member, request)
         )

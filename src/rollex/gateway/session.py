@@ -93,7 +93,7 @@ async def serve_worker(
         context, channel, worker_id, VerifyKey(hello.public_key), demands.retry_if_throttled
     )
     channel.send_frame(context.announcement)
-    member = context.weights.add_worker(address, channel.send_message)
+    member = context.weights.add_worker(address, channel.send_message, hello.slot_count)
     try:
         while (message := await channel.receive_message()) is not None:
             match message:

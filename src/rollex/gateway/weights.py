@@ -4,6 +4,7 @@ import asyncio
 import collections
 import ipaddress
 import logging
+import math
 import time
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass, field
@@ -19,6 +20,7 @@ from rollex.protocol.swarm import (
     SERVED_FILE_COUNT,
     DownloadPlan,
     FileReceived,
+    PlanDeferred,
     PlanRequest,
     Priority,
     Reroute,
@@ -28,15 +30,17 @@ from rollex.protocol.swarm import (
     SwarmRequest,
     WeightsHeld,
 )
+from rollex.weights.admission import AdmissionQueue
 from rollex.weights.cache import ChunkCache
-from rollex.weights.distribution import CATCH_UP_STRIPE_COUNT, SNAPSHOT_STRIPE_COUNT, Distribution
+from rollex.weights.deadlines import DEFAULT_DELTA_S, MAX_STRIPE_TIMEOUT_S
+from rollex.weights.distribution import Distribution
 from rollex.weights.index import FileIndex, encode_index
 from rollex.weights.pacing import Pacer
 from rollex.weights.peer import probe_peer
 from rollex.weights.server import MAX_STREAMS_PER_PROCESS, ChunkServer
 from rollex.weights.sources import BlobSource, GetBlobs
 from rollex.weights.transport import HttpTransport
-from rollex.weights.trees import Node
+from rollex.weights.trees import Node, sum_offered_rates
 
 logger = logging.getLogger(__name__)
 
@@ -47,6 +51,11 @@ ASSUMED_EGRESS_BYTES_PER_S = 125e6
 _PLANS_PER_BURST = 32
 # A new worker's plan waits this long for its probe, so that those who join with it can use it.
 _PROBE_WAIT_S = 1.0
+# A delta is a bulk file if the fleet needs half of the version window for it, and at least this.
+MIN_BULK_DELTA_S = 5.0
+# Sources are replaced at twice the expected time, and their replacements at four times, which is
+# when the ledger drops the snapshot.
+_EXPECTED_SNAPSHOT_STEP_COUNT = 8
 
 SERVING_PEERS = Gauge("rollex_weight_serving_peers", "Workers that passed the reachability probe")
 FAILED_STREAMS = Counter("rollex_weight_failed_streams", "Streams whose source had to be replaced")
@@ -82,10 +91,14 @@ class Member(Node):
 
     host: str | None
     send: Callable[[SwarmNotice], None]
+    slot_count: int
     held_version: int | None = None
     snapshot_digest: bytes | None = None
     probe: asyncio.Task[None] | None = None
-    is_awaiting_plan: bool = False
+    # The index digest of the request that has no plan yet, and the task that will send one.
+    pending_plan: tuple[bytes, asyncio.Task[None]] | None = None
+    can_wait: bool = False
+    is_deferred: bool = False
     # The files that it was last planned into, oldest first. It downloads one at a time.
     distributions: list[Distribution] = field(default_factory=list)
 
@@ -106,14 +119,16 @@ class WeightService:
         ]
         self._members: dict[Member, None] = {}
         self._version = -1
-        self._announced_at = 0.0
+        self._announced_at = -math.inf
+        self._step_s = math.inf
         # Both by index digest, for the files of the current manifest.
         self._artifacts: dict[bytes, Artifact] = {}
         self._distributions: dict[bytes, Distribution] = {}
         self._last_planned: Distribution | None = None
-        # Snapshots yield to deltas on every uplink, so they do not count in the choice for a delta.
+        # Bulk files yield on every uplink, so they do not count in the choice for other files.
         self._delta_loads: collections.Counter[Node] = collections.Counter()
-        self._snapshot_loads: collections.Counter[Node] = collections.Counter()
+        self._bulk_loads: collections.Counter[Node] = collections.Counter()
+        self._admission = AdmissionQueue()
         self._probe_transport = HttpTransport()
         self._probe_slots = asyncio.Semaphore(MAX_CONCURRENT_PROBES)
         self._tasks: set[asyncio.Task[None]] = set()
@@ -134,14 +149,18 @@ class WeightService:
         if manifest.version == self._version:
             return
         self._version = manifest.version
+        self._step_s = time.monotonic() - self._announced_at
         self._announced_at = time.monotonic()
+        half_window_s = max(1, (manifest.version - manifest.min_version) / 2) * self._step_s
         for artifact in manifest.artifacts:
-            if self._choose_priority(artifact) is Priority.NEWEST:
-                self._start_task(self._plan_fleet(artifact))
+            if artifact.base_version is not None and artifact.version == self._version:
+                self._start_task(self._plan_fleet(artifact, max(half_window_s, MIN_BULK_DELTA_S)))
 
-    def add_worker(self, host: str | None, send: Callable[[SwarmNotice], None]) -> Member:
+    def add_worker(
+        self, host: str | None, send: Callable[[SwarmNotice], None], slot_count: int = 1
+    ) -> Member:
         """Register an authenticated connection. `send` must neither block nor raise."""
-        member = Member(host=host, send=send)
+        member = Member(host=host, send=send, slot_count=slot_count)
         self._members[member] = None
         return member
 
@@ -149,6 +168,7 @@ class WeightService:
         if member not in self._members:
             return
         del self._members[member]
+        _cancel_pending_plan(member)
         if member.bytes_per_s > 0:
             SERVING_PEERS.dec()
         self._set_snapshot(member, None)
@@ -168,10 +188,8 @@ class WeightService:
                 self._set_snapshot(member, request.snapshot_digest)
             case ServeOffer() if member.probe is None:
                 member.probe = self._start_task(self._accept_offer(member, request))
-            case PlanRequest() if not member.is_awaiting_plan:
-                if artifact := self._artifacts.get(request.index_digest):
-                    member.is_awaiting_plan = True
-                    self._start_task(self._plan_member(member, artifact))
+            case PlanRequest() if request.index_digest in self._artifacts:
+                self._request_plan(member, request)
             case SourceFailed():
                 self._replace_source(member, request)
             case FileReceived():
@@ -185,7 +203,7 @@ class WeightService:
         await self._cache.close()
         await self._probe_transport.close()
 
-    async def _plan_fleet(self, artifact: Artifact) -> None:
+    async def _plan_fleet(self, artifact: Artifact, min_bulk_s: float) -> None:
         index_digest = artifact.file.index_digest
         index = await self._cache.fetch_listed_index(index_digest)
         if index_digest not in self._artifacts:
@@ -194,13 +212,19 @@ class WeightService:
             self._distributions[index_digest].close()
         if self._last_planned is not None:
             self._last_planned.adjust_rates()
+            self._last_planned = None
+        if self._estimate_fleet_s(index) > min_bulk_s:
+            # Workers ask for the plan that is not pushed, and are then admitted in turn.
+            self._distributions[index_digest] = self._create_distribution(index, is_bulk=True)
+            return
         receivers = [
             member for member in self._members if member.held_version == artifact.base_version
         ]
         # The order in which the gateway announces a version: those that offered to serve first.
         receivers.sort(key=lambda member: member.probe is None)
-        distribution = self._create_distribution(artifact, index)
+        distribution = self._create_distribution(index, is_bulk=False)
         distribution.plan_fleet(receivers)
+        self._admission.reserve_time(len(receivers) * distribution.estimate_transfer_s())
         self._distributions[index_digest] = self._last_planned = distribution
         for member in receivers:
             _track_distribution(member, distribution)
@@ -210,31 +234,58 @@ class WeightService:
             if count % _PLANS_PER_BURST == 0:
                 await asyncio.sleep(0)
 
+    def _estimate_fleet_s(self, index: FileIndex) -> float:
+        """Return the bound on the time in which all workers with weights can get a file."""
+        members = [member for member in self._members if member.held_version is not None]
+        return len(members) * index.size / sum_offered_rates([*self._roots, *members])
+
+    def _request_plan(self, member: Member, request: PlanRequest) -> None:
+        if member.pending_plan is not None:
+            index_digest, task = member.pending_plan
+            if index_digest == request.index_digest and not task.done():
+                if member.is_deferred:
+                    member.send(PlanDeferred(index_digest))
+                return
+        _cancel_pending_plan(member)
+        member.can_wait = request.can_wait
+        planning = self._plan_member(member, self._artifacts[request.index_digest])
+        member.pending_plan = request.index_digest, self._start_task(planning)
+
     async def _plan_member(self, member: Member, artifact: Artifact) -> None:
-        index_digest = artifact.file.index_digest
-        try:
-            index = await self._cache.fetch_listed_index(index_digest)
-            if member.probe is not None and not member.probe.done():
-                await asyncio.wait([member.probe], timeout=_PROBE_WAIT_S)
-        finally:
-            member.is_awaiting_plan = False
+        index_digest, is_snapshot = artifact.file.index_digest, artifact.base_version is None
+        index = await self._cache.fetch_listed_index(index_digest)
+        if member.probe is not None and not member.probe.done():
+            await asyncio.wait([member.probe], timeout=_PROBE_WAIT_S)
         if member not in self._members or index_digest not in self._artifacts:
             return
         if index_digest not in self._distributions:
-            self._distributions[index_digest] = self._create_distribution(artifact, index)
+            self._distributions[index_digest] = self._create_distribution(index, is_snapshot)
         distribution = self._distributions[index_digest]
-        if artifact.base_version is None:
+        if is_snapshot:
             for holder in self._members:
                 if holder.snapshot_digest == index_digest and holder.bytes_per_s > 0:
                     distribution.add_holder(holder)
-        _track_distribution(member, distribution)
-        distribution.add_receiver(member)
-        self._send_plan(member, artifact, distribution, encode_index(index))
+        # A worker that asks again, as after a failed attempt, has had its turn.
+        if distribution.is_bulk and distribution not in member.distributions:
+            await self._admit_member(member, index_digest)
+        if self._distributions.get(index_digest) is distribution:
+            _track_distribution(member, distribution)
+            distribution.add_receiver(member)
+            self._send_plan(member, artifact, distribution, encode_index(index))
 
-    def _create_distribution(self, artifact: Artifact, index: FileIndex) -> Distribution:
-        if artifact.base_version is None:
-            return Distribution(self._roots, index, self._snapshot_loads, SNAPSHOT_STRIPE_COUNT)
-        return Distribution(self._roots, index, self._delta_loads, CATCH_UP_STRIPE_COUNT)
+    async def _admit_member(self, member: Member, index_digest: bytes) -> None:
+        distribution = self._distributions[index_digest]
+        # A serving worker adds its uplink to the senders, so it never waits.
+        if member.bytes_per_s > 0 or not member.can_wait:
+            self._admission.reserve_time(distribution.estimate_transfer_s())
+        elif not self._admission.try_admit(distribution):
+            member.is_deferred = True
+            member.send(PlanDeferred(index_digest))
+            await self._admission.wait_for_turn(distribution, member.slot_count)
+
+    def _create_distribution(self, index: FileIndex, is_bulk: bool) -> Distribution:
+        loads = self._bulk_loads if is_bulk else self._delta_loads
+        return Distribution(self._roots, index, loads, is_bulk)
 
     def _set_snapshot(self, member: Member, index_digest: bytes | None) -> None:
         previous, member.snapshot_digest = member.snapshot_digest, index_digest
@@ -244,16 +295,26 @@ class WeightService:
     def _send_plan(
         self, member: Member, artifact: Artifact, distribution: Distribution, encoded_index: bytes
     ) -> None:
-        priority = self._choose_priority(artifact)
+        priority = self._choose_priority(artifact, distribution)
         if routes := distribution.get_routes(member, priority):
             expected_s = distribution.expected_s if priority is Priority.NEWEST else None
+            # Workers without `can_wait` would not let their first stripe lower the bound.
+            if distribution.is_bulk and member.can_wait:
+                expected_s = self._compute_bulk_bound_s(artifact, distribution.index)
             member.send(DownloadPlan(artifact.file.index_digest, encoded_index, routes, expected_s))
+
+    def _compute_bulk_bound_s(self, artifact: Artifact, index: FileIndex) -> float:
+        if artifact.base_version is None:
+            bound_s = min(_EXPECTED_SNAPSHOT_STEP_COUNT * self._step_s, MAX_STRIPE_TIMEOUT_S)
+        else:
+            bound_s = self._estimate_fleet_s(index)
+        return max(bound_s, DEFAULT_DELTA_S)
 
     def _replace_source(self, member: Member, report: SourceFailed) -> None:
         distribution = self._distributions.get(report.index_digest)
         if distribution is None:
             return
-        priority = self._choose_priority(self._artifacts[report.index_digest])
+        priority = self._choose_priority(self._artifacts[report.index_digest], distribution)
         if route := distribution.replace_parent(member, report.stripe_index, priority):
             FAILED_STREAMS.inc()
             member.send(Reroute(report.index_digest, report.stripe_index, route))
@@ -280,9 +341,9 @@ class WeightService:
             for distribution in member.distributions:
                 distribution.add_holder(member)
 
-    def _choose_priority(self, artifact: Artifact) -> Priority:
-        if artifact.base_version is None:
-            return Priority.SNAPSHOT
+    def _choose_priority(self, artifact: Artifact, distribution: Distribution) -> Priority:
+        if distribution.is_bulk:
+            return Priority.BULK
         return Priority.NEWEST if artifact.version == self._version else Priority.CATCH_UP
 
     def _start_task(self, coroutine: Coroutine[None, None, None]) -> asyncio.Task[None]:
@@ -297,6 +358,12 @@ class WeightService:
             # Workers that get no plan download from the gateway.
             traceback = None if isinstance(error, RollexError) else error
             logger.warning("a download was not planned: %s", error, exc_info=traceback)
+
+
+def _cancel_pending_plan(member: Member) -> None:
+    if member.pending_plan is not None:
+        member.pending_plan[1].cancel()
+    member.pending_plan, member.is_deferred = None, False
 
 
 def _track_distribution(member: Member, distribution: Distribution) -> None:

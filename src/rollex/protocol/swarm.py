@@ -30,7 +30,8 @@ class Priority(IntEnum):
     NEWEST = 1
     # An older delta.
     CATCH_UP = 2
-    SNAPSHOT = 3
+    # A snapshot, or a delta that takes the fleet several steps.
+    BULK = 3
 
 
 class Route(Struct, frozen=True, array_like=True, gc=False):
@@ -64,9 +65,13 @@ class ServeOffer(Struct, frozen=True, array_like=True, tag="serve_offer"):
 
 
 class PlanRequest(Struct, frozen=True, array_like=True, tag="plan_request"):
-    """A request for the `DownloadPlan` of a file that the current manifest lists."""
+    """A request for the `DownloadPlan` of a file that the current manifest lists.
+
+    If `can_wait` is set, the reply may be `PlanDeferred`.
+    """
 
     index_digest: Digest
+    can_wait: bool = False
 
 
 class SourceFailed(Struct, frozen=True, array_like=True, tag="source_failed"):
@@ -91,6 +96,12 @@ class DownloadPlan(Struct, frozen=True, array_like=True, tag="download_plan"):
     expected_s: Annotated[float, Meta(ge=0)] | None
 
 
+class PlanDeferred(Struct, frozen=True, array_like=True, tag="plan_deferred"):
+    """The request is queued, and the plan is sent in its turn. Asking again keeps the position."""
+
+    index_digest: Digest
+
+
 class Reroute(Struct, frozen=True, array_like=True, tag="reroute"):
     index_digest: Digest
     stripe_index: StripeIndex
@@ -98,4 +109,4 @@ class Reroute(Struct, frozen=True, array_like=True, tag="reroute"):
 
 
 SwarmRequest: TypeAlias = WeightsHeld | ServeOffer | PlanRequest | SourceFailed | FileReceived
-SwarmNotice: TypeAlias = DownloadPlan | Reroute
+SwarmNotice: TypeAlias = DownloadPlan | PlanDeferred | Reroute

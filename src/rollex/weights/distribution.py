@@ -7,10 +7,10 @@ from collections.abc import Sequence
 
 from rollex.protocol.swarm import MAX_REROUTES_PER_STRIPE, MAX_STREAMS_PER_PEER, Priority, Route
 from rollex.weights.index import FileIndex
-from rollex.weights.trees import Node, build_trees, choose_stripe_count
+from rollex.weights.trees import Node, build_trees, choose_stripe_count, sum_offered_rates
 
 CATCH_UP_STRIPE_COUNT = 2
-SNAPSHOT_STRIPE_COUNT = 4
+BULK_STRIPE_COUNT = 4
 # In the choice of a replacement, a failed stream counts as this many unfinished ones.
 _FAILURE_WEIGHT = 4
 # A sender's rate is lowered if this share of its streams failed, beyond the median share.
@@ -28,9 +28,11 @@ class Distribution:
     """
 
     def __init__(
-        self, roots: Sequence[Node], index: FileIndex, loads: Counter[Node], stripe_count: int
+        self, roots: Sequence[Node], index: FileIndex, loads: Counter[Node], is_bulk: bool = False
     ) -> None:
         self.index = index
+        self.is_bulk = is_bulk
+        stripe_count = BULK_STRIPE_COUNT if is_bulk else CATCH_UP_STRIPE_COUNT
         self.stripe_count = max(1, min(stripe_count, index.chunk_count))
         self._loads = loads
         # Known only if the whole fleet was planned at once.
@@ -46,6 +48,15 @@ class Distribution:
         # Streams by sender, without the replacements of failed ones.
         self._assigned_counts: Counter[Node] = Counter()
         self._failure_counts: Counter[Node] = Counter()
+
+    @property
+    def receiver_count(self) -> int:
+        """The workers that are downloading the file."""
+        return len(self._parents)
+
+    def estimate_transfer_s(self) -> float:
+        """Return how long one more receiver would occupy all senders."""
+        return self.index.size / sum_offered_rates([*self._roots, *self._holders])
 
     def plan_fleet(self, receivers: Sequence[Node]) -> None:
         """Plan receivers that all start now. Call it before any other method."""

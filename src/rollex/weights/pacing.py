@@ -1,11 +1,13 @@
 """Sends bulk bytes at a capped rate, in short bursts, with the urgent streams first."""
 
 import asyncio
+import math
 from collections import deque
 from collections.abc import Awaitable, Callable
 from typing import TypeAlias
 
 from rollex.protocol.swarm import Priority
+from rollex.weights.deadlines import MAX_SILENCE_TIMEOUT_S
 from rollex.weights.parallel import Bytes
 
 Write: TypeAlias = Callable[[Bytes], Awaitable[None]]
@@ -13,13 +15,15 @@ Write: TypeAlias = Callable[[Bytes], Awaitable[None]]
 BYTES_PER_MBIT = 1e6 / 8
 
 # Busy priorities divide the rate in these proportions, however many streams each has.
-_WEIGHTS = {Priority.FORWARDED: 64, Priority.NEWEST: 16, Priority.CATCH_UP: 8, Priority.SNAPSHOT: 1}
+_WEIGHTS = {Priority.FORWARDED: 64, Priority.NEWEST: 16, Priority.CATCH_UP: 8, Priority.BULK: 1}
 # One write is the most that bulk traffic adds to the queue ahead of a sample. It lasts
 # `_WRITE_S`, unless that is too few bytes to be worth a system call.
 _WRITE_S = 0.005
 _MAX_WRITE_S = 0.25
 _EFFICIENT_WRITE_BYTES = 16 * 1024
 _MAX_WRITE_BYTES = 256 * 1024
+# Writes shrink so that each stream has a turn this often, or its reader would replace the source.
+MAX_ROUND_S = MAX_SILENCE_TIMEOUT_S / 2
 # How much time that was lost to a late timer is made up for.
 _MAX_CATCH_UP_S = 0.05
 
@@ -36,38 +40,39 @@ class Pacer:
             self._write_bytes = max(1, int(write_bytes))
         # When the bytes granted so far will have left the link.
         self._idle_at = 0.0
-        self._queues: dict[Priority, deque[tuple[int, asyncio.Future[None]]]] = {}
+        self._queues: dict[Priority, deque[tuple[int, asyncio.Future[int]]]] = {}
         # Start-time fair queueing: the weighted bytes granted to each priority, and to the last.
         self._virtual_times = dict.fromkeys(Priority, 0.0)
         self._virtual_now = 0.0
 
     async def send_bytes(self, write: Write, data: Bytes, priority: Priority) -> None:
         view = memoryview(data)
-        for start in range(0, len(view), self._write_bytes):
-            part = view[start : start + self._write_bytes]
-            await self._wait_for_turn(len(part), priority)
-            await write(part)
+        while view:
+            byte_count = await self._wait_for_turn(min(len(view), self._write_bytes), priority)
+            await write(view[:byte_count])
+            view = view[byte_count:]
 
     def reserve_bytes(self, byte_count: int) -> None:
         """Delay all streams by the time that `byte_count` bytes of other traffic take."""
         now = asyncio.get_running_loop().time()
         self._idle_at = max(self._idle_at, now) + byte_count * self._seconds_per_byte
 
-    async def _wait_for_turn(self, byte_count: int, priority: Priority) -> None:
+    async def _wait_for_turn(self, byte_count: int, priority: Priority) -> int:
+        """Return how many of `byte_count` bytes may be written now."""
         loop = asyncio.get_running_loop()
         if not self._queues and self._idle_at <= loop.time() + _WRITE_S / 2:
             self.reserve_bytes(byte_count)
             # A write to a fast reader never suspends, and would hold the event loop.
             await asyncio.sleep(0)
-            return
+            return byte_count
         if not self._queues:
             loop.call_at(self._idle_at, self._grant_turns)
         if priority not in self._queues:
             self._queues[priority] = deque()
             self._virtual_times[priority] = max(self._virtual_times[priority], self._virtual_now)
-        turn: asyncio.Future[None] = loop.create_future()
+        turn: asyncio.Future[int] = loop.create_future()
         self._queues[priority].append((byte_count, turn))
-        await turn
+        return await turn
 
     def _grant_turns(self) -> None:
         loop = asyncio.get_running_loop()
@@ -76,13 +81,20 @@ class Pacer:
         # Timers have a resolution of one millisecond.
         while self._queues and self._idle_at <= now + 0.001:
             priority = min(sorted(self._queues), key=self._virtual_times.__getitem__)
+            max_turn_s = self._compute_max_turn_s(priority)
             byte_count, turn = self._queues[priority].popleft()
+            if byte_count * self._seconds_per_byte > max_turn_s:
+                byte_count = math.ceil(max_turn_s / self._seconds_per_byte)
             if not self._queues[priority]:
                 del self._queues[priority]
             if not turn.cancelled():
-                turn.set_result(None)
+                turn.set_result(byte_count)
                 self._idle_at += byte_count * self._seconds_per_byte
                 self._virtual_now = self._virtual_times[priority]
                 self._virtual_times[priority] += byte_count / _WEIGHTS[priority]
         if self._queues:
             loop.call_at(self._idle_at, self._grant_turns)
+
+    def _compute_max_turn_s(self, priority: Priority) -> float:
+        share = _WEIGHTS[priority] / sum(map(_WEIGHTS.__getitem__, self._queues))
+        return MAX_ROUND_S * share / len(self._queues[priority])

@@ -79,7 +79,7 @@ class ChunkServer:
             raise web.HTTPNotFound(
                 headers=_UNCACHEABLE, text=f"{chunks} is not within {index.chunk_count} chunks"
             )
-        priority = _PRIORITIES.get(request.headers.get("Priority", ""), Priority.SNAPSHOT)
+        priority = _PRIORITIES.get(request.headers.get("Priority", ""), Priority.BULK)
         response = web.StreamResponse(headers=_IMMUTABLE)
         response.content_length = index.count_bytes(chunks)
         loop, is_started = asyncio.get_running_loop(), False
@@ -97,7 +97,7 @@ class ChunkServer:
                 await response.prepare(request)
                 # The first byte never waits for bulk traffic, so it shows that the source is up.
                 async for data in stream:
-                    if priority is Priority.SNAPSHOT and not is_started:
+                    if priority is Priority.BULK and not is_started:
                         await self._send_body(write, data[:1], Priority.FORWARDED)
                         data, is_started = memoryview(data)[1:], True
                     await self._send_body(write, data, priority)

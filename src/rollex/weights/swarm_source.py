@@ -15,6 +15,7 @@ from rollex.protocol.swarm import (
     MAX_REROUTES_PER_STRIPE,
     DownloadPlan,
     FileReceived,
+    PlanDeferred,
     PlanRequest,
     Priority,
     Reroute,
@@ -34,6 +35,8 @@ logger = logging.getLogger(__name__)
 # How long to wait for a plan that the gateway should push, and for the reply to a request.
 PUSH_TIMEOUT_S = 0.5
 REPLY_TIMEOUT_S = 2.0
+# A deferred request is repeated after this further wait, to learn whether it is still queued.
+DEFERRED_WAIT_S = 3.0
 MAX_STORED_PLANS = 4
 
 _DEADLINE_CHECK_INTERVAL_S = 0.5
@@ -70,6 +73,7 @@ class SwarmSource:
         self._plans: dict[bytes, DownloadPlan] = {}
         self._plan_added = asyncio.Event()
         self._pushed_digest: bytes | None = None
+        self._deferred_digest: bytes | None = None
         # The file whose plan has just timed out in `fetch_index`.
         self._unplanned_digest: bytes | None = None
         self._transfer: _Transfer | None = None
@@ -114,6 +118,8 @@ class SwarmSource:
             reply = transfer.reroutes.get(notice.stripe_index) if transfer and is_current else None
             if reply is not None and not reply.done():
                 reply.set_result(notice.route)
+        elif isinstance(notice, PlanDeferred):
+            self._deferred_digest = notice.index_digest
         elif not is_current:
             self._plans[notice.index_digest] = notice
             if len(self._plans) > MAX_STORED_PLANS:
@@ -142,8 +148,8 @@ class SwarmSource:
         self._plans.pop(index_digest, None)
         self._unplanned_digest = None
         routes = plan.routes if plan else [Route("", False, Priority.CATCH_UP)]
-        is_snapshot = routes[0].priority is Priority.SNAPSHOT
-        progress = FileProgress(plan.expected_s if plan else None, is_snapshot)
+        is_bulk = routes[0].priority is Priority.BULK
+        progress = FileProgress(plan.expected_s if plan else None, is_bulk)
         transfer = self._transfer = _Transfer(download, len(routes), progress, {})
         # A task group or `gather` would drop a cancellation that coincides with a stripe's error.
         tasks = self._stripe_tasks = [
@@ -169,10 +175,24 @@ class SwarmSource:
             self._pushed_digest = None
             await self._wait_for_plan(index_digest, PUSH_TIMEOUT_S)
         if index_digest not in self._plans and index_digest != self._unplanned_digest:
-            self._get_gateway_url()
-            self.send_request(PlanRequest(index_digest))
-            await self._wait_for_plan(index_digest, REPLY_TIMEOUT_S)
+            is_deferred = await self._request_plan(index_digest)
+            while is_deferred and index_digest not in self._plans:
+                is_deferred = await self._request_plan(index_digest)
+                # If all that wait fell back on a late reply, they would overload the gateway.
+                if not is_deferred and index_digest not in self._plans:
+                    raise UnavailableError("the gateway did not confirm a deferred plan")
         return self._plans.get(index_digest)
+
+    async def _request_plan(self, index_digest: bytes) -> bool:
+        """Ask for a plan and wait for it. Return whether the gateway deferred it."""
+        self._get_gateway_url()
+        self._deferred_digest = None
+        self.send_request(PlanRequest(index_digest, can_wait=True))
+        await self._wait_for_plan(index_digest, REPLY_TIMEOUT_S)
+        if self._deferred_digest != index_digest:
+            return False
+        await self._wait_for_plan(index_digest, DEFERRED_WAIT_S)
+        return True
 
     async def _wait_for_plan(self, index_digest: bytes, timeout_s: float) -> None:
         with contextlib.suppress(TimeoutError):

@@ -30,6 +30,11 @@ class Node:
     uses_peers: bool = True
 
 
+def sum_offered_rates(nodes: Sequence[Node]) -> float:
+    """Return an upper bound on the rate. Admission by a lower one would leave uplinks idle."""
+    return sum(node.offered_bytes_per_s for node in nodes)
+
+
 def choose_stripe_count(peer_count: int, receiver_count: int, chunk_count: int) -> int:
     """Return a power of two, so that caches see few distinct URLs."""
     required = _TARGET_STREAMS_PER_SENDER * peer_count / max(1, receiver_count)

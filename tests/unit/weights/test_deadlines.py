@@ -38,3 +38,13 @@ def test_trickle_on_every_stripe_of_a_delta_without_an_estimate_is_late() -> Non
     for stream in streams:
         stream.record_read(20, now=60.0)
     assert all(stream.compute_deadline() < 60.0 for stream in streams)
+
+
+def test_estimate_of_a_bulk_file_bounds_a_trickle_until_the_first_stripe_lowers_it() -> None:
+    stream = StreamProgress(FileProgress(240.0, is_bulk=True), 1000, 0, 0.0, 0.0)
+    stream.record_read(10, now=100.0)
+    assert stream.compute_deadline() < 100.0
+    stream.record_read(490, now=100.0)
+    assert stream.compute_deadline() > 100.0
+    stream.file.finish_stripe(elapsed_s=10.0)
+    assert stream.compute_deadline() < 100.0

@@ -1,4 +1,5 @@
 import asyncio
+import statistics
 from pathlib import Path
 from unittest import mock
 
@@ -22,9 +23,10 @@ from rollex.weights.index import (
     decode_index,
     encode_index,
 )
-from rollex.weights.pacing import Pacer
+from rollex.weights.pacing import MAX_ROUND_S, Pacer
 from rollex.weights.parallel import Bytes
 from rollex.weights.publisher import load_weights, store_delta
+from tests.support.waiting import wait_until
 from tests.support.weights import CountingBlobs
 
 
@@ -122,8 +124,26 @@ async def record_send_order(bytes_per_s: float, priorities: list[Priority]) -> l
 
 
 async def test_pacer_shares_its_rate_by_priority_however_many_streams_each_has() -> None:
-    order = await record_send_order(1e6, [Priority.SNAPSHOT] * 100 + [Priority.NEWEST] * 32)
-    assert order[:34].count(Priority.SNAPSHOT) == 2
+    order = await record_send_order(1e6, [Priority.BULK] * 100 + [Priority.NEWEST] * 32)
+    assert order[:34].count(Priority.BULK) == 2
+
+
+async def test_pacer_shortens_writes_so_that_every_stream_has_a_turn_before_its_timeout() -> None:
+    bytes_per_s, stream_count = 1e5, 100
+    pacer = Pacer(bytes_per_s)
+    sizes: list[int] = []
+
+    async def write(data: Bytes) -> None:
+        sizes.append(len(data))
+
+    pacer.reserve_bytes(int(bytes_per_s / 20))
+    streams = [pacer.send_bytes(write, bytes(10**5), Priority.NEWEST) for _ in range(stream_count)]
+    sending = asyncio.gather(*streams)
+    await wait_until(lambda: len(sizes) >= 10)
+    sending.cancel()
+    with pytest.raises(asyncio.CancelledError):
+        await sending
+    assert statistics.median(sizes) * stream_count / bytes_per_s < 1.2 * MAX_ROUND_S
 
 
 async def test_pacer_serves_the_more_urgent_stream_first() -> None:

@@ -27,7 +27,7 @@ def plan_fleet(
 ) -> tuple[Distribution, Node, list[Node]]:
     gateway = create_node("", 25e6, is_root=True)
     workers = [create_node(f"peer-{index}", rate) for index, rate in enumerate(peer_rates)]
-    distribution = Distribution([gateway], INDEX, Counter() if loads is None else loads, 2)
+    distribution = Distribution([gateway], INDEX, Counter() if loads is None else loads)
     distribution.plan_fleet(workers)
     return distribution, gateway, workers
 

@@ -1,0 +1,99 @@
+# Bulk downloads
+
+## Problem
+
+In `training-events`, one step changes 30% of the weights. The learner then starved for one to three
+steps, a tenth of deliveries took over a minute, and token efficiency was 0.63 to 0.69, against
+0.941 without that step. In `fleet-events`, 13 to 16% of tokens were lost while 250 newcomers waited
+for a snapshot, for a median of about three minutes.
+
+## The bound
+
+The large delta is 112 MB, and an ordinary one 7.1 MB. The egress and the 110 serving workers send
+23.9 Gbit/s, so 1,000 workers need 37 s for it, and 2.4 s for each version that follows. Four gateway
+processes plan separately, and 23 servers have most of the capacity: in 400 random assignments, the
+slowest process needed 51 s (median) and 68 s (90th percentile).
+
+A worker gets no lease once its version is four behind, which is 30 s after the large one is
+published. So a plan in which all workers finish together idles the whole fleet even at the bound.
+But 50 servers generate 44% of the tokens and need 2 s of the 37, and the desktops generate another
+39% and need 15 s.
+
+## Two causes
+
+**Turns took longer than the silence timeout.** The median delivery took 71 s, about twice the
+bound, and the operator's share of the run's bytes rose from 20 to 30%. A paced sender gives each
+stream one write of at least 16 KiB in turn. A server with 60 streams needed about 11 s per round,
+and a receiver replaces a source that is silent for 5 s, so healthy sources were replaced, and
+their streams ended on weak peers or the gateway. This is inferred from that arithmetic and from
+the effect of the fix; failed streams were not counted. The workload's `weight_byte_scale` of 0.001
+is what makes 16 KiB that long. With real bytes it takes streams below about 3 KB/s. Writes now
+shrink so that a round takes at most 2.5 s.
+
+**Everyone finished last.** Equal shares minimize the time of the last delivery, which is right for
+an ordinary delta, and give every worker that same time. A bulk file is now started in order of
+bytes per slot (the rule that minimizes weighted completion time), at the rate of the senders, and
+at the lowest priority, so that those who have it get the following deltas in 2 s.
+
+Two suspects were innocent. A superseded delta keeps its trees and the priority of its streams, and
+a worker that is catching up takes leases as soon as its version is young enough.
+
+## Options
+
+One run per cell and seed (the file's, then 7), each on one 8-core virtual machine. These machines
+differ in speed, and only the runs marked * were valid; the others had a driver delay of 50 to
+220 ms. The options below the first two each include the shorter rounds.
+
+| Option | `training-events`: efficiency | starved s | `fleet-events`: waiting for weights |
+|---|---|---|---|
+| Before | 0.627, 0.669 | 32, 14 | 0.130 |
+| Weight of older deltas 64 instead of 8 | 0.777, 0.681 | 3, 8 | 0.127 |
+| Rounds of at most 2.5 s | 0.869*, 0.861 | 0, 0 | 0.129, 0.158 |
+| Queue; 16 receivers never wait and are not charged | 0.923*, 0.829 | 0, 0 | 0.104, 0.123 |
+| Queue; 8 receivers never wait, and all are charged | | | 0.080, 0.090 |
+| The same with 4 (chosen) | 0.894, 0.927 | 0, 0 | 0.080, 0.085 |
+| The same, admitting at 80% of the rate | | | 0.077, 0.077* |
+
+Raising the weight only hid the first cause: it stayed below one starved step, with deliveries of up
+to 130 s. Admitting at 80% gained too little for idle uplinks.
+
+Seconds until a class held the large version (10th, 50th and 90th percentile, the file's seed):
+
+| | Servers | Desktops | Laptops |
+|---|---|---|---|
+| Before | 34, 64, 75 | 39, 71, 129 | 28, 71, 120 |
+| Shorter rounds | 24, 40, 55 | 25, 44, 57 | 25, 45, 58 |
+| Queue (16 receivers) | 7, 10, 14 | 11, 19, 30 | 25, 43, 61 |
+
+Not built:
+
+- Strict ranks at each sender would leave no uplink idle, but a stalling peer could then claim that
+  a stream is queued, and relays that are plain HTTP caches would ignore the rank.
+- A fixed limit on concurrent receivers needs their download rates, and receivers that never finish
+  would block it. The queue is a leaky bucket of uplink time, which waits for nobody.
+
+## What failed
+
+**The first queue started too many.** With 16 receivers and the serving ones free of charge, a third
+of each process's newcomers started at once, and a cold server still took 90 s. It takes about 50.
+
+**Admission by the planned rates fed on overload.** The two worst results of the queue (0.829 and
+0.894) are from one overloaded machine, where half of the laptops took 138 s and 58 s. The likely
+cause: failed streams lower the planned rates, which made the queue charge more for every file and
+leave uplinks idle, and could even class ordinary deltas as bulk, for which rates never recover.
+The queue now uses the offered rates. Too high an estimate only brings back equal shares.
+
+## Costs
+
+- Workers with one slot wait longer in a crowd, and the median cold laptop is no faster than before.
+- If downlinks, not senders, are the limit, waiting gains nothing and costs up to 120 s. It takes
+  more than four simultaneous joins on one gateway process.
+- The order uses slot counts, not measured speed, which a newcomer does not have.
+- Serving workers and those of release 0.1 never wait.
+
+## Colluding peers
+
+Two peers that both trickled could hold a cold join for an hour, since no stripe finished to set the
+pace. A snapshot's plan now carries an upper bound of 8 steps, which the first finished stripe
+lowers. An honest link that needs more than 16 steps changes its sources once, and keeps its chunks;
+one that needs more than 32 would lose the snapshot anyway.

@@ -1,0 +1,107 @@
+"""The order in which a gateway lets workers start a bulk file."""
+
+from collections.abc import AsyncIterator
+from functools import partial
+
+import pytest
+
+from rollex.gateway import weights as gateway_weights
+from rollex.gateway.weights import WeightServiceOptions
+from rollex.protocol.swarm import DownloadPlan, PlanDeferred, PlanRequest, Priority, SwarmNotice
+from rollex.weights import admission, swarm_source
+from tests.support.waiting import wait_until
+from tests.support.weights import LOOPBACK, Swarm, VersionChain, open_swarm
+
+# The snapshot takes half a second at this rate.
+EGRESS_BYTES_PER_S = 2e5
+
+
+@pytest.fixture
+async def swarm(monkeypatch: pytest.MonkeyPatch) -> AsyncIterator[Swarm]:
+    monkeypatch.setattr(admission, "MIN_RECEIVER_COUNT", 1)
+    monkeypatch.setattr(admission, "MAX_BACKLOG_S", 0.01)
+    chain = VersionChain()
+    await chain.publish_versions()
+    options = WeightServiceOptions(egress_bytes_per_s=EGRESS_BYTES_PER_S)
+    async with open_swarm(chain, options) as swarm:
+        yield swarm
+
+
+def request_snapshot(swarm: Swarm, *, can_wait: bool = True) -> list[SwarmNotice]:
+    """Ask for a plan as a worker that never downloads, and return the list of its notices."""
+    notices: list[SwarmNotice] = []
+    request = PlanRequest(swarm.chain.artifacts[0].file.index_digest, can_wait)
+    swarm.service.handle_request(swarm.service.add_worker(LOOPBACK, notices.append), request)
+    return notices
+
+
+async def test_worker_with_more_slots_starts_a_snapshot_first(swarm: Swarm) -> None:
+    request_snapshot(swarm)
+    small, large = swarm.add_worker(slot_count=1), swarm.add_worker(slot_count=16)
+    await wait_until(lambda: large.plans)
+    assert not small.plans
+    await swarm.wait_for_newest()
+
+
+async def test_receivers_that_never_finish_do_not_block_the_queue(swarm: Swarm) -> None:
+    *_, last = [request_snapshot(swarm) for _ in range(3)]
+    await wait_until(lambda: len(last) == 2)
+    assert list(map(type, last)) == [PlanDeferred, DownloadPlan]
+
+
+async def test_worker_that_cannot_wait_is_never_deferred(swarm: Swarm) -> None:
+    *_, last = [request_snapshot(swarm, can_wait=index < 3) for index in range(4)]
+    await wait_until(lambda: last)
+    assert isinstance(last[0], DownloadPlan)
+    assert last[0].expected_s is None
+
+
+async def test_wait_is_bounded(swarm: Swarm, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(admission, "MAX_WAIT_S", 0.1)
+    *_, last = [request_snapshot(swarm) for _ in range(200)]
+    await wait_until(lambda: len(last) == 2)
+
+
+async def test_repeated_requests_keep_the_position(
+    swarm: Swarm, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(swarm_source, "REPLY_TIMEOUT_S", 0.3)
+    monkeypatch.setattr(swarm_source, "DEFERRED_WAIT_S", 0.0)
+    for _ in range(2):
+        request_snapshot(swarm)
+    worker = swarm.add_worker()
+    await wait_until(lambda: worker.member.is_deferred)
+    later = request_snapshot(swarm)
+    await wait_until(lambda: worker.plans)
+    assert not any(isinstance(notice, DownloadPlan) for notice in later)
+    await swarm.wait_for_newest()
+
+
+async def test_deferred_worker_asks_again_after_reconnecting(
+    swarm: Swarm, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(swarm_source, "DEFERRED_WAIT_S", 0.0)
+    request_snapshot(swarm)
+    worker = swarm.add_worker()
+    await wait_until(lambda: worker.member.is_deferred)
+    swarm.service.remove_worker(worker.member)
+    worker.follower.disconnect()
+    member = swarm.service.add_worker(LOOPBACK, worker.receive_notice)
+    worker.follower.connect(swarm.url, partial(swarm.service.handle_request, member))
+    await swarm.wait_for_newest()
+    assert len(worker.plans) == 1
+
+
+async def test_delta_that_takes_the_fleet_several_steps_is_a_bulk_file(
+    swarm: Swarm, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(gateway_weights, "MIN_BULK_DELTA_S", 0.2)
+    held = swarm.chain.versions[0]
+    workers = [swarm.add_worker(held=held) for _ in range(8)]
+    await swarm.wait_for_newest()
+    for changed_share in (0.001, 1.0, 0.001):
+        await swarm.publish_version(changed_share)
+    await swarm.wait_for_newest()
+    for worker in workers:
+        priorities = [plan.routes[0].priority for plan in worker.plans[-2:]]
+        assert priorities == [Priority.BULK, Priority.NEWEST]
