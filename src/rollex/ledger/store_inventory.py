@@ -14,6 +14,7 @@ from random import Random
 
 from rollex.ledger.blob_feed import FeedRequest, FeedUpdate, split_digests
 from rollex.protocol.blobs import DIGEST_BYTES, Receipt, get_receipt_lifetime_ms
+from rollex.storage.digest_map import DigestMap
 
 # A blob is often pinned before its third copy has arrived from the writer.
 REPAIR_DELAY_S = 1.0
@@ -66,9 +67,9 @@ class Inventory:
         self._time_ms = 0
         self._may_delete = False
         # Digest of each live blob to whether it is pinned.
-        self._live: dict[bytes, bool] = {}
+        self._live: DigestMap[bool] = DigestMap()
         # Digest of each verified copy to the expiry of its latest receipt, or 0.
-        self._held: dict[bytes, int] = {}
+        self._held: DigestMap[int] = DigestMap()
         self._missing: set[bytes] = set()
         # Due in ledger ms. Every stored blob that is not live is in here.
         self._garbage_checks = _Schedule()
@@ -111,15 +112,17 @@ class Inventory:
         nothing, and its receipts are those that it would give had the update not yet arrived.
         """
         self._may_delete = False
-        listed: set[bytes] = set()
+        listed: DigestMap[None] = DigestMap()
         due_at_s = now_s + (0 if update.is_complete else REPAIR_DELAY_S)
         for data, is_pinned in ((update.kept, False), (update.pinned, True)):
             for digests in _split_steps(data):
                 self._add_live(digests, is_pinned, due_at_s)
                 if update.is_complete:
-                    listed.update(digests)
+                    for digest in digests:
+                        listed[digest] = None
                 yield
-        for digests in _split_steps(b"".join(self._live) if update.is_complete else update.deleted):
+        steps = self._live.iterate_shards() if update.is_complete else _split_steps(update.deleted)
+        for digests in steps:
             self._remove_live([digest for digest in digests if digest not in listed])
             yield
         self._finish_update(update, now_s)
@@ -220,7 +223,8 @@ class Inventory:
             if digest not in self._held
             and (digest not in self._missing or is_pinned > self._live[digest])
         ]
-        self._live.update(dict.fromkeys(digests, is_pinned))
+        for digest in digests:
+            self._live[digest] = is_pinned
         self._missing.update(unscheduled)
         self._repairs[is_pinned].add_digests(due_at_s, unscheduled)
 

@@ -10,6 +10,7 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
 
+from rollex.storage.digest_map import DigestMap
 from rollex.storage.disk import Disk
 from rollex.storage.pack_file import Location, Pack, create_pack_name, find_pack_paths
 
@@ -36,7 +37,7 @@ class PackDirectory:
     """Belongs to one event loop, except for the constructor, which blocks while it scans."""
 
     def __init__(self, disk: Disk, path: Path) -> None:
-        self.index: dict[bytes, Location] = {}
+        self.index: DigestMap[Location] = DigestMap()
         # A dict for its insertion order, oldest pack first.
         self.packs: dict[Pack, None] = {}
         self._disk = disk
@@ -59,7 +60,7 @@ class PackDirectory:
 
     def add_blob(self, digest: bytes, location: Location) -> None:
         """Index a durable copy in place of any earlier one, whose flags it inherits."""
-        previous = self.index.get(digest)
+        previous = self.index.get(digest, None)
         if previous is not None:
             location.flags |= previous.flags
             self.remove_blobs([digest])
@@ -81,7 +82,7 @@ class PackDirectory:
         return [
             digest
             for digest in pack.digests
-            if (location := self.index.get(digest)) is not None and location.pack is pack
+            if (location := self.index.get(digest, None)) is not None and location.pack is pack
         ]
 
     async def open_pack(self, reserve_share: float) -> Pack:

@@ -42,7 +42,7 @@ class PackReader:
         byte_count = 0
         for digest in digests:
             result.answered_count += 1
-            location = index.get(digest)
+            location = index.get(digest, None)
             if location is None or location.flags & required_flags != required_flags:
                 continue
             is_small = location.size <= MAX_INLINE_BLOB_BYTES
@@ -71,7 +71,7 @@ class PackReader:
             for pack in packs:
                 pack.user_count -= 1
         for (digest, location), blob in zip(requests, blobs, strict=True):
-            if blob is None and self._directory.index.get(digest) is location:
+            if blob is None and self._directory.index.get(digest, None) is location:
                 self._directory.remove_blobs([digest])
                 self._on_corrupt(digest)
         return [blob for blob in blobs if blob is not None]

@@ -29,7 +29,7 @@ def write_pack(directory: Path, sequence_number: int, *records: list[bytes]) -> 
 
 def read_intact_blobs(path: Path) -> set[bytes]:
     directory = PackDirectory(Disk(), path)
-    blobs = [location.read_blob(digest) for digest, location in directory.index.items()]
+    blobs = [directory.index[digest].read_blob(digest) for digest in directory.index]
     directory.close()
     return {bytes(blob.data) for blob in blobs if blob is not None}
 
