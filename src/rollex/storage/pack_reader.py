@@ -10,7 +10,7 @@ from rollex.storage.pack_directory import PackDirectory
 from rollex.storage.pack_file import Location
 
 # Bounds the size of a reply, and the time that one read holds the event loop.
-MAX_READ_BYTES = 2**20
+MAX_READ_BYTES = 512 * 2**10
 # A cached blob up to this size is read on the event loop, which costs less than a thread switch.
 MAX_INLINE_BLOB_BYTES = 128 * 2**10
 
