@@ -210,6 +210,7 @@ async def measure_stores(directory: Path, arguments: argparse.Namespace) -> dict
     def read_counters() -> dict[str, float]:
         return {
             "store_cores": count_cpu_s([store.pid for store in stores]) / len(stores),
+            "store_loop_cores": sum(min(psutil.Process(stores[0].pid).threads())[1:]),
             "writer_cores": count_cpu_s([writer.pid for writer in writers]),
             "reader_cores": count_cpu_s([None]),
             "payload_mb_s": ledger.payload_bytes / 1e6,

@@ -28,6 +28,9 @@ WRITE_RETRY_DELAY_S = 0.1
 PREPARATION_START_SHARE = 0.125
 # The next pack is filled with zeros in steps, so that a commit waits behind one step at most.
 ZERO_FILL_BYTES = 2**20
+# With larger records on average, writing every byte twice costs more than the metadata does.
+MAX_ZERO_FILL_RECORD_BYTES = 128 * 2**10
+RECORD_SIZE_SMOOTHING = 0.05
 
 _logger = logging.getLogger(__name__)
 _WRITTEN_BYTES = Counter("rollex_store_written_bytes", "Bytes of blobs made durable.", ["lane"])
@@ -51,8 +54,9 @@ class _Write(Struct):
 class PackWriter:
     """Writes whatever was queued during the previous fsync as one record.
 
-    With `prepares_packs`, the next pack is opened and filled with zeros ahead of its use. An fsync
-    then changes no metadata, which halves its time and CPU cost (journal/blob-store-latency.md).
+    With `prepares_packs`, the next pack is opened ahead of its use and, if records are small,
+    filled with zeros. An fsync then changes no metadata, which halves its time and CPU cost
+    (journal/blob-store-latency.md).
     """
 
     def __init__(
@@ -71,6 +75,7 @@ class PackWriter:
         self._has_writes = asyncio.Event()
         self._pack: Pack | None = None
         self._prepares_packs = prepares_packs
+        self._mean_record_bytes = 0.0
         self._next_pack: asyncio.Task[Pack | None] | None = None
         self._is_waiting_for_pack = False
         self._is_failing = False
@@ -143,7 +148,9 @@ class PackWriter:
             self._directory.add_blob(blob.digest, location)
         for write in group:
             write.on_done(None)
-        self._written_bytes.inc(sum(write.byte_count for write in group))
+        byte_count = sum(write.byte_count for write in group)
+        self._written_bytes.inc(byte_count)
+        self._mean_record_bytes += RECORD_SIZE_SMOOTHING * (byte_count - self._mean_record_bytes)
         if self._is_failing:
             self._is_failing = False
             _logger.info("lane %s writes again", self._lane)
@@ -167,7 +174,12 @@ class PackWriter:
             space = await self._directory.measure_space()
             # The current pack may still grow too.
             has_space = space.count_usable_bytes(self._reserve_share) > 2 * PACK_BYTES
-            while has_space and pack.file_bytes < PACK_BYTES and not self._is_waiting_for_pack:
+            while (
+                has_space
+                and pack.file_bytes < PACK_BYTES
+                and self._mean_record_bytes < MAX_ZERO_FILL_RECORD_BYTES
+                and not self._is_waiting_for_pack
+            ):
                 byte_count = min(ZERO_FILL_BYTES, PACK_BYTES - pack.file_bytes)
                 await thread.start_call(partial(pack.append_zeros, byte_count))
         return pack
