@@ -6,7 +6,7 @@ from collections import Counter
 import msgspec
 
 from rollex.exchange.machine import Exchange
-from rollex.exchange.tasks import find_task_holder
+from rollex.exchange.tasks import find_task_holder, iterate_waiting_groups
 from rollex.protocol import commands
 from rollex.protocol.blobs import Receipt, Upload, compute_digest
 from rollex.protocol.commands import Outcome, Publication, StoredArtifact, Verdict
@@ -271,6 +271,14 @@ def check_invariants(state):
     assert sorted([*state.open_group_ids, *state.reopened_group_ids]) == [
         key for key, group in state.groups.items() if group.open_task_ids
     ]
+    assert list(iterate_waiting_groups(state)) == [
+        g for key, g in state.groups.items() if g.verified_ids and key not in state.complete_groups
+    ]
+    assert not any(
+        get_page_index(s.sample_id) in state.searched_page_indexes
+        for s in live
+        if s.state is SampleState.VERIFIED and s.version == state.version - state.settings.max_lag
+    )
     assert state.complete_sample_count == sum(state.complete_groups.values())
     assert (
         sum(len(g.verified_ids) for g in state.groups.values())

@@ -13,9 +13,10 @@ from rollex.exchange.lifecycle import (
     VERIFIED,
     claim_members,
     consume_members,
-    set_sample_state,
+    verify_sample,
 )
 from rollex.exchange.state import AuditKind, Batch, Group, State
+from rollex.exchange.tasks import iterate_waiting_groups
 from rollex.protocol.commands import ClaimSamples, SealBatch
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import GetBatch
@@ -61,7 +62,7 @@ def claim_samples(state: State, command: ClaimSamples) -> list[Sample]:
 def release_claims(state: State) -> None:
     for sample_ids in state.claims.values():
         for sample in _list_claimed_samples(state, sample_ids):
-            set_sample_state(state, sample, VERIFIED)
+            verify_sample(state, sample)
     state.claims = {}
     state.last_claim_index = -1
 
@@ -151,21 +152,27 @@ def _iterate_candidate_groups(state: State, allow_partial: bool) -> Iterator[tup
     """Yield groups in claim order, each with whether it is incomplete and can still wait."""
     # With max_lag 0 every sample is in its last fresh step, so that says nothing about order.
     if state.settings.max_lag > 0:
-        for sample_id in state.iterate_live_ids(state.version - state.settings.max_lag):
-            sample = state.samples[sample_id]
-            if sample.state is VERIFIED:
-                yield state.get_group(sample.task_id), False
+        for sample in _iterate_last_fresh_samples(state):
+            yield state.get_group(sample.task_id), False
     for group_id in state.complete_groups:
         yield state.groups[group_id], False
     excess_count = count_excess_waiting_samples(state)
-    if excess_count <= 0 and not allow_partial:
-        return
-    for group in state.groups.values():
+    for group in iterate_waiting_groups(state):
         if excess_count <= 0 and not allow_partial:
             return
-        if group.verified_ids and group.group_id not in state.complete_groups:
-            yield group, excess_count <= 0
-            excess_count -= len(group.verified_ids)
+        yield group, excess_count <= 0
+        excess_count -= len(group.verified_ids)
+
+
+def _iterate_last_fresh_samples(state: State) -> Iterator[Sample]:
+    """Yield the verified samples that the next publication makes stale, in order of ID."""
+    pages = state.live_ids_by_version.get(state.version - state.settings.max_lag, {})
+    for page_index, sample_ids in pages.items():
+        if page_index not in state.searched_page_indexes:
+            verified = [s for s in state.samples.find_all(sample_ids) if s.state is VERIFIED]
+            if not verified:
+                state.searched_page_indexes[page_index] = None
+            yield from verified
 
 
 def _consume_samples(state: State, samples: list[Sample]) -> Batch:

@@ -24,7 +24,7 @@ _TRANSITIONS = {
     COMMITTED: {ACKNOWLEDGED, ABANDONED},
     ACKNOWLEDGED: {DUPLICATE, *_DISCARDED},
     VERIFIED: {ACKNOWLEDGED, *_DISCARDED},
-    CLAIMED: {VERIFIED, ACKNOWLEDGED, *_DISCARDED},
+    CLAIMED: {ACKNOWLEDGED, *_DISCARDED},
 }
 
 
@@ -77,8 +77,6 @@ def set_sample_state(state: State, sample: Sample, target: SampleState) -> None:
             group.verified_ids.remove(sample.sample_id)
         else:
             group.claimed_count -= 1
-        if target is VERIFIED:
-            group.verified_ids.append(sample.sample_id)
         update_completeness(state, group)
 
     if target > CONSUMED:
@@ -87,12 +85,16 @@ def set_sample_state(state: State, sample: Sample, target: SampleState) -> None:
 
 
 def verify_sample(state: State, sample: Sample) -> None:
-    """Move `sample` from ACKNOWLEDGED to VERIFIED."""
-    sample.state = VERIFIED
-    _move_counts(state, ACKNOWLEDGED, VERIFIED, 1)
+    """Move `sample` from ACKNOWLEDGED, or back from CLAIMED, to VERIFIED."""
     group = state.get_group(sample.task_id)
+    if sample.state is CLAIMED:
+        group.claimed_count -= 1
+    _move_counts(state, sample.state, VERIFIED, 1)
+    sample.state = VERIFIED
     group.verified_ids.append(sample.sample_id)
     update_completeness(state, group)
+    if state.version - sample.version >= state.settings.max_lag:
+        state.searched_page_indexes.pop(get_page_index(sample.sample_id), None)
 
 
 def claim_members(state: State, group: Group, samples: list[Sample]) -> None:

@@ -6,6 +6,7 @@ from msgspec import Raw, Struct, field, msgpack
 
 from rollex.exchange.lifecycle import add_live_id
 from rollex.exchange.state import IdSet, State, increment_count
+from rollex.exchange.tasks import update_completeness
 from rollex.protocol.samples import Sample, get_page_index
 
 
@@ -61,8 +62,11 @@ def _decode_fields(record: Raw, except_names: list[str]) -> dict[str, Any]:
 def _move_tasks_into_groups(state: State, tasks: dict[int, _Format1Task]) -> None:
     group_size = state.settings.group_size
     state.unfinished_task_count = len(tasks)
+    state.first_flagged_group_id = min(state.groups, default=state.next_group_id)
+    state.waiting_group_flags = bytearray(state.next_group_id - state.first_flagged_group_id)
     for group in state.groups.values():
         group.holder_ids = [0] * group_size
+        update_completeness(state, group)
     for task_id, task in tasks.items():
         if task_id // group_size not in state.groups:
             raise ValueError(f"task {task_id} has no group")

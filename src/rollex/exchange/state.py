@@ -182,6 +182,10 @@ class State(Struct, dict=True):
     # Groups whose unclaimed tasks are all verified, mapped to their verified count.
     complete_groups: dict[int, int] = {}
     complete_sample_count: int = 0
+    # One byte per group from `first_flagged_group_id` on: 1 if it is incomplete and has a verified
+    # sample. Unlike a dict, it can be searched in order of ID.
+    waiting_group_flags: bytearray = field(default_factory=bytearray)
+    first_flagged_group_id: int = 0
     problem_token_counts: dict[int, int] = {}
     closed_tasks: list[tuple[int, int]] = []
 
@@ -232,6 +236,8 @@ class State(Struct, dict=True):
     learner_tokens: list[int] = []
     last_claim_index: int = -1
     claims: dict[int, list[int]] = {}
+    # Pages that are known to have no verified sample in its last fresh step.
+    searched_page_indexes: IdSet = {}
     # The batches of each step that the checkpoint does not cover.
     batches: dict[int, list[Batch]] = {}
     # Batches that it does cover, whose payloads are still pinned.

@@ -4,6 +4,8 @@ A task is open, held by a lease, won by an acknowledged sample, or finished: con
 It keeps its seed however often it is reopened, so abandoning a lease never redraws a result.
 """
 
+from collections.abc import Iterator
+
 from rollex.exchange.state import Group, State
 from rollex.protocol.samples import GroupStatistics, Sample
 
@@ -27,6 +29,7 @@ def open_group(state: State, problem_count: int) -> Group:
         holder_ids=[0] * size,
     )
     state.unfinished_task_count += size
+    state.waiting_group_flags.append(0)
     state.open_group_ids[group_id] = None
     return group
 
@@ -79,10 +82,27 @@ def finish_tasks(state: State, group: Group, count: int) -> None:
 
 
 def update_completeness(state: State, group: Group) -> None:
-    """Keep `state.complete_groups` true for `group`, without changing its position."""
-    count = len(group.verified_ids)
+    """Keep `complete_groups` and the flag true for `group`, without changing its position."""
+    count, group_id = len(group.verified_ids), group.group_id
+    is_waiting = count > 0
     if count and count + group.claimed_count == group.unfinished_count:
-        state.complete_sample_count += count - state.complete_groups.get(group.group_id, 0)
-        state.complete_groups[group.group_id] = count
-    elif group.group_id in state.complete_groups:
-        state.complete_sample_count -= state.complete_groups.pop(group.group_id)
+        is_waiting = False
+        state.complete_sample_count += count - state.complete_groups.get(group_id, 0)
+        state.complete_groups[group_id] = count
+    elif group_id in state.complete_groups:
+        state.complete_sample_count -= state.complete_groups.pop(group_id)
+    state.waiting_group_flags[group_id - state.first_flagged_group_id] = is_waiting
+
+
+def iterate_waiting_groups(state: State) -> Iterator[Group]:
+    """Yield the incomplete groups that have a verified sample, oldest first."""
+    index = -1
+    while (index := state.waiting_group_flags.find(1, index + 1)) >= 0:
+        yield state.groups[state.first_flagged_group_id + index]
+
+
+def trim_group_flags(state: State) -> None:
+    """Drop the flags before the oldest unfinished group's."""
+    first_id = next(iter(state.groups), state.next_group_id)
+    del state.waiting_group_flags[: first_id - state.first_flagged_group_id]
+    state.first_flagged_group_id = first_id

@@ -13,6 +13,7 @@ from rollex.exchange.artifacts import (
 )
 from rollex.exchange.batches import check_epoch, release_claims
 from rollex.exchange.state import OpenStep, State
+from rollex.exchange.tasks import trim_group_flags
 from rollex.exchange.verifiers import drop_audits_below
 from rollex.exchange.volunteer_checks import cancel_late_volunteer_checks
 from rollex.protocol.commands import (
@@ -185,6 +186,8 @@ def _summarize_step(state: State, publication: Publication) -> None:
 def _advance_window(state: State) -> None:
     state.min_version = max(state.min_version, state.version - state.settings.max_lag)
     state.revision += 1
+    state.searched_page_indexes.clear()
+    trim_group_flags(state)
     oldest_version = get_oldest_kept_version(state)
     cancel_late_volunteer_checks(state)
     drop_audits_below(state, oldest_version)
