@@ -5,7 +5,6 @@ worker had acknowledged before it. The second condition stops a burst of forgeri
 one that is drawn.
 """
 
-import heapq
 import math
 from itertools import islice
 from operator import itemgetter
@@ -150,9 +149,11 @@ def count_spare_audits(state: State) -> int:
 
 def start_spare_audits(state: State, count: int) -> None:
     count = min(count, count_spare_audits(state))
+    if count <= 0:
+        return
     # Ranks the holds that end next; the others come to the front later.
     candidates = islice(state.hold_risks.items(), max(_MIN_SPARE_CANDIDATES, 8 * count))
-    for sample_id, _ in heapq.nlargest(count, candidates, key=itemgetter(1)):
+    for sample_id, _ in sorted(candidates, key=itemgetter(1), reverse=True)[:count]:
         start_audit(state, state.samples[sample_id], AuditKind.SPARE)
 
 
