@@ -43,6 +43,7 @@ class Load:
     step_ms: int
     max_batch_samples: int
     max_audit_rate: float
+    disk_limit_mb: float | None
     operations_per_intake: int
     # The shares of leases that are never submitted, and of audits that cause a ban.
     lost_share: float
@@ -52,14 +53,35 @@ class Load:
 
 
 LOADS = {
-    # 4,650 samples/s and 5,000 heartbeats/s.
+    # About 4,650 samples/s and 5,000 heartbeats/s.
     "registry": Load(
-        {1: 22_000, 2: 16_000, 16: 2000}, 18_500, 30_000, 250_000, 1, 16, 0.002, 0.002, 120_000,
-        180_000,
+        worker_counts={1: 22_000, 2: 16_000, 16: 2000},
+        sample_ms=18_500,
+        step_ms=30_000,
+        max_batch_samples=250_000,
+        max_audit_rate=1,
+        disk_limit_mb=7000,
+        operations_per_intake=16,
+        lost_share=0.002,
+        forged_share=0.002,
+        warm_up_ms=120_000,
+        duration_ms=180_000,
     ),
-    # 16,000 samples/s.
-    "saturate": Load({64: 64}, 240, 4000, 65_536, 0.05, 64, 0, 0, 12_000, 24_000),
-}  # fmt: skip
+    # About 16,000 samples/s.
+    "saturate": Load(
+        worker_counts={64: 64},
+        sample_ms=240,
+        step_ms=4000,
+        max_batch_samples=65_536,
+        max_audit_rate=0.05,
+        disk_limit_mb=None,
+        operations_per_intake=64,
+        lost_share=0,
+        forged_share=0,
+        warm_up_ms=12_000,
+        duration_ms=24_000,
+    ),
+}
 
 
 class Recorder(Harness):
@@ -76,7 +98,7 @@ class Recorder(Harness):
             group_size=8,
             max_batch_samples=load.max_batch_samples,
             verification=VerificationSettings(max_audit_rate=load.max_audit_rate),
-            retention=RetentionSettings(),
+            retention=RetentionSettings(disk_limit_mb=load.disk_limit_mb),
         )
 
     def write_record(self, kind, name, message=None):
@@ -197,8 +219,11 @@ class Recorder(Harness):
 
     def run_learner(self):
         size = self.options.claim_size
-        while self.state.complete_sample_count >= size:
-            self.call_later(50, self.seal, self.claim(size)[0])
+        claimed_count = size
+        while claimed_count > size // 2:
+            claim_index, samples = self.claim(size)
+            if claimed_count := len(samples):
+                self.call_later(50, self.seal, claim_index)
 
     def run_maintenance(self):
         self.apply(commands.Tick(self.options.tick_limit))
