@@ -137,9 +137,9 @@ def expire_holds(state: State, limit: int) -> bool:
         if deadline_ms > time_ms:
             break
         expired_ids.append(sample_id)
-    for sample_id in expired_ids:
-        remove_hold(state, sample_id)
-        advance_worker(state, state.workers[state.samples[sample_id].worker_id])
+    for sample in state.samples.find_all(expired_ids):
+        remove_hold(state, sample.sample_id)
+        advance_worker(state, state.workers[sample.worker_id])
     return len(expired_ids) == limit
 
 

@@ -107,8 +107,8 @@ def release_covered_batches(state: State, limit: int) -> bool:
         if not remaining_ids:
             del state.covered_batches[0]
         released_count += len(sample_ids)
-        for sample_id in sample_ids:
-            release_sample(state, state.samples[sample_id])
+        for sample in state.samples.find_all(sample_ids):
+            release_sample(state, sample)
     return bool(state.covered_batches)
 
 

@@ -18,10 +18,10 @@ EXPIRED = SampleState.EXPIRED
 EXCLUDED = SampleState.EXCLUDED
 
 _DISCARDED = {REJECTED, EXPIRED, EXCLUDED}
-# Without those that `verify_sample`, `claim_members` and `consume_members` make.
+# The transitions that lead toward CONSUMED are far more frequent, and have their own functions.
 _TRANSITIONS = {
-    LEASED: {COMMITTED, ABANDONED},
-    COMMITTED: {ACKNOWLEDGED, ABANDONED},
+    LEASED: {ABANDONED},
+    COMMITTED: {ABANDONED},
     ACKNOWLEDGED: {DUPLICATE, *_DISCARDED},
     VERIFIED: {ACKNOWLEDGED, *_DISCARDED},
     CLAIMED: {ACKNOWLEDGED, *_DISCARDED},
@@ -82,6 +82,13 @@ def set_sample_state(state: State, sample: Sample, target: SampleState) -> None:
     if target > CONSUMED:
         _end_sample(state, sample)
         release_sample(state, sample)
+
+
+def advance_submission(state: State, sample: Sample, target: SampleState) -> None:
+    """Move `sample` from LEASED to COMMITTED, or from COMMITTED to ACKNOWLEDGED."""
+    state.state_counts[sample.state] -= 1
+    state.state_counts[target] += 1
+    sample.state = target
 
 
 def verify_sample(state: State, sample: Sample) -> None:

@@ -3,7 +3,7 @@
 from rollex.exchange.accounts import check_not_banned, get_worker
 from rollex.exchange.audits import start_verification
 from rollex.exchange.leases import LeaseLoss, detach_lease, lose_lease
-from rollex.exchange.lifecycle import ABANDONED, ACKNOWLEDGED, COMMITTED, LEASED, set_sample_state
+from rollex.exchange.lifecycle import ABANDONED, ACKNOWLEDGED, COMMITTED, LEASED, advance_submission
 from rollex.exchange.state import State, Worker
 from rollex.exchange.tasks import find_task_holder, is_task_open, take_open_task
 from rollex.exchange.throttling import record_delivery
@@ -41,7 +41,7 @@ def commit_sample(state: State, operation: CommitSample) -> None:
         )
     if sample.state is LEASED:
         sample.commitment, sample.signature = commit.commitment, commit.signature
-        set_sample_state(state, sample, COMMITTED)
+        advance_submission(state, sample, COMMITTED)
 
 
 def reveal_sample(state: State, operation: RevealSample) -> None:
@@ -58,7 +58,7 @@ def reveal_sample(state: State, operation: RevealSample) -> None:
     state.blobs.pin(operation.payload_digest, operation.payload_size)
     sample.payload_digest, sample.payload_size = operation.payload_digest, operation.payload_size
     sample.salt, sample.token_count = operation.salt, operation.token_count
-    set_sample_state(state, sample, ACKNOWLEDGED)
+    advance_submission(state, sample, ACKNOWLEDGED)
     state.mean_payload_size = _average(state.mean_payload_size, sample.payload_size, _FLEET_WEIGHT)
     worker = state.workers[operation.worker_id]
     worker.acknowledged_count += 1

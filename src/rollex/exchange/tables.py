@@ -4,7 +4,7 @@ One dict of that size is rebuilt again and again as entries come and go, and eac
 state machine for tens to hundreds of milliseconds (journal/state-machine-cost.md).
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterator
 from itertools import chain
 from typing import Generic, TypeVar
 
@@ -39,9 +39,13 @@ class SampleTable(Struct, array_like=True):
         except LookupError:
             return None
 
-    def find_all(self, sample_ids: Iterable[int]) -> list[Sample]:
+    def find_all(self, sample_ids: Collection[int]) -> list[Sample]:
         """Return the samples of `sample_ids` that are in the table."""
-        return [sample for key in sample_ids if (sample := self.get(key)) is not None]
+        pages, size = self.pages, SAMPLES_PER_ARCHIVE_PAGE
+        try:
+            return [pages[(key - 1) // size][(key - 1) % size] for key in sample_ids]
+        except LookupError:
+            return [sample for key in sample_ids if (sample := self.get(key)) is not None]
 
 
 class DigestMap(Struct, Generic[_Value], array_like=True):

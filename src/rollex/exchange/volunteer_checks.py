@@ -25,7 +25,7 @@ def lease_volunteer_checks(
     checker = state.workers[session.worker_id]
     if checker.probation_remaining or not _can_accuse(state, checker.account):
         return []
-    recent_ids = islice(reversed(state.checkable_ids), _MAX_CANDIDATES)
+    recent_ids = list(islice(reversed(state.checkable_ids), _MAX_CANDIDATES))
     candidates = [
         sample
         for sample in state.samples.find_all(recent_ids)
