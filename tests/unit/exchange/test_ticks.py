@@ -49,3 +49,15 @@ def test_limit_bounds_evictions():
     harness.time_ms += 7_200_000
     assert count_busy_ticks(harness, 16) == 2
     assert not harness.state.blobs.retained
+
+
+def test_limit_splits_a_covered_batch():
+    harness = Harness()
+    harness.join().submit_samples(40)
+    harness.verify_all()
+    harness.consume()
+    harness.publish()
+    assert harness.apply(Tick(16))
+    assert len(harness.state.blobs.retained) == 16
+    assert count_busy_ticks(harness, 16) == 1
+    assert len(harness.state.blobs.retained) == 40

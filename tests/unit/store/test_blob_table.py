@@ -93,3 +93,13 @@ def test_tracked_changes_are_bounded(monkeypatch: pytest.MonkeyPatch) -> None:
     for number in range(3):
         table.pin(bytes([number]), 1)
     assert table.take_changes() is None
+
+
+def test_eviction_order_spans_segments(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(blobs, "_SEGMENT_LENGTH", 2)
+    table = create_retained_table(5)
+    for digest in (b"\0", b"\1", b"\3"):
+        table.pin(digest, 10)
+        table.unpin(digest, 5, retain=True)
+    assert not table.enforce_retention(5, 20, UNLIMITED, limit=10)
+    assert (list(table.retained), table.retained_bytes) == ([b"\1", b"\3"], 20)
