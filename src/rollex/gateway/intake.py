@@ -4,8 +4,11 @@ import asyncio
 import math
 import time
 from collections.abc import Callable, Iterator
+from enum import Enum, auto
 from functools import partial
 from typing import TypeAlias
+
+from prometheus_client import Histogram
 
 from rollex.ledger.blob_client import BlobClient
 from rollex.ledger.client import LedgerClient
@@ -29,7 +32,7 @@ _PendingReveal: TypeAlias = tuple[RevealSample, bytes, OnResult]
 # Each command and each write has a fixed cost on every ledger node, so their rate is bounded for
 # one process and for all gateway processes together (journal/gateway-cpu.md).
 _MIN_WRITE_INTERVAL_S = 0.015
-_CLUSTER_WRITE_INTERVAL_S = 0.0003
+_CLUSTER_WRITE_INTERVAL_S = 0.0005
 # A command follows each write at once, so other operations usually share one with reveals.
 _WRITE_INTERVALS_PER_COMMAND = 2
 # A batch of this size amortizes the fixed cost, and does not wait for the interval.
@@ -45,22 +48,42 @@ _MAX_QUEUED_PAYLOAD_BYTES = 256 * 1024 * 1024
 _SHEDDING_SHARE = 0.25
 _UNREACHABLE_AFTER_S = 2.0
 
+_STAGE_SECONDS = Histogram(
+    "rollex_intake_stage_seconds",
+    "Duration of a gateway's write to the blob stores, or of its command to the ledger",
+    ["stage"],
+    buckets=(0.002, 0.005, 0.01, 0.015, 0.02, 0.03, 0.05, 0.075, 0.1, 0.25, 0.5, 1, 2.5),
+)
+_STORE_SECONDS, _LEDGER_SECONDS = map(_STAGE_SECONDS.labels, ("store", "ledger"))
+
+
+class _Lane(Enum):
+    ORDERED = auto()
+    REVEALS = auto()
+
 
 class IntakeQueue:
-    """Submits operations in order, one command at a time, and retries until the ledger answers."""
+    """Submits operations in order, one command at a time, and retries until the ledger answers.
+
+    A reveal depends only on its commit, which is already applied, so it may use a second command.
+    """
 
     def __init__(self, ledger: LedgerClient, blobs: BlobClient, process_count: int = 1) -> None:
         interval_s = max(_MIN_WRITE_INTERVAL_S, process_count * _CLUSTER_WRITE_INTERVAL_S)
         self._ledger = ledger
         self._blobs = blobs
         self._operations = Batcher(
-            self._submit_operations,
+            partial(self._submit_operations, _Lane.ORDERED),
             MAX_SAMPLES_PER_COMMAND,
             _WRITE_INTERVALS_PER_COMMAND * interval_s,
         )
+        self._stored_reveals = Batcher(
+            partial(self._submit_operations, _Lane.REVEALS), MAX_SAMPLES_PER_COMMAND, interval_s=0
+        )
         self._reveals = Batcher(self._store_payloads, _MAX_PAYLOADS_PER_WRITE, interval_s)
         self._payload_bytes = 0
-        self._waiting_since: float | None = None
+        # When each unanswered command was submitted.
+        self._submitted_at: dict[_Lane, float] = {}
         self._answered_at = -math.inf
 
     @property
@@ -72,8 +95,9 @@ class IntakeQueue:
         return self._get_load() >= _SHEDDING_SHARE
 
     def get_stall_s(self) -> float:
-        """Return how long the command in progress has been unanswered."""
-        return 0.0 if self._waiting_since is None else time.monotonic() - self._waiting_since
+        """Return how long the oldest command in progress has been unanswered."""
+        now = time.monotonic()
+        return now - min(self._submitted_at.values(), default=now)
 
     def get_answer_age_s(self) -> float:
         return time.monotonic() - self._answered_at
@@ -81,6 +105,7 @@ class IntakeQueue:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._operations.run())
+            tasks.create_task(self._stored_reveals.run())
             for _ in range(_CONCURRENT_WRITES):
                 tasks.create_task(self._reveals.run())
 
@@ -90,8 +115,7 @@ class IntakeQueue:
 
     def submit_operation(self, operation: Operation, on_result: OnResult) -> None:
         is_efficient = len(self._operations) + 1 >= _EFFICIENT_OPERATION_COUNT
-        is_urgent = is_efficient or isinstance(operation, RevealSample)
-        self._operations.add_item((operation, on_result), is_urgent=is_urgent)
+        self._operations.add_item((operation, on_result), is_urgent=is_efficient)
 
     def submit_reveal(self, operation: RevealSample, payload: bytes, on_result: OnResult) -> None:
         """Make `payload` durable on two stores, then submit `operation` with their receipts."""
@@ -106,14 +130,17 @@ class IntakeQueue:
         )
 
     async def _store_payloads(self, reveals: list[_PendingReveal]) -> None:
+        started_at = time.monotonic()
         upload = await self._blobs.put_blobs(
             [payload for _, payload, _ in reveals],
             digests=[operation.payload_digest for operation, _, _ in reveals],
         )
+        _STORE_SECONDS.observe(time.monotonic() - started_at)
+        batcher = self._stored_reveals if _Lane.ORDERED in self._submitted_at else self._operations
         for reveal in reveals:
             operation = reveal[0]
             operation.receipts = upload.receipts
-            self.submit_operation(operation, partial(self._finish_reveal, reveal))
+            batcher.add_item((operation, partial(self._finish_reveal, reveal)), is_urgent=True)
 
     def _finish_reveal(self, reveal: _PendingReveal, result: OperationResult) -> None:
         if isinstance(result, Refusal) and result.reason is Reason.INVALID_RECEIPT:
@@ -124,11 +151,12 @@ class IntakeQueue:
         self._payload_bytes -= len(payload)
         on_result(result)
 
-    async def _submit_operations(self, queued: list[_PendingOperation]) -> None:
+    async def _submit_operations(self, lane: _Lane, queued: list[_PendingOperation]) -> None:
         for batch in _split_by_size(queued):
-            self._waiting_since = time.monotonic()
+            self._submitted_at[lane] = time.monotonic()
             results = await self._ledger.submit(Intake([operation for operation, _ in batch]))
-            self._waiting_since, self._answered_at = None, time.monotonic()
+            self._answered_at = time.monotonic()
+            _LEDGER_SECONDS.observe(self._answered_at - self._submitted_at.pop(lane))
             for (_, on_result), result in zip(batch, results, strict=True):
                 on_result(result)
 
