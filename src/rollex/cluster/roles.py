@@ -64,6 +64,7 @@ def run_role(
             await serve(clients)
 
     configure_logging(config.log, role)
+    reduce_garbage_collection()
     run_event_loop(run_until_signal(serve_with_admin_port()))
 
 
@@ -155,7 +156,6 @@ def run_gateway_process(config: Config, process_index: int = 0) -> None:
     async def serve(clients: Clients) -> None:
         await run_gateway(options, clients.ledger, clients.blobs)
 
-    reduce_garbage_collection()
     run_role(config, "gateway", config.admin.gateway_port + process_index, serve)
 
 
