@@ -27,8 +27,8 @@ MAX_RECORDED_ERRORS = 5
 _CONNECT_INTERVAL_S = 0.005
 _POLL_INTERVAL_S = 0.05
 _DELAY_PROBE_INTERVAL_S = 0.025
-# Full collections of a large heap would stall every machine of the process.
-_GC_THRESHOLDS = (20_000, 20, 1000)
+# A collection stalls every machine of the process, so only a few young objects are ever scanned.
+_GC_THRESHOLDS = (2000, 2**31 - 1)
 
 logger = logging.getLogger(__name__)
 
