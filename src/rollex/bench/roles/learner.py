@@ -33,6 +33,10 @@ from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
 # A streaming learner that has trained on all that was ready claims this often.
 CLAIMS_PER_STEP = 60
 MIN_CLAIM_INTERVAL_S = 0.02
+# Reveals wait while the ledger applies a claim or a seal, so a streaming learner's are this small
+# unless the ledger's latency would then bound the training rate.
+MIN_CLAIM_SIZE = 256
+SEAL_LATENCY_SMOOTHING = 0.25
 # With one claim at a time, the ledger's latency would bound the training rate.
 MAX_CONCURRENT_CLAIMS = 4
 # Short of `min_batch_samples` for this share of a step, the learner takes incomplete groups.
@@ -76,6 +80,8 @@ class BenchLearner:
             else []
         )
         self._changed_shares = {step.step: step.changed_share for step in earlier_steps}
+        self._seal_lock = asyncio.Lock()
+        self._seal_latency_s = 0.0
         self._sample_ids: list[int] = []
         self._payload_digests: list[bytes] = []
 
@@ -140,7 +146,6 @@ class BenchLearner:
         samples_per_s = options.max_batch_samples / interval_s
         claim_interval_s = max(interval_s / CLAIMS_PER_STEP, MIN_CLAIM_INTERVAL_S)
         seal_size = max(options.group_size, math.ceil(2 * samples_per_s * claim_interval_s))
-        seal_size = min(seal_size, MAX_CONCURRENT_CLAIMS * MAX_SAMPLES_PER_COMMAND)
         # The time at which training on the samples that are sealed so far ends.
         busy_until = time.monotonic() + len(self._sample_ids) / samples_per_s
         while not self._conditions.is_finishing:
@@ -149,7 +154,7 @@ class BenchLearner:
             max_count = min(seal_size, capacity, self._count_free_capacity())
             if max_count < min(options.group_size, options.max_batch_samples):
                 break
-            sample_count = await self._seal_samples(max_count)
+            sample_count = await self._seal_ready_samples(max_count, samples_per_s)
             training_starts_at = max(busy_until, time.monotonic())
             busy_until = training_starts_at + sample_count / samples_per_s
             if sample_count:
@@ -160,7 +165,7 @@ class BenchLearner:
             await self._sleep_until(max(training_starts_at, next_claim_at))
         if missing_count := self._count_missing_samples():
             await self._sleep_until(busy_until)
-            await self._wait_for_minimum(interval_s, seal_size)
+            await self._wait_for_minimum(interval_s, min(seal_size, MAX_SAMPLES_PER_COMMAND))
             busy_until = max(busy_until + missing_count / samples_per_s, time.monotonic())
         return max(ends_at, busy_until)
 
@@ -185,21 +190,35 @@ class BenchLearner:
         self, max_count: int, min_count: int = 0, wait_s: float = 0, allow_partial: bool = False
     ) -> int:
         """Claim, read and seal up to `max_count` samples, and return their number."""
-        claims = await asyncio.gather(
-            *(
-                self._client.claim_samples(
-                    max_count - offset,
-                    min_count=max(0, min_count - offset),
-                    wait_s=wait_s,
-                    allow_partial=allow_partial,
-                )
-                for offset in range(0, max_count, MAX_SAMPLES_PER_COMMAND)
-            )
+        claim = await self._client.claim_samples(
+            max_count, min_count=min_count, wait_s=wait_s, allow_partial=allow_partial
         )
-        previous_count = len(self._sample_ids)
-        for claim in claims:
-            if claim.samples or claim.unreadable_sample_ids:
-                self._accumulate_batch(await self._client.seal_batch(claim))
+        if not (claim.samples or claim.unreadable_sample_ids):
+            return 0
+        async with self._seal_lock:
+            started_at = time.monotonic()
+            batch = await self._client.seal_batch(claim)
+            latency_s = time.monotonic() - started_at
+        self._seal_latency_s += SEAL_LATENCY_SMOOTHING * (latency_s - self._seal_latency_s)
+        self._accumulate_batch(batch)
+        return len(batch.samples)
+
+    async def _seal_ready_samples(self, max_count: int, samples_per_s: float) -> int:
+        """Seal up to `max_count` samples in small, overlapping claims, and return their number."""
+        group_size = self._options.group_size
+        unclaimed_count, previous_count = max_count, len(self._sample_ids)
+
+        async def seal_until_drained() -> None:
+            nonlocal unclaimed_count
+            while unclaimed_count > 0:
+                # Seals cannot overlap, so each takes what is trained on during one.
+                size = max(MIN_CLAIM_SIZE, round(samples_per_s * self._seal_latency_s))
+                size = min(size + -size % group_size, MAX_SAMPLES_PER_COMMAND, unclaimed_count)
+                unclaimed_count -= size
+                if self._is_drained(await self._seal_samples(size), size):
+                    return
+
+        await asyncio.gather(*(seal_until_drained() for _ in range(MAX_CONCURRENT_CLAIMS)))
         return len(self._sample_ids) - previous_count
 
     def _accumulate_batch(self, batch: Batch) -> None:
