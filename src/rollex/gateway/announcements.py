@@ -14,6 +14,11 @@ from rollex.gateway.channel import Channel
 INTERVAL_PER_WORKER_S = 0.004
 # Bounds the delay for the last worker when steps are short or workers are many.
 MAX_SHARE_OF_STEP = 0.1
+# A timer that is later than this shows an overloaded event loop. Announcements then pause for a
+# multiple of the excess, for up to this share of a step in all (journal/registry.md).
+MAX_LOOP_LAG_S = 0.005
+PAUSE_PER_LAG = 4
+MAX_PAUSED_SHARE_OF_STEP = 0.6
 _WORKERS_PER_BURST = 4
 
 
@@ -34,7 +39,11 @@ class Announcer:
         max_interval_s = MAX_SHARE_OF_STEP * self._step_s / max(1, len(channels))
         interval_s = min(INTERVAL_PER_WORKER_S, max_interval_s)
         ordered = sorted(channels, key=lambda channel: not channel.offers_weights)
+        paused_s, max_paused_s = 0.0, MAX_PAUSED_SHARE_OF_STEP * self._step_s
         for count, channel in enumerate(ordered, start=1):
             channel.send_frame(frame)
             if count % _WORKERS_PER_BURST == 0:
-                await asyncio.sleep(started_at + count * interval_s - time.monotonic())
+                due_at = started_at + count * interval_s + paused_s
+                await asyncio.sleep(due_at - time.monotonic())
+                excess_lag_s = max(0.0, time.monotonic() - due_at - MAX_LOOP_LAG_S)
+                paused_s = min(paused_s + PAUSE_PER_LAG * excess_lag_s, max_paused_s)
