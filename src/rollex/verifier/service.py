@@ -37,7 +37,7 @@ logger = logging.getLogger(__name__)
 _VERDICTS = Counter("rollex_verdicts", "Verdicts that were reported", ["check", "outcome"])
 
 # Taking and reporting checks this often bounds the log entries that one verifier causes.
-_COMMAND_INTERVAL_S = 0.025
+_COMMAND_INTERVAL_S = 0.05
 # Well below the time after which the ledger assigns a silent verifier's checks again.
 _IDLE_POLL_S = 1.0
 _BUSY_POLL_S = 0.1
