@@ -1,6 +1,7 @@
 """The worker protocol against a real gateway, with a client that follows docs/protocol.md."""
 
 import asyncio
+import contextlib
 import base64
 import os
 import struct
@@ -47,10 +48,12 @@ class PlainWorker:
     async def join(self, fingerprint=None):
         """Return the reply to hello."""
         while True:
-            self.socket = await self.http.ws_connect(f"{self.url}/v1/session")
-            message = await self.receive("challenge", "refusal")
-            if message[0] == "challenge":
-                break
+            # The ledger can have a quorum before the gateway listens.
+            with contextlib.suppress(aiohttp.ClientConnectorError):
+                self.socket = await self.http.ws_connect(f"{self.url}/v1/session")
+                message = await self.receive("challenge", "refusal")
+                if message[0] == "challenge":
+                    break
             await asyncio.sleep(0.1)
         _, nonce, (body, _) = message
         self.run = msgspec.msgpack.decode(body)
