@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import OrderedDict
-from collections.abc import AsyncGenerator, Coroutine
+from collections.abc import AsyncGenerator, Coroutine, Sequence
 from contextlib import aclosing
 from itertools import takewhile
 from typing import Any, TypeAlias
@@ -70,10 +70,7 @@ class ChunkCache(ChunkSource):
         run_lengths = iterate_run_lengths(index, chunks)
         while chunks:
             run_length = next(run_lengths) if self._copied_bytes < MAX_COPIED_BYTES else 1
-            digests = takewhile(
-                self._chunks.__contains__, map(index.get_digest, chunks[:run_length])
-            )
-            run = [self._read_chunk(digest) for digest in digests]
+            run = self._read_cached_prefix(index.list_digests(chunks[:run_length]))
             if not run:
                 run = [await self._wait_for_chunk(index_digest, index, chunks)]
             chunks = chunks[len(run) :]
@@ -90,9 +87,11 @@ class ChunkCache(ChunkSource):
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
 
-    def _read_chunk(self, digest: bytes) -> bytes:
-        self._chunks.move_to_end(digest)
-        return self._chunks[digest]
+    def _read_cached_prefix(self, digests: Sequence[bytes]) -> list[bytes]:
+        cached = list(takewhile(self._chunks.__contains__, digests))
+        for digest in cached:
+            self._chunks.move_to_end(digest)
+        return list(map(self._chunks.__getitem__, cached))
 
     async def _wait_for_chunk(self, index_digest: bytes, index: FileIndex, chunks: range) -> bytes:
         """Return the first of `chunks`, and fetch the missing ones that follow it too."""

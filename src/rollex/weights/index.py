@@ -1,6 +1,7 @@
 """The index of a stored file: its size and the digest of each chunk."""
 
 import math
+import struct
 from typing import Annotated
 
 import msgspec
@@ -33,6 +34,10 @@ class FileIndex(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
 
     def get_digest(self, chunk_index: int) -> bytes:
         return self.digests[chunk_index * DIGEST_BYTES : (chunk_index + 1) * DIGEST_BYTES]
+
+    def list_digests(self, chunks: range) -> tuple[bytes, ...]:
+        layout = f"{DIGEST_BYTES}s" * len(chunks)
+        return struct.unpack_from(layout, self.digests, chunks.start * DIGEST_BYTES)
 
     def get_offset(self, chunk_index: int) -> int:
         """Return where a chunk starts, or the file's size for `chunk_count`."""
