@@ -1,8 +1,8 @@
 """The worker protocol against a real gateway, with a client that follows docs/protocol.md."""
 
 import asyncio
-import contextlib
 import base64
+import contextlib
 import os
 import struct
 
