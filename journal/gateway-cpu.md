@@ -1,0 +1,87 @@
+# The gateway's CPU time
+
+## Problem
+
+Two targets depend on it. `beacon` may use two cores in all for ledger and gateways, and used 2.3 to
+2.6 at only 350 samples a second. And `rollex bench saturate` spent 290 µs a sample in gateways and
+270 µs in workers, over half of the machine's total.
+
+All figures are from a 32-core AMD EPYC virtual machine with Python 3.11.7, on 12 of its cores, while
+other jobs used the rest.
+
+## Floors
+
+| Operation, warm | Gateway | Worker |
+|---|---|---|
+| Ed25519, libsodium | Verify: 78 µs | Sign: 30 µs |
+| BLAKE3 of 16,016 bytes | 12 µs | 12 µs |
+| Kernel, by `perf`: sockets, with three copies of the payload to the stores | 55 µs | 32 µs |
+| Sum | 145 µs | 74 µs |
+
+The rest is the interpreter, with a flat profile.
+
+## Under saturation
+
+Ten cores' worth of processes, 300 identities, memory-backed disks, 5 s windows, three interleaved
+runs. The two gateways are the bottleneck. Each row adds to the one above.
+
+| Change | Gateway, µs per sample | Samples/s | Ack p99 (ms) |
+|---|---|---|---|
+| Before | 287, 279, 268 | 6,614, 6,848, 7,043 | 175, 172, 162 |
+| One write per connection and loop iteration, with no coroutine per frame | 263, 264, 259 | 7,066, 7,086, 7,155 | 169, 167, 171 |
+| Frozen heap, and a young collection every 20,000 objects instead of 700 | 242, 231, 242 | 7,613, 8,038, 7,556 | 106, 102, 109 |
+
+I expected uvloop to merge the writes of one iteration. `strace` showed one `write` per 19-byte
+acknowledgement. The collector was 6% of the time but over a third of the p99.
+
+Two smaller changes, each timed alone:
+
+| Change | Before | After |
+|---|---|---|
+| Test log-probabilities for NaN with a byte search instead of `all`, in every role that decodes a payload | 3.1 µs | 1.8 µs |
+| Read a cached file of 320 chunks without Python calls per chunk | 199, 197, 192 µs | 112, 109, 107 µs |
+
+### What did not help
+
+| Attempt | Result |
+|---|---|
+| The same merged writes in the worker, with the demand in the commits' write (commit 64b1e06) | 198, 196, 196 µs against 200, 201, 191. It needs aiohttp's transport and its own masking, so it was reverted |
+| Ed25519 from OpenSSL (`cryptography`) | Verify 136 µs, sign 42 |
+| From Debian's libsodium through `ctypes` | 75 to 79, and 27 |
+| From ed25519-dalek (`solders`) | 66, and 61 |
+| From ed25519-zebra | 59, and 54. It saves 2% of the machine's total per sample, but adds a dependency whose rules for valid signatures differ from those that check a ban's evidence |
+| From AWS-LC (`awscrt`) | Its Python binding cannot sign or verify |
+
+## Under Beacon's load
+
+Here a gateway process spent 2.3 ms a sample, eight times its cost under saturation. My first guess was
+the weight streams and their pacing, but they are 8% of the profile, and heartbeats and metrics are less.
+The cost is per wake-up: a process wakes 400 to 500 times a second, presumably with cold caches. Under
+the profiler a small socket write took 75 µs and decoding a payload 108 µs, against 6 µs in a loop. The
+ledger pays in the same way for each write and command, and at an interval of 6 ms most writes held one
+sample.
+
+So small writes now wait for 15 ms. The command with their reveals follows at once, so a reveal waits
+for one interval and not two. Commits, demands and heartbeats share that command, or wait for 30 ms. A
+batch that is large enough does not wait, which leaves heavy load as it was. A gateway process now sends
+about 55 writes and 55 commands a second.
+
+Cores over one step of 30 s, in runs of 62 s on a real disk. Each row adds to the one above.
+
+| Change | Gateways | Stores | Replicas and appliers | In all | Ack p50; p99 (ms) |
+|---|---|---|---|---|---|
+| Before | 0.81 | 0.76 | 0.71 | 2.28 | 20; 109 |
+| Merged writes and rarer collections | 0.71, 0.75 | 0.71, 0.76 | 0.65, 0.72 | 2.09, 2.23 | 19; 33, 39 |
+| Longer intervals | 0.69, 0.69, 0.69 | 0.61, 0.63, 0.61 | 0.69, 0.71, 0.71 | 1.99, 2.03, 2.00 | 21; 40, 37, 38 |
+| The stores' and replicas' own changes of the same day | 0.69, 0.64 | 0.63, 0.56 | 0.70, 0.62 | 2.01, 1.82 | 21; 41, 41 |
+| One process per gateway instead of two; not adopted | 0.54, 0.53 | 0.51, 0.51 | 0.72, 0.70 | 1.77, 1.74 | 23; 47, 42 |
+
+The replicas gained nothing from fewer commands, because the leader already groups them every 10 ms. A
+longer interval would save more, but adds directly to an acknowledgement p99 that is 10 ms from its limit.
+
+One process per gateway is the default configuration and is enough for this load. The workload driver
+still starts one per allowed core, since the registry needs them all after a publication, and no rule
+on `[environment]` and `[learner]` gives both.
+
+A gateway thus uses 0.33 cores with two processes and 0.27 with one. The aim of 0.15 is missed: it would
+take fewer wake-ups than the three messages per sample that workers send.
