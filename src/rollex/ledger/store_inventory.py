@@ -12,9 +12,11 @@ import itertools
 from collections.abc import Collection, Iterable, Iterator
 from random import Random
 
+from msgspec import Struct
+
+from rollex.exchange.tables import DigestMap
 from rollex.ledger.blob_feed import FeedRequest, FeedUpdate, split_digests
 from rollex.protocol.blobs import DIGEST_BYTES, Receipt, get_receipt_lifetime_ms
-from rollex.storage.digest_map import DigestMap
 
 # A blob is often pinned before its third copy has arrived from the writer.
 REPAIR_DELAY_S = 1.0
@@ -26,6 +28,19 @@ DIGESTS_PER_BATCH = 256
 DIGESTS_PER_STEP = 512
 # Random low bits keep incarnations distinct when a store sees an old ledger state.
 INCARNATION_RANDOM_BITS = 30
+
+_NOT_HELD = -1
+
+
+class _BlobRecord(Struct, gc=False):
+    """One record serves all purposes, since each lookup among so many misses the CPU's cache."""
+
+    # The expiry of the latest receipt for the verified copy, 0 if it has none, or _NOT_HELD.
+    expires_at_ms: int = _NOT_HELD
+    is_live: bool = False
+    is_pinned: bool = False
+    # The number of the latest update that listed the blob as live.
+    update_number: int = 0
 
 
 class _Schedule:
@@ -66,10 +81,10 @@ class Inventory:
         self._position: int | None = None
         self._time_ms = 0
         self._may_delete = False
-        # Digest of each live blob to whether it is pinned.
-        self._live: DigestMap[bool] = DigestMap()
-        # Digest of each verified copy to the expiry of its latest receipt, or 0.
-        self._held: DigestMap[int] = DigestMap()
+        self._update_number = 0
+        # Every blob that is live or has a verified copy. A garbage check removes the record.
+        self._records: DigestMap[_BlobRecord] = DigestMap()
+        # The live blobs without a verified copy.
         self._missing: set[bytes] = set()
         # Due in ledger ms. Every stored blob that is not live is in here.
         self._garbage_checks = _Schedule()
@@ -112,18 +127,16 @@ class Inventory:
         nothing, and its receipts are those that it would give had the update not yet arrived.
         """
         self._may_delete = False
-        listed: DigestMap[None] = DigestMap()
+        self._update_number += 1
         due_at_s = now_s + (0 if update.is_complete else REPAIR_DELAY_S)
         for data, is_pinned in ((update.kept, False), (update.pinned, True)):
             for digests in _split_steps(data):
                 self._add_live(digests, is_pinned, due_at_s)
-                if update.is_complete:
-                    for digest in digests:
-                        listed[digest] = None
                 yield
-        steps = self._live.iterate_shards() if update.is_complete else _split_steps(update.deleted)
-        for digests in steps:
-            self._remove_live([digest for digest in digests if digest not in listed])
+        for digests in (
+            self._find_unlisted() if update.is_complete else _split_steps(update.deleted)
+        ):
+            self._remove_live(digests)
             yield
         self._finish_update(update, now_s)
 
@@ -139,9 +152,11 @@ class Inventory:
 
     def record_corruption(self, digest: bytes, now_s: float) -> None:
         """Note that the local copy failed its checksum and has been dropped."""
-        self._held.pop(digest, None)
-        if digest in self._live:
-            self._add_live([digest], self._live[digest], now_s)
+        if record := self._records.get_shard(digest).get(digest):
+            record.expires_at_ms = _NOT_HELD
+            if record.is_live and digest not in self._missing:
+                self._missing.add(digest)
+                self._schedule_repairs([digest], now_s)
 
     def collect_garbage(self) -> list[bytes]:
         """Return blobs that the caller must delete before it records another write."""
@@ -151,8 +166,10 @@ class Inventory:
             batch = self._garbage_checks.pop_batch(self._time_ms)
             check_count += len(batch)
             for digest in batch:
-                if digest not in self._live and self._held.get(digest, 0) < self._time_ms:
-                    self._held.pop(digest, None)
+                shard = self._records.get_shard(digest)
+                record = shard.get(digest)
+                if record is None or (not record.is_live and record.expires_at_ms < self._time_ms):
+                    shard.pop(digest, None)
                     garbage.append(digest)
         return garbage
 
@@ -194,7 +211,7 @@ class Inventory:
         if update.incarnation == self.incarnation and (has_new_check or not was_registered):
             self._check_id = update.check_id
             self._unrepaired = set(self._missing)
-            self._check_blockers = {digest for digest in self._missing if self._live[digest]}
+            self._check_blockers = {digest for digest in self._missing if self._is_pinned(digest)}
             self._schedule_repairs(sorted(self._check_blockers), now_s)
 
     def _update_incarnation(self, update: FeedUpdate) -> None:
@@ -209,34 +226,56 @@ class Inventory:
             # The operator has restored the ledger to a state from before the registration.
             self.is_registered = False
 
+    def _find_unlisted(self) -> Iterator[list[bytes]]:
+        """Yield, shard by shard, the live blobs that the current update has not listed."""
+        for shard in filter(None, self._records.shards):
+            yield [
+                digest
+                for digest, record in shard.items()
+                if record.is_live and record.update_number != self._update_number
+            ]
+
     def _remove_live(self, digests: list[bytes]) -> None:
         for digest in digests:
-            self._live.pop(digest, None)
+            if record := self._records.get_shard(digest).get(digest):
+                record.is_live = False
         self._clear_missing(digests)
         self._garbage_checks.add_digests(0, digests)
 
     def _add_live(self, digests: list[bytes], is_pinned: bool, due_at_s: float) -> None:
-        # A missing blob is already scheduled, and is scheduled again only to raise its priority.
-        unscheduled = [
-            digest
-            for digest in digests
-            if digest not in self._held
-            and (digest not in self._missing or is_pinned > self._live[digest])
-        ]
+        unscheduled = []
         for digest in digests:
-            self._live[digest] = is_pinned
+            record = self._ensure_record(digest)
+            # A missing blob is already scheduled. It is scheduled again to raise its priority.
+            if record.expires_at_ms == _NOT_HELD and (
+                digest not in self._missing or is_pinned > record.is_pinned
+            ):
+                unscheduled.append(digest)
+            record.is_live = True
+            record.is_pinned = is_pinned
+            record.update_number = self._update_number
         self._missing.update(unscheduled)
         self._repairs[is_pinned].add_digests(due_at_s, unscheduled)
 
+    def _ensure_record(self, digest: bytes) -> _BlobRecord:
+        shard = self._records.get_shard(digest)
+        record = shard.get(digest)
+        if record is None:
+            record = shard[digest] = _BlobRecord()
+        return record
+
+    def _is_pinned(self, live_digest: bytes) -> bool:
+        return self._records.get_shard(live_digest)[live_digest].is_pinned
+
     def _schedule_repairs(self, digests: list[bytes], due_at_s: float) -> None:
         for is_pinned, schedule in self._repairs.items():
-            schedule.add_digests(due_at_s, [d for d in digests if self._live[d] == is_pinned])
+            schedule.add_digests(due_at_s, [d for d in digests if self._is_pinned(d) == is_pinned])
 
     def _hold_blobs(self, digests: list[bytes], expires_at_ms: int) -> None:
-        held = self._held
         for digest in digests:
-            if held.get(digest, -1) < expires_at_ms:
-                held[digest] = expires_at_ms
+            record = self._ensure_record(digest)
+            if record.expires_at_ms < expires_at_ms:
+                record.expires_at_ms = expires_at_ms
         self._clear_missing(digests)
         self._garbage_checks.add_digests(expires_at_ms, digests)
 

@@ -10,7 +10,7 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
 
-from rollex.storage.digest_map import DigestMap
+from rollex.exchange.tables import DigestMap
 from rollex.storage.disk import Disk
 from rollex.storage.pack_file import Location, Pack, create_pack_name, find_pack_paths
 
@@ -58,13 +58,17 @@ class PackDirectory:
     def list_open_packs(self) -> list[Pack]:
         return [*self.packs, *[pack for _, pack in list(self._spares)]]
 
+    def find_location(self, digest: bytes) -> Location | None:
+        return self.index.get_shard(digest).get(digest)
+
     def add_blob(self, digest: bytes, location: Location) -> None:
         """Index a durable copy in place of any earlier one, whose flags it inherits."""
-        previous = self.index.get(digest, None)
+        shard = self.index.get_shard(digest)
+        previous = shard.get(digest)
         if previous is not None:
             location.flags |= previous.flags
             self.remove_blobs([digest])
-        self.index[digest] = location
+        shard[digest] = location
         pack = location.pack
         pack.digests[digest] = None
         pack.indexed_count += 1
@@ -72,7 +76,7 @@ class PackDirectory:
 
     def remove_blobs(self, digests: Iterable[bytes]) -> None:
         for digest in digests:
-            location = self.index.pop(digest, None)
+            location = self.index.get_shard(digest).pop(digest, None)
             if location is not None:
                 location.pack.indexed_count -= 1
                 location.pack.indexed_bytes -= location.size
@@ -82,7 +86,7 @@ class PackDirectory:
         return [
             digest
             for digest in pack.digests
-            if (location := self.index.get(digest, None)) is not None and location.pack is pack
+            if (location := self.find_location(digest)) is not None and location.pack is pack
         ]
 
     async def open_pack(self, reserve_share: float) -> Pack:

@@ -36,13 +36,12 @@ class PackReader:
         # puts between any two, however many have arrived together.
         async with self._admission_lock:
             await asyncio.sleep(0)
-        index = self._directory.index
         result = ReadResult(0, [])
         uncached: list[tuple[bytes, Location]] = []
         byte_count = 0
         for digest in digests:
             result.answered_count += 1
-            location = index.get(digest, None)
+            location = self._directory.find_location(digest)
             if location is None or location.flags & required_flags != required_flags:
                 continue
             is_small = location.size <= MAX_INLINE_BLOB_BYTES
@@ -71,7 +70,7 @@ class PackReader:
             for pack in packs:
                 pack.user_count -= 1
         for (digest, location), blob in zip(requests, blobs, strict=True):
-            if blob is None and self._directory.index.get(digest, None) is location:
+            if blob is None and self._directory.find_location(digest) is location:
                 self._directory.remove_blobs([digest])
                 self._on_corrupt(digest)
         return [blob for blob in blobs if blob is not None]

@@ -92,12 +92,11 @@ class PackWriter:
             detail = f"lane {self._lane} has more than {MAX_QUEUED_BYTES} bytes queued"
             on_done(RefusedError(Reason.RATE_LIMITED, detail))
             return
-        index = self._directory.index
         byte_count = ENTRY.size * len(blobs)
         for blob in blobs:
             byte_count += len(blob.data)
-            if blob.digest in index:
-                blob.flags |= index[blob.digest].flags
+            if previous := self._directory.find_location(blob.digest):
+                blob.flags |= previous.flags
         self._queue.append(_Write(blobs, byte_count, on_done))
         self._queued_bytes += byte_count
         self._has_writes.set()

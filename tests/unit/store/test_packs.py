@@ -29,7 +29,7 @@ def write_pack(directory: Path, sequence_number: int, *records: list[bytes]) -> 
 
 def read_intact_blobs(path: Path) -> set[bytes]:
     directory = PackDirectory(Disk(), path)
-    blobs = [directory.index[digest].read_blob(digest) for digest in directory.index]
+    blobs = [location.read_blob(digest) for digest, location in directory.index.items()]
     directory.close()
     return {bytes(blob.data) for blob in blobs if blob is not None}
 
