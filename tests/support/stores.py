@@ -5,7 +5,7 @@ import contextlib
 import errno
 import socket
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from functools import partial
 from pathlib import Path
 
@@ -22,6 +22,7 @@ from rollex.protocol.blobs import Upload
 from rollex.protocol.commands import RegisterStore, decode_command
 from rollex.protocol.errors import RollexError
 from rollex.storage.disk import Disk
+from rollex.transport.frames import Buffer
 from rollex.transport.security import Security
 from rollex.transport.server import Request, RpcServer
 
@@ -44,10 +45,10 @@ class FaultyDisk(Disk):
         self.is_running = threading.Event()
         self.is_running.set()
 
-    def write_at(self, descriptor: int, data: bytes | bytearray | memoryview, offset: int) -> None:
+    def write_parts_at(self, descriptor: int, parts: Sequence[Buffer], offset: int) -> None:
         if self.failing_operation == "write":
             raise OSError(errno.ENOSPC, "No space left on device")
-        super().write_at(descriptor, data, offset)
+        super().write_parts_at(descriptor, parts, offset)
 
     def sync_file(self, descriptor: int) -> None:
         self.is_running.wait()

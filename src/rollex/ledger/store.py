@@ -39,6 +39,8 @@ CONCURRENT_REPAIR_COUNT = 3
 MAX_START_RETRY_DELAY_S = 1.0
 # A lane's thread needs the interpreter lock three times per commit; the default wait is 5 ms.
 THREAD_SWITCH_INTERVAL_S = 0.0005
+# Above the number of objects that the puts in flight hold.
+YOUNG_COLLECTION_THRESHOLD = 5000
 
 _logger = logging.getLogger(__name__)
 _update_decoder = msgspec.msgpack.Decoder(FeedUpdate)
@@ -72,6 +74,7 @@ async def run_store(options: StoreOptions, disk: Disk | None = None) -> None:
         sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
         # Full collections then skip the modules and the inventory's sets of digests.
         gc.freeze()
+        gc.set_threshold(YOUNG_COLLECTION_THRESHOLD)
         await store.run()
 
 

@@ -6,9 +6,14 @@ full or power-losing disk by overriding the primitives; the composite methods us
 
 import os
 import shutil
+from collections.abc import Sequence
 from pathlib import Path
 
+from rollex.transport.frames import Buffer
+
 _TEMPORARY_SUFFIX = ".tmp"
+# IOV_MAX of Linux and macOS.
+_MAX_PARTS_PER_WRITE = 1024
 
 
 class Disk:
@@ -21,13 +26,16 @@ class Disk:
     def close_file(self, descriptor: int) -> None:
         os.close(descriptor)
 
-    def write_at(self, descriptor: int, data: bytes | bytearray | memoryview, offset: int) -> None:
-        """Write all of `data` at `offset`. It is durable only after `sync_file`."""
-        remaining = memoryview(data)
-        while remaining:
-            written_bytes = os.pwrite(descriptor, remaining, offset)
-            remaining = remaining[written_bytes:]
-            offset += written_bytes
+    def write_parts_at(self, descriptor: int, parts: Sequence[Buffer], offset: int) -> None:
+        """Write the concatenation of `parts` at `offset`. It is durable only after `sync_file`."""
+        for start in range(0, len(parts), _MAX_PARTS_PER_WRITE):
+            buffers = parts[start : start + _MAX_PARTS_PER_WRITE]
+            end_offset = offset + sum(map(len, buffers))
+            while offset < end_offset:
+                written_bytes = os.pwritev(descriptor, buffers, offset)
+                offset += written_bytes
+                if offset < end_offset:
+                    buffers = [memoryview(b"".join(buffers))[written_bytes:]]
 
     def truncate_file(self, descriptor: int, size: int) -> None:
         os.ftruncate(descriptor, size)
@@ -58,6 +66,9 @@ class Disk:
         """Return the total and the free bytes of the file system that holds `path`."""
         usage = shutil.disk_usage(path)
         return usage.total, usage.free
+
+    def write_at(self, descriptor: int, data: Buffer, offset: int) -> None:
+        self.write_parts_at(descriptor, [data], offset)
 
     def create_directory(self, path: Path) -> None:
         """Durably create `path` and its missing parents."""

@@ -109,11 +109,10 @@ class Pack:
             locations.append(Location(self, offset, len(blob.data), blob.checksum, blob.flags))
             offset += len(blob.data)
         padding = bytes(-offset % BLOCK_BYTES)
-        record = b"".join(
-            [_MAGIC, self._compute_checksum(entries), entries, *[b.data for b in blobs], padding]
-        )
+        prefix = _MAGIC + self._compute_checksum(entries)
+        parts = [prefix, entries, *[blob.data for blob in blobs], padding]
         try:
-            self._disk.write_at(self.descriptor, record, self.end_offset)
+            self._disk.write_parts_at(self.descriptor, parts, self.end_offset)
             self._disk.sync_file(self.descriptor)
         except OSError:
             # The page cache may hold bytes that the disk does not. A restart must not find them.
@@ -121,7 +120,7 @@ class Pack:
                 self._disk.truncate_file(self.descriptor, self.end_offset)
                 self.file_bytes = self.end_offset
             raise
-        self.end_offset += len(record)
+        self.end_offset = offset + len(padding)
         self.file_bytes = max(self.file_bytes, self.end_offset)
         return locations
 

@@ -110,6 +110,21 @@ async def test_packs_leave_reserved_space_to_the_log(
     directory.close()
 
 
+def test_record_survives_short_writes_and_exceeds_the_vector_limit(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    write_vector = os.pwritev
+
+    def write_prefix(descriptor: int, buffers: list[bytes], offset: int) -> int:
+        assert len(buffers) <= 1024
+        return write_vector(descriptor, [b"".join(buffers)[:999]], offset)
+
+    monkeypatch.setattr(os, "pwritev", write_prefix)
+    blobs = [b"", *[os.urandom(20) for _ in range(3000)]]
+    write_pack(tmp_path, 0, blobs, [b"next"])
+    assert read_intact_blobs(tmp_path) == {*blobs, b"next"}
+
+
 def test_unknown_pack_format_is_refused(tmp_path: Path) -> None:
     path = write_pack(tmp_path, 0, [b"x"])
     path.rename(path.with_suffix(".pack99"))

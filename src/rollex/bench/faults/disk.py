@@ -4,10 +4,12 @@ import contextlib
 import errno
 import os
 import time
+from collections.abc import Sequence
 from pathlib import Path
 
 from rollex.bench.roles.conditions import NodeConditions
 from rollex.storage.disk import Disk
+from rollex.transport.frames import Buffer
 
 # The replica and the store share one capacity, so each measures the other's files this often.
 USAGE_REFRESH_INTERVAL_S = 0.1
@@ -37,11 +39,11 @@ class FaultyDisk(Disk):
             raise _create_error(errno.ENOSPC)
         return super().open_file(path)
 
-    def write_at(self, descriptor: int, data: bytes | bytearray | memoryview, offset: int) -> None:
+    def write_parts_at(self, descriptor: int, parts: Sequence[Buffer], offset: int) -> None:
         if self._conditions.is_disk_full:
             raise _create_error(errno.ENOSPC)
-        self._allocate_space(descriptor, offset + len(data))
-        super().write_at(descriptor, data, offset)
+        self._allocate_space(descriptor, offset + sum(map(len, parts)))
+        super().write_parts_at(descriptor, parts, offset)
 
     def truncate_file(self, descriptor: int, size: int) -> None:
         self._allocate_space(descriptor, size)

@@ -11,7 +11,7 @@ import shutil
 import struct
 import time
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import msgspec
@@ -19,6 +19,7 @@ from msgspec import Struct
 
 from rollex.bench.faults.disk import FaultyDisk
 from rollex.bench.roles.conditions import NodeConditions
+from rollex.transport.frames import Buffer
 
 _SIZE = struct.Struct("<I")
 _JOURNAL_SUFFIX = ".journal"
@@ -71,9 +72,9 @@ class JournaledDisk(FaultyDisk):
         self._keep_file(path)
         return descriptor
 
-    def write_at(self, descriptor: int, data: bytes | bytearray | memoryview, offset: int) -> None:
-        self._log_content_change(descriptor, offset, len(data))
-        super().write_at(descriptor, data, offset)
+    def write_parts_at(self, descriptor: int, parts: Sequence[Buffer], offset: int) -> None:
+        self._log_content_change(descriptor, offset, sum(map(len, parts)))
+        super().write_parts_at(descriptor, parts, offset)
 
     def truncate_file(self, descriptor: int, size: int) -> None:
         self._log_content_change(descriptor, size, None)
