@@ -165,17 +165,17 @@ class PackWriter:
         )
 
     async def _prepare_pack(self, thread: CallThread) -> Pack | None:
-        """Return an open pack, filled as far as time and the disk allow, or None if none opens."""
+        """Return an open pack, filled as far as time allows, or None if the disk refuses."""
         pack = None
         # A lasting error recurs, and is reported, when the pack is needed.
         with contextlib.suppress(OSError):
-            pack = await self._directory.open_pack(self._reserve_share)
             space = await self._directory.measure_space()
-            # The current pack may still grow too.
-            has_space = space.count_usable_bytes(self._reserve_share) > 2 * PACK_BYTES
+            # The current pack may still grow too. Near the reserve, a pack is opened when needed.
+            if space.count_usable_bytes(self._reserve_share) < 2 * PACK_BYTES:
+                return None
+            pack = await self._directory.open_pack(self._reserve_share)
             while (
-                has_space
-                and pack.file_bytes < PACK_BYTES
+                pack.file_bytes < PACK_BYTES
                 and self._mean_record_bytes < MAX_ZERO_FILL_RECORD_BYTES
                 and not self._is_waiting_for_pack
             ):

@@ -59,6 +59,18 @@ async def test_next_pack_has_its_full_size_before_it_is_used(lane: Lane, tmp_pat
     assert read_intact_blobs(tmp_path) == {b"first", *blobs}
 
 
+async def test_prepared_pack_does_not_take_the_reserved_space(
+    lane: Lane, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def get_space(_path: Path) -> tuple[int, int]:
+        return 0, 3 * PACK_BYTES // 2 - sum(lane.list_file_sizes())
+
+    monkeypatch.setattr(lane.disk, "get_space", get_space)
+    for _ in range(PACK_BYTES // BLOCK_BYTES):
+        assert await lane.write_blob(b"data") is None
+    assert lane.list_file_sizes() == [PACK_BYTES]
+
+
 async def test_zeros_never_overwrite_a_record_when_packs_are_needed_early(
     lane: Lane, tmp_path: Path
 ) -> None:
