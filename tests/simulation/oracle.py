@@ -62,7 +62,7 @@ class Oracle:
         if write.is_disk_current and self.node_with_lost_log == replica.node_index:
             self.node_with_lost_log = None
 
-    def observe_message(self, message: Message, peer_index: int) -> None:
+    def observe_message(self, replica: SimulatedReplica, message: Message, peer_index: int) -> None:
         if isinstance(message, AppendReply):
             self._counters["log conflict"] += message.conflict_hint is not None
         elif isinstance(message, VoteReply) and message.is_granted and not message.is_pre_vote:
@@ -71,7 +71,8 @@ class Oracle:
         elif isinstance(message, VoteRequest) and message.is_transfer:
             self._counters["election by transfer"] += 1
         elif isinstance(message, TransferLeadership):
-            self._counters["transfer from a slow disk"] += 1
+            cause = "a stalled applier" if replica.has_stalled_as_leader else "a slow disk"
+            self._counters[f"transfer from {cause}"] += 1
         elif isinstance(message, FetchReply):
             is_chunk = isinstance(message.part, SnapshotChunk)
             self._counters["snapshot chunk fetched" if is_chunk else "entries fetched"] += 1
@@ -104,7 +105,9 @@ class Oracle:
 
     def compare_final_state(self, replica: SimulatedReplica) -> None:
         """Apply what the replica has not yet heard of to its state, which ends the run."""
-        replica.applier.run_job(Job(entries=self.committed_entries[replica.applier_index :]))
+        replica.applier.run_job(
+            Job(entries=self.committed_entries[replica.applier.applied_index :])
+        )
         encoded_state = replica.applier.exchange.encode_snapshot()
         self.observe_state(replica.node_index, len(self.committed_entries), encoded_state)
 
@@ -114,7 +117,8 @@ class Oracle:
         require(self._results[index - 1] == result, f"entry {index} has two different results")
 
     def check_read(self, replica: SimulatedReplica, required_index: int) -> None:
-        require(replica.core.jobs.applied_index >= required_index, "a query read a stale state")
+        read_index = replica.applier.read_indexes.popleft()
+        require(read_index >= required_index, "a query read a stale state")
 
     def check_copies(self, digests: Iterable[bytes]) -> None:
         """A pinned blob has two copies, one of which may be on a disk that was just lost."""

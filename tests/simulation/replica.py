@@ -8,9 +8,9 @@ from msgspec.structs import replace
 
 from rollex.consensus.config import Config
 from rollex.consensus.durability import Write
-from rollex.consensus.log import Snapshot
+from rollex.consensus.log import Entry, Snapshot
 from rollex.consensus.messages import FetchReply, Message, SnapshotChunk
-from rollex.ledger.applier import Applier, Job, Report
+from rollex.ledger.applier import Applier, Job, Report, Result
 from rollex.ledger.blob_feed import BlobFeed
 from rollex.ledger.replica_core import ReplicaCore
 from tests.simulation.disk import SimulatedDisk
@@ -43,8 +43,27 @@ def draw_config(world: World, node_index: int) -> Config:
         max_inflight_bytes=choose([1500, 2**20]),
         max_uncommitted_bytes=choose([4000, 2**20]),
         max_unapplied_bytes=choose([2000, 2**20]),
+        job_bytes=choose([1, 2**15]),
+        max_unreported_bytes=choose([1, 2000, 2**18]),
         trailing_log_bytes=choose([0, 3000, 2**20]),
     )
+
+
+class _ObservedApplier(Applier):
+    """Records, apart from the core's own count, which state each query has read."""
+
+    def __init__(self, feed: BlobFeed) -> None:
+        super().__init__(feed)
+        self.applied_index = 0
+        self.read_indexes: deque[int] = deque()
+
+    def _apply_entry(self, entry: Entry, needs_result: bool) -> Result:
+        self.applied_index += 1
+        return super()._apply_entry(entry, needs_result)
+
+    def _run_query(self, encoded_query: bytes) -> Result:
+        self.read_indexes.append(self.applied_index)
+        return super()._run_query(encoded_query)
 
 
 class SimulatedReplica:
@@ -54,6 +73,7 @@ class SimulatedReplica:
         self.world = world = cluster.world
         self.node_index = node_index
         self.is_alive = True
+        self.has_stalled_as_leader = False
         self.paused_until = 0
         self.clock_offset_ms = 0
         self._cluster = cluster
@@ -62,9 +82,7 @@ class SimulatedReplica:
         config = draw_config(world, node_index)
         self.core = ReplicaCore(config, durable, chunks, world.random, self._read_clock())
         self.node = self.core.node
-        self.applier = Applier(BlobFeed(node_index, world.random.getrandbits(62)))
-        # The index that the applier's state has reached, which the core learns of later.
-        self.applier_index = 0
+        self.applier = _ObservedApplier(BlobFeed(node_index, world.random.getrandbits(62)))
         self._jobs: deque[tuple[Job, int, Snapshot | None]] = deque()
         self._reports: deque[Report] = deque()
         self._max_log_bytes = world.random.choice([5000, 20_000, 10**9])
@@ -106,7 +124,7 @@ class SimulatedReplica:
         core.advance_time(self._read_clock())
         cluster.oracle.observe_node(self)
         for peer_index, message in self.node.take_messages():
-            cluster.oracle.observe_message(message, peer_index)
+            cluster.oracle.observe_message(self, message, peer_index)
             if (complete_message := self._attach_chunk(message)) is not None:
                 cluster.send_peer_message(peer_index, complete_message)
         if (write := core.take_write()) is not None:
@@ -133,11 +151,13 @@ class SimulatedReplica:
         if not self.is_alive:
             return
         world = self.world
-        job, self.applier_index, snapshot = self._jobs.popleft()
+        job, last_index, snapshot = self._jobs.popleft()
+        if job.snapshot_chunks is not None:
+            self.applier.applied_index = last_index - len(job.entries)
         self._reports.append(self.applier.run_job(job))
         if snapshot is not None:
             data = self.applier.exchange.encode_snapshot()
-            self._cluster.oracle.observe_state(self.node_index, self.applier_index, data)
+            self._cluster.oracle.observe_state(self.node_index, last_index, data)
             chunks = [data[i : i + _CHUNK_BYTES] for i in range(0, len(data), _CHUNK_BYTES)]
             snapshot = replace(snapshot, chunk_count=len(chunks))
             delay = world.draw_duration(300)
@@ -179,6 +199,7 @@ class SimulatedReplica:
     def _run_timers(self) -> None:
         world, core = self.world, self.core
         core.run_timers()
+        self.has_stalled_as_leader |= core.is_applier_stalled and self.node.leader is not None
         max_log_bytes = 0 if self._is_snapshot_unreadable else self._max_log_bytes
         if not self._is_taking_snapshot and core.is_snapshot_due(max_log_bytes):
             self._is_taking_snapshot = True

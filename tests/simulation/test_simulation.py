@@ -30,6 +30,8 @@ RARE_PATHS = {
     "snapshot copied",
     "snapshot installed",
     "start from a snapshot",
+    "transfer from a slow disk",
+    "transfer from a stalled applier",
     "write retried on a full disk",
 }
 

@@ -36,6 +36,10 @@ class Config:
     max_inflight_bytes: int = 16 * 2**20
     max_uncommitted_bytes: int = 64 * 2**20
     max_unapplied_bytes: int = 64 * 2**20
+    # No result leaves the state machine before its job is complete, so jobs are small.
+    job_bytes: int = 32 * 2**10
+    # Enough jobs to keep it busy. Long polls and the store's feed wait behind at most this much.
+    max_unreported_bytes: int = 256 * 2**10
     # Kept in memory behind a snapshot, so that a follower that lags slightly needs no snapshot.
     trailing_log_bytes: int = 16 * 2**20
 

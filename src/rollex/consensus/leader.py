@@ -102,11 +102,19 @@ class Leader:
             if self._slow_since_ms is None:
                 self._slow_since_ms = now_ms
             elif now_ms - self._slow_since_ms >= config.slow_disk_timeout_ms:
-                self.start_transfer()
+                self._start_transfer(max(self._followers.values(), key=lambda f: f.quorum_index))
 
-    def start_transfer(self) -> None:
-        """Stop proposing, and have the most current follower campaign once it has the whole log."""
-        successor = max(self._followers.values(), key=lambda f: f.quorum_index)
+    def transfer_to_next_node(self) -> None:
+        """Prefer the next responsive node in circular order, so that repeats reach every node."""
+        state, config = self._state, self._state.config
+
+        def rank_follower(follower: Progress) -> tuple[bool, int]:
+            is_silent = state.now_ms - follower.heard_at_ms >= config.election_timeout_ms
+            return is_silent, (follower.peer_index - state.node_index) % config.node_count
+
+        self._start_transfer(min(self._followers.values(), key=rank_follower))
+
+    def _start_transfer(self, successor: Progress) -> None:
         self._transfer = (successor, self._state.now_ms + self._state.config.election_timeout_ms)
         self._is_transfer_sent = False
 

@@ -4,18 +4,14 @@ Both ends run the same installation, so the format needs no version. A frame is 
 MessagePack value. The first request is `Setup`; every other one gets one reply per job.
 """
 
-import struct
 from typing import Generic, TypeVar
 
-import msgspec
 from msgspec import Struct
 
 from rollex.execution.interface import Failure, Job
 from rollex.protocol.run import PluginSpec, SamplingParameters
 
 T = TypeVar("T")
-
-FRAME_HEADER = struct.Struct("<Q")
 
 
 class Setup(Struct):
@@ -86,8 +82,3 @@ class Reply(Struct, Generic[T], array_like=True):
 
     value: T | None
     failure: Failure | None
-
-
-def encode_frame(message: Struct) -> bytes:
-    body = msgspec.msgpack.encode(message)
-    return FRAME_HEADER.pack(len(body)) + body

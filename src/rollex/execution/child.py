@@ -1,18 +1,14 @@
 """The program of a `ProcessRunner`'s child: it answers requests until its parent exits."""
 
-import ctypes
 import mmap
 import os
 import signal
 import sys
-import threading
-import time
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import BinaryIO
 
 import msgspec
-import psutil
 
 from rollex.environments import load_environment
 from rollex.execution import calls
@@ -22,9 +18,7 @@ from rollex.policies import load_policy
 from rollex.protocol.errors import RollexError
 from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import Payload, decode_payload, encode_payload
-
-PARENT_POLL_INTERVAL_S = 0.5
-_PR_SET_PDEATHSIG = 1
+from rollex.subprocesses import encode_frame, exit_with_parent, read_frames
 
 
 class _Server:
@@ -69,20 +63,6 @@ class _Server:
         return Weights(reference.version, reference.weights_hash, buffer)
 
 
-def _exit_with_parent(parent_pid: int) -> None:
-    if sys.platform == "linux":
-        # Unlike a thread, this also ends a plug-in that hangs while it holds the GIL.
-        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-        return
-
-    def watch_parent(parent: psutil.Process) -> None:
-        while parent.is_running():
-            time.sleep(PARENT_POLL_INTERVAL_S)
-        os._exit(1)
-
-    threading.Thread(target=watch_parent, args=[psutil.Process(parent_pid)], daemon=True).start()
-
-
 def _take_standard_streams() -> tuple[BinaryIO, BinaryIO]:
     """Move the pipes to private descriptors, so that a plug-in's `print` cannot corrupt them."""
     requests, replies = os.fdopen(os.dup(0), "rb"), os.fdopen(os.dup(1), "wb")
@@ -92,14 +72,6 @@ def _take_standard_streams() -> tuple[BinaryIO, BinaryIO]:
     return requests, replies
 
 
-def _read_frames(requests: BinaryIO) -> Iterator[bytes]:
-    while len(header := requests.read(calls.FRAME_HEADER.size)) == calls.FRAME_HEADER.size:
-        (size,) = calls.FRAME_HEADER.unpack(header)
-        if len(body := requests.read(size)) < size:
-            return
-        yield body
-
-
 def _write_replies(replies: BinaryIO, results: Iterable[object]) -> None:
     for result in results:
         reply = (
@@ -107,7 +79,7 @@ def _write_replies(replies: BinaryIO, results: Iterable[object]) -> None:
             if isinstance(result, Failure)
             else calls.Reply(result, None)
         )
-        replies.write(calls.encode_frame(reply))
+        replies.write(encode_frame(reply))
         replies.flush()
 
 
@@ -134,10 +106,10 @@ def serve_requests(frames: Iterator[bytes], replies: BinaryIO) -> None:
 def main() -> None:
     # A terminal sends Ctrl-C to the whole process group; the parent decides what it means.
     signal.signal(signal.SIGINT, signal.SIG_IGN)
-    _exit_with_parent(int(sys.argv[1]))
+    exit_with_parent(int(sys.argv[1]))
     requests, replies = _take_standard_streams()
     try:
-        serve_requests(_read_frames(requests), replies)
+        serve_requests(read_frames(requests), replies)
     except (BrokenPipeError, StopIteration):
         # The parent has exited. A normal exit would flush the broken pipe again.
         os._exit(1)

@@ -15,6 +15,7 @@ from rollex.execution import calls
 from rollex.execution.interface import Failure
 from rollex.plugins import PluginError
 from rollex.protocol.manifests import Weights
+from rollex.subprocesses import FRAME_HEADER, encode_frame
 
 T = TypeVar("T")
 
@@ -113,7 +114,7 @@ class ChildProcess:
         self._unread_reply_count = reply_count
         # If the child has exited, `read_reply` reports it.
         if not self._process.stdin.is_closing():
-            self._process.stdin.write(calls.encode_frame(request))
+            self._process.stdin.write(encode_frame(request))
 
     async def read_reply(
         self, decoder: "msgspec.msgpack.Decoder[calls.Reply[T]]", timeout_s: float
@@ -152,8 +153,8 @@ class ChildProcess:
         assert self._process is not None and self._process.stdout is not None
         reader = self._process.stdout
         if self._frame_size is None:
-            header = await reader.readexactly(calls.FRAME_HEADER.size)
-            self._frame_size = int(calls.FRAME_HEADER.unpack(header)[0])
+            header = await reader.readexactly(FRAME_HEADER.size)
+            self._frame_size = int(FRAME_HEADER.unpack(header)[0])
         body = await reader.readexactly(self._frame_size)
         self._frame_size = None
         self._unread_reply_count -= 1

@@ -50,7 +50,7 @@ class Job(Struct, array_like=True):
 
 
 class Report(Struct, array_like=True):
-    # One per entry if `needs_results`, and then one per query.
+    # One per entry, which is empty unless `needs_results`, and then one per query.
     results: list[Result]
     feed_update: bytes | None
     # Whether the node's store has verified every pinned blob since either process started.
@@ -76,8 +76,6 @@ class Applier:
         if job.snapshot_chunks is not None:
             self.exchange = Exchange.decode_snapshot(b"".join(job.snapshot_chunks))
         results = [self._apply_entry(entry, job.needs_results) for entry in job.entries]
-        if not job.needs_results:
-            results.clear()
         results += map(self._run_query, job.queries)
         feed_update = None
         if job.feed_request is not None:

@@ -13,9 +13,9 @@ import msgspec
 
 from rollex.ledger import applier_process
 from rollex.ledger.applier import Job, Report
-from rollex.ledger.applier_process import FRAME_HEADER, encode_frame
 from rollex.protocol.errors import RollexError
 from rollex.storage.snapshot_files import CHUNK_BYTES
+from rollex.subprocesses import FRAME_HEADER, encode_frame
 
 # Reading from the socket is paused while twice this much is buffered.
 _READ_BUFFER_BYTES = 4 * 2**20

@@ -12,7 +12,6 @@ import os
 import secrets
 import signal
 import socket
-import struct
 import sys
 import time
 from typing import NoReturn
@@ -23,17 +22,13 @@ from rollex.exchange.machine import Exchange
 from rollex.ledger.applier import Applier, Job
 from rollex.ledger.blob_feed import BlobFeed
 from rollex.protocol.errors import RollexError
-
-FRAME_HEADER = struct.Struct("<Q")
+from rollex.subprocesses import FRAME_HEADER, encode_frame, exit_with_parent, read_frames
 
 
 def serve_jobs(applier: Applier, job_socket: socket.socket, pipe_socket: socket.socket) -> None:
     """Run jobs until the replica closes `job_socket`. A `RollexError` is sent as a string."""
-    decoder, reader = msgspec.msgpack.Decoder(Job), job_socket.makefile("rb")
-    while len(header := reader.read(FRAME_HEADER.size)) == FRAME_HEADER.size:
-        (size,) = FRAME_HEADER.unpack(header)
-        if len(body := reader.read(size)) < size:
-            return
+    decoder = msgspec.msgpack.Decoder(Job)
+    for body in read_frames(job_socket.makefile("rb")):
         started_at = time.perf_counter()
         job = decoder.decode(body)
         try:
@@ -45,11 +40,6 @@ def serve_jobs(applier: Applier, job_socket: socket.socket, pipe_socket: socket.
             _start_snapshot(applier.exchange, socket.recv_fds(pipe_socket, 1, 1)[1][0], job_socket)
         report.duration_s = time.perf_counter() - started_at
         job_socket.sendall(encode_frame(report))
-
-
-def encode_frame(message: object) -> bytes:
-    body = msgspec.msgpack.encode(message)
-    return FRAME_HEADER.pack(len(body)) + body
 
 
 def _start_snapshot(exchange: Exchange, pipe_descriptor: int, job_socket: socket.socket) -> None:
@@ -64,6 +54,7 @@ def _start_snapshot(exchange: Exchange, pipe_descriptor: int, job_socket: socket
 
 def _write_snapshot(exchange: Exchange, pipe_descriptor: int) -> NoReturn:
     try:
+        exit_with_parent(os.getppid())
         data = exchange.encode_snapshot()
         with os.fdopen(pipe_descriptor, "wb") as pipe:
             pipe.write(FRAME_HEADER.pack(len(data)))
@@ -76,6 +67,7 @@ def _run_process(node_index: int, job_descriptor: int, pipe_descriptor: int) -> 
     # The replica handles the signals that its process group gets. Children are reaped at exit.
     for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGCHLD):
         signal.signal(signal_number, signal.SIG_IGN)
+    exit_with_parent(os.getppid())
     # The applier creates no reference cycles, and a collection would visit the whole state.
     gc.disable()
     applier = Applier(BlobFeed(node_index, secrets.randbits(62)))

@@ -159,8 +159,7 @@ class _Replica:
         finally:
             server.close()
             self._peers.close()
-            # Ends the pipe from which the snapshot thread may be reading.
-            self._applier.close()
+            self._snapshots.close()
             self._persistence.close()
 
     def _handle_call(self, request: Request, *, is_query: bool) -> None:

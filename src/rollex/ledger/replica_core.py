@@ -111,14 +111,14 @@ class ReplicaCore:
         """End long polls and watch the applier. Call it several times per heartbeat."""
         self._follow_leadership()
         state = self.node.state
-        backlog_bytes = self._count_backlog_bytes()
-        self.node.is_behind = backlog_bytes is None or backlog_bytes > MAX_CAMPAIGN_BACKLOG_BYTES
+        has_backlog = self.jobs.backlog_bytes > MAX_CAMPAIGN_BACKLOG_BYTES
+        self.node.is_behind = has_backlog or self.jobs.is_restoring or self.is_applier_stalled
         if self._requests is None:
             return
         self._requests.expire_held_calls()
         if self.is_applier_stalled and state.now_ms >= self._next_transfer_at_ms:
             self._next_transfer_at_ms = state.now_ms + state.config.max_apply_stall_ms
-            self._requests.leader.start_transfer()
+            self._requests.leader.transfer_to_next_node()
 
     def advance_time(self, now_ms: int) -> None:
         """Run the node's timers, and propose the commands that are waiting."""
@@ -140,7 +140,9 @@ class ReplicaCore:
 
     def take_write(self) -> Write | None:
         # A follower that applies too slowly withholds its fsyncs, so the leader stops sending.
-        if (self._count_backlog_bytes() or 0) > self.node.state.config.max_unapplied_bytes:
+        jobs, state = self.jobs, self.node.state
+        has_second_snapshot = jobs.is_restoring and jobs.sent_index < state.log.base_index
+        if has_second_snapshot or jobs.backlog_bytes > state.config.max_unapplied_bytes:
             return None
         write = self.node.take_write()
         if write is not None and write.snapshot_chunks is not None:
@@ -183,13 +185,6 @@ class ReplicaCore:
             interval_ms = min(interval_ms, BUSY_TICK_INTERVAL_MS)
         is_due = state.now_ms - self._tick_at_ms >= interval_ms
         return max(is_due, self._bytes_since_tick // LOG_BYTES_PER_TICK)
-
-    def _count_backlog_bytes(self) -> int | None:
-        """Return the size of the unapplied entries, or None while a snapshot is being loaded."""
-        state = self.node.state
-        if self.jobs.applied_index < state.log.base_index:
-            return None
-        return state.log.count_bytes(self.jobs.applied_index, state.commit_index)
 
     def _follow_leadership(self) -> None:
         leader, state = self.node.leader, self.node.state

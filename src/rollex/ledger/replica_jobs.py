@@ -13,10 +13,8 @@ from rollex.ledger.replica_calls import Call, Responder
 from rollex.ledger.replica_protocol import DONE
 from rollex.protocol.errors import Reason, RefusedError
 
-# No result leaves the applier before its job is complete, so a backlog is cut into small jobs.
-JOB_BYTES = 32 * 2**10
-# Enough to keep the applier busy. Long polls and the store's feed wait behind at most this much.
-MAX_UNREPORTED_BYTES = 256 * 2**10
+QUERIES_PER_JOB = 8
+MAX_UNREPORTED_QUERIES = 64
 # Nobody waits for a follower's results, so it saves CPU time by sending fewer jobs.
 FOLLOWER_JOB_INTERVAL_MS = 100
 
@@ -29,8 +27,8 @@ class _PendingJob:
     # The index of the state to which the job's entries are applied.
     previous_index: int = 0
     entry_bytes: int = 0
-    entry_responders: list[Responder | None] = field(default_factory=list)
-    query_responders: list[Responder] = field(default_factory=list)
+    # One per entry, and then one per query.
+    responders: list[Responder | None] = field(default_factory=list)
     feed_responder: Responder | None = None
 
 
@@ -45,7 +43,8 @@ class JobQueue:
         # What the next job does besides applying entries.
         self._next: _PendingJob | None = None
         self._unreported: deque[_PendingJob] = deque()
-        self._unreported_bytes = 0
+        self._unreported_bytes = self._unreported_query_count = 0
+        self._restored_index = 0
         # Each with the index that the state must have reached.
         self._queries: deque[tuple[int, Call]] = deque()
         self._watch_ids = itertools.count()
@@ -58,12 +57,22 @@ class JobQueue:
         return self._state.now_ms - self._progress_at_ms if self._unreported else 0
 
     @property
+    def is_restoring(self) -> bool:
+        return self.applied_index < self._restored_index
+
+    @property
+    def backlog_bytes(self) -> int:
+        """The size of the committed entries in the log that are not applied."""
+        log = self._state.log
+        return log.count_bytes(max(self.applied_index, log.base_index), self._state.commit_index)
+
+    @property
     def query_count(self) -> int:
         return len(self._queries)
 
     def restore_snapshot(self, snapshot: Snapshot, chunks: list[bytes]) -> None:
         self._get_next().job.snapshot_chunks = chunks
-        self.sent_index = snapshot.index
+        self.sent_index = self._restored_index = snapshot.index
 
     def add_query(self, call: Call) -> None:
         """Run `call` on a state that includes every entry that is committed now."""
@@ -108,14 +117,13 @@ class JobQueue:
         self._unreported_bytes -= pending.entry_bytes
         self._progress_at_ms = self._state.now_ms
         self.applied_index = pending.previous_index
-        results = iter(report.results)
-        for responder, result in zip(pending.entry_responders, results, strict=False):
-            self.applied_index += 1
+        self._unreported_query_count -= len(pending.job.queries)
+        for count, (responder, result) in enumerate(
+            zip(pending.responders, report.results, strict=True)
+        ):
+            self.applied_index += count < len(pending.job.entries)
             if responder is not None:
                 _send_result(responder, result)
-        self.applied_index = pending.previous_index + len(pending.job.entries)
-        for responder, result in zip(pending.query_responders, results, strict=True):
-            _send_result(responder, result)
         if pending.feed_responder is not None and report.feed_update is not None:
             self._is_feed_polled = False
             pending.feed_responder.reply(report.feed_update)
@@ -131,30 +139,33 @@ class JobQueue:
         # The state is below `base_index` from the arrival of a snapshot until `restore_snapshot`.
         if not log.base_index <= index < state.commit_index:
             return
-        if self._unreported_bytes >= MAX_UNREPORTED_BYTES:
+        if self._unreported_bytes >= state.config.max_unreported_bytes:
             return
         is_due = (
             take_responder is not None
             or self._next is not None
             or state.now_ms - self._sent_at_ms >= FOLLOWER_JOB_INTERVAL_MS
-            or log.count_bytes(index, state.commit_index) >= JOB_BYTES
+            or log.count_bytes(index, state.commit_index) >= state.config.job_bytes
         )
         if not is_due:
             return
         pending = self._get_next()
-        pending.job.entries = log.get_entries(index + 1, JOB_BYTES)[: state.commit_index - index]
+        entries = log.get_entries(index + 1, state.config.job_bytes)
+        pending.job.entries = entries[: state.commit_index - index]
         self.sent_index += len(pending.job.entries)
         pending.entry_bytes = log.count_bytes(index, self.sent_index)
-        if take_responder is not None:
-            pending.job.needs_results = True
-            indexes = range(index + 1, self.sent_index + 1)
-            pending.entry_responders = list(map(take_responder, indexes))
+        pending.job.needs_results = take_responder is not None
+        indexes = range(index + 1, self.sent_index + 1)
+        pending.responders = [take_responder(i) if take_responder else None for i in indexes]
 
     def _add_queries(self) -> None:
-        while self._queries and self._queries[0][0] <= self.sent_index:
+        for _ in range(min(QUERIES_PER_JOB, MAX_UNREPORTED_QUERIES - self._unreported_query_count)):
+            if not self._queries or self._queries[0][0] > self.sent_index:
+                return
             call, pending = self._queries.popleft()[1], self._get_next()
             pending.job.queries.append(call.encoded_message)
-            pending.query_responders.append(call.responder)
+            pending.responders.append(call.responder)
+            self._unreported_query_count += 1
 
     def _send_next(self) -> Job:
         pending, self._next = self._get_next(), None

@@ -9,7 +9,7 @@ import asyncio
 import logging
 import time
 from collections.abc import Iterator
-from concurrent.futures import Executor
+from concurrent import futures
 
 from msgspec.structs import replace
 
@@ -32,7 +32,6 @@ MIN_EARLY_SNAPSHOT_PAUSE_S = 10.0
 MAX_EARLY_SNAPSHOT_TIME_SHARE = 0.05
 # Below this size a fork delays the leader by a few milliseconds only.
 MIN_COPIED_SNAPSHOT_BYTES = 4 * 2**20
-CHUNK_TIMEOUT_S = 5.0
 
 _logger = logging.getLogger(__name__)
 
@@ -46,7 +45,7 @@ class Snapshots:
         files: SnapshotFiles,
         applier: ApplierClient,
         peers: Peers,
-        executor: Executor,
+        executor: futures.Executor,
         min_interval_bytes: int,
     ) -> None:
         self._core = core
@@ -56,6 +55,7 @@ class Snapshots:
         self._peers = peers
         self._executor = executor
         self._min_interval_bytes = min_interval_bytes
+        self._is_closed = False
         self._corrupt_snapshot: Snapshot | None = None
         self._early_snapshot_at = time.monotonic() + MIN_EARLY_SNAPSHOT_PAUSE_S
 
@@ -90,13 +90,18 @@ class Snapshots:
             await asyncio.sleep(POLL_INTERVAL_S)
             try:
                 await self._update_snapshot()
+            except (ChildProcessError, RefusedError, UnavailableError) as error:
+                _logger.warning("cannot get the bytes of a snapshot: %s", error)
+                await asyncio.sleep(RETRY_INTERVAL_S)
             except OSError as error:
                 metrics.DISK_ERRORS.inc()
                 _logger.error("cannot write a snapshot: %s", error)
                 await asyncio.sleep(RETRY_INTERVAL_S)
-            except (RefusedError, UnavailableError) as error:
-                _logger.warning("cannot copy a follower's snapshot: %s", error)
-                await asyncio.sleep(RETRY_INTERVAL_S)
+
+    def close(self) -> None:
+        """End a snapshot in progress, whose thread waits for the applier or for a peer."""
+        self._is_closed = True
+        self._applier.close()
 
     async def _update_snapshot(self) -> None:
         core, leader = self._core, self._core.node.leader
@@ -114,7 +119,7 @@ class Snapshots:
             is_corrupt
             or leader is None
             or self.snapshot_bytes < MIN_COPIED_SNAPSHOT_BYTES
-            or core.is_snapshot_due(MAX_SNAPSHOT_DEFERRAL * limit_bytes)
+            or self._count_log_bytes() >= MAX_SNAPSHOT_DEFERRAL * limit_bytes
         ):
             chunks = read_snapshot_chunks(self._applier.open_snapshot_pipe())
             snapshot, job = core.start_snapshot()
@@ -130,6 +135,10 @@ class Snapshots:
         self._early_snapshot_at = time.monotonic() + max(pause_s, MIN_EARLY_SNAPSHOT_PAUSE_S)
         self._state.compact_log(replace(snapshot, chunk_count=chunk_count))
 
+    def _count_log_bytes(self) -> int:
+        log = self._state.log
+        return log.count_bytes(log.snapshot.index, self._core.jobs.sent_index)
+
     async def _find_newer_offer(self) -> SnapshotOffer | None:
         offers = await self._peers.list_snapshot_offers()
         usable = [offer for offer in offers if self._core.can_adopt_snapshot(offer.snapshot)]
@@ -140,8 +149,13 @@ class Snapshots:
     ) -> Iterator[bytes]:
         """Runs on the executor's thread."""
         for chunk_index in range(offer.snapshot.chunk_count):
-            fetch = self._peers.fetch_snapshot_chunk(offer, chunk_index)
-            yield asyncio.run_coroutine_threadsafe(fetch, loop).result(CHUNK_TIMEOUT_S)
+            coroutine = self._peers.fetch_snapshot_chunk(offer, chunk_index)
+            fetch = asyncio.run_coroutine_threadsafe(coroutine, loop)
+            # At shutdown the event loop waits for this thread, and so never completes `fetch`.
+            while not futures.wait([fetch], POLL_INTERVAL_S).done:
+                if self._is_closed:
+                    raise UnavailableError("the replica is stopping")
+            yield fetch.result()
 
     def _read_chunk(self, snapshot: Snapshot, chunk_index: int) -> bytes | None:
         try:

@@ -3,6 +3,8 @@
 import asyncio
 import io
 import os
+import subprocess
+import sys
 
 import psutil
 import pytest
@@ -10,10 +12,25 @@ import pytest
 from rollex.ledger import applier_process, replica_snapshots
 from rollex.ledger.applier import Job
 from rollex.ledger.applier_client import read_snapshot_chunks, start_applier
-from rollex.ledger.applier_process import FRAME_HEADER
 from rollex.protocol.errors import RollexError
+from rollex.subprocesses import FRAME_HEADER
 from tests.support.replicas import TIMEOUT_S
 from tests.support.stores import NODE_INDEXES
+
+REPLICA_PROGRAM = """
+import asyncio
+from rollex.ledger.applier import Job
+from rollex.ledger.applier_client import start_applier
+
+async def run_replica():
+    async with start_applier(0) as applier:
+        applier.send_job(Job())
+        await applier.receive_report()
+        print("started", flush=True)
+        await asyncio.Future()
+
+asyncio.run(run_replica())
+"""
 
 
 def find_applier(node_index):
@@ -43,6 +60,26 @@ async def test_leader_with_a_paused_applier_transfers_leadership(ledger):
     assert status.waiting_reason.startswith("its state machine does not answer")
     applier.resume()
     await ledger.list_nodes()
+
+
+async def test_leadership_reaches_the_only_node_whose_applier_runs(ledger):
+    leader, *_ = await ledger.list_nodes()
+    for node_index in (leader, (leader + 1) % 3):
+        find_applier(node_index).suspend()
+    await ledger.write_invites(10)
+    await ledger.check_invites()
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="needs PR_SET_PDEATHSIG")
+async def test_paused_applier_ends_with_a_killed_replica():
+    arguments = [sys.executable, "-c", REPLICA_PROGRAM]
+    process = await asyncio.create_subprocess_exec(*arguments, stdout=subprocess.PIPE)
+    await process.stdout.readline()
+    (applier,) = psutil.Process(process.pid).children()
+    applier.suspend()
+    process.kill()
+    # The applier inherits the pipe, so its end shows that both processes have ended.
+    await asyncio.wait_for(process.communicate(), TIMEOUT_S)
 
 
 async def test_applier_ends_with_its_replica(ledger):

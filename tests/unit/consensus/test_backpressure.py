@@ -1,0 +1,43 @@
+"""A follower whose applier has stopped must not buffer the log without bound."""
+
+from random import Random
+
+from rollex.consensus.config import Config
+from rollex.consensus.durability import DurableState
+from rollex.consensus.log import Entry, Position, Snapshot
+from rollex.consensus.messages import Append, SnapshotChunk
+from rollex.ledger.replica_core import ReplicaCore
+
+CONFIG = Config(0, max_unapplied_bytes=10_000)
+
+
+def create_follower():
+    return ReplicaCore(CONFIG, DurableState(is_current=True), [], Random(0), now_ms=0)
+
+
+def deliver_message(core, message):
+    """Return whether the follower writes what it was sent. No job is ever reported."""
+    core.node.receive(message)
+    has_written = core.take_write() is not None
+    if has_written:
+        core.node.confirm_write()
+    core.take_jobs()
+    return has_written
+
+
+def create_snapshot_message(index):
+    return SnapshotChunk(1, 1, Snapshot(index, 1, 0, 1), 0, b"state")
+
+
+def test_entries_after_an_unloaded_snapshot_count_as_backlog():
+    core = create_follower()
+    assert deliver_message(core, create_snapshot_message(100))
+    entries = [Entry(1, 0, bytes(4000))]
+    appends = [Append(1, 1, Position(1, index), entries, index + 1, 0) for index in range(100, 104)]
+    assert [deliver_message(core, append) for append in appends] == [True, True, False, False]
+
+
+def test_second_snapshot_waits_until_the_first_is_loaded():
+    core = create_follower()
+    assert deliver_message(core, create_snapshot_message(100))
+    assert not deliver_message(core, create_snapshot_message(200))
