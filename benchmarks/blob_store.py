@@ -12,11 +12,13 @@ import json
 import multiprocessing
 import os
 import random
+import shutil
 import socket
 import statistics
 import tempfile
 import time
 from multiprocessing.connection import Connection
+from multiprocessing.process import BaseProcess
 from pathlib import Path
 
 import msgspec
@@ -179,16 +181,18 @@ async def measure_stores(directory: Path, arguments: argparse.Namespace) -> dict
     context = multiprocessing.get_context("spawn")
     ledger = Ledger(directory, arguments)
     replica_addresses = [await replica.listen("127.0.0.1:0") for replica in ledger.replicas]
-    stores, writers, pipes = [], [], []
-    for index in NODE_INDEXES:
+    pipes: dict[int, Connection] = {}
+
+    def start_store(index: int) -> BaseProcess:
         path, address = ledger.directories[index], ledger.addresses[index]
         options = StoreOptions(index, path, address, ledger.addresses, replica_addresses, SECURITY)
-        pipe, store_pipe = context.Pipe()
-        pipes.append(pipe)
-        stores.append(
-            context.Process(target=serve_store, args=(options, arguments, store_pipe), daemon=True)
-        )
-        stores[-1].start()
+        pipes[index], pipe = context.Pipe()
+        store = context.Process(target=serve_store, args=(options, arguments, pipe), daemon=True)
+        store.start()
+        return store
+
+    stores = [start_store(index) for index in NODE_INDEXES]
+    writers = []
     await ledger.add_resident_blobs(arguments.resident_count)
     jobs = [ledger.verify_payloads(), ledger.consume_payloads(), ledger.release_payloads()]
     for _ in range(arguments.writer_count):
@@ -220,6 +224,11 @@ async def measure_stores(directory: Path, arguments: argparse.Namespace) -> dict
         }
 
     await asyncio.sleep(arguments.warmup_s)
+    if arguments.rebuild:
+        stores[-1].kill()
+        stores[-1].join()
+        await asyncio.to_thread(shutil.rmtree, ledger.directories[-1])
+        stores[-1] = start_store(NODE_INDEXES[-1])
     ledger.latencies_s.clear()
     before = read_counters()
     peak_bytes = 0.0
@@ -248,6 +257,7 @@ def main() -> None:
     parser.add_argument("--step-s", type=float, default=REGISTRY_STEP_S)
     parser.add_argument("--disk-mb", type=float, help="each node's capacity and disk_limit_mb")
     parser.add_argument("--fsync-ms", type=float, default=0, help="the least time per fsync")
+    parser.add_argument("--rebuild", action="store_true", help="empty a store after the warm-up")
     parser.add_argument("--warmup-s", type=float, default=5)
     parser.add_argument("--duration-s", type=int, default=30)
     parser.add_argument("--directory", type=Path)
