@@ -28,6 +28,7 @@ Before is commit 2c7ecb6, the released state machine with a limit on ticks. Both
 | registry | 195 | 122 | 219 | 11 |
 | registry | 200 | 125 | 45 | 15 |
 | saturate | 45 | 32 | 10 | 4 |
+| saturate | 75 | 53 | 11 | 8 |
 | saturate | 94 | 67 | 60 | 7 |
 | saturate | 101 | 73 | 63 | 18 |
 
@@ -74,7 +75,7 @@ A second series has the registry's disk limit and a learner that claims whatever
 | `sorted`, not `heapq.nlargest`, for spare audits | 2cc4d57 | 96.0 | 5.5 |
 | Lists of samples looked up in one loop | b6ee520 | 96.9 | 5.4 |
 
-The last is within noise here, and gained 1.4% and 2.2% in two saturate runs. I expected far more, from overlapping
+The last is within noise here, and gained 1.4% to 2.2% in three saturate runs. I expected far more, from overlapping
 cache misses.
 
 My first model missed the largest item. A real run showed claims of 10 to 25 ms, because near the disk limit each walked
