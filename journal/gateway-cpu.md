@@ -64,7 +64,7 @@ sample.
 So small writes now wait for 15 ms. The command with their reveals follows at once, so a reveal waits
 for one interval and not two. Commits, demands and heartbeats share that command, or wait for 30 ms. A
 batch that is large enough does not wait, which leaves heavy load as it was. A gateway process now sends
-about 55 writes and 55 commands a second.
+about 45 writes and 55 commands a second.
 
 Cores over one step of 30 s, in runs of 62 s on a real disk. Each row adds to the one above.
 
@@ -76,7 +76,7 @@ Cores over one step of 30 s, in runs of 62 s on a real disk. Each row adds to th
 | The stores' and replicas' own changes of the same day | 0.69, 0.64 | 0.63, 0.56 | 0.70, 0.62 | 2.01, 1.82 | 21; 41, 41 |
 | One process per gateway instead of two; not adopted | 0.54, 0.53 | 0.51, 0.51 | 0.72, 0.70 | 1.77, 1.74 | 23; 47, 42 |
 
-The replicas gained nothing from fewer commands, because the leader already groups them every 10 ms. A
+The replicas gained nothing from fewer commands, presumably because the leader already groups them every 10 ms. A
 longer interval would save more, but adds directly to an acknowledgement p99 that is 10 ms from its limit.
 
 One process per gateway is the default configuration and is enough for this load. The workload driver
