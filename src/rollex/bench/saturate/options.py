@@ -33,7 +33,7 @@ class SaturateOptions(Struct, frozen=True, kw_only=True):
 
     @property
     def verifier_count(self) -> int:
-        return max(1, self.core_count * 3 // 32)
+        return max(1, self.core_count * 5 // 32)
 
 
 class Identity(Struct, frozen=True):
