@@ -1,6 +1,5 @@
 """The command tree, and the one place where errors become messages and exit codes."""
 
-import io
 import sys
 from collections.abc import Callable
 from importlib.metadata import version
@@ -29,6 +28,7 @@ from rollex.cli import (
     up,
     worker,
 )
+from rollex.cli.output import configure_stdout
 from rollex.protocol.errors import RollexError
 
 # By help panel. A name with a space is a subcommand.
@@ -131,9 +131,7 @@ def create_app() -> typer.Typer:
 
 
 def main() -> None:
-    if isinstance(sys.stdout, io.TextIOWrapper):
-        # Names are in any script, and a redirected list must be the same under every locale.
-        sys.stdout.reconfigure(encoding="utf-8")
+    configure_stdout()
     try:
         create_app()(prog_name="rollex")
     except (RollexError, ExceptionGroup) as raised:

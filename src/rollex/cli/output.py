@@ -1,8 +1,21 @@
 """How commands print results: JSON for programs, and tables for people."""
 
+import io
+import sys
 from collections.abc import Iterable, Mapping, Sequence
 
 import msgspec
+
+
+def configure_stdout() -> None:
+    if not isinstance(sys.stdout, io.TextIOWrapper):
+        return
+    # Names are in any script, and a redirected list must be the same under every locale.
+    sys.stdout.reconfigure(encoding="utf-8")
+    if isinstance(sys.stdout.buffer, io.FileIO):
+        # Under PYTHONUNBUFFERED, `print` silently drops the rest of a partial write to a pipe.
+        raw_stream = io.FileIO(sys.stdout.fileno(), "w", closefd=False)
+        sys.stdout = io.TextIOWrapper(io.BufferedWriter(raw_stream), "utf-8", line_buffering=True)
 
 
 def print_json(value: object) -> None:

@@ -260,7 +260,9 @@ class _Replica:
             role=describe_role(node),
             term=state.term,
             leader_index=node.leader_index,
-            waiting_reason=describe_waiting_reason(self._core, self._persistence.write_error),
+            waiting_reason=describe_waiting_reason(
+                self._core, self._persistence.write_error, self._peers.find_refusal()
+            ),
             last_index=log.last_index,
             durable_index=state.durable_index,
             commit_index=state.commit_index,

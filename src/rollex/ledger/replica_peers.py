@@ -49,6 +49,10 @@ class Peers:
         }
         self._inbound_connections: dict[int, ServerConnection] = {}
 
+    def find_refusal(self) -> RefusedError | None:
+        refusals = (client.refusal for client in self._clients.values())
+        return next(filter(None, refusals), None)
+
     def send_message(self, peer_index: int, message: Message) -> None:
         self._clients[peer_index].send_message(Method.PEER_MESSAGE, msgspec.msgpack.encode(message))
 

@@ -3,6 +3,7 @@
 from rollex.consensus.node import Node
 from rollex.consensus.recovery import Recovery
 from rollex.ledger.replica_core import ReplicaCore
+from rollex.protocol.errors import RefusedError
 
 _STORE_REASON = "its blob store is verifying and fetching the payloads that may still be trained on"
 # Without the count of blobs, because the replica logs every change of its reason.
@@ -20,11 +21,15 @@ def describe_role(node: Node) -> str:
     return "follower" if node.campaign is None else "candidate"
 
 
-def describe_waiting_reason(core: ReplicaCore, write_error: OSError | None) -> str | None:
+def describe_waiting_reason(
+    core: ReplicaCore, write_error: OSError | None, peer_refusal: RefusedError | None = None
+) -> str | None:
     """Return why the node is not fully in service, or None if it is."""
     node = core.node
     if write_error is not None:
         return f"cannot write to its disk ({write_error}); it rejoins once that works"
+    if peer_refusal is not None and node.leader_index is None:
+        return f"cannot join a peer ({peer_refusal.detail})"
     if node.recovery is not None:
         return _describe_recovery(node.recovery)
     if core.is_applier_stalled:

@@ -105,6 +105,12 @@ class RpcClient:
         return self._connection is not None and self._connection.is_authenticated
 
     @property
+    def refusal(self) -> RefusedError | None:
+        """Why the handshake failed, unless it has succeeded since."""
+        error = None if self.is_connected else self._create_error()
+        return error if isinstance(error, RefusedError) else None
+
+    @property
     def backlog_bytes(self) -> int:
         """Bytes accepted for sending that the kernel has not yet taken."""
         return 0 if self._connection is None else self._connection.backlog_bytes

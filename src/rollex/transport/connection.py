@@ -120,11 +120,15 @@ class Connection(asyncio.BufferedProtocol, ABC):
             )
 
     def _handle_hello(self, frame: Frame) -> None:
-        if frame.method != WIRE_VERSION or len(frame.body) != NONCE_BYTES:
+        if frame.method != WIRE_VERSION:
             raise RefusedError(
                 Reason.UNSUPPORTED_FORMAT,
-                f"peer has wire version {frame.method} and a nonce of {len(frame.body)} bytes; "
-                f"expected {WIRE_VERSION} and {NONCE_BYTES}",
+                f"peer has wire version {frame.method}, not {WIRE_VERSION}: it runs another "
+                "release of rollex; upgrade all servers together",
+            )
+        if len(frame.body) != NONCE_BYTES:
+            raise RefusedError(
+                Reason.MALFORMED, f"nonce has {len(frame.body)} bytes; expected {NONCE_BYTES}"
             )
         if self._role == "server":
             self._nonces = bytes(frame.body) + self._nonce

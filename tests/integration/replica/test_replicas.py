@@ -182,6 +182,21 @@ async def test_wrong_secret_is_refused_instead_of_retried(ledger):
     assert refusal.value.reason is Reason.UNAUTHENTICATED
 
 
+async def test_status_names_a_peer_that_refuses_the_node(ledger):
+    await ledger.stop(1, 2)
+    with contextlib.closing(RpcServer(Security(SECURITY.cluster_id, b"other"), {})) as peer:
+        await peer.listen(ledger.addresses[1])
+        client = LedgerClient(ledger.addresses[:1], SECURITY)
+        reason = ""
+        async with asyncio.timeout(TIMEOUT_S):
+            while not reason.startswith("cannot join a peer"):
+                await asyncio.sleep(0.02)
+                (status,) = await client.get_node_statuses()
+                reason = (status and status.waiting_reason) or ""
+        await client.close()
+    assert ledger.addresses[1] in reason
+
+
 async def test_status_names_a_store_that_has_stopped(ledger):
     _, follower, _ = await ledger.list_nodes()
     _, store_task = ledger.tasks[follower]
