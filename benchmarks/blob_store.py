@@ -177,6 +177,10 @@ def count_cpu_s(pids: list[int | None]) -> float:
     return sum(sum(psutil.Process(pid).cpu_times()[:2]) for pid in pids)
 
 
+def count_main_thread_cpu_s(pid: int | None) -> float:
+    return sum(t.user_time + t.system_time for t in psutil.Process(pid).threads() if t.id == pid)
+
+
 async def measure_stores(directory: Path, arguments: argparse.Namespace) -> dict[str, float]:
     context = multiprocessing.get_context("spawn")
     ledger = Ledger(directory, arguments)
@@ -214,7 +218,7 @@ async def measure_stores(directory: Path, arguments: argparse.Namespace) -> dict
     def read_counters() -> dict[str, float]:
         return {
             "store_cores": count_cpu_s([store.pid for store in stores]) / len(stores),
-            "store_loop_cores": sum(min(psutil.Process(stores[0].pid).threads())[1:]),
+            "store_loop_cores": count_main_thread_cpu_s(stores[0].pid),
             "writer_cores": count_cpu_s([writer.pid for writer in writers]),
             "reader_cores": count_cpu_s([None]),
             "payload_mb_s": ledger.payload_bytes / 1e6,

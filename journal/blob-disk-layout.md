@@ -34,6 +34,7 @@ so most packs should empty by themselves. Hole punching was not measured: it exi
 systems, and a punched file has to be allocated again, which is the slow row above. The stores compact
 the emptiest pack when garbage exceeds 20%. In five minutes at 11,668 samples a second, 168 GB of
 writes, the whole cluster's disk use peaked at 12 GB, of which three times 2 GB is retention.
+At the registry's load that rule copied half of all payloads; [blob-store-latency.md](blob-store-latency.md) replaces it.
 
 **Mistakes.**
 
