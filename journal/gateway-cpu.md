@@ -76,6 +76,10 @@ Cores over one step of 30 s, in runs of 62 s on a real disk. Each row adds to th
 | The stores' and replicas' own changes of the same day | 0.69, 0.64 | 0.63, 0.56 | 0.70, 0.62 | 2.01, 1.82 | 21; 41, 41 |
 | One process per gateway instead of two; not adopted | 0.54, 0.53 | 0.51, 0.51 | 0.72, 0.70 | 1.77, 1.74 | 23; 47, 42 |
 
+A last alternation, at a load average of 15 to 25, gave 1.85 and 1.86 cores against 2.32 before, with
+acknowledgement p99s of 43 and 98 ms against 103. Ten thousand idle workers take 550 MB with TLS, as
+before, and 0.10 cores instead of 0.17.
+
 The replicas gained nothing from fewer commands, presumably because the leader already groups them every 10 ms. A
 longer interval would save more, but adds directly to an acknowledgement p99 that is 10 ms from its limit.
 
@@ -83,5 +87,5 @@ One process per gateway is the default configuration and is enough for this load
 still starts one per allowed core, since the registry needs them all after a publication, and no rule
 on `[environment]` and `[learner]` gives both.
 
-A gateway thus uses 0.33 cores with two processes and 0.27 with one. The aim of 0.15 is missed: it would
+A gateway thus uses 0.34 cores with two processes and 0.27 with one. The aim of 0.15 is missed: it would
 take fewer wake-ups than the three messages per sample that workers send.

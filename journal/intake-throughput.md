@@ -2,6 +2,7 @@
 
 **Goal.** 11,000 samples a second for five minutes, twice NATS, 70% of the disk's roofline, and an
 acknowledgement p99 under 50 ms at 80% load. The first two are met, narrowly. The last two are not.
+The sections up to [After the split](#after-the-split) describe the replica as one process.
 
 Figures are from `rollex bench saturate` on an otherwise idle 32-core AMD EPYC virtual machine with
 Python 3.11.7, unless marked *busy*. Identical runs differ by about 10%.
@@ -111,3 +112,66 @@ load, where the ledger's CPU is budgeted too.
 
 Both misses need less work on the one leader: a state machine in a compiled language with contiguous
 records, or several Raft groups that each own a share of the workers. Neither was attempted.
+
+## After the split
+
+The state machine now has a process of its own, the applier ([replica-processes.md](replica-processes.md)),
+and is cheaper ([state-machine-cost.md](state-machine-cost.md)). So is the gateway
+([gateway-cpu.md](gateway-cpu.md)). The rate rose by about 40%, and both targets are still missed.
+
+The host's speed drifted by 30% within an hour, so only the runs in one row are comparable. They
+alternate, with windows of 8 to 10 s.
+
+| Machine | Code | Samples/s | Commit f8313cd |
+|---|---|---|---|
+| Idle | The split and the gateway's changes (c608a91) | 13,749, 15,475, 14,481 | 10,230, 11,551, 12,143 |
+| Idle | With the first changes to the state machine and stores | 13,812, 16,792, 16,758 | |
+| *Busy* | e9d8ca1 | 14,923, 15,177, 10,953 | 10,927, 10,686, 8,791 |
+
+The best is 52% of the roofline for new files and 28% of that for reused files.
+
+| b6afe57, *busy*, 20 s of warm-up and 15 s measured, one run each | Samples/s | Ack p50, p99 (ms) | Leader's applier |
+|---|---|---|---|
+| Saturated | 14,724 | 119, 230 | 97% busy |
+| Paced at 80% | 12,237 | 47, 186 | 88% |
+| Paced at 8,000 | 7,969 | 29, 69 | 62% |
+
+### Where the limits are
+
+CPU per sample is from the first *busy* pair. `busiest_process_cores` in the result shows the limit.
+
+| Role | Before, µs | Now, µs | Limit, samples/s |
+|---|---|---|---|
+| Three replicas with their appliers | 236 | 224 | **16,000 to 20,000**: the leader's applier takes 50 to 62 µs |
+| Three stores | 172 | 181 | Not reached; each uses a core, in several threads |
+| Gateways | 288 | 246 | 4,000 per process |
+| Load generators | 259 | 244 | 4,000 per process |
+| Verifiers | 98 | 99 | About 5,000 per verifier with one slot, set by its round trips |
+| Learner | 50 | 47 | **About 21,000**, on one event loop |
+| All | 1,103 | 1,041 | 31,000 on 32 cores |
+
+So 70% of the lower roofline, 22,500 a second, needs the applier at 42 µs and the learner's reads on a
+second core. 70% of the higher one exceeds what 32 cores can do with this design.
+
+The applier's time at 18,300 samples a second, in ms per second: intake 470, seals 110, ticks 103,
+verdicts 96, claims 50, taking checks 37, archiving 35, the store's feed 16. A replay of a modelled log
+alone takes 42 µs a sample, or 39 µs on Python 3.14 (one pair).
+
+At 80% of the rate the applier is still 88% busy, because smaller batches cost more per sample. A command
+then takes 13 to 20 ms at the median and 30 to 45 ms at p99, behind seals of up to 16 ms. A write to the
+stores before it takes 6 to 9 ms, and 18 to over 100 ms at p99. Their sum cannot stay under 50 ms.
+
+In the first 10 to 20 s, writes to the stores take 80 to 200 ms. No single disk call took 60 ms and no
+TCP timeout occurred, so they queue in the stores, presumably while every pack needs new memory pages. A
+warm-up shorter than the default therefore overstates the latency.
+
+### Changes to the benchmark itself
+
+None of these is a gain of the product, and none changed the rate measurably.
+
+| Change | Result | Kept |
+|---|---|---|
+| Five verifiers, not three | With three, 18,000 samples were unverified after 20 s; with six, 1,200. One run each | Yes |
+| Rarer garbage collection in its learner | Measured only together with the next row | Yes |
+| Higher `malloc` trim and mmap thresholds in every process | With the row above: learner 41 to 44 µs against 45 to 52, verifiers 108 to 112 against 126 to 135; rate 15,146 to 16,686 against 13,812 to 16,792 | No |
+| Five open claims, not three | The learner still trailed the acknowledgements | No |
