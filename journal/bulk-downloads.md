@@ -83,7 +83,41 @@ cause: failed streams lower the planned rates, which made the queue charge more 
 leave uplinks idle, and could even class ordinary deltas as bulk, for which rates never recover.
 The queue now uses the offered rates. Too high an estimate only brings back equal shares.
 
+## Result
+
+Release 0.1 (f8313cd) and c34065a alternately, on an idle 32-core AMD EPYC machine with the four
+workloads side by side and `--fleet-processes 8`. Seeds: the file's, 7 and 9. All 24 runs were valid,
+with no violation and no honest ban. c34065a also has other changes, to which the faster
+acknowledgements are probably due; the table above has the effect of each of these two alone.
+
+| | Before | After |
+|---|---|---|
+| `training-events`: starved seconds | 17, 19, 12 | 0, 0, 0 |
+| token efficiency | 0.696, 0.660, 0.742 | 0.923, 0.925, 0.918 |
+| delivery p90, s | 67, 120, 57 | 17, 20, 19 |
+| delivery p99, s | 140, 169, 82 | 48, 48, 62 |
+| `fleet-events`: token efficiency | 0.801, 0.799, 0.819 | 0.848, 0.841, 0.866 |
+| waiting for weights | 0.127, 0.137, 0.110 | 0.079, 0.088, 0.065 |
+| `slow-learner`: yield | 0.983, 0.980, 0.981 | 0.979, 0.981, 0.980 |
+| `abuse`: token efficiency | 0.975, 0.973, 0.975 | 0.977, 0.976, 0.972 |
+| acknowledgement p99, ms (limit 50) | 53, 59, 45 | 37, 39, 39 |
+
+On one 8-core virtual machine, a valid run of `abuse` missed that limit with 70 ms. Three later runs
+there starved because the kept directories of earlier runs had filled its disk.
+
 ## Costs
+
+Ordinary deltas are planned as before. With and without this change alone, on virtual machines:
+
+| Seconds | Without | With |
+|---|---|---|
+| Beacon's delivery p99 (200 s on seven machines, seeds 1 to 3) | 9.1, 9.8, 10.0 | 8.4, 8.7, 9.7 |
+| `fanout`: median and range of 12 trials | 4.38, 4.22 to 4.64 | 4.33, 4.26 to 4.82 |
+| `fanout`, 80% unreachable: median of 3 | 13.67 | 13.68 |
+| `fanout`, 20% corrupt: median of 3 | 5.22 | 5.12 |
+
+Beacon's difference is within what the random assignment of servers to gateway processes causes.
+That imbalance remains: lending peers between processes was not built.
 
 - Workers with one slot wait longer in a crowd, and the median cold laptop is no faster than before.
 - If downlinks, not senders, are the limit, waiting gains nothing and costs up to 120 s. It takes
@@ -96,4 +130,5 @@ The queue now uses the offered rates. Too high an estimate only brings back equa
 Two peers that both trickled could hold a cold join for an hour, since no stripe finished to set the
 pace. A snapshot's plan now carries an upper bound of 8 steps, which the first finished stripe
 lowers. An honest link that needs more than 16 steps changes its sources once, and keeps its chunks;
-one that needs more than 32 would lose the snapshot anyway.
+one that needs more than 32 would lose the snapshot anyway. Only the deadline is tested; no run had
+such peers.
