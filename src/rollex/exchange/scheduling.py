@@ -6,7 +6,7 @@ from rollex.exchange.admission import count_probation_vacancies, find_admission_
 from rollex.exchange.leases import hold_lease
 from rollex.exchange.lifecycle import LEASED, create_sample
 from rollex.exchange.sessions import get_session, renew_session, set_session_version
-from rollex.exchange.state import Group, IdSet, Session, State
+from rollex.exchange.state import Group, Session, State
 from rollex.exchange.tasks import open_group, take_open_task
 from rollex.exchange.throttling import count_allowed_leases, is_reliable
 from rollex.exchange.versions import get_run
@@ -75,10 +75,8 @@ def _grant_leases(
         leases += map(_describe_lease, checks)
         state.checker_credit -= len(checks)
         count -= len(checks)
-    # Reopened groups come first: the rest of each is already waiting, and aging.
-    for group_ids in (state.reopened_group_ids, state.open_group_ids):
-        if group_ids and count:
-            count -= _lease_open_tasks(state, session, version, group_ids, count, leases)
+    if count:
+        count -= _lease_open_tasks(state, session, version, count, leases)
     while count and find_admission_block(state) is None:
         group = open_group(state, get_run(state).problem_count)
         # A slow machine leaves a long problem to others, until enough of them are waiting.
@@ -92,17 +90,19 @@ def _grant_leases(
 
 
 def _lease_open_tasks(
-    state: State, session: Session, version: int, group_ids: IdSet, count: int, leases: list[Lease]
+    state: State, session: Session, version: int, count: int, leases: list[Lease]
 ) -> int:
+    """Lease from reopened groups first: the rest of each is already waiting, and aging."""
     leased_count, limit = 0, count + _MAX_SKIPPED_GROUPS
-    for group_id in [*group_ids] if len(group_ids) <= limit else [*islice(group_ids, limit)]:
-        group = state.groups[group_id]
-        if _is_suitable(state, session, group):
-            leased_count += _lease_from(
-                state, session, version, group, count - leased_count, leases
-            )
-            if leased_count == count:
-                break
+    for group_ids in (state.reopened_group_ids, state.open_group_ids):
+        for group_id in [*group_ids] if len(group_ids) <= limit else [*islice(group_ids, limit)]:
+            group = state.groups[group_id]
+            if _is_suitable(state, session, group):
+                leased_count += _lease_from(
+                    state, session, version, group, count - leased_count, leases
+                )
+                if leased_count == count:
+                    return leased_count
     return leased_count
 
 

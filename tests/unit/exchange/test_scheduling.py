@@ -120,6 +120,18 @@ def test_long_problem_goes_to_a_fast_machine():
     assert fast.take_lease().task_id == skipped_task_id
 
 
+def test_lease_from_a_reopened_group_does_not_shorten_the_search_of_open_groups():
+    """Logs of earlier releases depend on the search limit, since it decides the task of a lease."""
+    harness = Harness(group_size=3)
+    first, _, slow = harness.join(), harness.join(), harness.join()
+    reopened = first.request_grant(19).leases[0]
+    first.release(reopened)
+    harness.state.sessions[slow.session_id].tokens_per_ms = 0.001
+    for group_id in range(1, 18):
+        harness.state.groups[group_id].expected_token_count = 16_000
+    assert [lease.task_id // 3 for lease in slow.request_grant(2).leases] == [0, 18]
+
+
 def test_worker_with_old_weights_gets_no_lease():
     harness = Harness(max_lag=2)
     harness.publish(2)
