@@ -21,6 +21,7 @@ from msgspec import Struct
 from rollex.protocol.errors import RollexError
 from rollex.storage.blob_batch import COUNT, ENTRY, Blob, encode_entries
 from rollex.storage.disk import Disk
+from rollex.transport.frames import Buffer
 
 PACK_FORMAT = 2
 BLOCK_BYTES = 4096
@@ -111,24 +112,18 @@ class Pack:
         padding = bytes(-offset % BLOCK_BYTES)
         prefix = _MAGIC + self._compute_checksum(entries)
         parts = [prefix, entries, *[blob.data for blob in blobs], padding]
-        try:
-            self._disk.write_parts_at(self.descriptor, parts, self.end_offset)
-            self._disk.sync_file(self.descriptor)
-        except OSError:
-            # The page cache may hold bytes that the disk does not. A restart must not find them.
-            with contextlib.suppress(OSError):
-                self._disk.truncate_file(self.descriptor, self.end_offset)
-                self.file_bytes = self.end_offset
-            raise
+        self._write_durably(parts, self.end_offset)
         self.end_offset = offset + len(padding)
         self.file_bytes = max(self.file_bytes, self.end_offset)
         return locations
 
     def append_zeros(self, byte_count: int) -> None:
-        """Durably grow the file, so that the records which overwrite the zeros need not."""
-        self._disk.write_at(self.descriptor, bytes(byte_count), self.file_bytes)
+        """Durably grow the file, so that the records which overwrite the zeros need not.
+
+        After an OSError nothing more may be appended.
+        """
+        self._write_durably([bytes(byte_count)], self.file_bytes)
         self.file_bytes += byte_count
-        self._disk.sync_file(self.descriptor)
 
     def scan_records(self) -> list[tuple[bytes, Location]]:
         """List the blobs of every record with intact entries. The blobs are not verified."""
@@ -145,6 +140,17 @@ class Pack:
                 offset += size
             offset += -offset % BLOCK_BYTES
         return found
+
+    def _write_durably(self, parts: Sequence[Buffer], offset: int) -> None:
+        try:
+            self._disk.write_parts_at(self.descriptor, parts, offset)
+            self._disk.sync_file(self.descriptor)
+        except OSError:
+            # The page cache may hold bytes that the disk does not. A restart must not find them.
+            with contextlib.suppress(OSError):
+                self._disk.truncate_file(self.descriptor, self.end_offset)
+                self.file_bytes = self.end_offset
+            raise
 
     def _read_entries(self, offset: int) -> bytes | None:
         try:

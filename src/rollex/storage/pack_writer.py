@@ -1,7 +1,6 @@
 """Group commit: one lane of writes, with its own queue, thread and pack file."""
 
 import asyncio
-import contextlib
 import logging
 import time
 from collections import deque
@@ -167,8 +166,7 @@ class PackWriter:
     async def _prepare_pack(self, thread: CallThread) -> Pack | None:
         """Return an open pack, filled as far as time allows, or None if the disk refuses."""
         pack = None
-        # A lasting error recurs, and is reported, when the pack is needed.
-        with contextlib.suppress(OSError):
+        try:
             space = await self._directory.measure_space()
             # The current pack may still grow too. Near the reserve, a pack is opened when needed.
             if space.count_usable_bytes(self._reserve_share) < 2 * PACK_BYTES:
@@ -181,6 +179,11 @@ class PackWriter:
             ):
                 byte_count = min(ZERO_FILL_BYTES, PACK_BYTES - pack.file_bytes)
                 await thread.start_call(partial(pack.append_zeros, byte_count))
+        except OSError:
+            # A lasting error recurs, and is reported, when the next pack is needed.
+            if pack is not None:
+                pack.user_count -= 1
+            return None
         return pack
 
     async def _take_next_pack(self) -> Pack:

@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import errno
 import os
 from collections.abc import AsyncIterator
 from pathlib import Path
@@ -90,6 +91,31 @@ async def test_lane_recovers_from_a_disk_that_fails_during_preparation(
     lane.disk.failing_operation = None
     assert await lane.write_blob(b"last") is None
     assert read_intact_blobs(tmp_path) == {b"first", b"last"}
+
+
+async def test_no_record_follows_zeros_whose_fsync_failed(
+    lane: Lane, monkeypatch: pytest.MonkeyPatch, tmp_path: Path
+) -> None:
+    await lane.write_blob(b"first")
+    [first_pack] = lane.directory.packs
+    sync_file = lane.disk.sync_file
+    failed_descriptors: list[int] = []
+
+    def fail_first_zero_fill(descriptor: int) -> None:
+        if descriptor != first_pack.descriptor and not failed_descriptors:
+            failed_descriptors.append(descriptor)
+            raise OSError(errno.EIO, "Input/output error")
+        sync_file(descriptor)
+
+    monkeypatch.setattr(lane.disk, "sync_file", fail_first_zero_fill)
+    await wait_until(lambda: bool(failed_descriptors))
+    blobs = [bytes(PACK_BYTES), b"last"]
+    for data in blobs:
+        assert await lane.write_blob(data) is None
+
+    [failed_pack] = [p for p in lane.directory.packs if p.descriptor in failed_descriptors]
+    assert (failed_pack.path.stat().st_size, failed_pack.user_count) == (0, 0)
+    assert read_intact_blobs(tmp_path) == {b"first", *blobs}
 
 
 async def test_event_loop_runs_between_reads_that_arrive_together(lane: Lane) -> None:
