@@ -125,7 +125,9 @@ class BlobClient:
 
     async def _wait_for_result(self, result: Awaitable[T], timeout_s: float | None) -> T:
         try:
-            return await asyncio.wait_for(result, timeout_s)
+            # In Python 3.11, `wait_for` loses a cancellation that coincides with the result.
+            async with asyncio.timeout(timeout_s):
+                return await result
         except TimeoutError:
             raise UnavailableError(
                 f"the blob stores did not answer within {timeout_s:g} s; "
