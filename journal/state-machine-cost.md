@@ -124,3 +124,9 @@ quarter of them, pages of 8 samples. The new code gave the same result, blob cha
 snapshots the same state and the same backup as the migrated released snapshot. A released snapshot of the registry model, migrated
 and given the next minute of log, gave the same results as the released code. That check needs both versions, so it is not
 in the repository; `check_invariants` recomputes every new index and counter in the random histories.
+
+**Mistake, found in review.** That check missed a change in 8743f2c: a lease from a reopened group shortened the search of
+the open groups, so a replayed request could get another task, and its acknowledged sample would be refused. It needs more
+than 16 unsuitable open groups. With large requests and uneven token counts, 3 of 480 released histories diverged; with the
+released search limit restored, none did in 1.86 million commands. `test_migration.py` now replays 800 commands of one of the
+three against the results of the released code.

@@ -1,17 +1,23 @@
-"""Snapshots that earlier releases wrote."""
+"""Snapshots and logs that earlier releases wrote."""
 
+import lzma
+import zlib
 from pathlib import Path
 
 import msgspec
 import pytest
 
 from rollex.exchange.machine import SNAPSHOT_FORMAT, Exchange
-from rollex.protocol.errors import CorruptDataError
+from rollex.protocol.commands import Tick, decode_command
+from rollex.protocol.errors import CorruptDataError, RefusedError
 from rollex.protocol.queries import GetStatus
 from tests.support.exchange import Harness, check_invariants
 
 # The release that introduced format 1 encoded this file after the commands of the first test.
 FORMAT_1_PATH = Path(__file__).parent / "data" / "snapshot-format-1.msgpack"
+# The same release recorded a snapshot in a random history, and then (time_ms, command, checksum)
+# for 800 commands. The checksum is the CRC-32 of the encoded result or of the refusal's reason.
+HISTORY_PATH = FORMAT_1_PATH.with_name("history-format-1.msgpack.xz")
 
 
 def test_format_1_gives_the_state_that_its_commands_give():
@@ -32,6 +38,24 @@ def test_format_1_gives_the_state_that_its_commands_give():
     assert group.holder_ids == [0, held.sample_id, 0, 0]
     assert group.failure_counts == {failed.task_id: 1.0}
     assert group.late_winner_ids == (late.sample_id,)
+
+
+def test_released_log_gives_the_released_results_after_the_migration():
+    snapshot, entries = msgspec.msgpack.decode(lzma.decompress(HISTORY_PATH.read_bytes()))
+    exchange = Exchange.decode_snapshot(snapshot)
+    check_invariants(exchange.state)
+    assert len(entries) == 800
+
+    for time_ms, encoded_command, expected_checksum in entries:
+        command = decode_command(encoded_command)
+        try:
+            result = exchange.apply(command, time_ms)
+        except RefusedError as error:
+            result = error.reason
+        # A tick had no result in that release.
+        if not isinstance(command, Tick):
+            assert zlib.crc32(msgspec.msgpack.encode(result)) == expected_checksum, command
+    check_invariants(exchange.state)
 
 
 def test_later_format_is_refused():
