@@ -8,8 +8,9 @@ import msgspec
 from aiohttp import WSMessage, WSMsgType, web
 
 from rollex.protocol.errors import Reason, RefusedError
-from rollex.protocol.limits import MAX_MESSAGE_BYTES
+from rollex.protocol.limits import MAX_BYTES_BEFORE_WELCOME, MAX_MESSAGE_BYTES
 from rollex.protocol.messages import GatewayMessage, WorkerMessage, decode_worker_message
+from rollex.transport.read_limit import ReadLimit
 
 # Each frame costs one credit. Leases earn more, so only unproductive traffic is slowed.
 _CREDITS_PER_SECOND = 20.0
@@ -67,10 +68,23 @@ class Channel:
         self.offers_weights = False
         self._transport = request.transport
         self._writer = writer
+        self._read_limit: ReadLimit | None = None
         # The headers and bodies of the frames that wait for the next flush.
         self._buffers: list[bytes] = []
         self._is_flushed: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._credits = _MAX_IDLE_CREDITS
+
+    async def accept_upgrade(self, request: web.Request) -> None:
+        """Open the WebSocket, limited to `MAX_BYTES_BEFORE_WELCOME` until `remove_read_limit`."""
+        await self.socket.prepare(request)
+        # aiohttp cannot change `max_msg_size` after `prepare`.
+        if self._transport is not None and not self._transport.is_closing():
+            self._read_limit = ReadLimit(self._transport, MAX_BYTES_BEFORE_WELCOME)
+
+    def remove_read_limit(self) -> None:
+        if self._read_limit is not None:
+            self._read_limit.remove()
+            self._read_limit = None
 
     async def receive_message(self) -> WorkerMessage | None:
         """Return the next message, or None once the connection is closed."""

@@ -136,7 +136,7 @@ class _Gateway:
     async def _handle_connection(self, request: web.Request) -> web.WebSocketResponse:
         channel = Channel(request, self._frame_writer)
         try:
-            await channel.socket.prepare(request)
+            await channel.accept_upgrade(request)
         except ConnectionError:
             # The client has left. Unlike other exceptions, this one is not logged as a fault.
             raise web.HTTPBadRequest from None

@@ -78,6 +78,7 @@ async def attach_worker(context: GatewayContext, channel: Channel, hello: Hello)
     if not isinstance(welcome, Welcome):
         raise TypeError(f"the ledger answered AttachSession with {welcome}")
     channel.add_credits(_CREDITS_PER_HELD_LEASE * len(hello.held_sample_ids))
+    channel.remove_read_limit()
     channel.send_message(welcome)
     return welcome
 

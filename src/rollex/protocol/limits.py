@@ -7,6 +7,8 @@ from msgspec import Meta
 MAX_TOKENS_PER_SAMPLE = 131_072
 MAX_PAYLOAD_BYTES = 8 * MAX_TOKENS_PER_SAMPLE + 256
 MAX_MESSAGE_BYTES = MAX_PAYLOAD_BYTES + 256
+# The largest `Hello` has about 10,000 bytes. The rest is for pings during a ledger outage.
+MAX_BYTES_BEFORE_WELCOME = 32 * 1024
 # Keeps sums of squared rewards finite.
 MAX_ABSOLUTE_SCORE = 1e6
 

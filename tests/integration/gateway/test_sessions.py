@@ -17,6 +17,7 @@ from nacl.signing import SigningKey
 from rollex.cluster.local import LocalCluster
 from rollex.learner.batches import TrainerState
 from rollex.learner.client import LearnerClient
+from rollex.protocol.limits import MAX_BYTES_BEFORE_WELCOME, MAX_LEASES_PER_SESSION
 from rollex.protocol.queries import ReadSamples
 from rollex.protocol.run import PluginSpec
 from rollex.protocol.settings import RunSettings, VerificationSettings
@@ -45,7 +46,7 @@ class PlainWorker:
         self.public_key = bytes(self.key.verify_key)
         self.last_sample_id = 0
 
-    async def join(self, fingerprint=None):
+    async def join(self, fingerprint=None, held_sample_ids=()):
         """Return the reply to hello."""
         while True:
             # The ledger can have a quorum before the gateway listens.
@@ -68,7 +69,7 @@ class PlainWorker:
             "plain",
             fingerprint,
             1024,
-            [],
+            held_sample_ids,
         )
         reply = await self.receive("welcome", "refusal")
         if reply[0] == "welcome":
@@ -170,6 +171,23 @@ async def test_flood_and_slow_uploads_cost_only_their_sender(run):
             while await flooder.receive("pong"):
                 pong_count += 1
     assert 100 <= pong_count < ping_count
+
+
+async def test_large_frame_closes_a_connection_only_before_welcome(run):
+    worker = PlainWorker(run.http, run.invite)
+    largest_ids = [2**63 - 1 - index for index in range(MAX_LEASES_PER_SESSION)]
+    assert (await worker.join(held_sample_ids=largest_ids))[0] == "welcome"
+    await worker.send("reveal", 1, bytes(16), bytes(2 * MAX_BYTES_BEFORE_WELCOME))
+    assert (await worker.receive("refusal"))[1] == "not_committed"
+
+    async with run.http.ws_connect(f"{worker.url}/v1/session") as socket:
+        assert msgspec.msgpack.decode(await socket.receive_bytes())[0] == "challenge"
+        # The header and the start of a masked binary frame of 1,000,000 bytes.
+        header = struct.pack("!BBQI", 0x82, 0xFF, 1_000_000, 0)
+        socket._writer.transport.write(header + bytes(MAX_BYTES_BEFORE_WELCOME))
+        # Shorter than the gateway's idle timeout.
+        async with asyncio.timeout(30):
+            assert [message async for message in socket if message.type.name != "ERROR"] == []
 
 
 async def test_faulty_machine_is_told_why_and_can_join_once_repaired(run):

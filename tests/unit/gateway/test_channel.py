@@ -19,7 +19,7 @@ async def test_queued_frames_arrive_in_order_before_the_close(is_flushed_before_
 
     async def send_frames(request):
         channel = Channel(request, FrameWriter())
-        await channel.socket.prepare(request)
+        await channel.accept_upgrade(request)
         for frame in frames:
             channel.send_frame(frame)
         if is_flushed_before_close:

@@ -1,0 +1,37 @@
+"""A temporary limit on the bytes that a connection passes to its protocol."""
+
+import asyncio
+from typing import cast
+
+
+class ReadLimit(asyncio.Protocol):
+    """Aborts `transport` if it receives more than `max_bytes` in total before `remove`."""
+
+    def __init__(self, transport: asyncio.Transport, max_bytes: int) -> None:
+        self._transport = transport
+        self._protocol = cast(asyncio.Protocol, transport.get_protocol())
+        self._remaining_bytes = max_bytes
+        transport.set_protocol(self)
+
+    def remove(self) -> None:
+        if not self._transport.is_closing():
+            self._transport.set_protocol(self._protocol)
+
+    def data_received(self, data: bytes) -> None:
+        self._remaining_bytes -= len(data)
+        if self._remaining_bytes < 0:
+            self._transport.abort()
+        else:
+            self._protocol.data_received(data)
+
+    def eof_received(self) -> bool | None:
+        return self._protocol.eof_received()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._protocol.connection_lost(exc)
+
+    def pause_writing(self) -> None:
+        self._protocol.pause_writing()
+
+    def resume_writing(self) -> None:
+        self._protocol.resume_writing()
