@@ -98,6 +98,8 @@ class Member(Node):
     # The index digest of the request that has no plan yet, and the task that will send one.
     pending_plan: tuple[bytes, asyncio.Task[None]] | None = None
     can_wait: bool = False
+    # Kept across files, since a snapshot can leave the manifest before the worker's turn.
+    waiting_since: float | None = None
     is_deferred: bool = False
     # The files that it was last planned into, oldest first. It downloads one at a time.
     distributions: list[Distribution] = field(default_factory=list)
@@ -269,6 +271,7 @@ class WeightService:
         if distribution.is_bulk and distribution not in member.distributions:
             await self._admit_member(member, index_digest)
         if self._distributions.get(index_digest) is distribution:
+            member.waiting_since = None
             _track_distribution(member, distribution)
             distribution.add_receiver(member)
             self._send_plan(member, artifact, distribution, encode_index(index))
@@ -281,7 +284,8 @@ class WeightService:
         elif not self._admission.try_admit(distribution):
             member.is_deferred = True
             member.send(PlanDeferred(index_digest))
-            await self._admission.wait_for_turn(distribution, member.slot_count)
+            member.waiting_since = since = member.waiting_since or time.monotonic()
+            await self._admission.wait_for_turn(distribution, member.slot_count, since)
 
     def _create_distribution(self, index: FileIndex, is_bulk: bool) -> Distribution:
         loads = self._bulk_loads if is_bulk else self._delta_loads

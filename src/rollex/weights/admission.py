@@ -40,13 +40,15 @@ class AdmissionQueue:
         """Admit a receiver unless it has to wait."""
         return not self._waiters and self._admit_receiver(distribution, 0)
 
-    async def wait_for_turn(self, distribution: Distribution, slot_count: int) -> None:
+    async def wait_for_turn(
+        self, distribution: Distribution, slot_count: int, waiting_since: float
+    ) -> None:
         """Return when a receiver may start. Fewer bytes for each of its slots go first."""
         turn: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._waiters[turn] = distribution.index.size / slot_count, distribution
         self._schedule_poll()
         try:
-            await asyncio.wait([turn], timeout=MAX_WAIT_S)
+            await asyncio.wait([turn], timeout=waiting_since + MAX_WAIT_S - time.monotonic())
         finally:
             self._waiters.pop(turn, None)
 

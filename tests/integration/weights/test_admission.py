@@ -1,5 +1,7 @@
 """The order in which a gateway lets workers start a bulk file."""
 
+import asyncio
+import math
 from collections.abc import AsyncIterator
 from functools import partial
 
@@ -60,6 +62,24 @@ async def test_wait_is_bounded(swarm: Swarm, monkeypatch: pytest.MonkeyPatch) ->
     monkeypatch.setattr(admission, "MAX_WAIT_S", 0.1)
     *_, last = [request_snapshot(swarm) for _ in range(200)]
     await wait_until(lambda: len(last) == 2)
+
+
+async def test_wait_is_bounded_across_snapshots(
+    swarm: Swarm, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(admission, "MIN_RECEIVER_COUNT", 0)
+    monkeypatch.setattr(admission, "MAX_BACKLOG_S", -math.inf)
+    monkeypatch.setattr(admission, "MAX_WAIT_S", 1.0)
+    await swarm.chain.publish_versions()
+    await swarm.chain.add_snapshot()
+    swarm.service.announce_manifest(swarm.chain.manifest)
+    snapshots = [artifact for artifact in swarm.chain.artifacts if artifact.base_version is None]
+    notices: list[SwarmNotice] = []
+    member = swarm.service.add_worker(LOOPBACK, notices.append)
+    for snapshot in 15 * snapshots:
+        swarm.service.handle_request(member, PlanRequest(snapshot.file.index_digest, True))
+        await asyncio.sleep(0.1)
+    assert any(isinstance(notice, DownloadPlan) for notice in notices)
 
 
 async def test_repeated_requests_keep_the_position(
