@@ -7,9 +7,10 @@ worth of acknowledgements, although the downloads then queue for bandwidth anywa
 
 import asyncio
 import time
-from collections.abc import Collection
+from collections.abc import AsyncIterator, Sequence
+from typing import TypeVar
 
-from rollex.gateway.channel import Channel
+T = TypeVar("T")
 
 INTERVAL_PER_WORKER_S = 0.004
 # Bounds the delay for the last worker when steps are short or workers are many.
@@ -28,20 +29,17 @@ class Announcer:
         self._version_seen_at = time.monotonic()
         self._step_s = 0.0
 
-    async def send_announcement(
-        self, frame: bytes, version: int, channels: Collection[Channel]
-    ) -> None:
-        """Workers that serve weights hear first, since the others download from them."""
+    async def pace_workers(self, version: int, workers: Sequence[T]) -> AsyncIterator[T]:
+        """Yield each of `workers` when it is due to hear of `version`."""
         started_at = time.monotonic()
         if version > self._version:
             self._step_s = started_at - self._version_seen_at
             self._version, self._version_seen_at = version, started_at
-        max_interval_s = MAX_SHARE_OF_STEP * self._step_s / max(1, len(channels))
+        max_interval_s = MAX_SHARE_OF_STEP * self._step_s / max(1, len(workers))
         interval_s = min(INTERVAL_PER_WORKER_S, max_interval_s)
-        ordered = sorted(channels, key=lambda channel: not channel.offers_weights)
         paused_s, max_paused_s = 0.0, MAX_PAUSED_SHARE_OF_STEP * self._step_s
-        for count, channel in enumerate(ordered, start=1):
-            channel.send_frame(frame)
+        for count, worker in enumerate(workers, start=1):
+            yield worker
             if count % _WORKERS_PER_BURST == 0:
                 due_at = started_at + count * interval_s + paused_s
                 await asyncio.sleep(due_at - time.monotonic())

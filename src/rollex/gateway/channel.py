@@ -65,7 +65,6 @@ class Channel:
         )
         self.last_received_at = time.monotonic()
         self.is_closed = False
-        self.offers_weights = False
         self._transport = request.transport
         self._writer = writer
         self._read_limit: ReadLimit | None = None

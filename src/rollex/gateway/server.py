@@ -22,7 +22,7 @@ from rollex.gateway.demands import WaitingLists
 from rollex.gateway.intake import IntakeQueue
 from rollex.gateway.isolation import REACHABILITY_PATH, IsolationMonitor
 from rollex.gateway.session import attach_worker, authenticate_worker, serve_worker
-from rollex.gateway.weights import WeightService, WeightServiceOptions
+from rollex.gateway.weights import Member, WeightService, WeightServiceOptions
 from rollex.ledger.blob_client import BlobClient
 from rollex.ledger.client import LedgerClient
 from rollex.ledger.run_watcher import watch_run
@@ -83,7 +83,7 @@ class _Gateway:
         self._context: GatewayContext | None = None
         # Each oldest first.
         self._unauthenticated: dict[Channel, None] = {}
-        self._attached: dict[Channel, None] = {}
+        self._attached: dict[Channel, Member] = {}
         self._channels_by_key: dict[bytes, list[Channel]] = {}
 
     async def run(self) -> None:
@@ -128,10 +128,13 @@ class _Gateway:
         )
         announcement = Announcement(sign_document(key, view.manifest))
         context.announcement = msgspec.msgpack.encode(announcement)
+        # Workers that serve weights hear first, since the others download from them.
+        workers = sorted(self._attached.items(), key=lambda item: item[1].probe is None)
+        self._weights.hold_plans(self._attached.values())
         self._weights.announce_manifest(view.manifest)
-        await self._announcer.send_announcement(
-            context.announcement, view.manifest.version, self._attached
-        )
+        async for channel, member in self._announcer.pace_workers(view.manifest.version, workers):
+            self._weights.release_plan(member)
+            channel.send_frame(context.announcement)
 
     async def _handle_connection(self, request: web.Request) -> web.WebSocketResponse:
         channel = Channel(request, self._frame_writer)
@@ -172,11 +175,13 @@ class _Gateway:
             superseded.close()
         try:
             welcome = await attach_worker(context, channel, hello)
-            self._attached[channel] = None
+            member = self._weights.add_worker(address, channel.send_message, hello.slot_count)
+            self._attached[channel] = member
             with metrics.CONNECTED_WORKERS.track_inprogress():
-                await serve_worker(context, channel, hello, welcome.worker_id, address)
+                await serve_worker(context, channel, hello, welcome.worker_id, member)
         finally:
-            self._attached.pop(channel, None)
+            if channel in self._attached:
+                self._weights.remove_worker(self._attached.pop(channel))
             channels.remove(channel)
             if not channels:
                 del self._channels_by_key[hello.public_key]

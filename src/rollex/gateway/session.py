@@ -11,6 +11,7 @@ from rollex.gateway.channel import Channel
 from rollex.gateway.context import GatewayContext, send_refusal
 from rollex.gateway.demands import DemandTracker
 from rollex.gateway.submissions import SubmissionHandler
+from rollex.gateway.weights import Member
 from rollex.protocol.blobs import compute_digest
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.messages import (
@@ -35,7 +36,6 @@ from rollex.protocol.operations import (
     ReleaseLeases,
 )
 from rollex.protocol.signing import verify_challenge
-from rollex.protocol.swarm import ServeOffer
 
 # A commit, a reveal and their retries, for each lease that a reconnecting worker holds.
 _CREDITS_PER_HELD_LEASE = 4
@@ -84,7 +84,7 @@ async def attach_worker(context: GatewayContext, channel: Channel, hello: Hello)
 
 
 async def serve_worker(
-    context: GatewayContext, channel: Channel, hello: Hello, worker_id: int, address: str | None
+    context: GatewayContext, channel: Channel, hello: Hello, worker_id: int, member: Member
 ) -> None:
     """Handle messages until the connection closes. The session outlives the connection."""
     intake, session_id = context.intake, hello.session_id
@@ -94,7 +94,6 @@ async def serve_worker(
         context, channel, worker_id, VerifyKey(hello.public_key), demands.retry_if_throttled
     )
     channel.send_frame(context.announcement)
-    member = context.weights.add_worker(address, channel.send_message, hello.slot_count)
     try:
         while (message := await channel.receive_message()) is not None:
             match message:
@@ -114,11 +113,9 @@ async def serve_worker(
                 case Hello():
                     raise RefusedError(Reason.MALFORMED, "hello was sent twice")
                 case _:
-                    channel.offers_weights |= isinstance(message, ServeOffer)
                     context.weights.handle_request(member, message)
     finally:
         demands.close()
-        context.weights.remove_worker(member)
 
 
 async def _answer_pings(context: GatewayContext, channel: Channel) -> WorkerMessage | None:

@@ -6,8 +6,9 @@ import ipaddress
 import logging
 import math
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterable
 from dataclasses import dataclass, field
+from functools import partial
 
 from aiohttp import web
 from msgspec import Struct
@@ -101,6 +102,9 @@ class Member(Node):
     # Kept across files, since a snapshot can leave the manifest before the worker's turn.
     waiting_since: float | None = None
     is_deferred: bool = False
+    # Between `hold_plans` and `release_plan`, a pushed plan waits in `send_held_plan`.
+    is_held: bool = False
+    send_held_plan: Callable[[], None] | None = None
     # The files that it was last planned into, oldest first. It downloads one at a time.
     distributions: list[Distribution] = field(default_factory=list)
 
@@ -157,6 +161,16 @@ class WeightService:
         for artifact in manifest.artifacts:
             if artifact.base_version is not None and artifact.version == self._version:
                 self._start_task(self._plan_fleet(artifact, max(half_window_s, MIN_BULK_DELTA_S)))
+
+    def hold_plans(self, members: Iterable[Member]) -> None:
+        """Push no plan to `members` until `release_plan`. Plans are too large to send at once."""
+        for member in members:
+            member.is_held = True
+
+    def release_plan(self, member: Member) -> None:
+        send_plan, member.send_held_plan, member.is_held = member.send_held_plan, None, False
+        if send_plan is not None:
+            send_plan()
 
     def add_worker(
         self, host: str | None, send: Callable[[SwarmNotice], None], slot_count: int = 1
@@ -232,7 +246,11 @@ class WeightService:
             _track_distribution(member, distribution)
         encoded_index = encode_index(index)
         for count, member in enumerate(receivers, 1):
-            self._send_plan(member, artifact, distribution, encoded_index)
+            send_plan = partial(self._send_plan, member, artifact, distribution, encoded_index)
+            if member.is_held:
+                member.send_held_plan = send_plan
+            else:
+                send_plan()
             if count % _PLANS_PER_BURST == 0:
                 await asyncio.sleep(0)
 

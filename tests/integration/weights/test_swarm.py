@@ -10,7 +10,7 @@ from aiohttp import web
 
 from rollex.gateway.weights import WeightServiceOptions
 from rollex.protocol.errors import UnavailableError
-from rollex.protocol.swarm import Priority, ServeOffer
+from rollex.protocol.swarm import Priority, ServeOffer, WeightsHeld
 from rollex.weights import swarm_source
 from rollex.weights.pacing import Write
 from rollex.weights.parallel import Bytes
@@ -96,6 +96,23 @@ async def test_faulty_peer_is_replaced_and_then_avoided(
         await swarm.wait_for_newest()
     assert faulty.sent_bytes > 0
     assert swarm.workers[0].member.bytes_per_s < UPLOAD_BYTES_PER_S / 2
+
+
+async def test_held_plan_is_sent_once_on_release(swarm: Swarm) -> None:
+    held_notices, other_notices = [], []
+    held, other = (
+        swarm.service.add_worker(LOOPBACK, notices.append)
+        for notices in (held_notices, other_notices)
+    )
+    for member in (held, other):
+        swarm.service.handle_request(member, WeightsHeld(0, True, None))
+    swarm.service.hold_plans([held])
+    await swarm.publish_version()
+    await wait_until(lambda: other_notices)
+    assert not held_notices
+    swarm.service.release_plan(held)
+    swarm.service.release_plan(held)
+    assert [notice.index_digest for notice in held_notices] == [other_notices[0].index_digest]
 
 
 async def test_worker_that_declines_peers_is_planned_on_the_gateway(swarm: Swarm) -> None:
