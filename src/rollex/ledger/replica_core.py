@@ -28,12 +28,13 @@ MAX_SNAPSHOT_DEFERRAL = 4
 BATCH_INTERVAL_MS = 10
 FULL_BATCH_BYTES = 12 * 2**10
 BATCH_BURST_MS = 100
-# Commands wait behind a tick, so each does little. This many bytes of commands, about 130 samples,
-# cause a tick too, which keeps maintenance at twice the rate of intake.
+# Commands wait behind a tick, so each does little. This many bytes of commands, about 200 samples,
+# cause a tick too, which keeps maintenance a little faster than intake.
 TICK_LIMIT = 256
-LOG_BYTES_PER_TICK = 64 * 2**10
-# The interval between ticks while they leave work undone.
-BUSY_TICK_INTERVAL_MS = 20
+LOG_BYTES_PER_TICK = 96 * 2**10
+# The interval between ticks while they leave work undone. A shorter one would concentrate the
+# work that follows a publication, and delay commands (journal/registry.md).
+BUSY_TICK_INTERVAL_MS = 45
 # A node with more unapplied entries than this lets the other follower campaign first.
 MAX_CAMPAIGN_BACKLOG_BYTES = 2**20
 # A running store polls the feed 20 times a second.
