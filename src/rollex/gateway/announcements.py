@@ -14,7 +14,7 @@ T = TypeVar("T")
 
 INTERVAL_PER_WORKER_S = 0.004
 # Bounds the delay for the last worker when steps are short or workers are many.
-MAX_SHARE_OF_STEP = 0.1
+MAX_SHARE_OF_STEP = 0.25
 # A timer that is later than this shows an overloaded event loop. Announcements then pause for a
 # multiple of the excess, for up to this share of a step in all (journal/registry.md).
 MAX_LOOP_LAG_S = 0.005

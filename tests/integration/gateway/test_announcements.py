@@ -13,11 +13,11 @@ from rollex.gateway.announcements import Announcer
     ("step_s", "loop_lag_s", "expected_spread_s"),
     [
         (30, 0, 0.4),
-        (1, 0, 0.1),
+        (1, 0, 0.25),
         (30, 0.004, 0.4),
         # Each of the 24 later bursts waits for four times the 10 ms of excess lag.
         (30, 0.015, 0.4 + 24 * 0.04),
-        (1, 0.015, 0.1 + 0.6),
+        (1, 0.015, 0.25 + 0.6),
     ],
 )
 async def test_the_step_and_the_loop_lag_set_the_pace(

@@ -64,7 +64,8 @@ class ProcessPlanner:
             roles = {f"{role}-{index}": role for role in ("replica", "store")}
         elif node.startswith("gateway"):
             values["gateway.port"] = self._route_gateway(node)
-            roles = {f"{node}.{number}": "gateway" for number in range(core_count)}
+            count = self._config.gateway.process_count
+            roles = {f"{node}.{number}": "gateway" for number in range(count)}
         elif node == VERIFIER:
             environment = workload.environment
             count = min(core_count, math.ceil(environment.verifier_slots / SLOTS_PER_VERIFIER))

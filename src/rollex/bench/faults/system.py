@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import AsyncIterator, Mapping
 from pathlib import Path
 from typing import Any, Self
@@ -25,14 +26,17 @@ from rollex.transport.addresses import format_address
 START_TIMEOUT_S = 120.0
 # Once every fault is undone, the time that the system has to recover and answer the final reads.
 FINISH_TIMEOUT_S = 300.0
+# Each gateway process adds writes and commands, so all machines together run about this many.
+GATEWAY_PROCESS_COUNT = 24
 
 
 def build_config_overrides(workload: Workload) -> dict[str, Any]:
     """Return the configuration that an operator would derive from `[environment]`."""
     environment = workload.environment
     egress_mbit_s = environment.weight_egress_mbit_s * workload.model.weight_byte_scale
+    process_count = math.ceil(GATEWAY_PROCESS_COUNT / environment.gateway_count)
     return {
-        "gateway.process_count": environment.cores_per_node,
+        "gateway.process_count": min(environment.cores_per_node, process_count),
         "gateway.weight_egress_mbit_s": egress_mbit_s / environment.gateway_count,
         "gateway.allow_private_peers": True,
     }
