@@ -34,8 +34,9 @@ from rollex.ledger.replica_protocol import (
 )
 from rollex.ledger.replica_snapshots import Snapshots
 from rollex.ledger.replica_status import describe_role, describe_waiting_reason
-from rollex.protocol.commands import decode_command
+from rollex.protocol.commands import Intake, decode_command
 from rollex.protocol.errors import Reason, RefusedError, RollexError
+from rollex.protocol.operations import RevealSample
 from rollex.protocol.queries import decode_query
 from rollex.storage.disk import Disk
 from rollex.storage.replica_storage import ReplicaStorage
@@ -172,8 +173,10 @@ class _Replica:
             raise RefusedError(Reason.MALFORMED, f"request header: {error}") from error
         # Decoding here keeps a malformed command out of the log.
         body = bytes(request.body[REQUEST_HEADER.size :])
-        (decode_query if is_query else decode_command)(body)
-        self._core.handle_call(Call(request, is_query, body, min(hold_ms, MAX_HOLD_MS), is_final))
+        message = (decode_query if is_query else decode_command)(body)
+        is_urgent = isinstance(message, Intake) and RevealSample in map(type, message.operations)
+        hold_ms = min(hold_ms, MAX_HOLD_MS)
+        self._core.handle_call(Call(request, is_query, body, hold_ms, is_final, is_urgent))
         self._has_work.set()
 
     def _handle_peer_message(self, request: Request) -> None:

@@ -22,3 +22,5 @@ class Call:
     hold_ms: int
     # Whether to run it after `hold_ms` even if it is not ready.
     is_final: bool
+    # Whether an acknowledgement waits for it.
+    is_urgent: bool = False

@@ -104,9 +104,11 @@ class ReplicaCore:
         self.is_store_current, self._needs_tick = report.is_store_current, report.needs_tick
         if self.node.recovery is not None:
             self.node.recovery.is_store_current = report.is_store_current
+        job = self.jobs.handle_report(report)
         if self._requests is not None:
             self._requests.release_held_calls(report.ready_watch_ids)
-        return self.jobs.handle_report(report)
+            self._requests.pacer.record_job(len(job.entries), 1000 * report.duration_s)
+        return job
 
     def run_timers(self) -> None:
         """End long polls and watch the applier. Call it several times per heartbeat."""
@@ -137,6 +139,7 @@ class ReplicaCore:
         if requests.leader.can_propose:
             for _ in range(self._count_due_ticks()):
                 self._tick_at_ms, self._bytes_since_tick = state.now_ms, 0
+                requests.pacer.record_proposal(state.now_ms)
                 requests.leader.propose(_TICK)
 
     def take_write(self) -> Write | None:

@@ -6,6 +6,7 @@ from rollex.consensus.leader import Leader
 from rollex.consensus.state import State
 from rollex.ledger.replica_calls import Call, Responder
 from rollex.ledger.replica_jobs import JobQueue
+from rollex.ledger.replica_pacing import ApplierPacer
 from rollex.ledger.replica_protocol import NOT_LEADER, NOT_READY, OVERLOADED
 
 MAX_HELD_COUNT = 4096
@@ -22,7 +23,9 @@ class LeaderRequests:
         self._jobs = jobs
         # By watch ID, each with the time at which it expires.
         self._held: dict[int, tuple[Call, int]] = {}
-        self._queued: deque[Call] = deque()
+        self.pacer = ApplierPacer()
+        self._urgent: deque[Call] = deque()
+        self._deferrable: deque[Call] = deque()
         self.queued_bytes = 0
         self._proposed: dict[int, Responder] = {}
         self._reads: deque[tuple[int, Call]] = deque()
@@ -52,8 +55,15 @@ class LeaderRequests:
     def propose_commands(self) -> int:
         """Return the size of the commands that were proposed."""
         queued_bytes = self.queued_bytes
-        while self._queued and self.leader.can_propose:
-            call = self._queued.popleft()
+        now_ms = self._state.now_ms
+        while self.leader.can_propose:
+            if self._urgent:
+                call = self._urgent.popleft()
+            elif self._deferrable and self.pacer.get_delay_ms(now_ms) <= 0:
+                call = self._deferrable.popleft()
+            else:
+                break
+            self.pacer.record_proposal(now_ms)
             self.queued_bytes -= len(call.encoded_message)
             self._proposed[self.leader.propose(call.encoded_message)] = call.responder
         return queued_bytes - self.queued_bytes
@@ -69,7 +79,7 @@ class LeaderRequests:
     def redirect_calls(self) -> None:
         """Send every client to the next leader."""
         reads = [call for _, call in self._reads]
-        calls = [*map(self._end_hold, list(self._held)), *self._queued, *reads]
+        calls = [*map(self._end_hold, list(self._held)), *self._urgent, *self._deferrable, *reads]
         for responder in (*[call.responder for call in calls], *self._proposed.values()):
             responder.reply(NOT_LEADER)
 
@@ -78,11 +88,13 @@ class LeaderRequests:
         return self._held.pop(watch_id)[0]
 
     def _enqueue_call(self, call: Call) -> None:
-        queued_count = len(self._queued) + len(self._reads) + self._jobs.query_count
+        queued_count = (
+            len(self._urgent) + len(self._deferrable) + len(self._reads) + self._jobs.query_count
+        )
         if queued_count >= MAX_QUEUED_COUNT or self.queued_bytes >= MAX_QUEUED_BYTES:
             call.responder.reply(OVERLOADED)
         elif call.is_query:
             self._reads.append((self.leader.request_read(), call))
         else:
-            self._queued.append(call)
+            (self._urgent if call.is_urgent else self._deferrable).append(call)
             self.queued_bytes += len(call.encoded_message)

@@ -1,0 +1,29 @@
+"""Predicts the applier's queue, so that commands that can wait are kept out of it.
+
+The log fixes the order of commands, so only the leader, before it proposes them, can let an
+acknowledgement pass other work (journal/acknowledgement-priority.md).
+"""
+
+# Deferrable commands are proposed while the applier is predicted to have less work than this.
+MAX_PREDICTED_QUEUE_MS = 8.0
+_COST_SMOOTHING = 1 / 64
+
+
+class ApplierPacer:
+    """Charges each entry the mean cost when it is proposed, and the difference once it has run."""
+
+    def __init__(self) -> None:
+        self._mean_cost_ms = 0.0
+        self._busy_until_ms = 0.0
+
+    def get_delay_ms(self, now_ms: int) -> int:
+        """If positive, a deferrable command should wait this long."""
+        return int(self._busy_until_ms - MAX_PREDICTED_QUEUE_MS - now_ms)
+
+    def record_proposal(self, now_ms: int) -> None:
+        self._busy_until_ms = max(self._busy_until_ms, now_ms) + self._mean_cost_ms
+
+    def record_job(self, entry_count: int, duration_ms: float) -> None:
+        error_ms = duration_ms - entry_count * self._mean_cost_ms
+        self._busy_until_ms += error_ms
+        self._mean_cost_ms += error_ms / max(entry_count, 1 / _COST_SMOOTHING)
