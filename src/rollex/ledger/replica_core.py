@@ -107,7 +107,9 @@ class ReplicaCore:
         job = self.jobs.handle_report(report)
         if self._requests is not None:
             self._requests.release_held_calls(report.ready_watch_ids)
-            self._requests.pacer.record_job(len(job.entries), 1000 * report.duration_s)
+            pacer, state = self._requests.pacer, self.node.state
+            pacer.record_job(len(job.entries), 1000 * report.duration_s)
+            pacer.record_backlog(state.commit_index - self.jobs.applied_index, state.now_ms)
         return job
 
     def run_timers(self) -> None:

@@ -1,7 +1,7 @@
 """Predicts the applier's queue, so that commands that can wait are kept out of it.
 
 The log fixes the order of commands, so only the leader, before it proposes them, can let an
-acknowledgement pass other work (journal/acknowledgement-priority.md).
+acknowledgement pass other work (journal/registry.md).
 """
 
 # Deferrable commands are proposed while the applier is predicted to have less work than this.
@@ -22,6 +22,10 @@ class ApplierPacer:
 
     def record_proposal(self, now_ms: int) -> None:
         self._busy_until_ms = max(self._busy_until_ms, now_ms) + self._mean_cost_ms
+
+    def record_backlog(self, entry_count: int, now_ms: int) -> None:
+        """Correct the prediction, which omits the applier's I/O, from the entries it still has."""
+        self._busy_until_ms = max(self._busy_until_ms, now_ms + entry_count * self._mean_cost_ms)
 
     def record_job(self, entry_count: int, duration_ms: float) -> None:
         error_ms = duration_ms - entry_count * self._mean_cost_ms
