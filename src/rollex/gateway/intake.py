@@ -32,7 +32,7 @@ _PendingReveal: TypeAlias = tuple[RevealSample, bytes, OnResult]
 # Each command and each write has a fixed cost on every ledger node, so their rate is bounded for
 # one process and for all gateway processes together (journal/gateway-cpu.md).
 _MIN_WRITE_INTERVAL_S = 0.015
-_CLUSTER_WRITE_INTERVAL_S = 0.0009
+_CLUSTER_WRITE_INTERVAL_S = 0.0008
 # A command follows each write at once, so other operations usually share one with reveals.
 _WRITE_INTERVALS_PER_COMMAND = 2
 # A batch of this size amortizes the fixed cost, and does not wait for the interval.
@@ -47,6 +47,8 @@ _MAX_QUEUED_PAYLOAD_BYTES = 256 * 1024 * 1024
 # Leases are shed at this share of either limit, so that finished work is refused last.
 _SHEDDING_SHARE = 0.25
 _UNREACHABLE_AFTER_S = 2.0
+# The leader prefers commands with reveals, so after a slower command they carry nothing else.
+_SLOW_COMMAND_S = 0.03
 
 _STAGE_SECONDS = Histogram(
     "rollex_intake_stage_seconds",
@@ -85,6 +87,7 @@ class IntakeQueue:
         # When each unanswered command was submitted.
         self._submitted_at: dict[_Lane, float] = {}
         self._answered_at = -math.inf
+        self._is_ledger_slow = False
 
     @property
     def is_ledger_reachable(self) -> bool:
@@ -136,7 +139,8 @@ class IntakeQueue:
             digests=[operation.payload_digest for operation, _, _ in reveals],
         )
         _STORE_SECONDS.observe(time.monotonic() - started_at)
-        batcher = self._stored_reveals if _Lane.ORDERED in self._submitted_at else self._operations
+        is_separate = self._is_ledger_slow or _Lane.ORDERED in self._submitted_at
+        batcher = self._stored_reveals if is_separate else self._operations
         for reveal in reveals:
             operation = reveal[0]
             operation.receipts = upload.receipts
@@ -156,7 +160,10 @@ class IntakeQueue:
             self._submitted_at[lane] = time.monotonic()
             results = await self._ledger.submit(Intake([operation for operation, _ in batch]))
             self._answered_at = time.monotonic()
-            _LEDGER_SECONDS.observe(self._answered_at - self._submitted_at.pop(lane))
+            latency_s = self._answered_at - self._submitted_at.pop(lane)
+            _LEDGER_SECONDS.observe(latency_s)
+            if lane is _Lane.ORDERED:
+                self._is_ledger_slow = latency_s > _SLOW_COMMAND_S
             for (_, on_result), result in zip(batch, results, strict=True):
                 on_result(result)
 
