@@ -18,7 +18,7 @@ MAX_OPEN_FILES = 2**20
 _FALLBACK_OPEN_FILES = 10_240
 # With the default of 700, the objects of the requests in flight trigger a collection every few
 # milliseconds. Full collections still occur, and free the cycles of closed connections.
-_GC_THRESHOLDS = (20_000, 1, 10)
+_GC_THRESHOLDS = (10_000, 0, 30)
 
 
 def run_event_loop(main: Coroutine[Any, Any, T]) -> T:

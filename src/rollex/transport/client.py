@@ -131,7 +131,8 @@ class RpcClient:
             buffers = encode_frame(FrameKind.REQUEST, method, request_id, parts)
             connection = self._acquire_connection()
         except (RefusedError, UnavailableError) as error:
-            future.set_exception(error)
+            # The traceback would form a cycle with `future`, and keep `parts` until a collection.
+            future.set_exception(error.with_traceback(None))
         else:
             connection.calls[request_id] = future
             connection.send_buffers(buffers)
