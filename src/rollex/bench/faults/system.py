@@ -27,7 +27,7 @@ START_TIMEOUT_S = 120.0
 # Once every fault is undone, the time that the system has to recover and answer the final reads.
 FINISH_TIMEOUT_S = 300.0
 # Each gateway process adds writes and commands, so all machines together run about this many.
-GATEWAY_PROCESS_COUNT = 24
+GATEWAY_PROCESS_COUNT = 30
 
 
 def build_config_overrides(workload: Workload) -> dict[str, Any]:

@@ -24,7 +24,10 @@ TRUTH_SUFFIX = ".truth"
 CONNECT_TIMEOUT_S = 60.0
 MAX_RECORDED_ERRORS = 5
 
-_CONNECT_INTERVAL_S = 0.005
+_MIN_CONNECT_INTERVAL_S = 0.005
+# Before time 0 the whole fleet connects at this rate. Faster, workers time out and move on, which
+# leaves some gateways with twice the share of others.
+_CONNECTIONS_PER_S = 2000
 _POLL_INTERVAL_S = 0.05
 _DELAY_PROBE_INTERVAL_S = 0.025
 # A collection stalls every machine of the process, so only a few young objects are ever scanned.
@@ -76,13 +79,15 @@ async def measure_scheduling_delay_ms(clock: RunClock, duration_s: float) -> flo
 async def _start_machines(context: FleetContext, machines: dict[int, SimulatedMachine]) -> None:
     """Add every machine to `machines`, and wait for those of time 0 to connect."""
     connections = []
+    connect_s = context.workload.fleet.worker_count / _CONNECTIONS_PER_S
+    interval_s = max(_MIN_CONNECT_INTERVAL_S, connect_s / max(1, len(context.shard.machines)))
     for entry in context.shard.machines:
         original = None if entry.original_index is None else machines[entry.original_index]
         machine = machines[entry.index] = SimulatedMachine(context, entry, original)
         context.start_task(machine.run())
         if entry.arrives_at_s == 0 and original is None:
             connections.append(machine.observer.has_connected)
-            await asyncio.sleep(_CONNECT_INTERVAL_S)
+            await asyncio.sleep(interval_s)
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(CONNECT_TIMEOUT_S):
             for has_connected in connections:
