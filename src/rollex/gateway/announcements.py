@@ -15,11 +15,12 @@ T = TypeVar("T")
 INTERVAL_PER_WORKER_S = 0.004
 # Bounds the delay for the last worker when steps are short or workers are many.
 MAX_SHARE_OF_STEP = 0.25
-# A timer that is later than this shows an overloaded event loop. Announcements then pause for a
-# multiple of the excess, for up to this share of a step in all (journal/registry.md).
-MAX_LOOP_LAG_S = 0.005
-PAUSE_PER_LAG = 4
-MAX_PAUSED_SHARE_OF_STEP = 0.6
+# While the event loop is busier than this, acknowledgements queue, so announcements slow down by up
+# to a factor that keeps them within a step (journal/registry.md).
+MAX_BUSY_SHARE = 0.7
+MAX_SLOWDOWN = 3
+# The time over which the busy share is averaged.
+_BUSY_WINDOW_S = 0.1
 _WORKERS_PER_BURST = 4
 
 
@@ -36,12 +37,15 @@ class Announcer:
             self._step_s = started_at - self._version_seen_at
             self._version, self._version_seen_at = version, started_at
         max_interval_s = MAX_SHARE_OF_STEP * self._step_s / max(1, len(workers))
-        interval_s = min(INTERVAL_PER_WORKER_S, max_interval_s)
-        paused_s, max_paused_s = 0.0, MAX_PAUSED_SHARE_OF_STEP * self._step_s
+        burst_s = _WORKERS_PER_BURST * min(INTERVAL_PER_WORKER_S, max_interval_s)
+        # Each second of CPU time moves `paid_at` by 1 / `MAX_BUSY_SHARE` seconds.
+        due_at, paid_at, cpu_s = started_at, started_at - _BUSY_WINDOW_S, time.thread_time()
         for count, worker in enumerate(workers, start=1):
             yield worker
             if count % _WORKERS_PER_BURST == 0:
-                due_at = started_at + count * interval_s + paused_s
-                await asyncio.sleep(due_at - time.monotonic())
-                excess_lag_s = max(0.0, time.monotonic() - due_at - MAX_LOOP_LAG_S)
-                paused_s = min(paused_s + PAUSE_PER_LAG * excess_lag_s, max_paused_s)
+                now, previous_cpu_s, cpu_s = time.monotonic(), cpu_s, time.thread_time()
+                paid_at = max(paid_at, now - _BUSY_WINDOW_S)
+                paid_at += (cpu_s - previous_cpu_s) / MAX_BUSY_SHARE
+                due_at = min(max(due_at + burst_s, paid_at), due_at + MAX_SLOWDOWN * burst_s)
+                paid_at = min(paid_at, due_at + _BUSY_WINDOW_S)
+                await asyncio.sleep(due_at - now)
