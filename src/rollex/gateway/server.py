@@ -128,8 +128,7 @@ class _Gateway:
         )
         announcement = Announcement(sign_document(key, view.manifest))
         context.announcement = msgspec.msgpack.encode(announcement)
-        # Workers that serve weights hear first, since the others download from them.
-        workers = sorted(self._attached.items(), key=lambda item: item[1].probe is None)
+        workers = sorted(self._attached.items(), key=lambda item: item[1].get_start_order())
         self._weights.hold_plans(self._attached.values())
         self._weights.announce_manifest(view.manifest)
         async for channel, member in self._announcer.pace_workers(view.manifest.version, workers):

@@ -107,6 +107,15 @@ class Member(Node):
     send_held_plan: Callable[[], None] | None = None
     # The files that it was last planned into, oldest first. It downloads one at a time.
     distributions: list[Distribution] = field(default_factory=list)
+    attached_at: float = field(default_factory=time.monotonic)
+
+    def get_start_order(self) -> tuple[bool, float]:
+        """Return the sort key by which workers hear of a version.
+
+        Those that offered to serve come first, since the others download from them. The last ones
+        download from the gateway, so they are the oldest, whose TLS connections are already open.
+        """
+        return self.probe is None, -self.attached_at
 
 
 class WeightService:
@@ -236,8 +245,7 @@ class WeightService:
         receivers = [
             member for member in self._members if member.held_version == artifact.base_version
         ]
-        # The order in which the gateway announces a version: those that offered to serve first.
-        receivers.sort(key=lambda member: member.probe is None)
+        receivers.sort(key=Member.get_start_order)
         distribution = self._create_distribution(index, is_bulk=False)
         distribution.plan_fleet(receivers)
         self._admission.reserve_time(len(receivers) * distribution.estimate_transfer_s())
