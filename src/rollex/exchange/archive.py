@@ -1,5 +1,7 @@
 """Moves terminal samples out of memory, a page of consecutive IDs at a time."""
 
+from msgspec.structs import replace
+
 from rollex.exchange.state import State
 from rollex.protocol.commands import ArchivePage
 from rollex.protocol.errors import Reason, RefusedError
@@ -52,7 +54,14 @@ def archive_page(state: State, command: ArchivePage) -> None:
 
 
 def read_samples(state: State, query: ReadSamples) -> list[Sample | bytes | None]:
-    return [
-        state.samples.get(sample_id) or state.archived_pages.get(get_page_index(sample_id))
-        for sample_id in query.sample_ids
-    ]
+    return [_read_sample(state, sample_id) for sample_id in query.sample_ids]
+
+
+def _read_sample(state: State, sample_id: int) -> Sample | bytes | None:
+    sample = state.samples.get(sample_id)
+    if sample is None:
+        return state.archived_pages.get(get_page_index(sample_id))
+    # Ticks expire samples incrementally, some time after the publication that made them stale.
+    if sample.version < state.min_version and SampleState.ACKNOWLEDGED <= sample.state < _CONSUMED:
+        return replace(sample, state=SampleState.EXPIRED)
+    return sample

@@ -3,6 +3,7 @@
 import msgspec
 
 from rollex.protocol.commands import Tick, decode_command
+from rollex.protocol.queries import ReadSamples
 from rollex.protocol.samples import SampleState
 from rollex.protocol.settings import RetentionSettings
 from tests.support.exchange import Harness, check_invariants
@@ -27,6 +28,16 @@ def test_limit_bounds_the_expiry_of_samples():
     harness.publish()
     assert count_busy_ticks(harness, 16) == 1
     assert harness.state.state_counts[SampleState.EXPIRED] == 20
+
+
+def test_stale_sample_reads_as_expired_before_the_next_tick():
+    harness = Harness(max_lag=1)
+    [lease] = harness.join().submit_samples(1)
+    for expected_state in (harness.get_sample_state(lease), SampleState.EXPIRED):
+        harness.publish()
+        [sample] = harness.exchange.query(ReadSamples([lease.sample_id]))
+        assert sample.state is expected_state
+    assert not harness.get_sample_state(lease).is_terminal
 
 
 def test_limit_bounds_the_expiry_of_sessions():
