@@ -26,15 +26,16 @@ from rollex.transport.addresses import format_address
 START_TIMEOUT_S = 120.0
 # Once every fault is undone, the time that the system has to recover and answer the final reads.
 FINISH_TIMEOUT_S = 300.0
-# Each gateway process adds writes and commands, so all machines together run about this many.
-GATEWAY_PROCESS_COUNT = 30
+# Each gateway process adds writes and commands, so there are no more than the fleet needs.
+MACHINES_PER_GATEWAY_PROCESS = 1500
 
 
 def build_config_overrides(workload: Workload) -> dict[str, Any]:
-    """Return the configuration that an operator would derive from `[environment]`."""
+    """Return the configuration that an operator derives from `[environment]` and the accounts."""
     environment = workload.environment
     egress_mbit_s = environment.weight_egress_mbit_s * workload.model.weight_byte_scale
-    process_count = math.ceil(GATEWAY_PROCESS_COUNT / environment.gateway_count)
+    machines_per_gateway = workload.fleet.worker_count / environment.gateway_count
+    process_count = math.ceil(machines_per_gateway / MACHINES_PER_GATEWAY_PROCESS)
     return {
         "gateway.process_count": min(environment.cores_per_node, process_count),
         "gateway.weight_egress_mbit_s": egress_mbit_s / environment.gateway_count,
