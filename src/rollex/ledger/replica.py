@@ -231,13 +231,11 @@ class _Replica:
         self._persistence.start_write()
         for job in self._core.take_jobs():
             self._applier.send_job(job)
-        if self._batch_timer is None and (delay_ms := self._core.batch_delay_ms) > 0:
+        if self._batch_timer is not None:
+            self._batch_timer.cancel()
+        if (delay_ms := self._core.batch_delay_ms) > 0:
             loop = asyncio.get_running_loop()
-            self._batch_timer = loop.call_later(delay_ms / 1000, self._end_batch_delay)
-
-    def _end_batch_delay(self) -> None:
-        self._batch_timer = None
-        self._has_work.set()
+            self._batch_timer = loop.call_later(delay_ms / 1000, self._has_work.set)
 
     async def _run_timers(self) -> None:
         while True:

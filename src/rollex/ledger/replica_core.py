@@ -24,8 +24,10 @@ from rollex.protocol.commands import Tick
 # times its usual limit.
 MAX_SNAPSHOT_DEFERRAL = 4
 # Most of a replica's CPU time at moderate load is per batch, not per command. So after a burst,
-# small batches begin at most this often (journal/replica-cpu.md).
-BATCH_INTERVAL_MS = 10
+# small batches begin at most this often. An acknowledgement has already waited for its gateway's
+# batch, so it has the shorter interval (journal/replica-cpu.md).
+BATCH_INTERVAL_MS = 20
+URGENT_BATCH_INTERVAL_MS = 3
 FULL_BATCH_BYTES = 12 * 2**10
 BATCH_BURST_MS = 100
 # Commands wait behind a tick, so each does little. This many bytes of commands, about 200 samples,
@@ -73,7 +75,10 @@ class ReplicaCore:
         """If positive, commands are waiting, and `advance_time` is due after this long."""
         if self._requests is None or not 0 < self._requests.queued_bytes < FULL_BATCH_BYTES:
             return 0
-        return self._next_batch_at_ms - self.node.state.now_ms
+        delay_ms = self._next_batch_at_ms - self.node.state.now_ms
+        if self._requests.has_urgent_commands:
+            return delay_ms - BATCH_INTERVAL_MS + URGENT_BATCH_INTERVAL_MS
+        return delay_ms
 
     @property
     def is_store_silent(self) -> bool:

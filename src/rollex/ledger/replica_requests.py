@@ -30,6 +30,10 @@ class LeaderRequests:
         self._proposed: dict[int, Responder] = {}
         self._reads: deque[tuple[int, Call]] = deque()
 
+    @property
+    def has_urgent_commands(self) -> bool:
+        return bool(self._urgent)
+
     def add_call(self, call: Call) -> None:
         if call.hold_ms == 0 and call.is_final:
             self._enqueue_call(call)
