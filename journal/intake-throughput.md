@@ -165,6 +165,22 @@ In the first 10 to 20 s, writes to the stores take 80 to 200 ms. No single disk 
 TCP timeout occurred, so they queue in the stores, presumably while every pack needs new memory pages. A
 warm-up shorter than the default therefore overstates the latency.
 
+### What partitioning could give
+
+Several Raft groups that each own some accounts would remove the applier's limit. Before building that I
+measured its best case: two independent clusters at once, which share nothing but the machine
+(`--cores 20 --identity-count 500` each, 40 s, one run, otherwise idle).
+
+| | Samples/s | Busiest applier | All cores | Disk busy |
+|---|---|---|---|---|
+| One cluster, two minutes earlier | 14,616 | 97% | 55% | About 65% |
+| Two clusters together | 19,596 | 65% | 81% | 83% |
+
+That is 1.34 times the rate, and 30% to 50% of the roofline for reused files as it varied that day. The
+machine's cores and its disk are the next limits, so partitioning would not reach 70% here either. It
+would turn every seal, publication and ban into a transaction across groups, and I did not build it. It is
+the design for more than about 100,000 workers, on separate machines.
+
 ### Changes to the benchmark itself
 
 None of these is a gain of the product, and none changed the rate measurably.

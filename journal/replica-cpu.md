@@ -20,6 +20,23 @@ lone client still waits for nothing. Cores for the three replicas together, thre
 The first row nearly made me drop it: that disk was slow enough to batch by itself. I kept it
 because it bounds the cost on good hardware, for at most 3 ms per commit.
 
+### With the applier
+
+The split ([replica-processes.md](replica-processes.md)) added wake-ups, and one batch per 10 ms paid for
+them. But a reveal then waited twice, for its gateway's interval and for the leader's. `beacon`, shortened
+to 100 s, in pairs that ran side by side on 16 cores each:
+
+| Variant | Cores of ledger and gateways | Ack p50, p99 (ms) |
+|---|---|---|
+| Two processes per gateway, full length | 2.26 | 22, 39 |
+| One process per gateway | 1.72 | 22, 36 |
+| And a batch after 3 ms if it has a reveal, otherwise after 20 ms | 1.81 | 18, 32 |
+
+Only the last two rows are a pair. In four simultaneous 70 s runs on 8 cores each, too few for valid
+latencies, two processes per gateway took 2.10 cores and one took 1.74. Polling the feed every 200 ms
+instead of 50 gave 1.69, which is within the noise, and was not kept. I kept the last row, because the
+acknowledgement limit had less margin than the CPU limit.
+
 ## At saturation: the cost is the state machine
 
 `--concurrency 24 --batch-size 256` gave 16,700, 15,800 and 16,100 samples/s at a load average of
