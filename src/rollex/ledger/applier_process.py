@@ -1,6 +1,6 @@
 """The process around an `Applier`. It has no file or port, and ends when its replica does.
 
-Usage: python -m rollex.ledger.applier_process NODE_INDEX JOB_SOCKET PIPE_SOCKET
+Usage: python -m rollex.ledger.applier_process INDEX JOB_SOCKET PIPE_SOCKET
 
 Jobs and reports cross the job socket as frames: a length and then msgpack. For each snapshot the
 replica sends a pipe over the other socket, and a forked child writes one such frame to it.
