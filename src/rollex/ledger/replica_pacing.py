@@ -6,6 +6,9 @@ acknowledgement pass other work (journal/registry.md).
 
 # Deferrable commands are proposed while the applier is predicted to have less work than this.
 MAX_PREDICTED_QUEUE_MS = 8.0
+# While the applier restores a snapshot, its backlog counts every index that the snapshot covers.
+# The next report renews the correction if the backlog is real.
+MAX_BACKLOG_CORRECTION_MS = 1000.0
 _COST_SMOOTHING = 1 / 64
 
 
@@ -25,7 +28,8 @@ class ApplierPacer:
 
     def record_backlog(self, entry_count: int, now_ms: int) -> None:
         """Correct the prediction, which omits the applier's I/O, from the entries it still has."""
-        self._busy_until_ms = max(self._busy_until_ms, now_ms + entry_count * self._mean_cost_ms)
+        backlog_ms = min(entry_count * self._mean_cost_ms, MAX_BACKLOG_CORRECTION_MS)
+        self._busy_until_ms = max(self._busy_until_ms, now_ms + backlog_ms)
 
     def record_job(self, entry_count: int, duration_ms: float) -> None:
         error_ms = duration_ms - entry_count * self._mean_cost_ms

@@ -51,3 +51,12 @@ def test_backlog_raises_a_prediction_that_is_too_low():
     assert pacer.get_delay_ms(now_ms=1000) <= 0
     pacer.record_backlog(entry_count=40, now_ms=1000)
     assert pacer.get_delay_ms(now_ms=1000) == 40 - MAX_PREDICTED_QUEUE_MS
+
+
+def test_index_gap_of_a_restored_snapshot_does_not_defer_commands_for_ever():
+    requests, state, log = create_requests()
+    requests.pacer.record_backlog(entry_count=10**15, now_ms=0)
+    requests.add_call(create_call(b"deferred"))
+    state.now_ms = 1000
+    requests.propose_commands()
+    assert log == [b"deferred"]
