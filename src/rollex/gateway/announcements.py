@@ -12,13 +12,13 @@ from typing import TypeVar
 
 T = TypeVar("T")
 
-INTERVAL_PER_WORKER_S = 0.004
+INTERVAL_PER_WORKER_S = 0.003
 # Bounds the delay for the last worker when steps are short or workers are many.
 MAX_SHARE_OF_STEP = 0.25
 # While the event loop is busier than this, acknowledgements queue, so announcements slow down by up
 # to a factor that keeps them within a step (journal/registry.md).
 MAX_BUSY_SHARE = 0.7
-MAX_SLOWDOWN = 3
+MAX_SLOWDOWN = 4
 # The time over which the busy share is averaged.
 _BUSY_WINDOW_S = 0.1
 _WORKERS_PER_BURST = 4
