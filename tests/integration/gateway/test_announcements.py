@@ -14,9 +14,9 @@ WORKER_COUNT = 1000
 @pytest.mark.parametrize(
     ("step_s", "base_busy_share", "cpu_per_worker_s", "expected_spread_s"),
     [
-        (30, 0, 0, 4),
+        (30, 0, 0, 3),
         (1, 0, 0, 0.25),
-        (30, 0.3, 0.001, 4),
+        (30, 0.3, 0.001, 3),
         # The 3.2 s of CPU time fit into the 40% that remain of the allowed 70%.
         (30, 0.3, 0.0032, 8),
         (30, 1, 0, 12),
