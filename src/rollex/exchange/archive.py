@@ -1,7 +1,5 @@
 """Moves terminal samples out of memory, a page of consecutive IDs at a time."""
 
-from msgspec.structs import replace
-
 from rollex.exchange.state import State
 from rollex.protocol.commands import ArchivePage
 from rollex.protocol.errors import Reason, RefusedError
@@ -53,15 +51,17 @@ def archive_page(state: State, command: ArchivePage) -> None:
     del state.samples.pages[command.page_index]
 
 
+def can_read_samples(state: State, query: ReadSamples) -> bool:
+    """Return False while a sample has aged out but no tick has expired it yet."""
+    return not any(
+        sample.version < state.min_version and SampleState.ACKNOWLEDGED <= sample.state < _CONSUMED
+        for sample in map(state.samples.get, query.sample_ids)
+        if sample is not None
+    )
+
+
 def read_samples(state: State, query: ReadSamples) -> list[Sample | bytes | None]:
-    return [_read_sample(state, sample_id) for sample_id in query.sample_ids]
-
-
-def _read_sample(state: State, sample_id: int) -> Sample | bytes | None:
-    sample = state.samples.get(sample_id)
-    if sample is None:
-        return state.archived_pages.get(get_page_index(sample_id))
-    # Ticks expire samples incrementally, some time after the publication that made them stale.
-    if sample.version < state.min_version and SampleState.ACKNOWLEDGED <= sample.state < _CONSUMED:
-        return replace(sample, state=SampleState.EXPIRED)
-    return sample
+    return [
+        state.samples.get(sample_id) or state.archived_pages.get(get_page_index(sample_id))
+        for sample_id in query.sample_ids
+    ]

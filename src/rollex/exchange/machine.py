@@ -82,6 +82,8 @@ class Exchange:
                 return self.state.revision > request.after_revision
             case queries.ListSteps():
                 return self.state.version > request.after_version
+            case queries.ReadSamples():
+                return archive.can_read_samples(self.state, request)
             case queries.GetFinishedPage():
                 return bool(self.state.finished_page_indexes)
         return True

@@ -10,6 +10,9 @@ from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
 from rollex.protocol.queries import GetStatus, ReadSamples
 from rollex.protocol.samples import Sample
 
+# Ticks expire samples some time after the publication that makes them stale.
+_EXPIRY_WAIT_S = 30.0
+
 
 async def read_samples(
     ledger: LedgerClient, blobs: BlobClient, sample_ids: Sequence[int]
@@ -18,7 +21,7 @@ async def read_samples(
     samples: list[Sample | None] = []
     for start in range(0, len(sample_ids), MAX_SAMPLES_PER_COMMAND):
         batch_ids = list(sample_ids[start : start + MAX_SAMPLES_PER_COMMAND])
-        entries = await ledger.query(ReadSamples(batch_ids))
+        entries = await ledger.query(ReadSamples(batch_ids), wait_s=_EXPIRY_WAIT_S)
         archived: dict[int, Sample] = {}
         expected_ids = set(batch_ids)
         for digest in {entry for entry in entries if isinstance(entry, bytes)}:

@@ -80,7 +80,10 @@ class ListSteps(Query[list[StepSummary]]):
 
 
 class ReadSamples(Query[list[Sample | bytes | None]]):
-    """For each ID: the sample, the digest of the archive page that holds it, or None."""
+    """For each ID: the sample, the digest of the archive page that holds it, or None.
+
+    A long poll waits until those of them that have aged out are expired.
+    """
 
     result_type = list[Sample | bytes | None]
 

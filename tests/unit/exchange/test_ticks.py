@@ -30,14 +30,16 @@ def test_limit_bounds_the_expiry_of_samples():
     assert harness.state.state_counts[SampleState.EXPIRED] == 20
 
 
-def test_stale_sample_reads_as_expired_before_the_next_tick():
+def test_read_of_a_stale_sample_waits_for_the_tick_that_expires_it():
     harness = Harness(max_lag=1)
     [lease] = harness.join().submit_samples(1)
-    for expected_state in (harness.get_sample_state(lease), SampleState.EXPIRED):
+    query = ReadSamples([lease.sample_id, 999])
+    for is_fresh in (True, False):
         harness.publish()
-        [sample] = harness.exchange.query(ReadSamples([lease.sample_id]))
-        assert sample.state is expected_state
-    assert not harness.get_sample_state(lease).is_terminal
+        assert harness.exchange.is_ready(query) is is_fresh
+    harness.apply(Tick())
+    assert harness.exchange.is_ready(query)
+    assert harness.exchange.query(query)[0].state is SampleState.EXPIRED
 
 
 def test_limit_bounds_the_expiry_of_sessions():
