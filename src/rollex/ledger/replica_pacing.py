@@ -6,6 +6,11 @@ acknowledgement pass other work (journal/registry.md).
 
 # Deferrable commands are proposed while the applier is predicted to have less work than this.
 MAX_PREDICTED_QUEUE_MS = 8.0
+# When batches are further apart, as on a slow disk, the limit is this many of their intervals.
+# Otherwise the applier would idle between two batches.
+QUEUED_BATCH_INTERVALS = 2
+_MAX_BATCH_INTERVAL_MS = 500
+_INTERVAL_SMOOTHING = 1 / 16
 # While the applier restores a snapshot, its backlog counts every index that the snapshot covers.
 # The next report renews the correction if the backlog is real.
 MAX_BACKLOG_CORRECTION_MS = 1000.0
@@ -18,10 +23,18 @@ class ApplierPacer:
     def __init__(self) -> None:
         self._mean_cost_ms = 0.0
         self._busy_until_ms = 0.0
+        self._batch_at_ms = 0
+        self._mean_interval_ms = 0.0
 
     def get_delay_ms(self, now_ms: int) -> int:
         """If positive, a deferrable command should wait this long."""
-        return int(self._busy_until_ms - MAX_PREDICTED_QUEUE_MS - now_ms)
+        limit_ms = max(MAX_PREDICTED_QUEUE_MS, QUEUED_BATCH_INTERVALS * self._mean_interval_ms)
+        return int(self._busy_until_ms - limit_ms - now_ms)
+
+    def record_batch(self, now_ms: int) -> None:
+        interval_ms = min(now_ms - self._batch_at_ms, _MAX_BATCH_INTERVAL_MS)
+        self._mean_interval_ms += _INTERVAL_SMOOTHING * (interval_ms - self._mean_interval_ms)
+        self._batch_at_ms = now_ms
 
     def record_proposal(self, now_ms: int) -> None:
         self._busy_until_ms = max(self._busy_until_ms, now_ms) + self._mean_cost_ms

@@ -60,6 +60,7 @@ class LeaderRequests:
         """Return the size of the commands that were proposed."""
         queued_bytes = self.queued_bytes
         now_ms = self._state.now_ms
+        self.pacer.record_batch(now_ms)
         while self.leader.can_propose:
             if self._urgent:
                 call = self._urgent.popleft()

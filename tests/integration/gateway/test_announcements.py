@@ -19,7 +19,8 @@ WORKER_COUNT = 1000
         (30, 0.3, 0.001, 3),
         # The 3.2 s of CPU time fit into the 40% that remain of the allowed 70%.
         (30, 0.3, 0.0032, 8),
-        (30, 1, 0, 12),
+        # A loop that is always busy approaches the limit of 12 s, but starts with 0.1 s of credit.
+        (30, 1, 0, 11.2),
     ],
 )
 async def test_the_step_and_the_cpu_load_set_the_pace(

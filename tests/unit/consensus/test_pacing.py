@@ -2,6 +2,8 @@
 
 from types import SimpleNamespace
 
+import pytest
+
 from rollex.ledger.replica_calls import Call
 from rollex.ledger.replica_pacing import MAX_PREDICTED_QUEUE_MS, ApplierPacer
 from rollex.ledger.replica_protocol import NOT_LEADER
@@ -60,3 +62,16 @@ def test_index_gap_of_a_restored_snapshot_does_not_defer_commands_for_ever():
     state.now_ms = 1000
     requests.propose_commands()
     assert log == [b"deferred"]
+
+
+def test_slow_batches_keep_the_applier_busy_until_the_next_one():
+    requests, state, log = create_requests()
+    for _ in range(20_000):
+        requests.add_call(create_call(b"deferred"))
+    for state.now_ms in range(0, 5000, 50):
+        requests.propose_commands()
+    proposed_count = len(log)
+    for state.now_ms in range(5000, 6000, 50):
+        requests.propose_commands()
+    # Each command takes 0.5 ms, so one second has room for 2,000.
+    assert len(log) - proposed_count == pytest.approx(2000, rel=0.01)
