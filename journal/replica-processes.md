@@ -82,5 +82,16 @@ A review found these after the simulator had passed. Each now has a test.
   not the state that the query saw. And a planted stale read showed in only 4 of 2,000 seeds, because no
   simulated backlog reached the job limits. The limits are now drawn per seed.
 
+Later checks found three more, all in code that came with the split:
+
+- **The backpressure fix could deadlock.** Entries behind a received snapshot counted as backlog, which
+  withheld the write that hands that snapshot to the applier. 1,000 simulator seeds passed; 22 of 100,000
+  did not.
+- **A leader that was elected while its applier loaded a snapshot deferred commands for ever.** Its pacer
+  took the snapshot's index for a count of waiting entries. The backup test hung once.
+- **The pacer could idle the applier.** It allowed 8 ms of work per batch, however far apart batches were.
+  Saturated runs fell from about 16,100 to 13,700 samples a second (not a paired comparison), with the
+  applier 78% busy. The limit is now at least two batch intervals.
+
 A tick's new `limit` field would be silently ignored by the previous release, since msgspec skips extra
 array items. So the log format and the wire version both went up, and the two releases refuse each other.

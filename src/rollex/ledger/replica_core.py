@@ -152,8 +152,11 @@ class ReplicaCore:
     def take_write(self) -> Write | None:
         # A follower that applies too slowly withholds its fsyncs, so the leader stops sending.
         jobs, state = self.jobs, self.node.state
-        has_second_snapshot = jobs.is_restoring and jobs.sent_index < state.log.base_index
-        if has_second_snapshot or jobs.backlog_bytes > state.config.max_unapplied_bytes:
+        if jobs.sent_index < state.log.base_index:
+            # This write passes a received snapshot to the applier, which the backlog waits for.
+            if jobs.is_restoring:
+                return None
+        elif jobs.backlog_bytes > state.config.max_unapplied_bytes:
             return None
         write = self.node.take_write()
         if write is not None and write.snapshot_chunks is not None:

@@ -41,3 +41,10 @@ def test_second_snapshot_waits_until_the_first_is_loaded():
     core = create_follower()
     assert deliver_message(core, create_snapshot_message(100))
     assert not deliver_message(core, create_snapshot_message(200))
+
+
+def test_backlog_behind_a_received_snapshot_does_not_delay_that_snapshot():
+    core = create_follower()
+    core.node.receive(create_snapshot_message(100))
+    entries = [Entry(1, 0, bytes(2 * CONFIG.max_unapplied_bytes))]
+    assert deliver_message(core, Append(1, 1, Position(1, 100), entries, 101, 0))
