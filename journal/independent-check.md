@@ -4,6 +4,8 @@ The project's own checker was written beside the system, and could share its bli
 promises were listed again from the brief and from `docs/`, and checked with a separate client,
 fault injector and checker that use nothing from `rollex.bench`. That code is not in this repository.
 
+The sections up to "Not checked here" are about 0.1.0. [The check of 0.2.0](#the-check-of-020) follows them.
+
 ## Method
 
 - **Deployment.** `rollex init` for eight loopback hosts with TLS; then three replicas, three stores,
@@ -150,3 +152,93 @@ One suspicion from reading the code was not reproduced. A verifier that is pause
 rescore and its report could report after the sample has expired and its payload has been deleted. The
 ban would be right, but `rollex ban verify` could not repeat it. Since d5c38b7 the stores are not asked
 to keep such a payload.
+
+## The check of 0.2.0
+
+This release splits the replica in two, copies snapshots between nodes, and rewrites much of the state
+machine. So an independent check was written again, with a new client, injector and checker.
+
+- **Deployment.** `rollex init` with TLS on one 8-core AMD EPYC virtual machine, and a proxy on every
+  link to the ledger. 40,000 imported accounts, and more during the run, make snapshots of up to 31 MiB.
+- **Clients.** 46 workers written from `docs/protocol.md`, of which four forge and two are banned by the
+  operator; two shipped workers; a `LearnerClient` trainer whose weights are a hash chain; admin reads.
+- **Faults.** Kills, pauses, one-way and two-way partitions, lost markers, and empty, old or corrupt
+  disks. SIGKILL or SIGSTOP of a replica, its applier or the forked encoder alone, also during a fork or
+  a copy of a snapshot. Gateways, verifiers and learners fail independently of the ledger.
+- **Further predicates.** Downloaded weights, rebuilt by a separate delta decoder, match the signed
+  hash. No single node answers from an old state. A terminal record never changes. Each replica, made
+  leader in turn, has the same records. Each repaired store alone has the archive pages, the evidence
+  and the newest retained payloads. Advantages, credit and totals equal a recomputation.
+- **Power loss** of the whole machine, which drops unsynced writes. The markers are deleted, and two
+  nodes resume alone with `--trust-disk`.
+- **Upgrade.** 0.1.0 runs under load, is backed up and is killed after a seal. 0.2.0 continues on its
+  directories, under faults, with the same processes of the 0.1.0 worker. Then it restores that backup.
+
+### Findings
+
+| Finding | Fix |
+|---|---|
+| With `PYTHONUNBUFFERED=1`, `--json` output into a pipe was cut at 64 KiB, with exit code 0, in 15 of 17 tries | d1888d1; then 0 of 25, 10 of them above 64 KiB |
+| A node that was upgraded alone reported only "no leader", and other roles spoke of a nonce | d1888d1. Its store still logs nothing, and `rollex status` of a mixed cluster gives only the error |
+| `docs/protocol.md` did not say that a refusal can precede the challenge | The page says so |
+| A record that was read as `expired` changed afterwards | 63d9d03 |
+
+The last came from the fix of another bug. fad659e showed a stale sample as expired before a tick had
+ended it, so a late rescore still gave it a reward. Six of seven runs failed on that code, with 3 to 12
+such reads each. Documenting the window would have made "terminal" untrue, and ignoring the verdict would
+have changed the replay of released logs. A read now waits for the tick.
+
+The check passed on code with at least five bugs that were then found in other ways: a released lease
+request that replayed differently (98beec7), a prepared pack that was used after a failed write (8eaa355),
+a leader that deferred commands for its whole term (5de4391), a follower's deadlock (cde2066), and the
+stale read that fad659e was for. It tested expiry only in the final state, and now tests it in every read.
+One upgrade replays only a few MiB of log, so it is weak evidence about replay.
+
+Two of its conditions were relaxed while it was written. It counts, but does not fail on, uvloop's log
+line about a TLS handshake that was reset. And a node of the wrong release must say so in its replica's
+log, but no longer in its store's too.
+
+### Counts on cde2066
+
+No predicate was violated in these six runs, which are all the runs on that commit.
+
+| | Seed 11 | Seed 21 | Seed 22 | Seed 24 | Power loss | Upgrade |
+|---|---|---|---|---|---|---|
+| Faults | 114 | 134 | 129 | 131 | 3 | 45 |
+| Of one process of a replica | 18 | 27 | 24 | 29 | | 8 |
+| During a fork; a copy | 4; 2 | 4; 3 | 4; 2 | 5; 4 | | 1; 1 |
+| Empty, old or corrupt disks | 6 | 10 | 8 | 10 | | 4 |
+| Acknowledged samples, all read back | 195,889 | 193,346 | 206,708 | 202,594 | 137,778 | 159,464 |
+| First reveals without a quorum | 228 | 618 | 204 | 1,069 | | 0 |
+| First reveals of a stale version | 622 | 621 | 654 | 674 | 523 | 671 |
+| Learners; fenced | 20; 10 | 17; 8 | 22; 14 | 16; 9 | 4; 0 | 8; 3 |
+| Bans | 259 | 267 | 247 | 279 | 159 | 192 |
+| Downloaded weight files | 1,926 | 1,918 | 1,996 | 1,956 | 1,079 | 1,208 |
+| Compacted MB | 56 | 4 | 33 | 9 | | 16 |
+| Slowest return to full service after a healed fault | 5.7 s | 6.4 s | 4.9 s | 4.3 s | | 3.8 s |
+
+The acknowledgements exclude the shipped workers'. The restored backup had all of 72,244 sample records,
+70 bans and 43,076 accounts, and the released workers rejoined it. 0.1.0 refuses a directory and a backup
+of 0.2.0 with exit code 1, and changes no file of the replica.
+
+### Can this check fail?
+
+It catches all 40 violations that are planted in a clean history, and six bugs planted in a copy of rollex:
+
+| Bug | Reported as |
+|---|---|
+| A payload is acknowledged after one copy | P5a |
+| An old disk votes | The version goes back, workers are refused, and the run stops |
+| A copied snapshot is stored under a later index | The same |
+| Files are not fsynced | After a power loss, the first read fails |
+| No fencing | Old learners crash instead of exiting as fenced, which is weaker evidence than P3e |
+| The migration changes a counter | The replicas differ, and credit differs from the records |
+
+A first attempt at the old disk's vote passed, because it left the recovery in place and so was no bug.
+
+### Not checked in 0.2.0
+
+Separate machines, power loss of one node alone, more than 48 workers or about 1,500 samples a second,
+and so the pacing of a saturated leader. Full or failing disks, clock jumps, peers, relays and queued bulk
+downloads, gateways of several processes, the built-in learner, `rollex ledger replace`, lifted bans and the
+documented timings. P3a was checked on each connection, but not inside the shipped worker.
