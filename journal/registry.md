@@ -1,78 +1,172 @@
 # 40,000 workers on separate machines
 
-`registry` does not pass. It keeps every promise, but the leader's one core is saturated,
-so acknowledgements take seconds. This is how it got there.
+`registry` passed one of four full runs. The other three, including the one on the latest code, missed only the
+acknowledgement p99: 103, 147 and 140 ms against 100. The pass had 99 ms. All four were valid and kept every promise.
 
-All runs used 8-core AMD EPYC virtual machines with TLS: three ledger nodes, six gateways, a verifier, a learner and 20
-or 26 for the fleet. Their network is tunnelled, which itself takes 0.6 to 1.2 cores on a busy machine. The same
-dictionary benchmark varied threefold between machines, and from run 5 on the ledger had three of the fastest. Each row
-is one run, and most changed several things at once, so the gains are not separated.
+All runs used 8-core AMD EPYC virtual machines with TLS: three ledger nodes, six gateways, a verifier, a learner and 25
+to 27 for the fleet. Their network is tunnelled, which takes about a core on a ledger node. They share their hosts, and
+that is the largest source of noise. The same log cost the state machine 190 ms a second on one quiet machine and 450 to
+700 ms on the others, and a machine's speed changed by the minute. Before each run I gave the ledger the machines that
+had been fastest in the previous one. The quiet machine was taken back before the full runs.
 
-## The bottleneck, as it moved
+## The first attempt
 
-| run | change | outcome |
+With one event loop per replica, a valid run missed four criteria: goodput 15.1 million an hour, token efficiency 0.896,
+acknowledgement p99 1,812 ms, and 7.8 s to recover from a gateway's death. The leader's core was saturated. On the way
+there:
+
+- The 7 GB disk holds 95 s of intake, so incomplete groups are now released near the limit. I first blamed the verifier.
+- A learner that claimed, read and sealed 2,048 samples at a time trained on under 1,300 a second.
+- Gateways took an overloaded ledger for isolation, and expelled their workers.
+- TLS handshakes after each publication took 28% of the gateways' CPU time (publication-burst.md).
+
+The replica then became two processes (replica-processes.md), and the state machine and the stores became cheaper. That
+alone held 4,650 samples a second. The rest of this entry is about the acknowledgement p99, which must be under 100 ms.
+
+## Method
+
+A tracer outside the repository logged, for every process and second, its CPU time, page faults, event-loop lag,
+garbage collections, and each command that took over 10 ms. With the driver's latencies grouped by second, that names
+the stage behind every slow second. `rollex_intake_stage_seconds` is the part that was worth keeping.
+
+The runs below are shortened, one each, and most change several things on different machines. So the p99 column does not
+separate the gains. The next table gives each change's effect on the stage that it touches.
+
+| run | seconds | new in this run | ack p50, p99 (ms) | the slowest stage |
+|---|---|---|---|---|
+| 1 | 170 | the replica in two processes | 139, 745; void | stores at 100%; collections everywhere |
+| 2 | 170 | fewer writes; a command follows each write at once; rarer collections | about 65, 863 | the ticks after a publication; dictionary resizes of 100 to 460 ms |
+| 3 | 170 | cheaper state machine and stores; short ticks; claims of 256 | 69, 241 | each claim scanned the straggling groups |
+| 4 | 400 | reveals overtake a command | 58, 225 | the 10 s after each publication |
+| 5 | 170 | indexed claims; a slow leader | 71, 262 | the same, and the leader's consensus loop at 72 to 87% |
+| 6 | 170 | plans paced; 24 gateway processes; slower ticks; the quiet machine leads | 36, 98 | gateways, after one was killed |
+| 7 | 375 | none, but slow leaders | 62, 523 | the applier saturated for 5 to 15 s at a time |
+| 8 | 250 | the leader prefers reveals | lost a machine; about 46, 270 at the gateways | the same, less often |
+| 9 | 250 | that preference corrected by the backlog; reveals travel alone | 49, 184 | one gateway with twice its share of workers |
+| 10 | 250 | the fleet connects gradually; 30 gateway processes | 45, 119 | the first publication after the gateway's death |
+| 11 | 190 | announcements paced by CPU load | 46, 129 | the same |
+
+## Each change
+
+| change | before | after |
 |---|---|---|
-| 1 | none | 4,650 samples/s for 90 s. Then the stores hit the 7 GB limit and reveals stalled for a minute. 21,000 reconnections |
-| 2 | no disk limit, no added ledger delay; profiled | leader at 100%; 28% of gateway CPU in TLS handshakes after publications |
-| 3 | paced announcements, several verifier processes | collapse: gateways took overload for isolation and threw out their workers |
-| 4 | isolation needs a silent leader; chunk connections reused; incomplete groups released near the disk limit; larger gateway batches | 29 reconnections, ack p50 790 ms; admission stopped for lack of disk after 100 s |
-| 5 | the learner claims four batches at once; spare audits rank fewer candidates; a quarter of the snapshots; cheaper status polling and disk model; faster machines | 4,550 samples/s throughout 150 s, disk peak 4.2 GB, no reconnection, ack p50 220 ms, leader at 86% |
+| Fewer writes and rarer collections in the stores | write p50 23 ms, p99 165 ms | 12 ms, 115 ms; 8 ms, 40 ms with the stores' own changes |
+| Fleet processes scan only young objects | collections of 35 to 340 ms; p99 scheduling delay 65 ms | 15 ms at the median; 36 ms |
+| Overlapping claims of 256 | about 1,050 seals over 10 ms on three replicas, median 24 ms | 157, median 12 ms |
+| A stored reveal uses a second command if one is in flight | gateway's p50 is the command's plus 38 ms | plus 26 ms |
+| Each plan is sent with its announcement, over a quarter of a step | in the 3 s of a publication, 20 to 57% of acknowledgements over 100 ms with slow leaders, 7 to 13% with others; write p99 55 to 90 ms | 1 to 4% before any fault; write p99 20 to 50 ms |
+| 24 or 30 gateway processes instead of 48 | leader's consensus loop at 60 to 72% | 45 to 63% |
+| The leader prefers reveals, corrected by the backlog | median command up to 150 ms in the worst 3 s | at most 28 ms |
+| The fleet connects at 2,000 workers a second | busiest gateway 2.4 to 4.0 GB, others 1.0 to 1.7 GB | all within 2.0 GB |
+| A failed call makes no reference cycle | 12,682 unreachable objects after 200 writes to dead stores | 350 |
+| The oldest workers download from the gateway | 38 to 49% over 100 ms for 3 s, at the first publication after a gateway's death | 10 to 12% for 1 s |
 
-I first blamed run 1 on the verifier, whose one process was at 99%. It was the disk: 7 GB is 95 s of intake, and a
-sample waited for the slowest member of its group and then for a checkpoint. Run 4 looked like the same problem, but
-there the learner was the cause. It claimed, read and sealed 2,048 samples at a time, and at 0.8 s per ledger call that
-is under 1,300 samples/s.
+I did not isolate the slower ticks (one per 96 KB of log or 45 ms, from 64 KB or 20 ms) or the verifier's 50 ms interval.
 
-About 7% of the leader's profile in run 4 was the benchmark itself: the modelled disk measuring its directory, and a
-status query every second.
+### Plans
 
-Huge pages for the replica (`PYTHONMALLOC=malloc`, `glibc.malloc.hugetlb=1`) made random dictionary reads 0 to 32% faster
-and allocation 45 to 72% slower in a microbenchmark on three machines, so I did not try them in a run.
+A download plan carries the file's index, which is 16 KB. Announcements were paced, but plans were not, so the gateways
+sent 640 MB in the first second of every step. I had put that second down to garbage collection.
+
+### Acknowledgements pass other work
+
+On an ordinary machine the applier is 55 to 70% busy, and a neighbour on its host can push it past 100% for seconds. Only
+the leader can reorder work, before it enters the log. It now proposes commands with reveals at once, and all others only
+while the applier is predicted to have under 8 ms of work. That delays commits, leases, verdicts and seals instead, and
+token efficiency stayed at 0.978.
+
+The first version (c78d122) still let the median command reach 130 ms. Its prediction summed the measured time of each
+job, which omits the applier's socket I/O, so under overload the real queue grew unnoticed. The real backlog is now a
+floor under the prediction. A command with one reveal also carried every commit and demand, so a gateway sends reveals by
+themselves after a command has taken over 30 ms. Always separating them would add commands at light load; I did not
+measure that.
+
+My floor had a bug that a review found: a leader elected while its applier restored a snapshot saw an enormous backlog,
+and deferred everything but reveals for its whole term. 5de4391 bounds it. At 8,800 samples a second on one machine the
+preference made no clear difference: p99 40 and 85 ms without, 44 and 58 ms with.
+
+### The publication after a gateway's death
+
+The workers that start last get the gateway's own streams, so that the same ones reuse their TLS connections. But last
+meant newest, and so the dead gateway's workers all made their handshakes within two seconds. I tried feedback first:
+
+- Pausing for four times the loop's lag beyond 5 ms (c91f77e). A saturated loop lags by only 10 to 25 ms, so it did little.
+- Slowing by up to three times while the process is over 70% busy. That gave 38% of slow acknowledgements instead of 49%,
+  which is within the noise. It stays, because unlike lag it does not react to other processes on the machine.
+
+Reversing the order of the workers removed the cause.
+
+### Wrong guesses
+
+- I expected TLS handshakes after one of six gateways died to need pacing. Recovery was 0.5 s in the first run, once the ledger
+  answered promptly, and I built none.
+- Claiming more often did not shrink the claims. The learner's cycle of claim, read and seal took 0.4 s whatever the
+  interval, so the claims had to overlap.
+- Smaller claims first made things worse: each had a fixed cost of 10 ms, and the applier's time in claims rose from 40 to
+  120 ms a second. An index cut it to 20 ms.
+- I took a gateway's 4 GB for a leak. It was the quiet machine: 40,000 workers connected within a second, those on slower
+  gateways timed out, and they moved there. The driver now connects them over 20 s, before time 0. Gateways still do not
+  rebalance, so a real fleet that reconnects all at once can end up as uneven.
+- The 80 to 92 GB that ledger nodes seemed to write is the kernel's per-process count, which adds a whole folio for each
+  small write. The device's own counter shows 43 GB for about 40 GB of payloads.
 
 ## Full runs
 
-Both took a snapshot per snapshot's size of log, twice as often as run 5.
+These are all the runs of the unchanged workload since the first attempt, with 27 fleet machines, the checker on and the
+tracer off. The commits differ in the leader's batching and in the pace of announcements, and the machines differ too. I
+attribute the spread to the machines, but did not alternate the commits to show it.
 
-| metric | 20 fleet machines: void | 26 fleet machines: valid | criterion |
-|---|---|---|---|
-| worst fleet process's p99 delay | 66 ms | 29 ms | 50 ms |
-| violations, honest bans, starved steps | 0 | 0 | 0 |
-| goodput per hour | 16.22 million | **15.12 million** | 15.5 million |
-| token efficiency | 0.961 | **0.896** | 0.90 |
-| idle because the disk was full | 0.65% | 7.5% | |
-| yield, forged share | 0.995, 0.00028 | 0.994, 0.00027 | 0.96, 0.002 |
-| ack p50, p99 | 406 ms, **2,519 ms** | 345 ms, **1,812 ms** | p99 100 ms |
-| recovery: leader and its disk lost | 4.1 s | 4.0 s | 5 s |
-| recovery: a gateway killed | **15.7 s** | **7.8 s** | 5 s |
-| from the empty node's start until it votes | 57 s | 8 s; its store was repaired after 112 s | |
-
-In the valid run the median acknowledgement was 0.5 to 1.5 s from 50 s to 140 s, until leadership moved by itself to
-another node. At that latency the learner's seals presumably fell behind again; I did not measure its rate.
-
-| machine, valid run | mean cores | peak cores | peak RSS | peak disk | written |
+| metric | f4a3129 | d57bd6b | efa9c0e | cde2066 | criterion |
 |---|---|---|---|---|---|
-| ledger nodes | 1.6 to 2.0 | 3.4 | 2.4 GB | 6.4 GB | 80 to 92 GB |
-| gateways | 1.7 to 2.5 | 8.0 | 2.9 GB | | |
-| verifier | 1.7 | 3.8 | 0.7 GB | | |
-| learner | 0.4 | 1.0 | 0.3 GB | | |
-| fleet | 1.3 to 2.2 | | 2.0 GB | | |
+| verdict | passed | failed | failed | failed | |
+| ack p99 (ms) | 99.1 | **102.9** | **147** | **140** | 100 |
+| ack p50, p90 (ms) | 49, 68 | 49, 71 | 53, 85 | 55, 89 | |
+| goodput (million an hour) | 16.48 | 16.47 | 16.43 | 16.45 | 15.5 |
+| token efficiency | 0.979 | 0.978 | 0.978 | 0.978 | 0.90 |
+| yield | 0.997 | 0.996 | 0.996 | 0.996 | 0.96 |
+| forged share | 0.00026 | 0.00029 | 0.00026 | 0.00028 | 0.002 |
+| violations, honest bans, starved steps | 0 | 0 | 0 | 0 | 0 |
+| recovery: leader, gateway (s) | 0, 0 | 0, 0 | 0, 0.2 | 0, 0 | 5 |
+| worst fleet process's p99 delay (ms) | 24 | 20 | 35 | 33 | 50 |
+| worst stolen CPU time, 50 to 150 s: ledger, gateway | 14%, 11% | 13%, 4% | 1%, 8% | 12%, 22% | |
+| from the empty node's start until it votes (s) | 10 | 12 | 41 | 49 | |
+| until its store has every trainable payload (s) | 39 | 42 | 41 | 49 | |
+| until its store has every blob (s) | 65 | 63 | 61 | 60 | |
 
-The payloads were 37 GB, so each ledger node wrote them more than twice. Clock error between machines was at most 18 ms.
+A recovery time of 0 means that 90% of samples were still acknowledged within 1 s. In the first two runs the empty node
+voted before its store was repaired, which it should do only if the other two stop committing for 1 s. They had not. I
+suspect that it withheld its own writes while its applier caught up, and so saw no commit; I have not confirmed that.
+
+| machine, all four runs | mean cores | peak cores | peak RSS | peak disk | written to the device |
+|---|---|---|---|---|---|
+| ledger nodes | 1.7 to 2.4 | 4.0 | 2.1 GB | 6.2 GB | 42 to 44 GB |
+| gateways, five processes each | 1.3 to 2.1 | 5.0 | 2.3 GB | | |
+| verifier | 1.2 to 1.5 | 2.5 | 0.5 GB | | |
+| learner | 0.4 to 0.5 | 0.8 | 0.2 GB | | |
+| fleet | 1.1 to 2.2 | 7.4 | 2.0 GB | | |
+
+Cores exclude the tunnel. Clock error between machines was at most 25 ms.
 
 ## Gateway machines
 
-Acknowledged samples a second between 60 s and 90 s of a short run with no fault. The fleet offers about 4,680.
+Acknowledged samples a second between 30 s and 60 s, which includes the first publication. The fleet offers about 4,700.
+Each row is one run without a fault until then; the first is from the first full run, and the others are short runs of
+cde2066.
 
-| gateways | samples/s | remarks |
-|---|---|---|
-| 6 | 4,650 | 1.8 cores on the first gateway |
-| 4 | 4,650 | 2.8 cores; 214 reconnections |
-| 2 | 1,650 | fell behind after the first publication and did not recover; 16,000 reconnections |
-| 1 | not reached | 22,800 workers connected and 1,250 samples/s in the first 30 s; stopped there |
+| gateways | samples/s | mean cores each | remarks |
+|---|---|---|---|
+| 6 | 4,700 | 1.4 to 1.8 | |
+| 4 | 4,690 | 2.1 to 2.5 | ack p50 35 ms, p99 106 ms; 132 disconnections |
+| 2 | 3,380 | 5.9 | 2,670 in the next 30 s, with 17,000 workers connected; 42,500 disconnections |
+| 1 | 1,710 | | 34,000 workers connected |
+
+Two gateways did 1,650 in the first attempt, but they still collapse after a publication instead of slowing down.
 
 ## What is left
 
-`Exchange.apply` takes about 140 µs a sample on these machines, 65% of a core at this rate, on every replica. The
-profile is flat and falls on lines that first touch an object, which suggests cache misses in a state of 1.5 GB. Nothing
-in it is above 5%, so 100 ms at the p99 needs a different design, such as partitioning sessions and samples among several
-state machines, or faster cores. Overloaded gateways need to shed handshakes instead of letting workers time out.
+The median is about 50 ms: half the 24 ms between a process's writes, 10 ms for the write, 16 ms for the command, and the rest
+in the gateway's and the driver's event loops. The p99 comes from short stalls on top of that: collections of 25 to 90 ms in
+gateways, planning a version, copying a snapshot to the leader or to the empty node, and the hosts' own pauses. A shorter
+interval would lower all of it, but the stores' event loops are already near a full core.
+
+Overloaded gateways still need to shed handshakes, so that the workers they have do not time out.
