@@ -36,7 +36,9 @@ def measure_node(driver, directory):
     for process in driver.children():
         with contextlib.suppress(psutil.Error, IndexError):
             if (name := Path(process.cmdline()[-1]).name) in rss_bytes:
-                rss_bytes[name] = process.memory_info().rss
+                # A replica's state is in its child, the applier.
+                members = (process, *process.children())
+                rss_bytes[name] = sum(member.memory_info().rss for member in members)
     for path in (directory / "data/ledger-0").rglob("*"):
         with contextlib.suppress(FileNotFoundError):
             disk_bytes += 512 * path.stat().st_blocks
