@@ -69,6 +69,10 @@ versions and 3.5 million samples.
 | 1,680 | 145 | 129 | 724 |
 | 2,040 | 145 | 130 | 782 |
 
+A later run of the default length, with the applier in its own process, followed the same disk curve: 320 MB
+at 240 s, 552 at 720 and 616 at 960. Its fit is 237 bytes per sample, above the limit of 200, because garbage is
+still filling its fixed allowance then. From 600 s on it is 141.
+
 The first run, of 1,000 versions, added the two processes together and showed 15 bytes of memory and
 198 bytes of disk per sample, which looked like a leak and a near miss. Apart, the replica is flat. The
 store grew by 30 MB and was level for the last six minutes; I did not find what that memory is. The

@@ -71,3 +71,10 @@ Two observations remain open:
   were ready only 4.1 s later; with an empty log that took 0.2 s. The likely cause is applying the
   log since the last snapshot. Snapshots have since become more frequent, and that run was not
   repeated.
+
+## Long runs of 0.1.0
+
+Six 30-minute random-fault runs had no violation in 1,563 faults and 2,095,649 acknowledged samples. Real
+power loss on three 2-core machines had none in 72,025. Thirty minutes of saturation on 8 cores caused no
+election. With 3,000 workers on 8 cores, which voids the run, a leader's death took 0.18 s at the median and
+1.17 s at worst.

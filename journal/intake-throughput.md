@@ -165,6 +165,26 @@ In the first 10 to 20 s, writes to the stores take 80 to 200 ms. No single disk 
 TCP timeout occurred, so they queue in the stores, presumably while every pack needs new memory pages. A
 warm-up shorter than the default therefore overstates the latency.
 
+### On an idle machine, and what the preference for acknowledgements costs
+
+Each pair of rows alternated on an idle 32-core machine, three runs each.
+
+| Commit | Seconds | Saturated, samples/s | Its ack p99 (ms) | Ack p99 at 80% of that | At 8,800 a second |
+|---|---|---|---|---|---|
+| f8313cd, which is 0.1.0 | 60 | 10,073, 11,394, 10,814 | 336, 265, 287 | 213, 150, 203 | 179, 165, 167 |
+| 18716b4: the split, and cheaper state machine, stores and gateways | 60 | 15,741, 16,672, 16,099 | 228, 185, 196 | 85, 113, 85 | 44, 40, 38 |
+| 18716b4 | 40 | 15,025, 16,120, 16,274 | 345, 187, 180 | | |
+| cde2066: with the leader's preference for reveals, and its batch intervals | 40 | 12,959, 12,750, 13,995 | 437, 402, 358 | | |
+
+So the work that brought the registry's p99 down to its limit ([registry.md](registry.md)) cost 20% of the
+saturated rate and doubled its p99. The applier is then only 76 to 81% busy. I did not bisect the four commits
+involved. My guess is that deferred claims and seals slow the learner, whose seals are serial, until admission
+stops leases. I kept the preference, because the registry is the real load and saturation is three times that.
+The next things to try are to defer only while the log shows that reveals really wait, and to exempt seals.
+
+The five-minute run on 76e4cc5 began at 16,000 to 17,000 a second and ended at 12,000 to 15,000, for a mean
+of 14,539. NATS took 6,040 in the same run.
+
 ### What partitioning could give
 
 Several Raft groups that each own some accounts would remove the applier's limit. Before building that I

@@ -90,8 +90,8 @@ Later checks found three more, all in code that came with the split:
 - **A leader that was elected while its applier loaded a snapshot deferred commands for ever.** Its pacer
   took the snapshot's index for a count of waiting entries. The backup test hung once.
 - **The pacer could idle the applier.** It allowed 8 ms of work per batch, however far apart batches were.
-  Saturated runs fell from about 16,100 to 13,700 samples a second (not a paired comparison), with the
-  applier 78% busy. The limit is now at least two batch intervals.
+  The limit is now at least two batch intervals. I expected that to restore the saturated rate, and it
+  did not: see [intake-throughput.md](intake-throughput.md).
 
 A tick's new `limit` field would be silently ignored by the previous release, since msgspec skips extra
 array items. So the log format and the wire version both went up, and the two releases refuse each other.
