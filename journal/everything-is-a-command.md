@@ -71,7 +71,8 @@ versions and 3.5 million samples.
 
 A later run of the default length, with the applier in its own process, followed the same disk curve: 320 MB
 at 240 s, 552 at 720 and 616 at 960. Its fit is 237 bytes per sample, above the limit of 200, because garbage is
-still filling its fixed allowance then. From 600 s on it is 141.
+still filling its fixed allowance then. From 600 s on it is 141. A second run gave 219 and 116, with the
+replica and its applier level at 140 MB. A smaller allowance should meet the limit at that length; I did not try it.
 
 The first run, of 1,000 versions, added the two processes together and showed 15 bytes of memory and
 198 bytes of disk per sample, which looked like a leak and a near miss. Apart, the replica is flat. The

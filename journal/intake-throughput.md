@@ -182,6 +182,9 @@ involved. My guess is that deferred claims and seals slow the learner, whose sea
 stops leases. I kept the preference, because the registry is the real load and saturation is three times that.
 The next things to try are to defer only while the log shows that reveals really wait, and to exempt seals.
 
+Paced, for 15 s, alternating with 0.1.0: at 11,600 a second cde2066 has a p99 of 151, 69 and 61 ms, where 0.1.0
+is saturated; at 8,800 it has 36, 37 and 36 ms against 209, 207 and 184.
+
 The five-minute run on 76e4cc5 began at 16,000 to 17,000 a second and ended at 12,000 to 15,000, for a mean
 of 14,539. NATS took 6,040 in the same run.
 
