@@ -6,7 +6,6 @@ import logging
 import os
 import random
 import struct
-import sys
 import time
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
@@ -38,6 +37,7 @@ from rollex.protocol.commands import Intake, decode_command
 from rollex.protocol.errors import Reason, RefusedError, RollexError
 from rollex.protocol.operations import RevealSample
 from rollex.protocol.queries import decode_query
+from rollex.storage.call_thread import shorten_switch_interval
 from rollex.storage.disk import Disk
 from rollex.storage.replica_storage import ReplicaStorage
 from rollex.transport.security import Security
@@ -45,9 +45,6 @@ from rollex.transport.server import Handler, Request, RpcServer
 
 NODE_COUNT = 3
 TIMER_INTERVAL_S = 0.02
-# The log thread needs the interpreter lock after each system call. With the default of 5 ms, a
-# busy event loop would add that much to every fsync several times over.
-THREAD_SWITCH_INTERVAL_S = 0.0005
 
 LeaderTask = Callable[[], Coroutine[Any, Any, None]]
 
@@ -85,7 +82,7 @@ async def run_replica(
     options: ReplicaOptions, disk: Disk | None = None, leader_task: LeaderTask | None = None
 ) -> None:
     """Serve until cancelled. `leader_task` runs whenever, and only while, this node leads."""
-    sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
+    shorten_switch_interval()
     storage = ReplicaStorage(
         options.directory, options.marker_path, options.security.cluster_id, disk or Disk()
     )

@@ -171,13 +171,18 @@ class ReplicaCore:
         self._requests.release_reads()
         return self.jobs.take_jobs(self._requests.take_responder)
 
+    def count_log_bytes(self) -> int:
+        """Return the size of the entries that a new snapshot would add to the current one."""
+        log = self.node.state.log
+        return log.count_bytes(log.snapshot.index, self.jobs.sent_index)
+
     def is_snapshot_due(self, max_log_bytes: int) -> bool:
-        log, leader, index = self.node.state.log, self.node.leader, self.jobs.sent_index
-        if index <= log.snapshot.index:
+        leader = self.node.leader
+        if self.jobs.sent_index <= self.node.state.log.snapshot.index:
             return False
         if leader is not None and leader.is_sending_snapshot:
             max_log_bytes *= MAX_SNAPSHOT_DEFERRAL
-        return log.count_bytes(log.snapshot.index, index) >= max_log_bytes
+        return self.count_log_bytes() >= max_log_bytes
 
     def can_adopt_snapshot(self, snapshot: Snapshot) -> bool:
         """Whether a peer's `snapshot` is newer, and covers only entries that the applier has."""

@@ -119,7 +119,7 @@ class Snapshots:
             is_corrupt
             or leader is None
             or self.snapshot_bytes < MIN_COPIED_SNAPSHOT_BYTES
-            or self._count_log_bytes() >= MAX_SNAPSHOT_DEFERRAL * limit_bytes
+            or core.count_log_bytes() >= MAX_SNAPSHOT_DEFERRAL * limit_bytes
         ):
             chunks = read_snapshot_chunks(self._applier.open_snapshot_pipe())
             snapshot, job = core.start_snapshot()
@@ -134,10 +134,6 @@ class Snapshots:
         pause_s = (time.monotonic() - started_at) / MAX_EARLY_SNAPSHOT_TIME_SHARE
         self._early_snapshot_at = time.monotonic() + max(pause_s, MIN_EARLY_SNAPSHOT_PAUSE_S)
         self._state.compact_log(replace(snapshot, chunk_count=chunk_count))
-
-    def _count_log_bytes(self) -> int:
-        log = self._state.log
-        return log.count_bytes(log.snapshot.index, self._core.jobs.sent_index)
 
     async def _find_newer_offer(self) -> SnapshotOffer | None:
         offers = await self._peers.list_snapshot_offers()

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import gc
 import logging
-import sys
 import time
 from dataclasses import dataclass
 from pathlib import Path
@@ -21,6 +20,7 @@ from rollex.ledger.store_maintenance import Maintenance
 from rollex.protocol.commands import RegisterStore
 from rollex.protocol.errors import Reason, RefusedError, UnavailableError
 from rollex.storage.blob_batch import BULK_FLAG, COUNT, decode_batch, encode_batch
+from rollex.storage.call_thread import shorten_switch_interval
 from rollex.storage.disk import Disk
 from rollex.storage.pack_directory import PackDirectory
 from rollex.storage.pack_reader import PackReader
@@ -37,8 +37,6 @@ REGISTRATION_TIMEOUT_S = 2.0
 REGISTRATION_CHECK_INTERVAL_S = 0.5
 CONCURRENT_REPAIR_COUNT = 3
 MAX_START_RETRY_DELAY_S = 1.0
-# A lane's thread needs the interpreter lock three times per commit; the default wait is 5 ms.
-THREAD_SWITCH_INTERVAL_S = 0.0005
 # Above the number of objects that the puts in flight hold.
 YOUNG_COLLECTION_THRESHOLD = 5000
 
@@ -71,7 +69,7 @@ async def run_store(options: StoreOptions, disk: Disk | None = None) -> None:
     directory = await _open_directory(disk or Disk(), options.directory)
     with contextlib.closing(directory):
         store = _Store(options, directory)
-        sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
+        shorten_switch_interval()
         # Full collections then skip the modules and the inventory's sets of digests.
         gc.freeze()
         gc.set_threshold(YOUNG_COLLECTION_THRESHOLD)
