@@ -51,9 +51,34 @@ restarted, the node finished 60 ms later, before they had elected anybody, becam
 reported itself healthy with 33 of 58 blobs. Nothing was lost, but some payloads had one copy. The
 simulator did not flag this, because its oracle allowed the leaderless path.
 
-Now the node waits up to 3 s if both peers are voters, and for as long as the commit index keeps
-advancing. A leader that sends heartbeats but cannot commit, say because the third disk is full, does
+The second rule waited up to 3 s if both peers were voters, and for as long as the node's commit index kept
+advancing. A leader that sends heartbeats but cannot commit, say because the third disk is full, did
 not count. If the node has to vote early, its status names the store until the repair is done.
+
+## The store gate: the peers decide
+
+In two runs with 40,000 workers the emptied node voted 30 s before its store was repaired, while the other two committed.
+The second rule took the node's own commit index for the cluster's. But that index also stops when:
+
+- the node delays its fsyncs, and the leader reaches its limit of unconfirmed bytes;
+- the node is still writing a received snapshot, during which the leader sends only heartbeats;
+- the node is partitioned from the leader.
+
+Scripted tests reproduce the first and the third. I did not establish which occurred in those runs. The votes came
+10 and 12 s after the start, which fits the snapshot better than a backlog of 64 MiB.
+
+| Option | Outcome |
+|---|---|
+| Use the commit index in the leader's heartbeats | Covers the first two causes, but not a partition or a second snapshot transfer. Not built |
+| A longer timeout | Only moves the threshold, and lengthens a real outage. Not built |
+| Vote only on a peer's report that it has not committed for 1 s | Chosen. Silence no longer counts, and a vote is useless while no peer answers |
+
+A probe reply now carries the age of the sender's last commit, and the node keeps probing while it waits. With those
+extra probes, a dying leader's last reply could raise the target to a position that no live node has. So a target that
+has been reached no longer moves.
+
+The simulator had allowed every vote without the store. It now requires that a peer could not commit. The second rule
+fails that check in 5 of 200 seeds.
 
 ## `--trust-disk`
 

@@ -195,4 +195,5 @@ class FaultInjector:
         for replica in self._cluster.replicas:
             if replica.is_alive and (recovery := replica.node.recovery) is not None:
                 self._world.counters["disk trusted"] += 1
+                self._cluster.oracle.nodes_exempt_from_repair.add(replica.node_index)
                 replica.run_event(recovery.trust_disk)

@@ -48,10 +48,19 @@ class Oracle:
         self._votes: dict[tuple[int, int], int] = {}
         self._checked_indexes = [0 for _ in NODE_INDEXES]
         self._recoveries: list[Recovery | None] = [None for _ in NODE_INDEXES]
+        # When each node's commit index last advanced, on that node's clock.
+        self._committed_at_ms = [0 for _ in NODE_INDEXES]
+        # The nodes that, since their start, were trusted or had a peer that could not commit.
+        self.nodes_exempt_from_repair: set[int] = set()
 
     def observe_start(self, replica: SimulatedReplica) -> None:
         recovery = self._recoveries[replica.node_index] = replica.node.recovery
         self._checked_indexes[replica.node_index] = replica.node.state.commit_index
+        self._committed_at_ms[replica.node_index] = 0
+        self.nodes_exempt_from_repair.discard(replica.node_index)
+        for peer in self._replicas:
+            if peer.is_alive:
+                self._record_commit_stall(peer)
         self._counters["start with a current disk" if recovery is None else "recovery begun"] += 1
         if replica.core.jobs.sent_index:
             self._counters["start from a snapshot"] += 1
@@ -81,6 +90,8 @@ class Oracle:
         node, state = replica.node, replica.node.state
         if state.commit_index != self._checked_indexes[replica.node_index]:
             self._check_commits(replica)
+            self._committed_at_ms[replica.node_index] = state.now_ms
+        self._record_commit_stall(replica)
         if node.leader is not None and self._leaders.get(state.term) != state.incarnation:
             require(state.term not in self._leaders, f"term {state.term} has two leaders")
             self._leaders[state.term] = state.incarnation
@@ -148,10 +159,20 @@ class Oracle:
                     "a node that lacks a committed entry could win an election",
                 )
 
+    def _record_commit_stall(self, replica: SimulatedReplica) -> None:
+        state = replica.node.state
+        stall_ms = state.now_ms - self._committed_at_ms[replica.node_index]
+        if not state.is_voter or stall_ms >= state.config.election_timeout_ms:
+            self.nodes_exempt_from_repair.update(state.config.peer_indexes)
+
     def _check_recovery(self, replica: SimulatedReplica, recovery: Recovery) -> None:
         self._check_electability()
         if not recovery.is_store_current:
             self._counters["recovery ended without the store"] += 1
+            require(
+                replica.node_index in self.nodes_exempt_from_repair,
+                f"node {replica.node_index} votes before its blob repair although its peers commit",
+            )
             return
         self._counters["recovery ended after blob repair"] += 1
         if self.node_with_lost_blobs == replica.node_index:

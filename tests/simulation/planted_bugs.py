@@ -91,6 +91,9 @@ PLANTED_BUGS = {
         "self._hold_blobs(digests, 0)",
     ),
     "rejoin_before_blob_repair": PlantedBug(Applier.run_job, " and self._feed.is_repaired", ""),
+    "rejoin_while_the_peers_commit": PlantedBug(
+        Recovery.handle_probe_reply, "reply.commit_age_ms", "state.now_ms"
+    ),
     "seal_skips_the_ban": PlantedBug(
         bans._exclude_samples, "        else:", "        elif sample.state.name != 'CLAIMED':"
     ),

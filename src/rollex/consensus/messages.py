@@ -79,6 +79,8 @@ class ProbeReply(_Message, frozen=True):
     incarnation: int
     last_position: Position
     is_voter: bool
+    # The time since the sender's commit index last advanced, or since its start.
+    commit_age_ms: int
 
 
 class Fetch(_Message, frozen=True):

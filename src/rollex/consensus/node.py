@@ -51,6 +51,8 @@ class Node:
         self.is_behind = False
         self._random = random
         self._host_time_ms = now_ms
+        self._observed_commit_index = self.state.commit_index
+        self._committed_at_ms = 0
         self._campaign_at_ms = 0
         self._schedule_early_campaign()
 
@@ -65,6 +67,8 @@ class Node:
         state = self.state
         state.now_ms += max(0, min(now_ms - self._host_time_ms, state.config.max_tick_ms))
         self._host_time_ms = now_ms
+        if state.commit_index > self._observed_commit_index:
+            self._observed_commit_index, self._committed_at_ms = state.commit_index, state.now_ms
         if self.leader is not None:
             self.leader.check_disk()
             if not self.leader.has_quorum:
@@ -86,7 +90,7 @@ class Node:
     def receive(self, message: Message) -> None:
         state = self.state
         if isinstance(message, Probe):
-            answer_probe(state, message)
+            answer_probe(state, message, commit_age_ms=state.now_ms - self._committed_at_ms)
         elif isinstance(message, Fetch):
             answer_fetch(state, message)
         elif isinstance(message, ProbeReply | FetchReply):
@@ -133,12 +137,11 @@ class Node:
         if reply.term > state.term:
             self._enter_term(reply.term)
         # A fetch would invalidate what `follower` has reported to its leader.
-        if self.follower is not None:
-            return
-        if isinstance(reply, FetchReply):
+        may_fetch = self.follower is None
+        if isinstance(reply, ProbeReply):
+            recovery.handle_probe_reply(reply, may_fetch=may_fetch)
+        elif may_fetch:
             recovery.handle_fetch_reply(reply)
-        else:
-            recovery.handle_probe_reply(reply)
 
     def _finish_recovery(self, recovery: Recovery) -> None:
         state = self.state

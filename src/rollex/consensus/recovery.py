@@ -4,6 +4,9 @@ Every vote that the node gave is in a term that some peer has reached, and every
 helped to commit is in the newest log among its peers and itself. So it may vote again once it has
 heard from all peers, has adopted their highest term as already voted in, and has a log at least as
 new as any of theirs was. It takes that log from a leader if there is one, or else fetches it.
+
+It then waits for its blob store, unless a peer reports that nothing commits without it. Its own
+commit index is no evidence of that: it also stops while this node is slow or cut off.
 """
 
 from rollex.consensus.log import Position
@@ -14,9 +17,11 @@ from rollex.consensus.state import State
 ELECTION_WAIT_TIMEOUTS = 3
 
 
-def answer_probe(state: State, probe: Probe) -> None:
+def answer_probe(state: State, probe: Probe, commit_age_ms: int) -> None:
     position = state.log.last_position
-    reply = ProbeReply(state.node_index, state.term, probe.incarnation, position, state.is_voter)
+    reply = ProbeReply(
+        state.node_index, state.term, probe.incarnation, position, state.is_voter, commit_age_ms
+    )
     state.send(probe.sender, reply)
 
 
@@ -44,10 +49,10 @@ class Recovery:
         self._is_disk_trusted = False
         self._next_probe_at_ms = 0
         self._last_fetch: Fetch | None = None
-        self._commit_index = state.commit_index
         self._voter_indexes: set[int] = set()
-        # Until then, the other nodes are expected to commit without this one.
-        self._dispensable_until_ms = 0
+        # Until then, the other nodes may still be electing a leader without this one.
+        self._election_deadline_ms = 0
+        self._is_vote_needed = False
 
     @property
     def silent_peer_indexes(self) -> list[int]:
@@ -62,8 +67,7 @@ class Recovery:
         """The store delays completion only while the other nodes commit without this one."""
         if not self.is_log_current:
             return False
-        is_needed = self._state.now_ms >= self._dispensable_until_ms
-        return self.is_store_current or self._is_disk_trusted or is_needed
+        return self.is_store_current or self._is_disk_trusted or self._is_vote_needed
 
     def trust_disk(self) -> None:
         """Settle for the replies of a quorum, which is safe unless one of its disks is old."""
@@ -72,14 +76,13 @@ class Recovery:
 
     def observe_leader(self) -> None:
         """Call after each message from a leader."""
-        state = self._state
-        self._next_probe_at_ms = state.now_ms + state.config.election_timeout_ms
-        if state.commit_index > self._commit_index:
-            self._commit_index = state.commit_index
-            self._dispensable_until_ms = state.now_ms + state.config.election_timeout_ms
+        timeout_at_ms = self._state.now_ms + self._state.config.election_timeout_ms
+        self._election_deadline_ms = min(self._election_deadline_ms, timeout_at_ms)
+        if not self.is_log_current:
+            self._next_probe_at_ms = timeout_at_ms
 
     def send_probes(self) -> None:
-        """Probe at the start, and again whenever neither a leader nor a fetch makes progress."""
+        """Probe periodically, except while a leader or a fetch brings the log to the target."""
         state = self._state
         if state.now_ms >= self._next_probe_at_ms:
             self._next_probe_at_ms = state.now_ms + state.config.retry_interval_ms
@@ -87,16 +90,23 @@ class Recovery:
             for peer_index in state.config.peer_indexes:
                 state.send(peer_index, Probe(state.node_index, state.term, state.incarnation))
 
-    def handle_probe_reply(self, reply: ProbeReply) -> None:
-        self._peer_positions[reply.sender] = reply.last_position
+    def handle_probe_reply(self, reply: ProbeReply, *, may_fetch: bool) -> None:
+        state = self._state
         if reply.is_voter and reply.sender not in self._voter_indexes:
             self._voter_indexes.add(reply.sender)
-            state = self._state
             if len(self._voter_indexes) >= state.config.quorum_size:
                 wait_ms = ELECTION_WAIT_TIMEOUTS * state.config.election_timeout_ms
-                self._dispensable_until_ms = state.now_ms + wait_ms
-        self._update_target()
-        self._send_fetch(self._state.log.last_position)
+                self._election_deadline_ms = state.now_ms + wait_ms
+        if may_fetch and not self.is_log_current:
+            self._peer_positions[reply.sender] = reply.last_position
+            self._update_target()
+            self._send_fetch(state.log.last_position)
+        is_stalled = (
+            reply.commit_age_ms >= state.config.election_timeout_ms
+            and state.now_ms >= self._election_deadline_ms
+        )
+        if self.is_log_current and (is_stalled or not reply.is_voter):
+            self._is_vote_needed = True
 
     def handle_fetch_reply(self, reply: FetchReply) -> None:
         state, part = self._state, reply.part

@@ -131,7 +131,7 @@ def test_two_nodes_without_markers_resume_only_once_trusted(nodes):
 def test_recovered_node_does_not_vote_in_the_term_that_it_adopted():
     node = Node(Config(0), SimulatedDisk().load_state(1)[0], Random(1), 0)
     for peer_index in (1, 2):
-        node.receive(ProbeReply(peer_index, 7, node.state.incarnation, Position(0, 0), False))
+        node.receive(ProbeReply(peer_index, 7, node.state.incarnation, Position(0, 0), False, 0))
     node.advance_time(1)
     assert node.recovery is None
 
@@ -146,7 +146,9 @@ def test_recovered_node_does_not_vote_in_the_term_that_it_adopted():
 def test_probe_reply_to_an_earlier_run_is_ignored():
     node = Node(Config(0), SimulatedDisk().load_state(1)[0], Random(1), 0)
     for peer_index in (1, 2):
-        node.receive(ProbeReply(peer_index, 1, node.state.incarnation + 1, Position(0, 0), False))
+        node.receive(
+            ProbeReply(peer_index, 1, node.state.incarnation + 1, Position(0, 0), False, 0)
+        )
     node.advance_time(1)
     assert node.recovery.silent_peer_indexes == [1, 2]
 
@@ -161,6 +163,48 @@ def test_store_delays_recovery_only_while_the_others_commit(nodes):
     nodes.kill(nodes.a)
     nodes.run_for(3000)
     assert nodes.running[nodes.c].recovery is None
+    assert nodes.commit(b"command")
+
+
+def start_recovery_of_c(nodes):
+    """Return C's recovery, which waits only for its store."""
+    nodes.kill(nodes.c, loses_power=True)
+    nodes.start(nodes.c)
+    for _ in range(3):
+        assert nodes.commit(b"command")
+    assert nodes.running[nodes.c].recovery.is_log_current
+    return nodes.running[nodes.c].recovery
+
+
+def test_recovering_node_that_delays_its_fsyncs_still_waits_for_its_store(nodes):
+    recovery = start_recovery_of_c(nodes)
+    nodes.stalled = {nodes.c}
+    # The leader then sends C no more entries, so C's commit index stops.
+    assert nodes.commit(bytes(Config(0).max_inflight_bytes))
+    for _ in range(25):
+        assert nodes.commit(b"command")
+    assert nodes.running[nodes.c].recovery is recovery
+
+
+@pytest.mark.parametrize("reaches_follower", [False, True])
+def test_partitioned_recovering_node_still_waits_for_its_store(nodes, reaches_follower):
+    recovery = start_recovery_of_c(nodes)
+    nodes.isolate(nodes.c)
+    if reaches_follower:
+        nodes.blocked_links -= {(nodes.b, nodes.c), (nodes.c, nodes.b)}
+    for _ in range(25):
+        assert nodes.commit(b"command")
+    assert nodes.running[nodes.c].recovery is recovery
+
+
+def test_late_probe_reply_of_a_dead_leader_does_not_raise_a_reached_target(nodes):
+    start_recovery_of_c(nodes)
+    node = nodes.running[nodes.c]
+    nodes.kill(nodes.a)
+    node.report_disconnect(nodes.a)
+    term = node.state.term
+    node.receive(ProbeReply(nodes.a, term, node.state.incarnation, Position(term, 99), True, 0))
+    nodes.run_for(3000)
     assert nodes.commit(b"command")
 
 
