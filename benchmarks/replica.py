@@ -31,7 +31,7 @@ from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
 from rollex.protocol.manifests import StoredFile
 from rollex.protocol.messages import Commit, Demand
 from rollex.protocol.operations import AttachSession, CommitSample, RequestLeases, RevealSample
-from rollex.protocol.queries import GetFinishedPage
+from rollex.protocol.queries import ListFinishedPages
 from rollex.protocol.records import Run, RunDescription
 from rollex.protocol.settings import RunSettings
 from rollex.transport.client import RpcClient
@@ -158,9 +158,9 @@ class Load:
 
     async def run_archiver(self) -> None:
         while True:
-            if page := await self._ledger.query(GetFinishedPage(), wait_s=10):
-                upload = create_upload(f"page {page.page_index}")
-                await self._ledger.submit(commands.ArchivePage(page.page_index, upload))
+            for page_index in await self._ledger.query(ListFinishedPages(), wait_s=10):
+                upload = create_upload(f"page {page_index}")
+                await self._ledger.submit(commands.ArchivePage(page_index, upload))
 
     async def _time_intake(self, operations: list) -> list:
         started_at = time.monotonic()

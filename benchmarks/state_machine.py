@@ -11,6 +11,7 @@ Run from the repository root:
 
 import argparse
 import gc
+import multiprocessing
 import pickle
 import random
 import time
@@ -23,8 +24,10 @@ import msgspec
 from blake3 import blake3
 
 from rollex.exchange.machine import Exchange
+from rollex.ledger.archiver import SAMPLES_PER_READ
 from rollex.protocol import commands, queries
 from rollex.protocol.errors import RefusedError
+from rollex.protocol.limits import SAMPLES_PER_SHORT_COMMAND
 from rollex.protocol.messages import Commit, Demand, Grant
 from rollex.protocol.operations import CommitSample, RequestLeases, RevealSample
 from rollex.protocol.settings import RetentionSettings, VerificationSettings
@@ -121,8 +124,9 @@ class Recorder(Harness):
         slot_counts = [key for key, count in load.worker_counts.items() for _ in range(count)]
         self.rng.shuffle(slot_counts)
         for index, slot_count in enumerate(slot_counts):
-            account = f"account {index // 2}"
-            self.import_account(account, 2)
+            # One account has 3% of the machines, and the others have two each.
+            account = f"account {index // 2 if index > 0.03 * len(slot_counts) else 0}"
+            self.import_account(account, len(slot_counts))
             worker = self.join(account=account, slot_count=slot_count)
             self.call_later(self.rng.random() * HEARTBEAT_MS, self.send_heartbeat, worker)
             for _ in range(slot_count):
@@ -134,6 +138,7 @@ class Recorder(Harness):
             self.run_maintenance: 2 * ROUND_MS,
             partial(self.write_record, "feed", "take_changes"): 50,
             partial(self.query, queries.GetStatus()): 1000,
+            partial(self.query, queries.GetLeaderboard()): 1000,
             self.publish: load.step_ms,
         }
         while self.time_ms < load.duration_ms:
@@ -214,8 +219,9 @@ class Recorder(Harness):
             )
             for s in samples
         ]
-        if verdicts:
-            self.apply(commands.ReportVerdicts(1, verdicts))
+        size = SAMPLES_PER_SHORT_COMMAND
+        for start in range(0, len(verdicts), size):
+            self.apply(commands.ReportVerdicts(1, verdicts[start : start + size], audit_limit=size))
 
     def run_learner(self):
         size = self.options.claim_size
@@ -227,8 +233,10 @@ class Recorder(Harness):
 
     def run_maintenance(self):
         self.apply(commands.Tick(self.options.tick_limit))
-        if self.state.finished_page_indexes:
-            page_index = self.query(queries.GetFinishedPage()).page_index
+        for page_index in self.query(queries.ListFinishedPages(limit=1)):
+            sample_ids = [sample.sample_id for sample in self.state.samples.pages[page_index]]
+            for start in range(0, len(sample_ids), SAMPLES_PER_READ):
+                self.query(queries.ReadSamples(sample_ids[start : start + SAMPLES_PER_READ]))
             self.apply(commands.ArchivePage(page_index, create_upload(f"page {page_index}")))
 
 
@@ -239,6 +247,7 @@ def read_records(path):
 
 
 def replay_log(path):
+    """Return the durations of the calls by name, and the number of acknowledged samples."""
     gc.disable()
     exchange, encoder, hasher = Exchange(), msgspec.msgpack.Encoder(), blake3()
     durations_s, first_count = defaultdict(list), 0
@@ -260,21 +269,31 @@ def replay_log(path):
         durations_s[name].append(time.perf_counter() - started_at)
         if kind == "command":
             hasher.update(result)
-    sample_count = exchange.state.totals.acknowledged_count - first_count
-    print_report(durations_s, sample_count)
     print(f"{len(exchange.state.samples)} samples in memory; digest {hasher.hexdigest(8)}")
+    return durations_s, exchange.state.totals.acknowledged_count - first_count
+
+
+def report_fastest_calls(path, replay_count):
+    """Take each call's shortest duration in several replays, which removes most of the noise."""
+    with multiprocessing.Pool(replay_count, maxtasksperchild=1) as pool:
+        replays, sample_counts = zip(*pool.map(replay_log, [path] * replay_count), strict=True)
+    durations_s = {
+        name: list(map(min, zip(*(replay[name] for replay in replays), strict=True)))
+        for name in replays[0]
+    }
+    print_report(durations_s, sample_counts[0])
 
 
 def print_report(durations_s, sample_count):
-    print(f"{'':16} {'us/sample':>9} {'calls':>7} {'p99 ms':>7} {'max ms':>7} {'over 5 ms':>9}")
+    print(f"{'':18} {'us/sample':>9} {'calls':>7} {'p99 ms':>7} {'max ms':>7} {'over 3 ms':>9}")
     rows = sorted(durations_s.items(), key=lambda item: -sum(item[1]))
     rows.append(("all", [value for _, values in rows for value in values]))
     for name, values in rows:
         values.sort()
         print(
-            f"{name:16} {sum(values) / sample_count * 1e6:9.2f} {len(values):7} "
+            f"{name:18} {sum(values) / sample_count * 1e6:9.2f} {len(values):7} "
             f"{values[len(values) * 99 // 100] * 1e3:7.2f} {values[-1] * 1e3:7.2f} "
-            f"{sum(value > 0.005 for value in values):9}"
+            f"{sum(value > 0.003 for value in values):9}"
         )
     print(f"{sample_count} samples acknowledged after the warm-up")
 
@@ -285,12 +304,14 @@ def main():
     record = actions.add_parser("record")
     record.add_argument("load", choices=LOADS)
     record.add_argument("path")
-    record.add_argument("--claim-size", type=int, default=256)
+    record.add_argument("--claim-size", type=int, default=SAMPLES_PER_SHORT_COMMAND)
     record.add_argument("--tick-limit", type=int, default=256)
-    actions.add_parser("replay").add_argument("path")
+    replay = actions.add_parser("replay")
+    replay.add_argument("path")
+    replay.add_argument("--replay-count", type=int, default=1)
     options = parser.parse_args()
     if options.action == "replay":
-        replay_log(options.path)
+        report_fastest_calls(options.path, options.replay_count)
         return
     gc.disable()
     with Path(options.path).open("wb") as output:

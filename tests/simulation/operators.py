@@ -4,7 +4,7 @@ from rollex.protocol import commands
 from rollex.protocol.blobs import compute_digest
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.manifests import Artifact, StoredFile
-from rollex.protocol.queries import GetBatch, GetFinishedPage
+from rollex.protocol.queries import GetBatch, ListFinishedPages
 from rollex.protocol.records import Checkpoint, Run, RunDescription
 from rollex.protocol.samples import Sample
 from rollex.protocol.settings import RetentionSettings, RunSettings, VerificationSettings
@@ -160,11 +160,10 @@ def run_archiver(cluster: Cluster) -> Process:
     ledger = LedgerClient(cluster)
     while True:
         yield cluster.world.draw_duration(2500)
-        page = yield from ledger.call(GetFinishedPage())
-        if page is not None:
-            digest = compute_digest(b"page %d" % page.page_index)
+        for page_index in (yield from ledger.call(ListFinishedPages(limit=1))):
+            digest = compute_digest(b"page %d" % page_index)
             upload = yield from ledger.put_blobs([digest], is_bulk=True)
-            if (yield from ledger.call(commands.ArchivePage(page.page_index, upload))) is None:
+            if (yield from ledger.call(commands.ArchivePage(page_index, upload))) is None:
                 cluster.world.counters["page archived"] += 1
 
 

@@ -98,7 +98,7 @@ PLANTED_BUGS = {
         bans._exclude_samples, "        else:", "        elif sample.state.name != 'CLAIMED':"
     ),
     "seal_skips_the_lag_check": PlantedBug(
-        batches.seal_batch, " and s.version >= state.min_version", ""
+        batches._seal_claim, " and s.version >= state.min_version", ""
     ),
     "unfenced_learner": PlantedBug(batches.check_epoch, "epoch != state.epoch or ", ""),
     "verify_despite_a_pending_audit": PlantedBug(

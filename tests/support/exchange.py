@@ -6,6 +6,7 @@ from collections import Counter
 import msgspec
 
 from rollex.exchange.machine import Exchange
+from rollex.exchange.sessions import iterate_sessions
 from rollex.exchange.tasks import find_task_holder, iterate_waiting_groups
 from rollex.protocol import commands
 from rollex.protocol.blobs import Receipt, Upload, compute_digest
@@ -21,7 +22,7 @@ from rollex.protocol.operations import (
     RequestLeases,
     RevealSample,
 )
-from rollex.protocol.queries import GetFinishedPage
+from rollex.protocol.queries import ListFinishedPages
 from rollex.protocol.records import Checkpoint, Run, RunDescription
 from rollex.protocol.samples import SampleState, get_page_index
 from rollex.protocol.settings import RunSettings, VerificationSettings
@@ -229,10 +230,8 @@ class Harness:
             self.apply(commands.PublishVersion(self.epoch, seal_count, publication))
 
     def archive_pages(self):
-        while page := self.exchange.query(GetFinishedPage()):
-            self.apply(
-                commands.ArchivePage(page.page_index, create_upload(f"page {page.page_index}"))
-            )
+        for page_index in self.exchange.query(ListFinishedPages()):
+            self.apply(commands.ArchivePage(page_index, create_upload(f"page {page_index}")))
 
 
 def check_invariants(state):
@@ -254,6 +253,9 @@ def check_invariants(state):
     sessions = state.sessions.values()
     assert state.slot_count == sum(s.slot_count for s in sessions)
     assert state.online_worker_count == len({s.worker_id for s in sessions})
+    assert sorted(s.session_id for s in iterate_sessions(state)) == sorted(state.sessions)
+    seen_times_ms = [s.last_seen_ms for s in iterate_sessions(state)]
+    assert seen_times_ms == sorted(seen_times_ms)
     versions = Counter(s.version for s in sessions if s.version is not None)
     assert state.session_counts_by_version == versions
     assert all(key <= s.last_lease_id for s in sessions for key in s.leases)

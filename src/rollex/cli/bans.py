@@ -12,7 +12,7 @@ from rollex.cli.options import (
     load_command_config,
 )
 from rollex.cli.output import format_cell, print_fields, print_json, print_table
-from rollex.protocol.limits import MAX_BAN_DETAIL_LENGTH
+from rollex.protocol.limits import MAX_BAN_DETAIL_LENGTH, SAMPLES_PER_SHORT_COMMAND
 
 if TYPE_CHECKING:
     from pathlib import Path
@@ -50,7 +50,8 @@ def add_ban(
     """Ban a worker, exclude its unconsumed samples and put its account on probation."""
     from rollex.protocol.commands import AddBan
 
-    _print_bans([_submit_ban_command(config_path, AddBan(worker_id, reason))], is_json)
+    command = AddBan(worker_id, reason, audit_limit=SAMPLES_PER_SHORT_COMMAND)
+    _print_bans([_submit_ban_command(config_path, command)], is_json)
 
 
 def remove_ban(

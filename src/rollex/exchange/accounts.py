@@ -3,8 +3,11 @@
 from rollex.exchange.state import State, Worker
 from rollex.protocol.commands import CreateInvite, ImportAccounts, RevokeInvite
 from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
 from rollex.protocol.operations import AttachSession
 from rollex.protocol.records import Account, Invite
+
+_LEADERBOARD_MARGIN = 512
 
 
 def create_invite(state: State, command: CreateInvite) -> None:
@@ -71,6 +74,18 @@ def check_not_banned(state: State, worker: Worker) -> None:
         raise RefusedError(
             Reason.BANNED, f"worker {worker.worker_id} is banned ({ban.cause}): {ban.detail}"
         )
+
+
+def rank_accounts(state: State) -> list[str]:
+    """Return the names in `state.leaderboard`, most consumed tokens first."""
+    return sorted(state.leaderboard, key=state.leaderboard.__getitem__, reverse=True)
+
+
+def trim_leaderboard(state: State) -> None:
+    """Keep the accounts that the largest `GetLeaderboard` can return, and not many more."""
+    if len(state.leaderboard) > MAX_SAMPLES_PER_COMMAND + _LEADERBOARD_MARGIN:
+        excess_names = rank_accounts(state)[MAX_SAMPLES_PER_COMMAND:]
+        state.leaderboard_threshold = max(state.leaderboard.pop(name) for name in excess_names)
 
 
 def _ensure_account(state: State, name: str) -> Account:

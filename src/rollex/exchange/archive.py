@@ -1,10 +1,12 @@
 """Moves terminal samples out of memory, a page of consecutive IDs at a time."""
 
+from collections.abc import Sequence
+
 from rollex.exchange.state import State
 from rollex.protocol.commands import ArchivePage
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import SAMPLES_PER_ARCHIVE_PAGE
-from rollex.protocol.queries import GetFinishedPage, ReadSamples, UnarchivedPage
+from rollex.protocol.queries import ListFinishedPages, ReadSamples
 from rollex.protocol.samples import Sample, SampleState, get_page_index
 
 _CONSUMED = SampleState.CONSUMED
@@ -31,11 +33,8 @@ def release_sample(state: State, sample: Sample) -> None:
         state.finished_page_indexes.append(page_index)
 
 
-def get_finished_page(state: State, _query: GetFinishedPage) -> UnarchivedPage | None:
-    if not state.finished_page_indexes:
-        return None
-    page_index = state.finished_page_indexes[0]
-    return UnarchivedPage(page_index, state.samples.pages[page_index])
+def list_finished_pages(state: State, query: ListFinishedPages) -> list[int]:
+    return state.finished_page_indexes[: query.limit]
 
 
 def archive_page(state: State, command: ArchivePage) -> None:
@@ -60,7 +59,10 @@ def can_read_samples(state: State, query: ReadSamples) -> bool:
     )
 
 
-def read_samples(state: State, query: ReadSamples) -> list[Sample | bytes | None]:
+def read_samples(state: State, query: ReadSamples) -> Sequence[Sample | bytes | None]:
+    samples = state.samples.find_all(query.sample_ids)
+    if len(samples) == len(query.sample_ids):
+        return samples
     return [
         state.samples.get(sample_id) or state.archived_pages.get(get_page_index(sample_id))
         for sample_id in query.sample_ids

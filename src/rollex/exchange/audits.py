@@ -6,6 +6,7 @@ one that is drawn.
 """
 
 import math
+import sys
 from itertools import islice
 from operator import itemgetter
 
@@ -19,6 +20,7 @@ from rollex.exchange.lifecycle import (
     verify_sample,
 )
 from rollex.exchange.state import Audit, AuditKind, State, Worker, decrement_count, increment_count
+from rollex.protocol.records import Account
 from rollex.protocol.samples import Sample
 
 # Bounds the burst of optional checks after a period in which none could run.
@@ -77,14 +79,37 @@ def end_audit(state: State, sample_id: int) -> None:
         decrement_count(state.accusation_counts, audit.accuser)
 
 
-def start_probation(state: State, worker: Worker, count: int) -> None:
-    """Re-execute everything of the worker's that is unconsumed, and then until `count` pass."""
-    worker.probation_remaining = max(worker.probation_remaining, count)
-    if worker.probation_remaining == 0:
-        return
-    for sample_id in worker.sample_ids:
-        sample = state.samples[sample_id]
-        if sample.state >= ACKNOWLEDGED and sample.version >= state.min_version:
+def start_probation(state: State, worker: Worker) -> None:
+    """Re-execute everything of the worker's that is unconsumed, and then until one passes."""
+    worker.probation_remaining = max(worker.probation_remaining, 1)
+    start_probation_audits(state, state.samples.find_all(worker.sample_ids))
+
+
+def start_account_probation(state: State, account: Account, audit_limit: int | None) -> None:
+    """Re-execute everything of the account's that is unconsumed, and treat its workers as new."""
+    count = state.settings.verification.probation_count
+    for worker_id in account.worker_ids:
+        worker = state.workers[worker_id]
+        if worker.probation_remaining < count:
+            worker.probation_remaining = count
+        if worker.probation_remaining:
+            state.probation_queue[worker_id] = None
+    drain_probation_queue(state, sys.maxsize if audit_limit is None else audit_limit)
+
+
+def drain_probation_queue(state: State, limit: int) -> bool:
+    """Audit whole workers until they have had `limit` samples; return whether any remain."""
+    while state.probation_queue and limit > 0:
+        worker = state.workers[next(iter(state.probation_queue))]
+        del state.probation_queue[worker.worker_id]
+        start_probation_audits(state, state.samples.find_all(worker.sample_ids))
+        limit -= len(worker.sample_ids) or 1
+    return bool(state.probation_queue)
+
+
+def start_probation_audits(state: State, samples: list[Sample]) -> None:
+    for sample in samples:
+        if ACKNOWLEDGED <= sample.state <= CLAIMED and sample.version >= state.min_version:
             start_audit(state, sample, AuditKind.PROBATION)
 
 

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from rollex.exchange.artifacts import find_route, unpin_blobs
 from rollex.exchange.batches import release_claims, release_covered_batches
 from rollex.exchange.leases import LeaseLoss, expire_stale_samples
-from rollex.exchange.sessions import end_session
+from rollex.exchange.sessions import end_session, iterate_sessions
 from rollex.exchange.state import State
 from rollex.exchange.verifiers import drop_audits_below
 from rollex.exchange.versions import get_run
@@ -20,7 +20,7 @@ def reduce_to_backup(state: State) -> None:
     """
     get_run(state)
     release_claims(state)
-    for session in list(state.sessions.values()):
+    for session in list(iterate_sessions(state)):
         end_session(state, session, LeaseLoss.CANCELLED)
     state.min_version = state.version + 1
     drop_audits_below(state, state.min_version)

@@ -2,7 +2,7 @@
 
 from rollex.exchange.accounts import get_worker
 from rollex.exchange.artifacts import keep_evidence_weights
-from rollex.exchange.audits import end_audit, start_probation
+from rollex.exchange.audits import end_audit, start_account_probation
 from rollex.exchange.blobs import BlobState
 from rollex.exchange.leases import LeaseLoss, abandon_sample, discard_sample
 from rollex.exchange.lifecycle import ACKNOWLEDGED, EXCLUDED
@@ -15,7 +15,12 @@ from rollex.protocol.samples import Sample
 
 
 def ban_worker(
-    state: State, worker: Worker, cause: BanCause, detail: str, sample: Sample | None
+    state: State,
+    worker: Worker,
+    cause: BanCause,
+    detail: str,
+    sample: Sample | None,
+    audit_limit: int | None,
 ) -> Ban:
     """Ban `worker`, with `sample` as evidence, and put its account's machines on probation."""
     if worker.ban_index is not None:
@@ -45,16 +50,13 @@ def ban_worker(
 
     account = state.accounts[worker.account]
     account.ban_count += 1
-    for worker_id in account.worker_ids:
-        start_probation(
-            state, state.workers[worker_id], state.settings.verification.probation_count
-        )
+    start_account_probation(state, account, audit_limit)
     return ban
 
 
 def add_ban(state: State, command: AddBan) -> Ban:
     worker = get_worker(state, command.worker_id)
-    return ban_worker(state, worker, BanCause.OPERATOR, command.detail, None)
+    return ban_worker(state, worker, BanCause.OPERATOR, command.detail, None, command.audit_limit)
 
 
 def remove_ban(state: State, command: RemoveBan) -> Ban:

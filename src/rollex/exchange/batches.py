@@ -3,9 +3,10 @@
 from collections.abc import Iterator
 from itertools import groupby
 
+from rollex.exchange.accounts import trim_leaderboard
 from rollex.exchange.admission import count_excess_waiting_samples
 from rollex.exchange.archive import release_sample
-from rollex.exchange.audits import start_audit
+from rollex.exchange.audits import start_audit, start_probation_audits
 from rollex.exchange.leases import discard_sample
 from rollex.exchange.lifecycle import (
     CLAIMED,
@@ -22,8 +23,6 @@ from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import GetBatch
 from rollex.protocol.samples import GroupStatistics, Sample, SealedBatch
 
-_MAX_OPEN_CLAIMS = 256
-
 
 def check_epoch(state: State, epoch: int) -> None:
     if epoch != state.epoch or not state.learner_tokens:
@@ -37,7 +36,7 @@ def can_claim(state: State, command: ClaimSamples) -> bool:
     available_count = (
         state.state_counts[VERIFIED] if command.allow_partial else state.complete_sample_count
     )
-    return is_settled or available_count >= command.min_count
+    return is_settled or available_count >= max(command.min_count, command.ready_count)
 
 
 def claim_samples(state: State, command: ClaimSamples) -> list[Sample]:
@@ -45,8 +44,8 @@ def claim_samples(state: State, command: ClaimSamples) -> list[Sample]:
     if command.claim_index <= state.last_claim_index:
         # The learner may see only this reply, so the seal must not take what it leaves out.
         samples = _list_claimed_samples(state, state.claims.pop(command.claim_index, []))
-    elif len(state.claims) >= _MAX_OPEN_CLAIMS:
-        raise RefusedError(Reason.OVERSIZED, f"{_MAX_OPEN_CLAIMS} claims are not sealed yet")
+    elif len(state.claims) >= command.max_open_claims:
+        raise RefusedError(Reason.OVERSIZED, f"{len(state.claims)} claims are not sealed yet")
     else:
         state.last_claim_index = command.claim_index
         samples = []
@@ -69,28 +68,28 @@ def release_claims(state: State) -> None:
 
 def seal_batch(state: State, command: SealBatch) -> SealedBatch:
     check_epoch(state, command.epoch)
-    batches = state.batches[state.version]
-    if (command.step, command.index) == (state.version, len(batches)):
-        claimed = _list_claimed_samples(state, state.claims.pop(command.claim_index, []))
-        if command.withheld_sample_ids or command.unreadable_sample_ids:
-            _remove_flagged_samples(state, claimed, command)
-        # A ban has already moved its worker's samples out of CLAIMED. Expiry is incremental,
-        # so the version is tested here.
-        samples = [s for s in claimed if s.state is CLAIMED and s.version >= state.min_version]
-        batches.append(_consume_samples(state, samples))
-        return SealedBatch(command.step, command.index, samples, batches[-1].statistics)
-    return get_batch(state, GetBatch(command.step, command.index))
+    step, index, batches = command.step, command.index, state.batches[state.version]
+    if (step, index) == (state.version, len(batches)):
+        batches.append(Batch([], {}, dict.fromkeys(command.batch_claim_indexes)))
+        return _seal_claim(state, batches[index], command)
+    if not command.batch_claim_indexes:
+        return get_batch(state, GetBatch(step, index))
+    batch = _find_batch(state, step, index)
+    if part_range := batch.part_ranges.get(command.claim_index):
+        start, stop = part_range
+        samples = state.samples.find_all(batch.sample_ids[start:stop])
+        group_ids = (sample.task_id // state.settings.group_size for sample in samples)
+        return SealedBatch(step, index, samples, {i: batch.statistics[i] for i in group_ids}, start)
+    if step != state.version or command.claim_index not in batch.part_ranges:
+        raise RefusedError(
+            Reason.CONFLICT, f"batch {index} of step {step} cannot take claim {command.claim_index}"
+        )
+    return _seal_claim(state, batch, command)
 
 
 def get_batch(state: State, query: GetBatch) -> SealedBatch:
-    batches = state.batches.get(query.step, [])
-    if not 0 <= query.index < len(batches):
-        raise RefusedError(
-            Reason.CONFLICT,
-            f"step {query.step} has no batch {query.index}; the open step is {state.version}",
-        )
-    batch = batches[query.index]
-    samples = [state.samples[sample_id] for sample_id in batch.sample_ids]
+    batch = _find_batch(state, query.step, query.index)
+    samples = state.samples.find_all(batch.sample_ids)
     return SealedBatch(query.step, query.index, samples, batch.statistics)
 
 
@@ -110,6 +109,33 @@ def release_covered_batches(state: State, limit: int) -> bool:
         for sample in state.samples.find_all(sample_ids):
             release_sample(state, sample)
     return bool(state.covered_batches)
+
+
+def _find_batch(state: State, step: int, index: int) -> Batch:
+    batches = state.batches.get(step, [])
+    if not 0 <= index < len(batches):
+        raise RefusedError(
+            Reason.CONFLICT, f"step {step} has no batch {index}; the open step is {state.version}"
+        )
+    return batches[index]
+
+
+def _seal_claim(state: State, batch: Batch, command: SealBatch) -> SealedBatch:
+    claimed = _list_claimed_samples(state, state.claims.pop(command.claim_index, []))
+    if command.withheld_sample_ids or command.unreadable_sample_ids:
+        _remove_flagged_samples(state, claimed, command)
+    if state.probation_queue:
+        start_probation_audits(state, [s for s in claimed if s.worker_id in state.probation_queue])
+    # A ban has already moved its worker's samples out of CLAIMED. Expiry is incremental,
+    # so the version is tested here.
+    samples = [s for s in claimed if s.state is CLAIMED and s.version >= state.min_version]
+    statistics = _consume_samples(state, samples)
+    offset = len(batch.sample_ids)
+    batch.sample_ids += [sample.sample_id for sample in samples]
+    batch.statistics |= statistics
+    if command.claim_index in batch.part_ranges:
+        batch.part_ranges[command.claim_index] = offset, len(batch.sample_ids)
+    return SealedBatch(command.step, command.index, samples, statistics, offset)
 
 
 def _list_claimed_samples(state: State, sample_ids: list[int]) -> list[Sample]:
@@ -175,7 +201,7 @@ def _iterate_last_fresh_samples(state: State) -> Iterator[Sample]:
             yield from verified
 
 
-def _consume_samples(state: State, samples: list[Sample]) -> Batch:
+def _consume_samples(state: State, samples: list[Sample]) -> dict[int, GroupStatistics]:
     """Consume `samples`, in which the members of each group are adjacent."""
     group_size = state.settings.group_size
     statistics: dict[int, GroupStatistics] = {}
@@ -187,7 +213,7 @@ def _consume_samples(state: State, samples: list[Sample]) -> Batch:
             state.step.zero_signal_count += len(members)
         consume_members(state, group, members)
     _credit_samples(state, samples)
-    return Batch([sample.sample_id for sample in samples], statistics)
+    return statistics
 
 
 def _add_rewards(statistics: GroupStatistics, samples: list[Sample]) -> GroupStatistics:
@@ -219,6 +245,9 @@ def _credit_samples(state: State, samples: list[Sample]) -> None:
         account = state.accounts[worker.account]
         account.consumed_count += 1
         account.consumed_token_count += sample.token_count
+        if account.consumed_token_count > state.leaderboard_threshold:
+            state.leaderboard[worker.account] = account.consumed_token_count
+    trim_leaderboard(state)
     step.token_count += token_count
     step.reward_sum = reward_sum
     totals.consumed_token_count += token_count

@@ -40,7 +40,7 @@ from rollex.protocol.queries import Query
 R = TypeVar("R")
 _Handlers = dict[type, Callable[[State, Any], Any]]
 
-SNAPSHOT_FORMAT = 2
+SNAPSHOT_FORMAT = 3
 # Per tick. Ending a session costs about as much as eight other records.
 _MAX_EXPIRED_SESSIONS = 256
 
@@ -84,7 +84,7 @@ class Exchange:
                 return self.state.version > request.after_version
             case queries.ReadSamples():
                 return archive.can_read_samples(self.state, request)
-            case queries.GetFinishedPage():
+            case queries.ListFinishedPages():
                 return bool(self.state.finished_page_indexes)
         return True
 
@@ -97,6 +97,8 @@ class Exchange:
             format_version, body = msgspec.msgpack.decode(data, type=tuple[int, msgspec.Raw])
             if format_version == 1:
                 return cls(migration.decode_format_1(body))
+            if format_version == 2:
+                return cls(migration.decode_format_2(body))
             if format_version != SNAPSHOT_FORMAT:
                 raise CorruptDataError(
                     f"snapshot format is {format_version}; expected 1 to {SNAPSHOT_FORMAT}"
@@ -123,6 +125,7 @@ def _apply_tick(state: State, command: commands.Tick) -> bool:
     has_more_work |= leases.expire_stale_samples(state, limit)
     has_more_work |= leases.expire_overdue_leases(state, 2 * limit)
     has_more_work |= audits.expire_holds(state, limit)
+    has_more_work |= audits.drain_probation_queue(state, limit // 2)
     verifiers.expire_verifiers(state)
     admission.update_verification_delay(state)
     has_more_work |= batches.release_covered_batches(state, limit)
@@ -166,7 +169,7 @@ _QUERY_HANDLERS: _Handlers = {
     queries.GetStatus: reports.get_status,
     queries.ListSteps: reports.list_steps,
     queries.ReadSamples: archive.read_samples,
-    queries.GetFinishedPage: archive.get_finished_page,
+    queries.ListFinishedPages: archive.list_finished_pages,
     queries.GetBatch: batches.get_batch,
     queries.ListWorkers: reports.list_workers,
     queries.ListBans: reports.list_bans,

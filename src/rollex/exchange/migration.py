@@ -4,7 +4,9 @@ from typing import Any
 
 from msgspec import Raw, Struct, field, msgpack
 
+from rollex.exchange.accounts import trim_leaderboard
 from rollex.exchange.lifecycle import add_live_id
+from rollex.exchange.sessions import index_session
 from rollex.exchange.state import IdSet, State, increment_count
 from rollex.exchange.tasks import update_completeness
 from rollex.protocol.samples import Sample, get_page_index
@@ -51,6 +53,20 @@ def decode_format_1(body: Raw) -> State:
         state.blobs.retain(digest, size, since_ms)
     _move_tasks_into_groups(state, old.tasks)
     _count_sessions(state)
+    return _add_format_3_indexes(state)
+
+
+def decode_format_2(body: Raw) -> State:
+    return _add_format_3_indexes(msgpack.decode(body, type=State))
+
+
+def _add_format_3_indexes(state: State) -> State:
+    # The earlier formats list the sessions least recently seen first.
+    for session in state.sessions.values():
+        index_session(state, session)
+    credited = (account for account in state.accounts.values() if account.consumed_count)
+    state.leaderboard = {account.name: account.consumed_token_count for account in credited}
+    trim_leaderboard(state)
     return state
 
 

@@ -1,8 +1,8 @@
 """Read-only views of the state, for operators and roles."""
 
-import heapq
 from itertools import islice
 
+from rollex.exchange.accounts import rank_accounts
 from rollex.exchange.state import State
 from rollex.protocol.manifests import Manifest
 from rollex.protocol.queries import (
@@ -76,7 +76,7 @@ def list_workers(state: State, query: ListWorkers) -> list[WorkerSummary]:
             passed_audit_count=worker.passed_audit_count,
             consumed_count=worker.consumed_count,
         )
-        for worker in state.workers[query.first_worker_id :][: query.limit]
+        for worker in state.workers[query.first_worker_id : query.first_worker_id + query.limit]
     ]
 
 
@@ -93,5 +93,4 @@ def list_accounts(state: State, query: ListAccounts) -> list[Account]:
 
 
 def get_leaderboard(state: State, query: GetLeaderboard) -> list[Account]:
-    credited = (account for account in state.accounts.values() if account.consumed_count)
-    return heapq.nlargest(query.limit, credited, key=lambda account: account.consumed_token_count)
+    return [state.accounts[name] for name in rank_accounts(state)[: query.limit]]

@@ -1,5 +1,6 @@
 """Worker sessions: a session holds its leases for as long as heartbeats arrive."""
 
+from collections.abc import Iterator
 from itertools import islice
 
 from rollex.exchange.accounts import check_not_banned, enroll_worker, get_worker
@@ -45,8 +46,22 @@ def get_session(state: State, worker_id: int, session_id: int) -> Session:
 
 
 def renew_session(state: State, session: Session) -> None:
+    del state.session_ids_by_second[session.last_seen_ms // 1000][session.session_id]
     session.last_seen_ms = state.time_ms
-    state.sessions[session.session_id] = state.sessions.pop(session.session_id)
+    index_session(state, session)
+
+
+def index_session(state: State, session: Session) -> None:
+    """Record `session` as the most recently seen."""
+    try:
+        state.session_ids_by_second[session.last_seen_ms // 1000][session.session_id] = None
+    except KeyError:
+        state.session_ids_by_second[session.last_seen_ms // 1000] = {session.session_id: None}
+
+
+def iterate_sessions(state: State) -> Iterator[Session]:
+    """Yield the sessions, least recently seen first."""
+    return (state.sessions[key] for keys in state.session_ids_by_second.values() for key in keys)
 
 
 def set_session_version(state: State, session: Session, version: int | None) -> None:
@@ -74,6 +89,7 @@ def end_session(state: State, session: Session, loss: LeaseLoss) -> None:
     for sample_id in list(session.leases):
         lose_lease(state, state.samples[sample_id], loss)
     del state.sessions[session.session_id]
+    del state.session_ids_by_second[session.last_seen_ms // 1000][session.session_id]
     set_session_version(state, session, None)
     worker = state.workers[session.worker_id]
     worker.session_ids.remove(session.session_id)
@@ -86,8 +102,11 @@ def expire_sessions(state: State, limit: int) -> bool:
     # Finding the first session skips the entries that renewals have deleted, so it is done rarely.
     if state.time_ms < state.next_session_expiry_ms:
         return False
+    state.session_ids_by_second = {
+        second: keys for second, keys in state.session_ids_by_second.items() if keys
+    }
     expired = []
-    for session in islice(state.sessions.values(), limit):
+    for session in islice(iterate_sessions(state), limit):
         state.next_session_expiry_ms = session.last_seen_ms + _SESSION_TIMEOUT_MS + 1
         if state.time_ms < state.next_session_expiry_ms:
             break
@@ -104,6 +123,7 @@ def _open_session(state: State, worker: Worker, operation: AttachSession) -> Ses
         end_session(state, least_recent, LeaseLoss.RELEASED)
     session = Session(operation.session_id, worker.worker_id, operation.slot_count, state.time_ms)
     state.sessions[session.session_id] = session
+    index_session(state, session)
     state.online_worker_count += not worker.session_ids
     worker.session_ids.append(session.session_id)
     state.slot_count += session.slot_count

@@ -128,6 +128,8 @@ class Verifier(Struct):
 class Batch(Struct, array_like=True):
     sample_ids: list[int]
     statistics: dict[int, GroupStatistics]
+    # If it is made of several claims: for each, its range of `sample_ids` once it is sealed.
+    part_ranges: dict[int, tuple[int, int] | None] = {}
 
 
 class PinnedArtifact(Struct, array_like=True):
@@ -162,11 +164,15 @@ class State(Struct, dict=True):
     # Volunteers.
     invites: dict[bytes, Invite] = {}
     accounts: dict[str, Account] = {}
+    # Consumed tokens by account. No account that is left out has more than the threshold.
+    leaderboard: dict[str, int] = {}
+    leaderboard_threshold: int = -1
     workers: list[Worker] = []
     worker_ids_by_key: dict[bytes, int] = {}
     bans: list[Ban] = []
-    # Least recently seen first.
     sessions: dict[int, Session] = {}
+    # By the second of `last_seen_ms`. Both levels are least recently seen first.
+    session_ids_by_second: dict[int, IdSet] = {}
     # No session times out before this.
     next_session_expiry_ms: int = 0
     slot_count: int = 0
@@ -219,6 +225,8 @@ class State(Struct, dict=True):
     rescore_queue: dict[int, int] = {}
     audits: dict[int, Audit] = {}
     audit_queues: list[dict[int, int]] = field(default_factory=lambda: [{} for _ in AuditKind])
+    # Workers whose unconsumed samples need audits, which ticks and seals start.
+    probation_queue: IdSet = {}
     check_error_counts: dict[int, int] = {}
     # Rescored samples that wait for spare capacity: their deadlines and their risks.
     hold_deadlines: dict[int, int] = {}

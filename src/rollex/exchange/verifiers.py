@@ -70,7 +70,7 @@ def report_verdicts(state: State, command: ReportVerdicts) -> None:
         elif verdict.outcome is _ERROR:
             continue
         if verdict.outcome is _FAIL:
-            _apply_failure(state, verdict)
+            _apply_failure(state, verdict, command.audit_limit)
         elif verdict.is_audit:
             _apply_audit_verdict(state, verdict)
         else:
@@ -131,10 +131,11 @@ def _get_evidence(verdict: Verdict) -> Sample:
     return verdict.evidence
 
 
-def _apply_failure(state: State, verdict: Verdict) -> None:
+def _apply_failure(state: State, verdict: Verdict, audit_limit: int | None) -> None:
     evidence = _get_evidence(verdict)
     cause = BanCause.GENERATION_MISMATCH if verdict.is_audit else BanCause.OVERCLAIMED_SCORE
-    ban_worker(state, state.workers[evidence.worker_id], cause, verdict.detail, evidence)
+    worker = state.workers[evidence.worker_id]
+    ban_worker(state, worker, cause, verdict.detail, evidence, audit_limit)
 
 
 def _apply_rescore_verdict(state: State, verdict: Verdict) -> None:
@@ -194,5 +195,5 @@ def _drop_audit(state: State, sample_id: int) -> None:
         discard_sample(state, sample, REJECTED, is_failure=True)
     elif sample is not None:
         discard_sample(state, sample, EXPIRED)
-    start_probation(state, worker, 1)
+    start_probation(state, worker)
     advance_worker(state, worker)

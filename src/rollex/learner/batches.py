@@ -29,7 +29,8 @@ class TrainingSample(Struct, gc=False):
 class Claim(Struct, frozen=True):
     """Reserved samples. They may be screened, but only a `Batch` may be trained on."""
 
-    index: int
+    # The ledger's claims that hold the samples.
+    indexes: list[int]
     samples: list[TrainingSample]
     unreadable_sample_ids: list[int]
 

@@ -32,6 +32,7 @@ from rollex.learner.batches import (
     TrainingSample,
     compute_advantage,
 )
+from rollex.learner.claims import Claimer
 from rollex.learner.publishing import Publisher, load_problems
 from rollex.ledger.blob_client import BlobClient
 from rollex.ledger.client import LedgerClient
@@ -43,7 +44,7 @@ from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import decode_payload
 from rollex.protocol.queries import GetBatch, GetRun, RunView
 from rollex.protocol.run import Problem, encode_problems
-from rollex.protocol.samples import Sample, SealedBatch
+from rollex.protocol.samples import GroupStatistics, Sample, SealedBatch
 from rollex.protocol.settings import RunSettings
 from rollex.weights.files import fetch_file
 from rollex.weights.publisher import load_weights
@@ -57,6 +58,8 @@ logger = logging.getLogger(__name__)
 Screen = Callable[[list[TrainingSample]], Iterable[int]]
 
 _CLAIM_POLL_S = 5.0
+# The ledger reserves no sample under this index.
+_EMPTY_CLAIM_INDEX = -1
 
 _WAIT_SECONDS = Counter("rollex_learner_wait_seconds", "Time spent waiting for claimed samples")
 _SEALED_SAMPLES = Counter("rollex_learner_sealed_samples", "Samples sealed, without replayed ones")
@@ -91,7 +94,7 @@ class LearnerClient:
         self._snapshot_every_versions = snapshot_every_versions
         self._snapshot_version = 0
         self._snapshot_task: asyncio.Task[None] | None = None
-        self._next_claim_index = 0
+        self._claimer = Claimer(ledger, settings.group_size)
         # For `step` and each published version after it.
         self._seal_counts: dict[int, int] = {}
         self._weights_hashes: dict[int, bytes] = {}
@@ -196,7 +199,7 @@ class LearnerClient:
                         f"no store holds a payload of batch {index}, step {self.step}"
                     )
             if samples:
-                yield self._create_batch(sealed, samples)
+                yield self._create_batch([sealed], samples)
 
     async def claim_samples(
         self, max_count: int, *, min_count: int = 0, wait_s: float = 0, allow_partial: bool = False
@@ -206,24 +209,21 @@ class LearnerClient:
         Whole groups come first; `allow_partial` lets incomplete ones make up `min_count`. A claim
         has at most 2,048 samples. Several may be open at once; each nonempty one must be sealed.
         """
-        index = self._next_claim_index
-        self._next_claim_index += 1
         max_count = min(max_count, MAX_SAMPLES_PER_COMMAND)
-        command = ClaimSamples(
-            self.epoch, index, min(min_count, max_count), max_count, allow_partial
-        )
         started_at = time.monotonic()
-        records = await self._ledger.submit(command, wait_s=wait_s)
+        parts, records = await self._claimer.claim_records(
+            self.epoch, min(min_count, max_count), max_count, wait_s, allow_partial=allow_partial
+        )
         samples = await self._read_samples(records)
         if len(samples) < len(records):
-            # A ban or an expiry since the claim frees the payload, which is not a loss. A repeated
-            # claim returns only the samples that are still claimed.
-            records = await self._ledger.submit(command)
+            # A ban or an expiry since the claim frees the payload, which is not a loss.
+            records = await self._claimer.list_claimed_records(parts)
             claimed_ids = {record.sample_id for record in records}
             samples = [sample for sample in samples if sample.record.sample_id in claimed_ids]
         _WAIT_SECONDS.inc(time.monotonic() - started_at)
         read_ids = {sample.record.sample_id for sample in samples}
-        return Claim(index, samples, [r.sample_id for r in records if r.sample_id not in read_ids])
+        unreadable_ids = [r.sample_id for r in records if r.sample_id not in read_ids]
+        return Claim([part.claim_index for part in parts], samples, unreadable_ids)
 
     async def seal_batch(self, claim: Claim, withheld_sample_ids: Iterable[int] = ()) -> Batch:
         """Consume the claimed samples that are fresh, from unbanned workers and not withheld.
@@ -232,19 +232,21 @@ class LearnerClient:
         """
         if self.is_replaying:
             raise RefusedError(Reason.CONFLICT, f"step {self.step} is published; replay it instead")
-        sealed = await self._ledger.submit(
-            SealBatch(
-                self.epoch,
-                self.step,
-                self._seal_counts[self.step],
-                claim.index,
-                [int(sample_id) for sample_id in withheld_sample_ids],
-                claim.unreadable_sample_ids,
-            )
+        claim_indexes = claim.indexes or [_EMPTY_CLAIM_INDEX]
+        create_seal = partial(
+            SealBatch,
+            self.epoch,
+            self.step,
+            self._seal_counts[self.step],
+            withheld_sample_ids=[int(sample_id) for sample_id in withheld_sample_ids],
+            unreadable_sample_ids=claim.unreadable_sample_ids,
+            batch_claim_indexes=claim_indexes,
         )
+        parts = await asyncio.gather(*(self._ledger.submit(create_seal(i)) for i in claim_indexes))
         self._seal_counts[self.step] += 1
-        _SEALED_SAMPLES.inc(len(sealed.samples))
-        return self._create_batch(sealed, claim.samples)
+        batch = self._create_batch(parts, claim.samples)
+        _SEALED_SAMPLES.inc(len(batch.samples))
+        return batch
 
     async def publish_version(self, state: TrainerState) -> int:
         """End the step with `state` as the next version, and return that version's number.
@@ -281,8 +283,7 @@ class LearnerClient:
         try:
             yield
         except RollexError:
-            # No claim has index -1, so this only checks the epoch.
-            await self._ledger.submit(ClaimSamples(self.epoch, -1, 0, 0, allow_partial=False))
+            await self._ledger.submit(ClaimSamples(self.epoch, _EMPTY_CLAIM_INDEX, 0, 0, False))
             raise
 
     async def _get_run(self) -> RunView:
@@ -325,16 +326,21 @@ class LearnerClient:
             if payload is not None
         ]
 
-    def _create_batch(self, sealed: SealedBatch, available: list[TrainingSample]) -> Batch:
+    def _create_batch(self, parts: list[SealedBatch], available: list[TrainingSample]) -> Batch:
+        records: list[Sample] = []
+        statistics: dict[int, GroupStatistics] = {}
+        for part in sorted(parts, key=lambda part: part.offset):
+            records += part.samples
+            statistics |= part.statistics
         by_id = {sample.record.sample_id: sample for sample in available}
         samples = []
-        for record in sealed.samples:
+        for record in records:
             sample = by_id[record.sample_id]
-            statistics = sealed.statistics[record.task_id // self.settings.group_size]
+            group_statistics = statistics[record.task_id // self.settings.group_size]
             sample.record = record
-            sample.advantage = compute_advantage(record.reward or 0.0, statistics)
+            sample.advantage = compute_advantage(record.reward or 0.0, group_statistics)
             samples.append(sample)
-        return Batch(sealed.step, sealed.index, samples, sealed.statistics)
+        return Batch(parts[0].step, parts[0].index, samples, statistics)
 
     def _start_snapshot_if_due(self, weights: Weights) -> None:
         is_due = weights.version - self._snapshot_version >= self._snapshot_every_versions

@@ -1,5 +1,6 @@
 """Writes finished pages of samples to the blob stores, which frees the replicas' memory."""
 
+import asyncio
 import logging
 
 import msgspec
@@ -8,7 +9,8 @@ from rollex.ledger.blob_client import BlobClient
 from rollex.ledger.client import LedgerClient
 from rollex.protocol.commands import ArchivePage
 from rollex.protocol.errors import CorruptDataError, RefusedError
-from rollex.protocol.queries import GetFinishedPage
+from rollex.protocol.limits import SAMPLES_PER_ARCHIVE_PAGE
+from rollex.protocol.queries import ListFinishedPages, ReadSamples
 from rollex.protocol.samples import Sample
 from rollex.transport.backoff import Backoff
 
@@ -16,12 +18,14 @@ logger = logging.getLogger(__name__)
 
 PAGE_FORMAT = 1
 _POLL_S = 30.0
+# A read holds the state machine, and then the leader's event loop, for under a millisecond.
+SAMPLES_PER_READ = SAMPLES_PER_ARCHIVE_PAGE // 4
+# With one page at a time, a busy ledger's latency would keep the archiver behind the intake.
+_MAX_CONCURRENT_PAGES = 8
 
 
 def encode_page(samples: list[Sample]) -> bytes:
-    """Encode a page without the commitments, which matter only until a sample is terminal."""
-    records = [msgspec.structs.replace(sample, commitment=b"") for sample in samples]
-    return bytes([PAGE_FORMAT]) + msgspec.msgpack.encode(records)
+    return bytes([PAGE_FORMAT]) + msgspec.msgpack.encode(samples)
 
 
 def decode_page(data: bytes) -> list[Sample]:
@@ -37,13 +41,30 @@ async def run_archiver(ledger: LedgerClient, blobs: BlobClient) -> None:
     """Archive pages until cancelled. One archiver is enough, and several do no harm."""
     backoff = Backoff()
     while True:
-        page = await ledger.query(GetFinishedPage(), wait_s=_POLL_S)
-        if page is None:
-            continue
-        try:
-            upload = await blobs.put_blobs([encode_page(page.samples)], is_bulk=True)
-            await ledger.submit(ArchivePage(page.page_index, upload))
+        page_indexes = await ledger.query(ListFinishedPages(_MAX_CONCURRENT_PAGES), wait_s=_POLL_S)
+        if all(await asyncio.gather(*(_archive_page(ledger, blobs, i) for i in page_indexes))):
             backoff.reset()
-        except RefusedError as error:
-            logger.warning("archiving page %d again: %s", page.page_index, error)
+        else:
             await backoff.sleep()
+
+
+async def _archive_page(ledger: LedgerClient, blobs: BlobClient, page_index: int) -> bool:
+    """Return whether the page is now archived."""
+    first_id = page_index * SAMPLES_PER_ARCHIVE_PAGE + 1
+    samples = []
+    for start_id in range(first_id, first_id + SAMPLES_PER_ARCHIVE_PAGE, SAMPLES_PER_READ):
+        query = ReadSamples(list(range(start_id, start_id + SAMPLES_PER_READ)))
+        for sample in await ledger.query(query):
+            if not isinstance(sample, Sample):
+                # Another archiver has archived the page.
+                return True
+            # It matters only until the sample is terminal.
+            sample.commitment = b""
+            samples.append(sample)
+    try:
+        upload = await blobs.put_blobs([encode_page(samples)], is_bulk=True)
+        await ledger.submit(ArchivePage(page_index, upload))
+    except RefusedError as error:
+        logger.warning("archiving page %d again: %s", page_index, error)
+        return False
+    return True

@@ -117,8 +117,11 @@ class Verdict(Struct, array_like=True, gc=False):
 
 
 class ReportVerdicts(Command[None]):
+    """A FAIL bans the sample's worker. `audit_limit` is that of `AddBan`."""
+
     verifier_id: int
     verdicts: Annotated[list[Verdict], _BatchLimit]
+    audit_limit: Natural | None = None
 
 
 # The learner.
@@ -173,7 +176,8 @@ class ClaimSamples(Command[list[Sample]]):
 
     It takes samples in their last fresh step, then whole groups, oldest first, and then, if
     `allow_partial` or the disk limit is near, the rest.
-    A long poll waits until `min_count` samples can be taken.
+    A long poll waits until `min_count` samples can be taken, or `ready_count` if that is more.
+    It is refused while `max_open_claims` claims are not sealed.
     """
 
     result_type = list[Sample]
@@ -183,12 +187,16 @@ class ClaimSamples(Command[list[Sample]]):
     min_count: _BatchCount
     max_count: _BatchCount
     allow_partial: bool
+    ready_count: _BatchCount = 0
+    max_open_claims: Annotated[int, Meta(ge=0, le=2**16)] = 256
 
 
 class SealBatch(Command[SealedBatch]):
     """Consumes the samples of a claim that are still fresh and whose workers are not banned.
 
     A withheld sample is re-executed first, unless it already was. An unreadable one is rejected.
+    A batch made of several claims takes one seal for each, in any order, and every one of those
+    seals lists all the claims in `batch_claim_indexes`.
     """
 
     result_type = SealedBatch
@@ -199,6 +207,7 @@ class SealBatch(Command[SealedBatch]):
     claim_index: int
     withheld_sample_ids: list[int]
     unreadable_sample_ids: list[int] = []
+    batch_claim_indexes: Annotated[list[int], _BatchLimit] = []
 
 
 class PublishVersion(Command[None]):
@@ -246,10 +255,17 @@ class ImportAccounts(Command[None]):
 
 
 class AddBan(Command[Ban]):
+    """Excludes the worker's unconsumed samples, and has the rest of its account's re-executed.
+
+    Re-executions beyond about `audit_limit` are started by later ticks, or at the latest by the
+    seal that would consume the sample.
+    """
+
     result_type = Ban
 
     worker_id: int
     detail: Annotated[str, Meta(max_length=MAX_BAN_DETAIL_LENGTH)]
+    audit_limit: Natural | None = None
 
 
 class RemoveBan(Command[Ban]):

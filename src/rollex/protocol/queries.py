@@ -90,15 +90,12 @@ class ReadSamples(Query[list[Sample | bytes | None]]):
     sample_ids: Annotated[list[int], Meta(max_length=MAX_SAMPLES_PER_COMMAND)]
 
 
-class UnarchivedPage(Struct):
-    page_index: int
-    samples: list[Sample]
+class ListFinishedPages(Query[list[int]]):
+    """The indexes of the pages in memory that nothing can change. A long poll waits for one."""
 
+    result_type = list[int]
 
-class GetFinishedPage(Query[UnarchivedPage | None]):
-    """The oldest page that is in memory, once nothing can change it. A long poll waits for it."""
-
-    result_type = UnarchivedPage | None
+    limit: _PageLimit = 1000
 
 
 class GetBatch(Query[SealedBatch]):

@@ -76,13 +76,17 @@ class GroupStatistics(Struct, array_like=True, gc=False):
     squared_deviation_sum: float = 0.0
 
 
-class SealedBatch(Struct):
-    """The consumed samples of one seal. `statistics` is keyed by `task_id // group_size`."""
+class SealedBatch(Struct, omit_defaults=True):
+    """A batch, or the samples that one seal added to it at `offset`.
+
+    `statistics` is keyed by `task_id // group_size`. A later part's entry replaces an earlier one.
+    """
 
     step: int
     index: int
     samples: list[Sample]
     statistics: dict[int, GroupStatistics]
+    offset: int = 0
 
 
 def get_page_index(sample_id: int) -> int:

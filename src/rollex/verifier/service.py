@@ -19,7 +19,7 @@ from rollex.ledger.client import LedgerClient
 from rollex.ledger.run_watcher import watch_run
 from rollex.protocol.commands import Outcome, ReportVerdicts, TakeChecks, Verdict
 from rollex.protocol.errors import Reason, RefusedError, RollexError
-from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
+from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND, SAMPLES_PER_SHORT_COMMAND
 from rollex.protocol.manifests import Manifest
 from rollex.protocol.queries import RunView
 from rollex.protocol.records import RunDescription
@@ -43,6 +43,8 @@ _IDLE_POLL_S = 1.0
 _BUSY_POLL_S = 0.1
 # Rescores are short, so each unit of capacity queues several.
 _RESCORES_PER_CAPACITY = 16
+# Reports are small, so with one at a time the ledger's latency would bound the rate of verdicts.
+_MAX_CONCURRENT_REPORTS = MAX_SAMPLES_PER_COMMAND // SAMPLES_PER_SHORT_COMMAND
 
 
 @dataclass(frozen=True)
@@ -111,12 +113,13 @@ class _Verifier:
         # Checks taken and not finished, keyed by `is_audit`.
         self._open_counts = {False: 0, True: 0}
         self._verdicts = Batcher(
-            self._report_verdicts, MAX_SAMPLES_PER_COMMAND, _COMMAND_INTERVAL_S
+            self._report_verdicts, SAMPLES_PER_SHORT_COMMAND, _COMMAND_INTERVAL_S
         )
 
     async def run(self, views: AsyncIterator[RunView]) -> None:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._verdicts.run())
+            for _ in range(_MAX_CONCURRENT_REPORTS):
+                tasks.create_task(self._verdicts.run())
             tasks.create_task(self._take_checks(tasks))
             async for view in views:
                 async with self._manifest_changed:
@@ -191,7 +194,8 @@ class _Verifier:
             logger.warning("sample %d: %s: %s", verdict.sample_id, verdict.outcome, verdict.detail)
 
     async def _report_verdicts(self, verdicts: list[Verdict]) -> None:
-        await self._ledger.submit(ReportVerdicts(self._verifier_id, verdicts))
+        command = ReportVerdicts(self._verifier_id, verdicts, audit_limit=SAMPLES_PER_SHORT_COMMAND)
+        await self._ledger.submit(command)
         tally = collections.Counter((verdict.is_audit, verdict.outcome) for verdict in verdicts)
         for (is_audit, outcome), verdict_count in tally.items():
             _VERDICTS.labels("audit" if is_audit else "rescore", outcome.value).inc(verdict_count)

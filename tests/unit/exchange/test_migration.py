@@ -15,9 +15,9 @@ from tests.support.exchange import Harness, check_invariants
 
 # The release that introduced format 1 encoded this file after the commands of the first test.
 FORMAT_1_PATH = Path(__file__).parent / "data" / "snapshot-format-1.msgpack"
-# The same release recorded a snapshot in a random history, and then (time_ms, command, checksum)
-# for 800 commands. The checksum is the CRC-32 of the encoded result or of the refusal's reason.
-HISTORY_PATH = FORMAT_1_PATH.with_name("history-format-1.msgpack.xz")
+# The release of each format recorded a snapshot in a random history, and then 800 entries of
+# (time_ms, command, CRC-32 of the encoded result or of the refusal's reason).
+HISTORY_PATHS = {n: FORMAT_1_PATH.with_name(f"history-format-{n}.msgpack.xz") for n in (1, 2)}
 
 
 def test_format_1_gives_the_state_that_its_commands_give():
@@ -40,8 +40,10 @@ def test_format_1_gives_the_state_that_its_commands_give():
     assert group.late_winner_ids == (late.sample_id,)
 
 
-def test_released_log_gives_the_released_results_after_the_migration():
-    snapshot, entries = msgspec.msgpack.decode(lzma.decompress(HISTORY_PATH.read_bytes()))
+@pytest.mark.parametrize("snapshot_format", HISTORY_PATHS)
+def test_released_log_gives_the_released_results_after_the_migration(snapshot_format):
+    data = lzma.decompress(HISTORY_PATHS[snapshot_format].read_bytes())
+    snapshot, entries = msgspec.msgpack.decode(data)
     exchange = Exchange.decode_snapshot(snapshot)
     check_invariants(exchange.state)
     assert len(entries) == 800
@@ -52,8 +54,8 @@ def test_released_log_gives_the_released_results_after_the_migration():
             result = exchange.apply(command, time_ms)
         except RefusedError as error:
             result = error.reason
-        # A tick had no result in that release.
-        if not isinstance(command, Tick):
+        # A tick had no result in the first release.
+        if snapshot_format > 1 or not isinstance(command, Tick):
             assert zlib.crc32(msgspec.msgpack.encode(result)) == expected_checksum, command
     check_invariants(exchange.state)
 

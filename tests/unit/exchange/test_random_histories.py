@@ -10,6 +10,7 @@ from rollex.exchange.machine import Exchange
 from rollex.protocol.commands import AddBan, Outcome, RemoveBan, SealBatch, decode_command
 from rollex.protocol.errors import RefusedError
 from rollex.protocol.operations import DetachSession
+from rollex.protocol.queries import GetBatch
 from rollex.protocol.settings import VerificationSettings
 from tests.support.exchange import Harness, check_invariants
 
@@ -36,7 +37,7 @@ class RandomHistory(Harness):
         self.import_account("shared", 1000)
         self.volunteers = [self.join()]
         self.leases, self.checks, self.claim_indexes = [], [], []
-        self.consumed_task_ids = set()
+        self.seals, self.sealed_ids, self.consumed_task_ids = [], {}, set()
 
     def apply(self, command):
         if self.restored is not None:
@@ -87,19 +88,37 @@ class RandomHistory(Harness):
         if roll < 0.4 or not self.claim_indexes:
             self.claim_indexes.append(self.claim(8, rng.randrange(3), rng.random() < 0.3)[0])
         elif roll < 0.85:
-            self.seal_and_check(self.pick_recent(self.claim_indexes))
+            if roll < 0.6 or not self.seals:
+                self.plan_batch()
+            self.seal_and_check(self.seals.pop() if roll < 0.75 else self.pick_recent(self.seals))
         elif roll < 0.98:
             self.publish(rng.choice([1, 1, 1, 6]), has_checkpoint=rng.random() < 0.5)
         else:
             self.epoch = self.open_session().epoch
 
-    def seal_and_check(self, claim_index):
-        state = self.state
-        claimed_ids = state.claims.get(claim_index, [])
-        withheld, unreadable = ([x for x in claimed_ids if self.rng.random() < 0.1] for _ in "ab")
-        index = len(state.batches[state.version])
-        command = SealBatch(self.epoch, state.version, index, claim_index, withheld, unreadable)
-        for sample in self.apply(command).samples:
+    def plan_batch(self):
+        """Queue the seals of one batch. They run in any order, repeatedly, late or never."""
+        rng, state = self.rng, self.state
+        part_count = min(len(self.claim_indexes), rng.randint(1, 3))
+        keys = [self.pick_recent(self.claim_indexes) for _ in range(part_count)]
+        claimed_ids = [x for key in keys for x in state.claims.get(key, [])]
+        flagged_ids = [[x for x in claimed_ids if rng.random() < 0.1] for _ in range(2)]
+        position = self.epoch, state.version, len(state.batches[state.version])
+        self.seals += [SealBatch(*position, key, *flagged_ids, keys) for key in keys]
+
+    def seal_and_check(self, command):
+        state, part = self.state, self.apply(command)
+        batch = self.exchange.query(GetBatch(part.step, part.index))
+        assert batch.samples[part.offset :][: len(part.samples)] == part.samples
+        key, sample_ids = (
+            (part.step, part.index, command.claim_index),
+            [s.sample_id for s in part.samples],
+        )
+        if key in self.sealed_ids:
+            assert sample_ids == self.sealed_ids[key]
+            return
+        self.sealed_ids[key] = sample_ids
+        for sample in part.samples:
             assert sample.task_id not in self.consumed_task_ids
             assert 0 <= state.version - sample.version <= self.settings.max_lag
             assert state.workers[sample.worker_id].ban_index is None
@@ -109,7 +128,7 @@ class RandomHistory(Harness):
 
     def act_as_operator(self):
         worker_id = self.rng.choice(self.volunteers).worker_id
-        self.apply(self.rng.choice([AddBan(worker_id, ""), RemoveBan(worker_id)]))
+        self.apply(self.rng.choice([AddBan(worker_id, "", audit_limit=1), RemoveBan(worker_id)]))
 
     def act_as_clock(self):
         self.advance_time(self.rng.choices([0.1, 2, 6, 200], [60, 30, 8, 1])[0])

@@ -178,3 +178,16 @@ def test_old_artifacts_are_unpinned():
     assert [a.version for a in artifacts if a.base_version is not None] == list(range(97, 161))
     # The other two are the problem set and the checkpoint.
     assert len(harness.state.blobs.pinned) == len(artifacts) + 2
+
+
+def test_batch_takes_only_its_own_claims_and_only_until_the_publication():
+    harness = Harness()
+    harness.join().submit_samples(3)
+    harness.verify_all()
+    first, second, other = (harness.claim(max_count=1)[0] for _ in range(3))
+    harness.apply(SealBatch(harness.epoch, 0, 0, first, [], [], [first, second]))
+    with pytest.raises(RefusedError, match=Reason.CONFLICT):
+        harness.apply(SealBatch(harness.epoch, 0, 0, other, [], [], [other]))
+    harness.publish(has_checkpoint=False)
+    with pytest.raises(RefusedError, match=Reason.CONFLICT):
+        harness.apply(SealBatch(harness.epoch, 0, 0, second, [], [], [first, second]))

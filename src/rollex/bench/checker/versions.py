@@ -73,7 +73,7 @@ def _check_consumption(index: HistoryIndex) -> Iterator[Violation]:
             yield Violation("P3d", f"sample {sample_id} occurs {count} times in the lineage")
     seals = [call for call in index.history.get_records(Seal) if call.result is Result.OK]
     for (step, batch_index), calls in group_records(seals, lambda c: (c.step, c.index)).items():
-        if any(call.sample_ids != calls[0].sample_ids for call in calls):
+        if _has_two_contents(calls):
             yield Violation("P3d", f"batch {batch_index} of step {step} has two contents")
     for seal in seals:
         # The run may end before the last step does.
@@ -91,11 +91,21 @@ def _check_consumption(index: HistoryIndex) -> Iterator[Violation]:
             yield Violation("P3d", f"sample {read.sample_id} reads as consumed but is in no batch")
 
 
+def _has_two_contents(calls: list[Seal]) -> bool:
+    """Whether calls for one batch, or for parts of it, disagree on a sample or on its length."""
+    contents: dict[int, int] = {}
+    for call in calls:
+        for position, sample_id in enumerate(call.sample_ids, call.offset):
+            if contents.setdefault(position, sample_id) != sample_id:
+                return True
+    return any(len(call.sample_ids) != len(contents) for call in calls if call.claim_index is None)
+
+
 def _has_unanswered_last_seal(index: HistoryIndex) -> bool:
-    """Whether the unfinished step may have a batch that no learner received."""
+    """Whether the unfinished step may have a batch, or a part of one, that no learner received."""
     calls = [call for call in index.history.get_records(Seal) if call.step >= index.final_version]
-    answered = {call.index for call in calls if call.result is Result.OK}
-    return any(call.index not in answered for call in calls)
+    answered = {(call.index, call.claim_index) for call in calls if call.result is Result.OK}
+    return any(answered.isdisjoint([(c.index, c.claim_index), (c.index, None)]) for c in calls)
 
 
 def _check_replay(index: HistoryIndex) -> Iterator[Violation]:

@@ -144,6 +144,7 @@ class Seal(Record, tag=10):
     """The call that fixes batch `index` of the step whose base version is `step`.
 
     With `is_recovered`, the batch was sealed earlier and is read again after a restart.
+    With a `claim_index`, the call fixes only that claim's part of the batch, from `offset` on.
     """
 
     incarnation: int
@@ -152,6 +153,8 @@ class Seal(Record, tag=10):
     sample_ids: list[int]
     result: Result
     is_recovered: bool = False
+    claim_index: int | None = None
+    offset: int = 0
 
 
 class Train(Record, tag=11):

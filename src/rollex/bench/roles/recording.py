@@ -57,6 +57,7 @@ class RecordingLedgerClient(LedgerClient):
             raise
         if isinstance(record, records.Seal) and isinstance(result, SealedBatch):
             record.sample_ids = [sample.sample_id for sample in result.samples]
+            record.offset = result.offset
         elif isinstance(result, Checks) and result.audits:
             sample_ids = [sample.sample_id for sample in result.audits]
             self._recorder.append(records.Assignment(invoked_at, time.monotonic(), sample_ids))
@@ -88,7 +89,10 @@ class RecordingLedgerClient(LedgerClient):
     ) -> records.Seal | records.Publish | records.Report | None:
         match command:
             case SealBatch(step=step, index=index):
-                return records.Seal(now, now, self._incarnation, step, index, [], Result.TIMEOUT)
+                seal = records.Seal(now, now, self._incarnation, step, index, [], Result.TIMEOUT)
+                if len(command.batch_claim_indexes) > 1:
+                    seal.claim_index = command.claim_index
+                return seal
             case CreateRun(publication=publication) | PublishVersion(publication=publication):
                 return records.Publish(
                     now,

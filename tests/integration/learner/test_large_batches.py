@@ -1,0 +1,117 @@
+"""A large claim or seal reaches the ledger as short commands, and behaves like one."""
+
+import asyncio
+import random
+
+import numpy as np
+import pytest
+
+from rollex.learner.client import LearnerClient
+from rollex.protocol.commands import ClaimSamples, SealBatch
+from rollex.protocol.limits import SAMPLES_PER_SHORT_COMMAND
+from rollex.protocol.payloads import FinishReason, Generation, Payload, encode_payload
+from rollex.protocol.run import Problem
+from tests.support.exchange import Harness, check_invariants
+from tests.support.volunteers import MemoryLedger, MemoryStores
+
+PAYLOAD = encode_payload(Payload(Generation(np.zeros(1), np.zeros(1), FinishReason.STOP), 0))
+
+
+class ReorderingLedger(MemoryLedger):
+    """Applies concurrent seals in random order, and answers each from a repetition."""
+
+    def __init__(self, exchange):
+        super().__init__()
+        self.exchange = exchange
+        self.claims = []
+        self.open_call_count = self.round_count = 0
+        self._random = random.Random(0)
+
+    async def submit(self, command, **options):
+        self.round_count += self.open_call_count == 0
+        self.open_call_count += 1
+        if isinstance(command, SealBatch):
+            await asyncio.sleep(self._random.random() / 100)
+            await super().submit(command)
+        elif isinstance(command, ClaimSamples):
+            self.claims.append(command)
+        result = await super().submit(command, **options)
+        self.open_call_count -= 1
+        return result
+
+
+class ConstantStores(MemoryStores):
+    async def get_blobs(self, digests, **_options):
+        return [PAYLOAD] * len(digests)
+
+
+def create_learner(group_size):
+    harness = Harness(problem_count=1, group_size=group_size, max_batch_samples=10**6)
+    ledger = ReorderingLedger(harness.exchange)
+    learner = LearnerClient(harness.settings, ledger, ConstantStores())
+    learner.epoch, learner.problems, learner._seal_counts = harness.epoch, [Problem("", "")], {0: 0}
+    return harness, ledger, learner
+
+
+def add_samples(harness, count, missing_share=0.0):
+    """Verify about `count` samples with various rewards. A missing one leaves its group open."""
+    rng, volunteer = random.Random(count), harness.join(slot_count=1000)
+    for _ in range(count):
+        lease = volunteer.take_lease()
+        if rng.random() >= missing_share:
+            volunteer.submit(lease)
+            harness.rescore_all(rng.random())
+
+
+def describe_batch(batch):
+    return batch.index, [(s.record, s.advantage) for s in batch.samples], batch.statistics
+
+
+@pytest.mark.parametrize(("group_size", "expected_count"), [(8, 2048), (7, 2044), (300, 1800)])
+async def test_large_batch_has_whole_groups_and_is_replayed_unchanged(group_size, expected_count):
+    harness, ledger, learner = create_learner(group_size)
+    add_samples(harness, 2400)
+    batch = await learner.seal_batch(await learner.claim_samples(10_000, min_count=1000))
+
+    assert len(batch.samples) == expected_count
+    assert {statistics.count for statistics in batch.statistics.values()} == {group_size}
+    assert max(claim.max_count for claim in ledger.claims) < SAMPLES_PER_SHORT_COMMAND + group_size
+    [replayed] = [each async for each in learner.read_sealed_batches()]
+    assert describe_batch(replayed) == describe_batch(batch)
+    check_invariants(harness.state)
+
+
+@pytest.mark.parametrize("count", [129, 256, 1000])
+async def test_incomplete_groups_reach_min_count_and_at_most_one_is_split(count):
+    harness, _, learner = create_learner(group_size=16)
+    add_samples(harness, 1600, missing_share=0.2)
+    claim = await learner.claim_samples(count, min_count=count, allow_partial=True)
+
+    assert len(claim.samples) == count
+    group_ids = {sample.record.task_id // 16 for sample in claim.samples}
+    assert sum(bool(harness.state.groups[key].verified_ids) for key in group_ids) <= 1
+
+
+async def test_steady_learner_needs_three_round_trips_for_a_batch():
+    harness, ledger, learner = create_learner(group_size=8)
+    add_samples(harness, 4096)
+    for _ in range(2):
+        ledger.round_count = 0
+        batch = await learner.seal_batch(await learner.claim_samples(2048, min_count=1, wait_s=1))
+    assert (len(batch.samples), ledger.round_count) == (2048, 3)
+
+
+async def test_claim_waits_for_all_of_min_count():
+    harness, _, learner = create_learner(group_size=1)
+    add_samples(harness, 299)
+    claiming = asyncio.create_task(learner.claim_samples(2048, min_count=300, wait_s=60))
+    await asyncio.sleep(0.05)
+    assert not harness.state.claims
+    add_samples(harness, 1)
+    assert len((await claiming).samples) == 300
+
+
+async def test_more_than_256_parts_may_be_open():
+    harness, _, learner = create_learner(group_size=1)
+    add_samples(harness, 300)
+    assert all([(await learner.claim_samples(1)).samples for _ in range(300)])

@@ -1,0 +1,35 @@
+"""The archiver against the real state machine."""
+
+import asyncio
+
+from msgspec.structs import replace
+
+from rollex.ledger.archiver import run_archiver
+from rollex.ledger.samples import read_samples
+from rollex.protocol.limits import SAMPLES_PER_ARCHIVE_PAGE
+from tests.support.exchange import Harness
+from tests.support.volunteers import MemoryLedger, MemoryStores, cancel_task
+from tests.support.waiting import wait_until
+
+
+async def test_concurrent_archivers_keep_every_field_but_the_commitment():
+    harness, ledger, stores = Harness(max_batch_samples=10**6), MemoryLedger(), MemoryStores()
+    ledger.exchange = harness.exchange
+    for _ in range(2):
+        harness.join().submit_samples(SAMPLES_PER_ARCHIVE_PAGE)
+        harness.verify_all()
+        harness.consume()
+    harness.publish()
+    harness.advance_time()
+    expected = [replace(sample, commitment=b"") for sample in harness.state.samples]
+
+    archivers = []
+    # The later ones are still reading a page when the first has archived it.
+    for _ in range(6):
+        archivers.append(asyncio.create_task(run_archiver(ledger, stores)))
+        await asyncio.sleep(0)
+    await wait_until(lambda: len(harness.state.samples) == 0)
+
+    assert await read_samples(ledger, stores, [s.sample_id for s in expected]) == expected
+    assert not any(archiver.done() for archiver in archivers)
+    await asyncio.gather(*map(cancel_task, archivers))

@@ -1,0 +1,52 @@
+"""Work that spans an account, or all accounts, is bounded in each call."""
+
+import random
+
+import pytest
+
+from rollex.exchange import accounts
+from rollex.protocol.commands import AddBan, Outcome, ReportVerdicts, Tick, Verdict
+from rollex.protocol.queries import GetLeaderboard
+from rollex.protocol.settings import VerificationSettings
+from tests.support.exchange import Harness, check_invariants
+
+
+@pytest.mark.parametrize("is_verdict", [False, True])
+def test_ban_leaves_its_accounts_audits_to_ticks_and_seals(is_verdict):
+    harness = Harness(verification=VerificationSettings(0, 0, probation_count=1))
+    harness.import_account("farm", 21)
+    for _ in range(21):
+        harness.join(account="farm").submit_samples(4)
+    harness.verify_all()
+    claim_index, [forgery, *_] = harness.claim(max_count=44)
+
+    verdict = Verdict(forgery.sample_id, True, Outcome.FAIL, evidence=forgery)
+    harness.apply(
+        ReportVerdicts(1, [verdict], 8) if is_verdict else AddBan(forgery.worker_id, "", 8)
+    )
+    assert len(harness.state.audits) == 8
+    assert harness.seal(claim_index).samples == []
+    assert len(harness.state.audits) == 40
+    assert harness.apply(Tick(16))
+    while harness.apply(Tick(16)):
+        check_invariants(harness.state)
+    assert len(harness.state.audits) == 80
+    harness.verify_all()
+    assert [sample.is_reexecuted for sample in harness.consume()] == [True] * 80
+
+
+def test_leaderboard_is_exact_although_it_tracks_few_accounts(monkeypatch):
+    monkeypatch.setattr(accounts, "MAX_SAMPLES_PER_COMMAND", 5)
+    monkeypatch.setattr(accounts, "_LEADERBOARD_MARGIN", 2)
+    harness, rng = Harness(), random.Random(0)
+    volunteers = [harness.join() for _ in range(30)]
+    for volunteer in [*volunteers, *rng.choices(volunteers, k=300)]:
+        volunteer.submit(volunteer.take_lease(), token_count=rng.choice([1, 1, 2, 30]))
+        harness.verify_all()
+        harness.consume()
+        counts = [
+            a.consumed_token_count for a in harness.state.accounts.values() if a.consumed_count
+        ]
+        leaders = harness.exchange.query(GetLeaderboard(5))
+        assert [a.consumed_token_count for a in leaders] == sorted(counts, reverse=True)[:5]
+        assert len(harness.state.leaderboard) <= 7
