@@ -56,11 +56,7 @@ class UsageMonitor:
                 self._counters[process_id] = counters
                 cpu_s += counters[0] - previous[0]
                 usage.written_mb += (counters[1] - previous[1]) / _BYTES_PER_MB
-                # A forked child shares most of its pages with its parent.
-                is_child = process_id not in process_ids
-                rss_bytes += (
-                    process.memory_full_info().uss if is_child else process.memory_info().rss
-                )
+                rss_bytes += _measure_memory(process)
         usage.peak_rss_mb = max(usage.peak_rss_mb, rss_bytes / _BYTES_PER_MB)
         if name in self._directories:
             disk_mb = _measure_directory(self._directories[name]) / _BYTES_PER_MB
@@ -76,6 +72,15 @@ def _list_with_descendants(process_ids: Sequence[int]) -> list[int]:
             children = Path(f"/proc/{process_id}/task/{process_id}/children").read_text()
             found += map(int, children.split())
     return found
+
+
+def _measure_memory(process: psutil.Process) -> int:
+    """Return the resident bytes, less those that a forked child shares with its parent.
+
+    Finding shared pages walks the page tables, and blocks the process's `mmap` calls meanwhile.
+    """
+    is_fork = process.cmdline() == psutil.Process(process.ppid()).cmdline()
+    return int(process.memory_full_info().uss if is_fork else process.memory_info().rss)
 
 
 def _measure_directory(directory: Path) -> int:

@@ -1,0 +1,30 @@
+import asyncio
+import contextlib
+import os
+import subprocess
+
+import psutil
+import pytest
+
+from rollex.bench.driver.usage import SAMPLE_INTERVAL_S, UsageMonitor
+from rollex.bench.workload.machines import Interval
+
+
+async def test_the_page_tables_of_an_executed_child_are_not_read(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    read_process_ids = []
+    read_full_info = psutil.Process.memory_full_info
+
+    def record_read(process: psutil.Process) -> object:
+        read_process_ids.append(process.pid)
+        return read_full_info(process)
+
+    monkeypatch.setattr(psutil.Process, "memory_full_info", record_read)
+    monitor = UsageMonitor(lambda: {"node": [os.getpid()]}, {})
+    child = await asyncio.create_subprocess_exec("cat", stdin=subprocess.PIPE)
+    with contextlib.suppress(TimeoutError):
+        await asyncio.wait_for(monitor.run(Interval(0, 1)), 2 * SAMPLE_INTERVAL_S)
+    await child.communicate(b"end")
+    assert monitor.usages["node"].peak_rss_mb > 0
+    assert child.pid not in read_process_ids
