@@ -49,12 +49,8 @@ def run_saturate(
     """Measure the intake path on a local cluster. Exits with 1 if error_count is not 0."""
     from rollex.bench.saturate.options import SaturateOptions
     from rollex.bench.saturate.run import run_benchmark
-    from rollex.cluster.runtime import (
-        count_usable_cores,
-        reduce_garbage_collection,
-        run_event_loop,
-        run_until_signal,
-    )
+    from rollex.cluster.garbage_collection import reduce_garbage_collection
+    from rollex.cluster.runtime import count_usable_cores, run_event_loop, run_until_signal
 
     logging.basicConfig(level=logging.INFO, format="%(message)s")
     options = SaturateOptions(

@@ -18,14 +18,10 @@ from rollex.cluster.credentials import (
     load_secret,
     load_security,
 )
+from rollex.cluster.garbage_collection import GarbageCollector, reduce_garbage_collection
 from rollex.cluster.logs import configure_logging
 from rollex.cluster.monitoring import HEALTH_TIMEOUT_S, serve_admin_port
-from rollex.cluster.runtime import (
-    count_usable_cores,
-    reduce_garbage_collection,
-    run_event_loop,
-    run_until_signal,
-)
+from rollex.cluster.runtime import count_usable_cores, run_event_loop, run_until_signal
 from rollex.protocol.errors import UnavailableError
 from rollex.protocol.queries import ReadSamples
 from rollex.protocol.records import RunDescription
@@ -57,6 +53,7 @@ def run_role(
     """Run `serve` with logging, clients of the ledger and an admin port."""
 
     async def serve_with_admin_port() -> None:
+        GarbageCollector().start_timer()
         async with (
             open_clients(config) as clients,
             serve_admin_port(config, admin_port, partial(check_health, clients)),

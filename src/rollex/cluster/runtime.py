@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import gc
 import os
 import resource
 import signal
@@ -16,9 +15,6 @@ T = TypeVar("T")
 MAX_OPEN_FILES = 2**20
 # macOS reports no hard limit but refuses more than this.
 _FALLBACK_OPEN_FILES = 10_240
-# With the default of 700, the objects of the requests in flight trigger a collection every few
-# milliseconds. Full collections still occur, and free the cycles of closed connections.
-_GC_THRESHOLDS = (10_000, 0, 30)
 
 
 def run_event_loop(main: Coroutine[Any, Any, T]) -> T:
@@ -34,12 +30,6 @@ def raise_open_file_limit() -> None:
             with contextlib.suppress(ValueError, OSError):
                 resource.setrlimit(resource.RLIMIT_NOFILE, (limit, hard_limit))
                 return
-
-
-def reduce_garbage_collection() -> None:
-    """Collect less often, and never scan the objects that exist now. Call it after the imports."""
-    gc.freeze()
-    gc.set_threshold(*_GC_THRESHOLDS)
 
 
 def count_usable_cores() -> int:

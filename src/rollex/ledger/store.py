@@ -37,8 +37,6 @@ REGISTRATION_TIMEOUT_S = 2.0
 REGISTRATION_CHECK_INTERVAL_S = 0.5
 CONCURRENT_REPAIR_COUNT = 3
 MAX_START_RETRY_DELAY_S = 1.0
-# Above the number of objects that the puts in flight hold.
-YOUNG_COLLECTION_THRESHOLD = 5000
 
 _logger = logging.getLogger(__name__)
 _update_decoder = msgspec.msgpack.Decoder(FeedUpdate)
@@ -72,7 +70,6 @@ async def run_store(options: StoreOptions, disk: Disk | None = None) -> None:
         shorten_switch_interval()
         # Full collections then skip the modules and the inventory's sets of digests.
         gc.freeze()
-        gc.set_threshold(YOUNG_COLLECTION_THRESHOLD)
         await store.run()
 
 
