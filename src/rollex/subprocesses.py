@@ -16,11 +16,14 @@ import psutil
 FRAME_HEADER = struct.Struct("<Q")
 PARENT_POLL_INTERVAL_S = 0.5
 _PR_SET_PDEATHSIG = 1
+_encoder = msgspec.msgpack.Encoder()
 
 
-def encode_frame(message: object) -> bytes:
-    body = msgspec.msgpack.encode(message)
-    return FRAME_HEADER.pack(len(body)) + body
+def encode_frame(message: object) -> bytearray:
+    frame = bytearray(FRAME_HEADER.size)
+    _encoder.encode_into(message, frame, FRAME_HEADER.size)
+    FRAME_HEADER.pack_into(frame, 0, len(frame) - FRAME_HEADER.size)
+    return frame
 
 
 def read_frames(stream: BinaryIO) -> Iterator[bytes]:

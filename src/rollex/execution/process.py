@@ -23,6 +23,7 @@ T = TypeVar("T")
 STARTUP_TIMEOUT_S = 300.0
 # In-memory versions that a child keeps, so that each crosses the pipe once.
 MAX_CACHED_VERSIONS = 6
+_MAX_READ_BYTES = 2**20
 
 _THREAD_VARIABLES = (
     "OMP_NUM_THREADS",
@@ -51,7 +52,7 @@ class ChildProcess:
         self._process: asyncio.subprocess.Process | None = None
         self._cached_hashes: list[bytes] = []
         self._unread_reply_count = 0
-        self._frame_size: int | None = None
+        self._received = bytearray()
         self._startup_duration_s = 0.0
 
     @property
@@ -90,7 +91,7 @@ class ChildProcess:
 
         A cancelled call may finish for as long as a restart would take.
         """
-        with contextlib.suppress(TimeoutError, asyncio.IncompleteReadError):
+        with contextlib.suppress(TimeoutError, EOFError):
             async with asyncio.timeout(self._startup_duration_s):
                 while self._unread_reply_count:
                     await self._read_frame()
@@ -120,12 +121,15 @@ class ChildProcess:
         self, decoder: "msgspec.msgpack.Decoder[calls.Reply[T]]", timeout_s: float
     ) -> T | Failure:
         try:
-            async with asyncio.timeout(timeout_s):
-                reply = decoder.decode(await self._read_frame())
+            # Most replies arrive with an earlier one, and a timer costs more than a reply.
+            if (frame := self._take_frame()) is None:
+                async with asyncio.timeout(timeout_s):
+                    frame = await self._read_frame()
+            reply = decoder.decode(frame)
         except TimeoutError:
             await self.kill()
             raise ChildError(f"timed out after {timeout_s:g} s") from None
-        except asyncio.IncompleteReadError:
+        except EOFError:
             exit_code = await self.kill()
             raise ChildError(f"the process crashed with exit code {exit_code}") from None
         except msgspec.DecodeError as error:
@@ -139,7 +143,7 @@ class ChildProcess:
         process, self._process = self._process, None
         self._cached_hashes = []
         self._unread_reply_count = 0
-        self._frame_size = None
+        self._received.clear()
         if process is None:
             return None
         if process.returncode is None:
@@ -148,15 +152,25 @@ class ChildProcess:
             process.stdin.close()
         return await process.wait()
 
-    async def _read_frame(self) -> bytes:
+    async def _read_frame(self) -> bytearray:
         """Safe to cancel: the next call continues the same frame."""
         assert self._process is not None and self._process.stdout is not None
         reader = self._process.stdout
-        if self._frame_size is None:
-            header = await reader.readexactly(FRAME_HEADER.size)
-            self._frame_size = int(FRAME_HEADER.unpack(header)[0])
-        body = await reader.readexactly(self._frame_size)
-        self._frame_size = None
+        while (frame := self._take_frame()) is None:
+            if not (data := await reader.read(_MAX_READ_BYTES)):
+                raise EOFError
+            self._received += data
+        return frame
+
+    def _take_frame(self) -> bytearray | None:
+        """Return the body of the next frame, if all of it has been received."""
+        if len(self._received) < FRAME_HEADER.size:
+            return None
+        end = FRAME_HEADER.size + FRAME_HEADER.unpack_from(self._received)[0]
+        if len(self._received) < end:
+            return None
+        body = self._received[FRAME_HEADER.size : end]
+        del self._received[:end]
         self._unread_reply_count -= 1
         return body
 

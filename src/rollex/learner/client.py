@@ -41,7 +41,7 @@ from rollex.protocol.commands import ClaimSamples, OpenSession, SealBatch
 from rollex.protocol.errors import CorruptDataError, Reason, RefusedError, RollexError
 from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
 from rollex.protocol.manifests import Weights
-from rollex.protocol.payloads import decode_payload
+from rollex.protocol.payloads import decode_accepted_payload
 from rollex.protocol.queries import GetBatch, GetRun, RunView
 from rollex.protocol.run import Problem, encode_problems
 from rollex.protocol.samples import GroupStatistics, Sample, SealedBatch
@@ -319,7 +319,7 @@ class LearnerClient:
             TrainingSample(
                 record,
                 self.problems[record.problem_index],
-                decode_payload(payload).generation,
+                decode_accepted_payload(payload).generation,
                 payload,
             )
             for record, payload in zip(records, payloads, strict=True)

@@ -2,6 +2,7 @@
 
 import math
 from enum import StrEnum
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -13,13 +14,17 @@ from rollex.protocol.limits import MAX_ABSOLUTE_SCORE
 
 PAYLOAD_FORMAT = 1
 
+_TOKEN_TYPE, _LOG_PROBABILITY_TYPE = np.dtype("<u4"), np.dtype("<f4")
+# By the first byte of a MessagePack binary value.
+_BINARY_HEADER_BYTES = {0xC4: 2, 0xC5: 3, 0xC6: 5}
+
 
 class FinishReason(StrEnum):
     STOP = "stop"
     LENGTH = "length"
 
 
-class Generation(msgspec.Struct, frozen=True, eq=False):
+class Generation(msgspec.Struct, frozen=True, eq=False, gc=False):
     """Sampled tokens, without the prompt, and their log-probabilities in nats."""
 
     token_ids: NDArray[np.uint32]
@@ -38,8 +43,8 @@ class _EncodedPayload(msgspec.Struct, array_like=True, forbid_unknown_fields=Tru
     format: int
     score: float | None
     finish_reason: FinishReason
-    token_ids: memoryview
-    log_probabilities: memoryview
+    token_ids: msgspec.Raw
+    log_probabilities: msgspec.Raw
 
 
 _decoder = msgspec.msgpack.Decoder(_EncodedPayload)
@@ -48,36 +53,56 @@ _decoder = msgspec.msgpack.Decoder(_EncodedPayload)
 def encode_payload(payload: Payload) -> bytes:
     generation = payload.generation
     return msgspec.msgpack.encode(
-        _EncodedPayload(
+        (
             PAYLOAD_FORMAT,
             None if payload.score is None else float(payload.score),
             generation.finish_reason,
-            np.ascontiguousarray(generation.token_ids, "<u4").data,
-            np.ascontiguousarray(generation.log_probabilities, "<f4").data,
+            np.ascontiguousarray(generation.token_ids, _TOKEN_TYPE).data,
+            np.ascontiguousarray(generation.log_probabilities, _LOG_PROBABILITY_TYPE).data,
         )
     )
 
 
 def decode_payload(data: bytes) -> Payload:
     """Parse and validate untrusted bytes. The arrays are read-only views of `data`."""
-    encoded = decode_message(_decoder, data)
-    if encoded.format != PAYLOAD_FORMAT:
-        raise RefusedError(
-            Reason.UNSUPPORTED_FORMAT, f"payload format is {encoded.format}, not {PAYLOAD_FORMAT}"
-        )
-    byte_count = len(encoded.token_ids)
-    if byte_count == 0 or byte_count % 4 or byte_count != len(encoded.log_probabilities):
-        raise RefusedError(
-            Reason.MALFORMED,
-            f"token_ids has {byte_count} bytes and log_probabilities has "
-            f"{len(encoded.log_probabilities)}; expected the same positive multiple of 4",
-        )
-    log_probabilities = np.frombuffer(encoded.log_probabilities, "<f4")
-    score = encoded.score
+    payload = decode_accepted_payload(data)
+    log_probabilities, score = payload.generation.log_probabilities, payload.score
     # Searching the bytes for False takes a fraction of the time of `all`.
     if 0 in np.isfinite(log_probabilities).tobytes() or not math.isfinite(score or 0.0):
         raise RefusedError(Reason.NON_FINITE, "score or log_probabilities is NaN or infinite")
     if score is not None and abs(score) > MAX_ABSOLUTE_SCORE:
         raise RefusedError(Reason.MALFORMED, f"score {score} is outside ±{MAX_ABSOLUTE_SCORE:g}")
-    token_ids = np.frombuffer(encoded.token_ids, "<u4")
-    return Payload(Generation(token_ids, log_probabilities, encoded.finish_reason), score)
+    return payload
+
+
+def decode_accepted_payload(data: bytes) -> Payload:
+    """Parse bytes that match an acknowledged digest, and whose numbers were therefore validated."""
+    encoded = decode_message(_decoder, data)
+    if encoded.format != PAYLOAD_FORMAT:
+        raise RefusedError(
+            Reason.UNSUPPORTED_FORMAT, f"payload format is {encoded.format}, not {PAYLOAD_FORMAT}"
+        )
+    # The arrays are the last two fields.
+    boundary = len(data) - len(encoded.log_probabilities)
+    token_ids = _view_array(data, boundary - len(encoded.token_ids), boundary, _TOKEN_TYPE)
+    log_probabilities = _view_array(data, boundary, len(data), _LOG_PROBABILITY_TYPE)
+    if not 0 < len(token_ids) == len(log_probabilities):
+        raise RefusedError(
+            Reason.MALFORMED,
+            f"token_ids has {len(token_ids)} items and log_probabilities has "
+            f"{len(log_probabilities)}; expected the same positive number",
+        )
+    return Payload(Generation(token_ids, log_probabilities, encoded.finish_reason), encoded.score)
+
+
+def _view_array(data: bytes, start: int, stop: int, item_type: np.dtype[Any]) -> NDArray[Any]:
+    """View the content of the binary value in `data[start:stop]`.
+
+    An array over a `memoryview` would keep objects that the cyclic garbage collector has to visit.
+    """
+    offset = start + _BINARY_HEADER_BYTES.get(data[start], 0)
+    if offset == start or (stop - offset) % 4:
+        raise RefusedError(
+            Reason.MALFORMED, "token_ids or log_probabilities is not binary data of 4-byte items"
+        )
+    return np.frombuffer(data, item_type, (stop - offset) // 4, offset)

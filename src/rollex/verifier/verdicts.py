@@ -8,7 +8,7 @@ from rollex.policies.interface import Agreement, Comparison
 from rollex.protocol.commands import Outcome, Verdict
 from rollex.protocol.limits import MAX_ABSOLUTE_SCORE
 from rollex.protocol.manifests import Weights
-from rollex.protocol.payloads import decode_payload
+from rollex.protocol.payloads import decode_accepted_payload
 from rollex.protocol.run import Problem
 from rollex.protocol.samples import Sample
 
@@ -28,7 +28,7 @@ async def rescore_samples(
     scores = await runner.score_payloads(jobs, payloads)
     verdicts = []
     for sample, job, payload, score in zip(samples, jobs, payloads, scores, strict=True):
-        claimed = decode_payload(payload).score
+        claimed = decode_accepted_payload(payload).score
         if isinstance(score, Failure):
             verdict = create_verdict(sample, False, Outcome.ERROR, score.detail)
         elif not abs(score.value) <= MAX_ABSOLUTE_SCORE:
