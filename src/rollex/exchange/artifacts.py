@@ -26,8 +26,7 @@ def pin_uploads(state: State, uploads: Iterable[Upload]) -> BlobList:
 
 
 def unpin_blobs(state: State, blobs: BlobList) -> None:
-    for digest, _ in blobs:
-        state.blobs.unpin(digest, state.time_ms, retain=False)
+    state.blobs.unpin_all([digest for digest, _ in blobs], state.time_ms, retain=False)
 
 
 def add_artifact(state: State, stored: StoredArtifact) -> None:
