@@ -20,18 +20,17 @@ def register_sample(state: State, sample: Sample, page_index: int) -> None:
     state.samples.pages[page_index].append(sample)
 
 
-def release_samples(state: State, samples: list[Sample], *, is_exportable: bool) -> None:
-    """Record that neither `samples` nor their payloads are needed for training any more."""
-    digests = [sample.payload_digest for sample in samples if sample.payload_digest]
-    state.blobs.unpin_all(digests, state.time_ms, retain=is_exportable)
-    reference_counts = state.page_reference_counts
-    for sample in samples:
-        page_index = get_page_index(sample.sample_id)
-        if reference_count := reference_counts[page_index] - 1:
-            reference_counts[page_index] = reference_count
-        else:
-            del reference_counts[page_index]
-            state.finished_page_indexes.append(page_index)
+def release_sample(state: State, sample: Sample) -> None:
+    """Record that neither `sample` nor its payload is needed for training any more."""
+    if sample.payload_digest:
+        is_exportable = sample.state is _CONSUMED
+        state.blobs.unpin(sample.payload_digest, state.time_ms, retain=is_exportable)
+    page_index = get_page_index(sample.sample_id)
+    if reference_count := state.page_reference_counts[page_index] - 1:
+        state.page_reference_counts[page_index] = reference_count
+    else:
+        del state.page_reference_counts[page_index]
+        state.finished_page_indexes.append(page_index)
 
 
 def list_finished_pages(state: State, query: ListFinishedPages) -> list[int]:

@@ -26,7 +26,8 @@ def pin_uploads(state: State, uploads: Iterable[Upload]) -> BlobList:
 
 
 def unpin_blobs(state: State, blobs: BlobList) -> None:
-    state.blobs.unpin_all([digest for digest, _ in blobs], state.time_ms, retain=False)
+    for digest, _ in blobs:
+        state.blobs.unpin(digest, state.time_ms, retain=False)
 
 
 def add_artifact(state: State, stored: StoredArtifact) -> None:

@@ -5,7 +5,7 @@ from itertools import groupby
 
 from rollex.exchange.accounts import trim_leaderboard
 from rollex.exchange.admission import count_excess_waiting_samples
-from rollex.exchange.archive import release_samples
+from rollex.exchange.archive import release_sample
 from rollex.exchange.audits import start_audit, start_probation_audits
 from rollex.exchange.leases import discard_sample
 from rollex.exchange.lifecycle import (
@@ -106,7 +106,8 @@ def release_covered_batches(state: State, limit: int) -> bool:
         if not remaining_ids:
             del state.covered_batches[0]
         released_count += len(sample_ids)
-        release_samples(state, state.samples.find_all(sample_ids), is_exportable=True)
+        for sample in state.samples.find_all(sample_ids):
+            release_sample(state, sample)
     return bool(state.covered_batches)
 
 

@@ -84,75 +84,62 @@ class BlobTable(Struct, dict=True):
             return
         pinned[digest] = size
         self.pinned_bytes += size
-        self._record_changes({digest: _PINNED})
+        self._record_change(digest, _PINNED)
 
     def unpin(self, digest: bytes, time_ms: int, *, retain: bool) -> None:
-        self.unpin_all([digest], time_ms, retain=retain)
-
-    def unpin_all(self, digests: list[bytes], time_ms: int, *, retain: bool) -> None:
-        """Release one pin each. With `retain`, they stay until `enforce_retention` evicts them."""
-        get_shard, extra_pin_counts = self.pinned.get_shard, self.extra_pin_counts
-        sizes, unpinned = [], {}
-        for digest in digests:
-            if digest not in extra_pin_counts:
-                size = unpinned[digest] = get_shard(digest).pop(digest)
-            else:
-                size = get_shard(digest)[digest]
-                if extra_pin_count := extra_pin_counts.pop(digest) - 1:
-                    extra_pin_counts[digest] = extra_pin_count
-            sizes.append(size)
-        self.pinned_bytes -= sum(unpinned.values())
+        """Release one pin. With `retain`, the blob stays until `enforce_retention` evicts it."""
+        pinned = self.pinned.get_shard(digest)
+        size = pinned[digest]
         if retain:
-            self.retain_all(zip(digests, sizes, strict=True), time_ms)
-            self._record_changes(dict.fromkeys(unpinned, _KEPT))
-        else:
-            self._record_changes({digest: self.get_state(digest) for digest in unpinned})
+            self.retain(digest, size, time_ms)
+        if digest not in self.extra_pin_counts:
+            del pinned[digest]
+            self.pinned_bytes -= size
+            self._record_change(digest, _KEPT if retain else self.get_state(digest))
+        elif extra_pin_count := self.extra_pin_counts.pop(digest) - 1:
+            self.extra_pin_counts[digest] = extra_pin_count
 
-    def retain_all(self, blobs: Iterable[tuple[bytes, int]], time_ms: int) -> None:
-        """Make live blobs, as (digest, size), the last that `enforce_retention` evicts."""
-        get_shard, segments = self.retained.get_shard, self.retention_segments
-        key, added_sizes = self.last_segment_key, []
-        segment = segments.get(key)
-        for digest, size in blobs:
-            retained = get_shard(digest)
-            if digest in retained:
-                del segments[retained[digest]][digest]
-            else:
-                added_sizes.append(size)
-            if segment is None or len(segment) >= _SEGMENT_LENGTH:
-                key = self.last_segment_key = key + 1
-                segment = segments[key] = {}
-            segment[digest] = (size, time_ms)
-            retained[digest] = key
-        self.retained_bytes += sum(added_sizes)
-        self.retained_count += len(added_sizes)
+    def retain(self, digest: bytes, size: int, time_ms: int) -> None:
+        """Make a live blob the last that `enforce_retention` evicts."""
+        retained, segments = self.retained.get_shard(digest), self.retention_segments
+        if digest in retained:
+            del segments[retained[digest]][digest]
+        else:
+            self.retained_bytes += size
+            self.retained_count += 1
+        key = self.last_segment_key
+        if key not in segments or len(segments[key]) >= _SEGMENT_LENGTH:
+            key = self.last_segment_key = key + 1
+            segments[key] = {}
+        segments[key][digest] = (size, time_ms)
+        retained[digest] = key
 
     def keep_forever(self, digest: bytes, size: int) -> None:
         if digest not in self.permanent:
             self.permanent[digest] = size
             self.permanent_bytes += size
-            self._record_changes({digest: self.get_state(digest)})
+            self._record_change(digest, self.get_state(digest))
 
     def enforce_retention(self, time_ms: int, max_bytes: int, max_age_ms: int, limit: int) -> bool:
         """Evict up to `limit` of the oldest excess blobs; return whether the limit was reached."""
         cutoff_ms = time_ms - max_age_ms
         while limit and self.retention_segments:
             key, segment = next(iter(self.retention_segments.items()))
-            excess_bytes = self.retained_bytes - max_bytes
-            excess_count = self.retained_count - MAX_RETAINED_COUNT
-            evicted: dict[bytes, BlobState] = {}
+            evicted_digests = []
             for digest, (size, since_ms) in islice(segment.items(), limit):
-                if excess_bytes <= 0 and since_ms >= cutoff_ms and len(evicted) >= excess_count:
+                if (
+                    self.retained_bytes <= max_bytes
+                    and since_ms >= cutoff_ms
+                    and self.retained_count <= MAX_RETAINED_COUNT
+                ):
                     break
-                excess_bytes -= size
-                del self.retained.get_shard(digest)[digest]
-                evicted[digest] = self.get_state(digest)
-            for digest in evicted:
-                del segment[digest]
-            self._record_changes(evicted)
-            self.retained_bytes = max_bytes + excess_bytes
-            self.retained_count -= len(evicted)
-            limit -= len(evicted)
+                self.retained_bytes -= size
+                self.retained_count -= 1
+                evicted_digests.append(digest)
+            for digest in evicted_digests:
+                del segment[digest], self.retained.get_shard(digest)[digest]
+                self._record_change(digest, self.get_state(digest))
+            limit -= len(evicted_digests)
             if segment:
                 break
             del self.retention_segments[key]
@@ -173,9 +160,9 @@ class BlobTable(Struct, dict=True):
         changes, self._changes = self._changes, {}
         return changes
 
-    def _record_changes(self, states: dict[bytes, BlobState]) -> None:
+    def _record_change(self, digest: bytes, state: BlobState) -> None:
         changes = self._changes
         if changes is not None:
-            changes |= states
+            changes[digest] = state
             if len(changes) > MAX_TRACKED_CHANGES:
                 self._changes = None

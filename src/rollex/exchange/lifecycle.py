@@ -1,6 +1,6 @@
 """The sample state table. Every change of a sample's state goes through this module."""
 
-from rollex.exchange.archive import register_sample, release_samples
+from rollex.exchange.archive import register_sample, release_sample
 from rollex.exchange.state import Group, Session, State
 from rollex.exchange.tasks import finish_tasks, update_completeness
 from rollex.protocol.samples import Sample, SampleState, get_page_index
@@ -81,7 +81,7 @@ def set_sample_state(state: State, sample: Sample, target: SampleState) -> None:
 
     if target > CONSUMED:
         _end_sample(state, sample)
-        release_samples(state, [sample], is_exportable=False)
+        release_sample(state, sample)
 
 
 def advance_submission(state: State, sample: Sample, target: SampleState) -> None:

@@ -50,7 +50,7 @@ def decode_format_1(body: Raw) -> State:
         state.blobs.pinned.get_shard(digest)[digest] = size
     state.blobs.retained_bytes = 0
     for digest, (size, since_ms) in old.blobs.retained.items():
-        state.blobs.retain_all([(digest, size)], since_ms)
+        state.blobs.retain(digest, size, since_ms)
     _move_tasks_into_groups(state, old.tasks)
     _count_sessions(state)
     return _add_format_3_indexes(state)
