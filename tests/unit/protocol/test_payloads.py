@@ -1,0 +1,51 @@
+"""The arrays of a payload are views at offsets that the decoder computes."""
+
+import gc
+import struct
+
+import msgspec
+import numpy as np
+import pytest
+
+from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.payloads import decode_payload
+
+HEADERS = [b"\xc4\x08", b"\xc5\x00\x08", b"\xc6\x00\x00\x00\x08"]
+
+
+def encode_fields(token_ids, log_probabilities):
+    return msgspec.msgpack.encode((1, None, "stop", token_ids, log_probabilities))
+
+
+@pytest.mark.parametrize("first_header", HEADERS)
+@pytest.mark.parametrize("second_header", HEADERS)
+def test_binary_values_may_have_any_header(first_header, second_header):
+    token_ids = msgspec.Raw(first_header + struct.pack("<2I", 7, 0xC6C5C4C6))
+    log_probabilities = msgspec.Raw(second_header + struct.pack("<2f", -1, -2))
+    generation = decode_payload(encode_fields(token_ids, log_probabilities)).generation
+    assert generation.token_ids.tolist() == [7, 0xC6C5C4C6]
+    assert generation.log_probabilities.tolist() == [-1, -2]
+
+
+@pytest.mark.parametrize(
+    "data",
+    [
+        encode_fields(b"", b""),
+        encode_fields(bytes(5), bytes(5)),
+        encode_fields(bytes(4), bytes(8)),
+        encode_fields("abc", bytes(4)),
+        encode_fields(bytes(4), [0, 0, 0]),
+        encode_fields(bytes(4), bytes(4)) + bytes(4),
+        msgspec.msgpack.encode((1, None, "stop", bytes(4), bytes(4), bytes(4))),
+    ],
+)
+def test_malformed_arrays_are_refused(data):
+    with pytest.raises(RefusedError, match=Reason.MALFORMED):
+        decode_payload(data)
+
+
+def test_generations_hold_no_object_that_the_collector_tracks():
+    data = encode_fields(np.zeros(100).data, np.zeros(100).data)
+    previous_count = len(gc.get_objects())
+    generations = [decode_payload(data).generation for _ in range(1000)]
+    assert len(gc.get_objects()) - previous_count < len(generations) / 10
