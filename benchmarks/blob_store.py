@@ -7,6 +7,7 @@ unpins it at the next checkpoint, and retains it by the ledger's rule.
 
 import argparse
 import asyncio
+import dataclasses
 import heapq
 import json
 import multiprocessing
@@ -14,6 +15,7 @@ import os
 import random
 import shutil
 import socket
+import ssl
 import statistics
 import tempfile
 import time
@@ -28,20 +30,34 @@ from prometheus_client import REGISTRY
 
 from rollex.bench.faults.disk import FaultyDisk
 from rollex.bench.roles.conditions import NodeConditions
+from rollex.cluster.certificates import generate_authority, issue_certificate
+from rollex.cluster.credentials import Credential, load_certificate
+from rollex.cluster.runtime import reduce_garbage_collection
 from rollex.ledger.blob_client import BlobClient
 from rollex.ledger.blob_feed import FeedRequest
 from rollex.ledger.store import StoreOptions, run_store
 from rollex.protocol.blobs import compute_digest
 from rollex.transport.batcher import Batcher
+from rollex.transport.security import Security
 from rollex.transport.server import Request
 from tests.support.stores import NODE_INDEXES, SECURITY, StoreCluster
 
 REGISTRY_STEP_S = 30
-WRITE_INTERVAL_S = 0.006
 SAMPLES_PER_CLAIM = 8192
 CLAIMS_PER_STEP = 16
 RETAINED_SHARE_OF_DISK = 0.4
 DEFAULT_RETAINED_BYTES = 2 * 10**9
+
+
+def load_security(arguments: argparse.Namespace) -> Security:
+    if not arguments.tls:
+        return SECURITY
+    path = arguments.directory
+    return dataclasses.replace(
+        SECURITY,
+        server_context=load_certificate(path / Credential.CERTIFICATE, path / Credential.KEY),
+        client_context=ssl.create_default_context(cafile=path / Credential.CA_CERTIFICATE),
+    )
 
 
 def serve_store(options: StoreOptions, arguments: argparse.Namespace, pipe: Connection) -> None:
@@ -49,21 +65,22 @@ def serve_store(options: StoreOptions, arguments: argparse.Namespace, pipe: Conn
         capacity_bytes = arguments.disk_mb and round(arguments.disk_mb * 1e6)
         disk = FaultyDisk(options.directory, NodeConditions(), arguments.fsync_ms, capacity_bytes)
         asyncio.get_running_loop().add_reader(pipe, send_metrics)
-        await run_store(options, disk)
+        await run_store(dataclasses.replace(options, security=load_security(arguments)), disk)
 
     def send_metrics() -> None:
         pipe.recv()
         names = ("compacted_bytes_total", "disk_bytes")
         pipe.send([REGISTRY.get_sample_value(f"rollex_store_{name}") or 0 for name in names])
 
+    reduce_garbage_collection()
     uvloop.run(serve())
 
 
 async def write_payloads(
-    addresses: list[str], rate_per_s: float, pin_socket: socket.socket
+    addresses: list[str], arguments: argparse.Namespace, pin_socket: socket.socket
 ) -> None:
     """Send a line of (latency, blobs) to `pin_socket` for each put."""
-    client = BlobClient(addresses, SECURITY)
+    client = BlobClient(addresses, load_security(arguments))
     _, pin_writer = await asyncio.open_connection(sock=pin_socket)
     content = os.urandom(2**17)
 
@@ -74,30 +91,33 @@ async def write_payloads(
         upload = await client.put_blobs(payloads, digests=digests)
         pin_writer.write(msgspec.json.encode((time.monotonic() - started_at, upload.blobs)) + b"\n")
 
-    batcher = Batcher(put_payloads, 256, WRITE_INTERVAL_S)
+    batcher = Batcher(put_payloads, 256, arguments.write_interval_ms / 1000)
     async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(batcher.run())
-        tasks.create_task(batcher.run())
+        for _ in range(arguments.concurrent_writes):
+            tasks.create_task(batcher.run())
         arrives_at = time.monotonic()
         while True:
             await asyncio.sleep(max(0.001, arrives_at - time.monotonic()))
             while arrives_at <= time.monotonic():
-                arrives_at += random.expovariate(rate_per_s)
+                arrives_at += random.expovariate(arguments.rate / arguments.writer_count)
                 if len(batcher) < 1024:
                     batcher.add_item(int(12_400 * random.lognormvariate(0, 0.7)))
 
 
-def run_writer(addresses: list[str], rate_per_s: float, pin_socket: socket.socket) -> None:
-    uvloop.run(write_payloads(addresses, rate_per_s, pin_socket))
+def run_writer(
+    addresses: list[str], arguments: argparse.Namespace, pin_socket: socket.socket
+) -> None:
+    reduce_garbage_collection()
+    uvloop.run(write_payloads(addresses, arguments, pin_socket))
 
 
 class Ledger(StoreCluster):
     """Its time runs faster than real time by REGISTRY_STEP_S / `step_s`."""
 
-    def __init__(self, directory: Path, arguments: argparse.Namespace) -> None:
-        super().__init__(directory)
+    def __init__(self, arguments: argparse.Namespace) -> None:
+        super().__init__(arguments.directory, load_security(arguments))
         self.latencies_s: list[float] = []
-        self.payload_bytes = 0
+        self.payload_bytes = self.put_count = 0
         self._arguments = arguments
         self._unverified: list[bytes] = []
         # (Time at which the group is complete, digest)
@@ -117,6 +137,7 @@ class Ledger(StoreCluster):
         async for line in reader:
             latency_s, blobs = decoder.decode(line)
             self.latencies_s += [latency_s] * len(blobs)
+            self.put_count += 1
             for digest, size in blobs:
                 self.payload_bytes += size
                 for table in self.tables:
@@ -181,9 +202,9 @@ def count_main_thread_cpu_s(pid: int | None) -> float:
     return sum(t.user_time + t.system_time for t in psutil.Process(pid).threads() if t.id == pid)
 
 
-async def measure_stores(directory: Path, arguments: argparse.Namespace) -> dict[str, float]:
+async def measure_stores(arguments: argparse.Namespace) -> dict[str, float]:
     context = multiprocessing.get_context("spawn")
-    ledger = Ledger(directory, arguments)
+    ledger = Ledger(arguments)
     replica_addresses = [await replica.listen("127.0.0.1:0") for replica in ledger.replicas]
     pipes: dict[int, Connection] = {}
 
@@ -201,11 +222,7 @@ async def measure_stores(directory: Path, arguments: argparse.Namespace) -> dict
     jobs = [ledger.verify_payloads(), ledger.consume_payloads(), ledger.release_payloads()]
     for _ in range(arguments.writer_count):
         pin_socket, writer_socket = socket.socketpair()
-        writer_arguments = (
-            ledger.addresses,
-            arguments.rate / arguments.writer_count,
-            writer_socket,
-        )
+        writer_arguments = (ledger.addresses, arguments, writer_socket)
         writers.append(context.Process(target=run_writer, args=writer_arguments, daemon=True))
         writers[-1].start()
         jobs.append(ledger.pin_payloads(pin_socket))
@@ -224,6 +241,7 @@ async def measure_stores(directory: Path, arguments: argparse.Namespace) -> dict
             "payload_mb_s": ledger.payload_bytes / 1e6,
             "compacted_mb_s": read_store_metrics()[0] / 1e6,
             "accounted_mb_s": psutil.Process(stores[0].pid).io_counters().write_bytes / 1e6,
+            "puts_per_s": ledger.put_count,
             "samples_per_s": len(ledger.latencies_s),
         }
 
@@ -257,6 +275,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rate", type=float, default=4650, help="offered samples per second")
     parser.add_argument("--writer-count", type=int, default=2)
+    parser.add_argument("--write-interval-ms", type=float, default=6, help="of each writer")
+    parser.add_argument("--concurrent-writes", type=int, default=2, help="of each writer")
+    parser.add_argument("--tls", action="store_true")
     parser.add_argument("--resident-count", type=int, default=0, help="small permanent blobs")
     parser.add_argument("--step-s", type=float, default=REGISTRY_STEP_S)
     parser.add_argument("--disk-mb", type=float, help="each node's capacity and disk_limit_mb")
@@ -267,7 +288,10 @@ def main() -> None:
     parser.add_argument("--directory", type=Path)
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=arguments.directory) as directory:
-        print(json.dumps(uvloop.run(measure_stores(Path(directory), arguments))))
+        arguments.directory = Path(directory)
+        generate_authority(arguments.directory)
+        issue_certificate(arguments.directory, arguments.directory, ["127.0.0.1"])
+        print(json.dumps(uvloop.run(measure_stores(arguments))))
 
 
 if __name__ == "__main__":

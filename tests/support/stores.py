@@ -60,7 +60,8 @@ class FaultyDisk(Disk):
 class StoreCluster:
     """Ledger time advances by 1 ms per feed poll, and by whatever a test adds to `time_ms`."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, security: Security = SECURITY) -> None:
+        self._security = security
         self.time_ms = 0
         # How far each node's replica lags in ledger time.
         self.lags_ms = [0 for _ in NODE_INDEXES]
@@ -71,10 +72,10 @@ class StoreCluster:
         self._ports = PortReservations()
         self.ports = [self._ports.reserve_port() for _ in NODE_INDEXES]
         self.addresses = [f"127.0.0.1:{port}" for port in self.ports]
-        self.client = BlobClient(self.addresses, SECURITY)
+        self.client = BlobClient(self.addresses, self._security)
         self.replicas = [
             RpcServer(
-                SECURITY,
+                self._security,
                 {
                     FEED_METHOD: partial(self._serve_feed, node_index),
                     Method.SUBMIT: self._register_store,
@@ -106,10 +107,12 @@ class StoreCluster:
             self.addresses[node_index],
             self.addresses,
             self._replica_addresses,
-            SECURITY,
+            self._security,
         )
         self._tasks[node_index] = asyncio.create_task(run_store(options, self.disks[node_index]))
-        with contextlib.closing(BlobClient([self.addresses[node_index]] * 2, SECURITY)) as client:
+        with contextlib.closing(
+            BlobClient([self.addresses[node_index]] * 2, self._security)
+        ) as client:
             await client.put_blobs([], timeout_s=30)
 
     async def stop_store(self, node_index: int) -> None:
@@ -134,7 +137,9 @@ class StoreCluster:
 
     async def wait_for_copies(self, node_index: int, digests: list[bytes], count: int) -> None:
         """Wait until one store serves exactly `count` of `digests`."""
-        with contextlib.closing(StoreConnection(self.addresses[node_index], SECURITY)) as store:
+        with contextlib.closing(
+            StoreConnection(self.addresses[node_index], self._security)
+        ) as store:
             async with asyncio.timeout(30):
                 while await _count_copies(store, digests) != count:
                     await asyncio.sleep(0.02)
