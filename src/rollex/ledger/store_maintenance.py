@@ -15,7 +15,7 @@ from rollex.storage.blob_batch import Blob
 from rollex.storage.pack_directory import PackDirectory, Space
 from rollex.storage.pack_file import Pack
 from rollex.storage.pack_reader import PackReader
-from rollex.storage.pack_writer import PackWriter
+from rollex.storage.pack_writer import PACK_BYTES, PackWriter
 
 REPAIR_CHECK_INTERVAL_S = 0.1
 # Once the store is current, a missing blob is repaired after a delay in any case.
@@ -26,7 +26,7 @@ SCRUB_PAUSE_S = 60.0
 # Payloads that arrive together mostly die together, so every wait frees packs without copying
 # (journal/blob-store-latency.md). Compaction runs while garbage exceeds both MIN_GARBAGE_BYTES and
 # a ratio to the live bytes. Under a disk limit the ratio follows the space that is left.
-MIN_GARBAGE_BYTES = 128 * 2**20
+MIN_GARBAGE_BYTES = PACK_BYTES
 DEFAULT_GARBAGE_RATIO = 0.25
 GARBAGE_RATIO_RANGE = (0.125, 1.5)
 # Garbage may fill this share of the limit, while this multiple of the log's reserve stays free.
