@@ -9,6 +9,7 @@ content of a recycled file nor a payload that imitates a record is taken for one
 """
 
 import contextlib
+import math
 import os
 import re
 import secrets
@@ -29,6 +30,7 @@ BLOCK_BYTES = 4096
 _MAGIC = b"RXP" + bytes([PACK_FORMAT])
 _CHECKSUM_BYTES = 16
 _PREFIX_BYTES = len(_MAGIC) + _CHECKSUM_BYTES
+_DISCARD_BUFFER_BYTES = 64 * 2**10
 _NAME_PATTERN = re.compile(r"(\d{12})-[0-9a-f]{32}\.pack(\d+)")
 # Only Linux can read on the condition that the data is in the page cache.
 _NO_WAIT_FLAG: int | None = getattr(os, "RWF_NOWAIT", None)
@@ -124,6 +126,17 @@ class Pack:
         """
         self._write_durably([bytes(byte_count)], self.file_bytes)
         self.file_bytes += byte_count
+
+    def append_hole(self, byte_count: int) -> None:
+        """Grow the file without writing to the disk."""
+        self._disk.truncate_file(self.descriptor, self.file_bytes + byte_count)
+        self.file_bytes += byte_count
+
+    def load_cache(self, offset: int, byte_count: int) -> None:
+        """Read a range into the page cache. It may run concurrently with any other method."""
+        buffers = [bytearray(_DISCARD_BUFFER_BYTES)] * math.ceil(byte_count / _DISCARD_BUFFER_BYTES)
+        with contextlib.suppress(OSError):
+            os.preadv(self.descriptor, buffers, offset)
 
     def scan_records(self) -> list[tuple[bytes, Location]]:
         """List the blobs of every record with intact entries. The blobs are not verified."""

@@ -27,9 +27,10 @@ WRITE_RETRY_DELAY_S = 0.1
 PREPARATION_START_SHARE = 0.125
 # The next pack is filled with zeros in steps, so that a commit waits behind one step at most.
 ZERO_FILL_BYTES = 2**20
-# With larger records on average, writing every byte twice costs more than the metadata does.
-MAX_ZERO_FILL_RECORD_BYTES = 128 * 2**10
-RECORD_SIZE_SMOOTHING = 0.05
+# In a faster lane, writing every byte twice costs more than the metadata does.
+MAX_ZERO_FILL_BYTES_PER_S = 32 * 2**20
+# A virtual machine may map unused memory at only 250 MB/s a thread.
+CACHE_LOAD_THREAD_COUNT = 4
 
 _logger = logging.getLogger(__name__)
 _WRITTEN_BYTES = Counter("rollex_store_written_bytes", "Bytes of blobs made durable.", ["lane"])
@@ -74,7 +75,7 @@ class PackWriter:
         self._has_writes = asyncio.Event()
         self._pack: Pack | None = None
         self._prepares_packs = prepares_packs
-        self._mean_record_bytes = 0.0
+        self._pack_taken_at = 0.0
         self._next_pack: asyncio.Task[Pack | None] | None = None
         self._is_waiting_for_pack = False
         self._is_failing = False
@@ -138,6 +139,7 @@ class PackWriter:
     async def _commit_group(self, group: list[_Write], thread: CallThread) -> None:
         if self._pack is None:
             self._pack = await self._take_next_pack()
+            self._pack_taken_at = time.monotonic()
         blobs = [blob for write in group for blob in write.blobs]
         started_at = time.monotonic()
         locations = await thread.start_call(partial(self._pack.append_record, blobs))
@@ -148,7 +150,6 @@ class PackWriter:
             write.on_done(None)
         byte_count = sum(write.byte_count for write in group)
         self._written_bytes.inc(byte_count)
-        self._mean_record_bytes += RECORD_SIZE_SMOOTHING * (byte_count - self._mean_record_bytes)
         if self._is_failing:
             self._is_failing = False
             _logger.info("lane %s writes again", self._lane)
@@ -166,19 +167,20 @@ class PackWriter:
     async def _prepare_pack(self, thread: CallThread) -> Pack | None:
         """Return an open pack, filled as far as time allows, or None if the disk refuses."""
         pack = None
+        elapsed_s = time.monotonic() - self._pack_taken_at
+        writes_zeros = elapsed_s > PREPARATION_START_SHARE * PACK_BYTES / MAX_ZERO_FILL_BYTES_PER_S
         try:
             space = await self._directory.measure_space()
             # The current pack may still grow too. Near the reserve, a pack is opened when needed.
             if space.count_usable_bytes(self._reserve_share) < 2 * PACK_BYTES:
                 return None
             pack = await self._directory.open_pack(self._reserve_share)
-            while (
-                pack.file_bytes < PACK_BYTES
-                and self._mean_record_bytes < MAX_ZERO_FILL_RECORD_BYTES
-                and not self._is_waiting_for_pack
-            ):
+            while writes_zeros and pack.file_bytes < PACK_BYTES and not self._is_waiting_for_pack:
                 byte_count = min(ZERO_FILL_BYTES, PACK_BYTES - pack.file_bytes)
                 await thread.start_call(partial(pack.append_zeros, byte_count))
+            if (hole_offset := pack.file_bytes) < PACK_BYTES:
+                await thread.start_call(partial(pack.append_hole, PACK_BYTES - hole_offset))
+                _start_cache_load(pack, hole_offset)
         except OSError:
             # A lasting error recurs, and is reported, when the next pack is needed.
             if pack is not None:
@@ -210,3 +212,10 @@ class PackWriter:
         if self._pack is not None:
             self._pack.user_count -= 1
             self._pack = None
+
+
+def _start_cache_load(pack: Pack, start_offset: int) -> None:
+    """Allocate the page cache of `pack` from `start_offset` on. Writes need not wait for it."""
+    step_bytes = PACK_BYTES // CACHE_LOAD_THREAD_COUNT
+    for offset in range(start_offset, PACK_BYTES, step_bytes):
+        asyncio.get_running_loop().run_in_executor(None, pack.load_cache, offset, step_bytes)
