@@ -6,6 +6,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Sequence
 from functools import partial
+from queue import SimpleQueue
 
 from msgspec import Struct
 from prometheus_client import Counter, Histogram
@@ -14,7 +15,7 @@ from rollex.protocol.errors import Reason, RefusedError
 from rollex.storage.blob_batch import ENTRY, Blob
 from rollex.storage.call_thread import CallThread
 from rollex.storage.pack_directory import PackDirectory
-from rollex.storage.pack_file import Pack
+from rollex.storage.pack_file import Location, Pack
 
 PACK_BYTES = 32 * 2**20
 # The unused end of a large recycled file counts as garbage, and must not trigger compaction.
@@ -70,10 +71,11 @@ class PackWriter:
         self._directory = directory
         self._lane = lane
         self._reserve_share = reserve_share
-        self._queue: deque[_Write] = deque()
+        # Each write enters both. The event loop empties the first, and the thread the second.
+        self._unanswered: deque[_Write] = deque()
+        self._unwritten: SimpleQueue[_Write | None] = SimpleQueue()
         self._queued_bytes = 0
         self._has_writes = asyncio.Event()
-        self._pack: Pack | None = None
         self._prepares_packs = prepares_packs
         self._pack_taken_at = 0.0
         self._next_pack: asyncio.Task[Pack | None] | None = None
@@ -97,7 +99,9 @@ class PackWriter:
             byte_count += len(blob.data)
             if previous := self._directory.find_location(blob.digest):
                 blob.flags |= previous.flags
-        self._queue.append(_Write(blobs, byte_count, on_done))
+        write = _Write(blobs, byte_count, on_done)
+        self._unanswered.append(write)
+        self._unwritten.put(write)
         self._queued_bytes += byte_count
         self._has_writes.set()
 
@@ -105,64 +109,77 @@ class PackWriter:
         """Commit queued writes until cancelled."""
         with (
             CallThread(f"pack-{self._lane}") as thread,
-            CallThread(f"fill-{self._lane}") as fill_thread,
+            CallThread(f"fill-{self._lane}") as self._fill_thread,
         ):
             try:
                 while True:
                     await self._has_writes.wait()
-                    await self._commit_next_group(thread)
-                    if self._needs_next_pack():
-                        self._next_pack = asyncio.create_task(self._prepare_pack(fill_thread))
+                    try:
+                        await self._write_pack(thread)
+                    except OSError as error:
+                        self._fail_writes(error)
+                        await asyncio.sleep(WRITE_RETRY_DELAY_S)
             finally:
+                self._unwritten.put(None)
+                self._prepares_packs = False
                 if self._next_pack is not None:
                     self._next_pack.cancel()
 
-    async def _commit_next_group(self, thread: CallThread) -> None:
-        group = self._take_group()
+    async def _write_pack(self, thread: CallThread) -> None:
+        pack = await self._take_next_pack()
+        self._pack_taken_at = time.monotonic()
         try:
-            await self._commit_group(group, thread)
-        except OSError as error:
-            self._fail_writes(group, error)
-            await asyncio.sleep(WRITE_RETRY_DELAY_S)
+            await thread.start_call(partial(self._commit_groups, pack, asyncio.get_running_loop()))
+        finally:
+            pack.user_count -= 1
 
-    def _take_group(self) -> list[_Write]:
+    def _commit_groups(self, pack: Pack, loop: asyncio.AbstractEventLoop) -> None:
+        """Run on the lane's thread until `pack` is full. No commit waits for the event loop."""
+        while pack.end_offset < max(PACK_BYTES, MIN_FILL_SHARE * pack.file_bytes):
+            if (group := self._take_group()) is None:
+                return
+            started_at = time.monotonic()
+            locations = pack.append_record([blob for write in group for blob in write.blobs])
+            duration_s = time.monotonic() - started_at
+            loop.call_soon_threadsafe(self._finish_group, pack, len(group), locations, duration_s)
+
+    def _take_group(self) -> list[_Write] | None:
+        """Block until there are writes. Return None once the lane has stopped."""
         group = []
         group_bytes = 0
-        while self._queue and group_bytes < MAX_GROUP_BYTES:
-            group.append(self._queue.popleft())
-            group_bytes += group[-1].byte_count
-        self._queued_bytes -= group_bytes
-        if not self._queue:
-            self._has_writes.clear()
-        return group
+        while write := self._unwritten.get():
+            group.append(write)
+            group_bytes += write.byte_count
+            if group_bytes >= MAX_GROUP_BYTES or self._unwritten.empty():
+                return group
+        return None
 
-    async def _commit_group(self, group: list[_Write], thread: CallThread) -> None:
-        if self._pack is None:
-            self._pack = await self._take_next_pack()
-            self._pack_taken_at = time.monotonic()
+    def _finish_group(
+        self, pack: Pack, write_count: int, locations: list[Location], duration_s: float
+    ) -> None:
+        group = [self._unanswered.popleft() for _ in range(write_count)]
         blobs = [blob for write in group for blob in write.blobs]
-        started_at = time.monotonic()
-        locations = await thread.start_call(partial(self._pack.append_record, blobs))
-        self._commit_seconds.observe(time.monotonic() - started_at)
         for blob, location in zip(blobs, locations, strict=True):
             self._directory.add_blob(blob.digest, location)
-        for write in group:
-            write.on_done(None)
-        byte_count = sum(write.byte_count for write in group)
-        self._written_bytes.inc(byte_count)
+        self._answer_writes(group, None)
+        self._commit_seconds.observe(duration_s)
+        self._written_bytes.inc(sum(write.byte_count for write in group))
         if self._is_failing:
             self._is_failing = False
             _logger.info("lane %s writes again", self._lane)
-        if self._pack.end_offset >= max(PACK_BYTES, MIN_FILL_SHARE * self._pack.file_bytes):
-            self._release_pack()
-
-    def _needs_next_pack(self) -> bool:
-        return (
+        if (
             self._prepares_packs
             and self._next_pack is None
-            and self._pack is not None
-            and self._pack.end_offset >= PREPARATION_START_SHARE * PACK_BYTES
-        )
+            and pack.end_offset >= PREPARATION_START_SHARE * PACK_BYTES
+        ):
+            self._next_pack = asyncio.create_task(self._prepare_pack(self._fill_thread))
+
+    def _answer_writes(self, writes: list[_Write], error: RefusedError | None) -> None:
+        if not self._unanswered:
+            self._has_writes.clear()
+        for write in writes:
+            self._queued_bytes -= write.byte_count
+            write.on_done(error)
 
     async def _prepare_pack(self, thread: CallThread) -> Pack | None:
         """Return an open pack, filled as far as time allows, or None if the disk refuses."""
@@ -196,22 +213,15 @@ class PackWriter:
             self._next_pack, self._is_waiting_for_pack = None, False
         return pack or await self._directory.open_pack(self._reserve_share)
 
-    def _fail_writes(self, group: list[_Write], error: OSError) -> None:
+    def _fail_writes(self, error: OSError) -> None:
         _WRITE_ERRORS.labels(self._lane).inc()
         if not self._is_failing:
             self._is_failing = True
             _logger.error("lane %s refuses blobs until the disk works: %s", self._lane, error)
-        self._release_pack()
         refusal = RefusedError(Reason.UNAVAILABLE, f"the store cannot write: {error}")
-        while group:
-            for write in group:
-                write.on_done(refusal)
-            group = self._take_group()
-
-    def _release_pack(self) -> None:
-        if self._pack is not None:
-            self._pack.user_count -= 1
-            self._pack = None
+        writes = list(self._unanswered)
+        self._unanswered, self._unwritten = deque(), SimpleQueue()
+        self._answer_writes(writes, refusal)
 
 
 def _start_cache_load(pack: Pack, start_offset: int) -> None:
