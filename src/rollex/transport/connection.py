@@ -28,6 +28,8 @@ from rollex.transport.security import Security
 
 NONCE_BYTES = 16
 HANDSHAKE_TIMEOUT_S = 10.0
+# Each buffer would start a TLS record, which costs both ends more than a copy of the buffer does.
+MAX_JOINED_BYTES = 2**20
 
 _logger = logging.getLogger(__name__)
 
@@ -67,11 +69,16 @@ class Connection(asyncio.BufferedProtocol, ABC):
         self.write_buffers(encode_frame(kind, method, request_id, parts))
 
     def write_buffers(self, buffers: list[Buffer]) -> None:
-        if not self.transport.is_closing():
+        if self.transport.is_closing():
+            return
+        if self._uses_tls and sum(map(len, buffers)) <= MAX_JOINED_BYTES:
+            self.transport.write(b"".join(buffers))
+        else:
             self.transport.writelines(buffers)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
+        self._uses_tls = transport.get_extra_info("sslcontext") is not None
         loop = asyncio.get_running_loop()
         self._handshake_timer = loop.call_later(HANDSHAKE_TIMEOUT_S, self.transport.abort)
         self.write_frame(FrameKind.HELLO, WIRE_VERSION, parts=[self._nonce])
