@@ -56,6 +56,16 @@ class FaultyDisk(Disk):
             raise OSError(errno.EIO, "Input/output error")
         super().sync_file(descriptor)
 
+    def truncate_file(self, descriptor: int, size: int) -> None:
+        if self.failing_operation == "truncate":
+            raise OSError(errno.EIO, "Input/output error")
+        super().truncate_file(descriptor, size)
+
+    def get_space(self, path: Path) -> tuple[int, int]:
+        if self.failing_operation == "get_space":
+            raise OSError(errno.EIO, "Input/output error")
+        return super().get_space(path)
+
 
 class StoreCluster:
     """Ledger time advances by 1 ms per feed poll, and by whatever a test adds to `time_ms`."""

@@ -55,9 +55,9 @@ class _Write(Struct):
 class PackWriter:
     """Writes whatever was queued during the previous fsync as one record.
 
-    With `prepares_packs`, the next pack is opened ahead of its use and, if records are small,
-    filled with zeros. An fsync then changes no metadata, which halves its time and CPU cost
-    (journal/blob-store-latency.md).
+    With `prepares_packs`, the next pack and its page cache are allocated ahead of their use. A slow
+    lane also fills it with zeros. An fsync then changes no metadata, which halves its time and CPU
+    cost (journal/blob-store-latency.md, journal/blob-store-commits.md).
     """
 
     def __init__(

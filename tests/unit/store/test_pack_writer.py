@@ -1,9 +1,12 @@
 import asyncio
 import contextlib
 import errno
+import math
 import os
+import threading
 from collections.abc import AsyncIterator
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -11,7 +14,7 @@ from rollex.protocol.errors import RefusedError
 from rollex.storage import pack_writer
 from rollex.storage.call_thread import CallThread
 from rollex.storage.pack_directory import PackDirectory
-from rollex.storage.pack_file import BLOCK_BYTES
+from rollex.storage.pack_file import BLOCK_BYTES, Pack
 from rollex.storage.pack_reader import PackReader
 from rollex.storage.pack_writer import PackWriter
 from tests.support.stores import FaultyDisk
@@ -40,6 +43,7 @@ class Lane:
 async def lane(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> AsyncIterator[Lane]:
     monkeypatch.setattr(pack_writer, "PACK_BYTES", PACK_BYTES)
     monkeypatch.setattr(pack_writer, "ZERO_FILL_BYTES", BLOCK_BYTES)
+    monkeypatch.setattr(pack_writer, "MAX_ZERO_FILL_BYTES_PER_S", math.inf)
     lane = Lane(tmp_path)
     task = asyncio.create_task(lane.writer.run_commits())
     yield lane
@@ -58,6 +62,56 @@ async def test_next_pack_has_its_full_size_before_it_is_used(lane: Lane, tmp_pat
 
     assert lane.list_file_sizes()[1] == PACK_BYTES
     assert read_intact_blobs(tmp_path) == {b"first", *blobs}
+
+
+async def test_fast_lane_loads_the_cache_of_the_next_pack_without_writing_zeros(
+    lane: Lane, monkeypatch: pytest.MonkeyPatch, tmp_path: Path
+) -> None:
+    monkeypatch.setattr(pack_writer, "MAX_ZERO_FILL_BYTES_PER_S", 1)
+    monkeypatch.delattr(Pack, "append_zeros")
+    with mock.patch.object(Pack, "load_cache", autospec=True, side_effect=Pack.load_cache) as load:
+        await lane.write_blob(b"first")
+        await wait_until(lambda: sum(call.args[2] for call in load.call_args_list) == PACK_BYTES)
+    assert lane.list_file_sizes() == [BLOCK_BYTES, PACK_BYTES]
+
+    blobs = {os.urandom(PACK_BYTES // 3) for _ in range(200)}
+    for index, data in enumerate(blobs):
+        lane.disk.failing_operation = "truncate" if index >= 150 else None
+        assert await lane.write_blob(data) is None
+    assert read_intact_blobs(tmp_path) == {b"first", *blobs}
+
+
+async def test_commits_continue_while_the_event_loop_is_blocked(
+    lane: Lane, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    await lane.write_blob(b"first")
+    await wait_until(lambda: lane.list_file_sizes() == [BLOCK_BYTES, PACK_BYTES])
+    sync_semaphore = threading.Semaphore(0)
+    monkeypatch.setattr(lane.disk, "sync_file", lambda _: sync_semaphore.release())
+    errors: list[RefusedError | None] = []
+    for data in (b"second", b"third"):
+        lane.writer.queue_blobs([hash_blob(data)], errors.append)
+        assert sync_semaphore.acquire(timeout=30)
+    await wait_until(lambda: errors == [None, None])
+
+
+async def test_failed_fsync_refuses_the_queued_writes_and_never_writes_them(
+    lane: Lane, tmp_path: Path
+) -> None:
+    await lane.write_blob(b"first")
+    lane.disk.is_running.clear()
+    errors: list[RefusedError | None] = []
+    for data in (b"second", b"third"):
+        lane.writer.queue_blobs([hash_blob(data)], errors.append)
+        await asyncio.sleep(0.01)
+    lane.disk.failing_operation = "sync"
+    lane.disk.is_running.set()
+    await wait_until(lambda: len(errors) == 2)
+    lane.disk.failing_operation = None
+
+    assert None not in errors
+    assert await lane.write_blob(b"last") is None
+    assert read_intact_blobs(tmp_path) == {b"first", b"last"}
 
 
 async def test_prepared_pack_does_not_take_the_reserved_space(
