@@ -6,7 +6,7 @@ from msgspec import Struct, structs
 
 from rollex.ledger.client import LedgerClient
 from rollex.ledger.replica_protocol import NodeStatus
-from rollex.protocol.errors import UnavailableError
+from rollex.protocol.errors import RefusedError, UnavailableError
 from rollex.protocol.queries import GetStatus, Status
 
 # Long enough for an election.
@@ -18,18 +18,23 @@ class ClusterStatus(Struct):
 
     run: Status | None
     nodes: list[NodeStatus | None]
+    # By node index: why a node, such as one of another release, refuses this client.
+    refusals: dict[int, str] = {}
 
     def to_fields(self) -> dict[str, object]:
         """Return one flat object, as `rollex status --json` prints it."""
         run_fields = {} if self.run is None else structs.asdict(self.run)
-        return {"has_quorum": self.run is not None, **run_fields, "nodes": self.nodes}
+        fields = {"has_quorum": self.run is not None, **run_fields, "nodes": self.nodes}
+        return fields | {"refusals": self.refusals} if self.refusals else fields
 
 
 async def get_cluster_status(ledger: LedgerClient) -> ClusterStatus:
     async def get_run_status() -> Status | None:
         try:
             return await ledger.query(GetStatus(), timeout_s=QUORUM_TIMEOUT_S)
-        except UnavailableError:
+        except (RefusedError, UnavailableError):
             return None
 
-    return ClusterStatus(*await asyncio.gather(get_run_status(), ledger.get_node_statuses()))
+    run, nodes = await asyncio.gather(get_run_status(), ledger.get_node_statuses())
+    refusals = {index: error.detail for index, error in ledger.get_refusals().items()}
+    return ClusterStatus(run, nodes, refusals)

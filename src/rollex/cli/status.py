@@ -37,7 +37,7 @@ def show_status(config_path: ConfigOption = None, is_json: JsonOption = False) -
     if is_json:
         print_json(status.to_fields())
     else:
-        _print_nodes(config, status.nodes)
+        _print_nodes(config, status.nodes, status.refusals)
         print()
         print_fields({"quorum": status.run is not None, **_describe_run(status.run)})
     if status.run is None:
@@ -80,18 +80,22 @@ def recover_ledger(
         )
     config = load_command_config(config_path)
     nodes = call_cluster(config, lambda clients: clients.ledger.trust_disks())
-    _print_nodes(config, nodes)
+    _print_nodes(config, nodes, refusals={})
     if sum(node is not None for node in nodes) < 2:
         print("Fewer than two nodes answered. Start `rollex ledger` on two, then repeat this.")
         raise typer.Exit(1)
 
 
-def _print_nodes(config: "Config", nodes: "list[NodeStatus | None]") -> None:
+def _print_nodes(
+    config: "Config", nodes: "list[NodeStatus | None]", refusals: dict[int, str]
+) -> None:
     rows: list[tuple[object, ...]] = []
     for index, (address, node) in enumerate(
         zip(config.ledger.replica_addresses, nodes, strict=True)
     ):
-        if node is None:
+        if index in refusals:
+            rows.append((index, address, "incompatible", None, None, refusals[index]))
+        elif node is None:
             rows.append((index, address, "unreachable", None, None, ""))
         else:
             reason = node.waiting_reason or ""

@@ -78,8 +78,15 @@ class LedgerClient:
         return cast(R, await self._call(Method.QUERY, query, wait_s, timeout_s))
 
     async def get_node_statuses(self) -> list[NodeStatus | None]:
-        """Ask every node once. A node that does not answer within a second gives None."""
+        """Ask every node once. Raises RefusedError if nodes refuse this client and none answers.
+
+        Otherwise a node that refuses it, or does not answer within a second, gives None.
+        """
         return await self._call_every_node(Method.GET_NODE_STATUS)
+
+    def get_refusals(self) -> dict[int, RefusedError]:
+        """Return, by node index, why the latest handshake with a node was refused."""
+        return {index: error for index, node in enumerate(self._nodes) if (error := node.refusal)}
 
     async def trust_disks(self) -> list[NodeStatus | None]:
         """Let every reachable recovering node finish without its unreachable peer.
@@ -213,7 +220,19 @@ class LedgerClient:
             await backoff.sleep()
 
     async def _call_every_node(self, method: Method) -> list[NodeStatus | None]:
-        return await asyncio.gather(*(self._request_status(node, method) for node in self._nodes))
+        refusals = []
+
+        async def call_node(node: RpcClient) -> NodeStatus | None:
+            try:
+                return await self._request_status(node, method)
+            except RefusedError as error:
+                refusals.append(error)
+                return None
+
+        statuses = await asyncio.gather(*map(call_node, self._nodes))
+        if refusals and not any(statuses):
+            raise refusals[0]
+        return statuses
 
     async def _request_status(self, node: RpcClient, method: Method) -> NodeStatus | None:
         try:

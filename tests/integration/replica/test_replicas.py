@@ -7,6 +7,7 @@ import shutil
 import msgspec
 import pytest
 
+from rollex.admin.status import get_cluster_status
 from rollex.consensus.state import InconsistentLogError
 from rollex.ledger.client import LedgerClient
 from rollex.ledger.replica import run_replica
@@ -195,6 +196,21 @@ async def test_status_names_a_peer_that_refuses_the_node(ledger):
                 reason = (status and status.waiting_reason) or ""
         await client.close()
     assert ledger.addresses[1] in reason
+
+
+@pytest.mark.parametrize("refusing_indexes", [[2], [1, 2]])
+async def test_cluster_status_lists_the_nodes_that_refuse_the_client(ledger, refusing_indexes):
+    await ledger.stop(*refusing_indexes)
+    async with contextlib.AsyncExitStack() as stack:
+        for index in refusing_indexes:
+            peer = RpcServer(Security(SECURITY.cluster_id, b"other"), {})
+            stack.callback(peer.close)
+            await peer.listen(ledger.addresses[index])
+        client = LedgerClient(ledger.addresses, SECURITY)
+        stack.push_async_callback(client.close)
+        status = await get_cluster_status(client)
+    assert status.nodes[0] is not None
+    assert list(status.to_fields()["refusals"]) == refusing_indexes
 
 
 async def test_status_names_a_store_that_has_stopped(ledger):
