@@ -5,7 +5,7 @@ from rollex.exchange.state import AuditKind, State
 from rollex.protocol.messages import WaitReason
 
 # The rest of `disk_limit_mb` is for the log, snapshots and garbage that awaits collection.
-_BLOB_SHARE_OF_DISK = 0.8
+BLOB_SHARE_OF_DISK = 0.8
 # Payloads that are kept only for export give way well before leases have to stop.
 _RETAINED_SHARE_OF_BLOBS = 0.5
 # Verified samples may wait for the rest of their groups within this share.
@@ -44,7 +44,7 @@ def count_probation_vacancies(state: State) -> int:
 
 def get_blob_limit_bytes(state: State) -> float:
     disk_limit_mb = state.settings.retention.disk_limit_mb
-    return float("inf") if disk_limit_mb is None else disk_limit_mb * 1e6 * _BLOB_SHARE_OF_DISK
+    return float("inf") if disk_limit_mb is None else disk_limit_mb * 1e6 * BLOB_SHARE_OF_DISK
 
 
 def count_excess_waiting_samples(state: State) -> float:

@@ -6,6 +6,7 @@ import gc
 import logging
 import time
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from random import SystemRandom
 
@@ -16,7 +17,7 @@ from rollex.ledger.blob_feed import FEED_METHOD, FeedUpdate, split_digests
 from rollex.ledger.client import LedgerClient
 from rollex.ledger.store_connection import MAX_DIGESTS_PER_GET, StoreConnection, StoreMethod
 from rollex.ledger.store_inventory import Inventory
-from rollex.ledger.store_maintenance import Maintenance
+from rollex.ledger.store_maintenance import Maintenance, retry_disk_call
 from rollex.protocol.commands import RegisterStore
 from rollex.protocol.errors import Reason, RefusedError, UnavailableError
 from rollex.storage.blob_batch import BULK_FLAG, COUNT, decode_batch, encode_batch
@@ -36,7 +37,6 @@ FEED_TIMEOUTS_S = (1.0, 8.0)
 REGISTRATION_TIMEOUT_S = 2.0
 REGISTRATION_CHECK_INTERVAL_S = 0.5
 CONCURRENT_REPAIR_COUNT = 3
-MAX_START_RETRY_DELAY_S = 1.0
 
 _logger = logging.getLogger(__name__)
 _update_decoder = msgspec.msgpack.Decoder(FeedUpdate)
@@ -64,23 +64,14 @@ class StoreOptions:
 
 async def run_store(options: StoreOptions, disk: Disk | None = None) -> None:
     """Run the store until cancelled. No other process may use `options.directory`."""
-    directory = await _open_directory(disk or Disk(), options.directory)
+    open_directory = partial(asyncio.to_thread, PackDirectory, disk or Disk(), options.directory)
+    directory: PackDirectory = await retry_disk_call(open_directory, f"open {options.directory}")
     with contextlib.closing(directory):
         store = _Store(options, directory)
         shorten_switch_interval()
         # Full collections then skip the modules and the inventory's sets of digests.
         gc.freeze()
         await store.run()
-
-
-async def _open_directory(disk: Disk, path: Path) -> PackDirectory:
-    backoff = Backoff(max_s=MAX_START_RETRY_DELAY_S)
-    while True:
-        try:
-            return await asyncio.to_thread(PackDirectory, disk, path)
-        except OSError as error:
-            _logger.error("cannot open %s, retrying: %s", path, error)
-            await backoff.sleep()
 
 
 class _Store:
@@ -157,6 +148,7 @@ class _Store:
         options = self._options
         replica = RpcClient(options.replica_addresses[options.node_index], options.security)
         timeouts = Backoff(*FEED_TIMEOUTS_S)
+        was_refused = False
         with contextlib.closing(replica):
             while True:
                 request = msgspec.msgpack.encode(self._inventory.create_feed_request())
@@ -166,7 +158,11 @@ class _Store:
                     )
                 except (RefusedError, UnavailableError) as error:
                     _logger.debug("no feed update: %s", error)
+                    if replica.refusal is not None and not was_refused:
+                        was_refused = True
+                        _logger.error("cannot follow this node's replica: %s", error)
                 else:
+                    was_refused = False
                     timeouts.reset()
                     await self._apply_update(_update_decoder.decode(reply))
                 await asyncio.sleep(FEED_INTERVAL_S)

@@ -4,10 +4,12 @@ import asyncio
 import logging
 import random
 import time
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from typing import TypeVar
 
 from prometheus_client import Counter
 
+from rollex.exchange.admission import BLOB_SHARE_OF_DISK
 from rollex.ledger.store_connection import StoreConnection
 from rollex.ledger.store_inventory import Inventory
 from rollex.protocol.errors import RefusedError, UnavailableError
@@ -16,6 +18,7 @@ from rollex.storage.pack_directory import PackDirectory, Space
 from rollex.storage.pack_file import Pack
 from rollex.storage.pack_reader import PackReader
 from rollex.storage.pack_writer import PACK_BYTES, PackWriter
+from rollex.transport.backoff import Backoff
 
 REPAIR_CHECK_INTERVAL_S = 0.1
 # Once the store is current, a missing blob is repaired after a delay in any case.
@@ -29,11 +32,13 @@ SCRUB_PAUSE_S = 60.0
 MIN_GARBAGE_BYTES = PACK_BYTES
 DEFAULT_GARBAGE_RATIO = 0.25
 GARBAGE_RATIO_RANGE = (0.125, 1.5)
-# Garbage may fill this share of the limit, while this multiple of the log's reserve stays free.
-PACK_SHARE_OF_DISK_LIMIT = 0.8
+# Garbage may fill the blobs' share of the limit, while this multiple of the log's reserve is free.
 GARBAGE_RESERVE_SHARE = 2.0
 # Spare packs are deleted when less than this share of the log's reserve is free.
 SPARE_RESERVE_SHARE = 0.5
+MAX_DISK_RETRY_DELAY_S = 1.0
+
+T = TypeVar("T")
 
 _logger = logging.getLogger(__name__)
 _REPAIRED_BLOBS = Counter("rollex_store_repaired_blobs", "Blobs fetched from another store.")
@@ -78,7 +83,7 @@ class Maintenance:
 
     async def run_compactions(self) -> None:
         while True:
-            space = await self._directory.measure_space()
+            space = await retry_disk_call(self._directory.measure_space, "measure the free space")
             budget_bytes = self._compute_budget(space)
             await self._directory.release_packs(-space.count_usable_bytes(SPARE_RESERVE_SHARE))
             pack = select_pack_to_compact(list(self._directory.packs), budget_bytes)
@@ -91,7 +96,7 @@ class Maintenance:
             return None
         free_bytes = space.count_usable_bytes(GARBAGE_RESERVE_SHARE)
         file_bytes = sum(pack.file_bytes for pack in self._directory.list_open_packs())
-        return min(PACK_SHARE_OF_DISK_LIMIT * limit_mb * 1e6, file_bytes + free_bytes)
+        return min(BLOB_SHARE_OF_DISK * limit_mb * 1e6, file_bytes + free_bytes)
 
     async def _repair_blobs(self, digests: list[bytes]) -> set[bytes]:
         """Verify local copies and fetch the rest. Return the digests that every peer lacks."""
@@ -150,6 +155,17 @@ class Maintenance:
         self._writer.queue_blobs(blobs, finish_write)
         if error := await asyncio.shield(written):
             raise error
+
+
+async def retry_disk_call(call: Callable[[], Awaitable[T]], description: str) -> T:
+    """Repeat `call`, and log each failure, until it raises no OSError."""
+    backoff = Backoff(max_s=MAX_DISK_RETRY_DELAY_S)
+    while True:
+        try:
+            return await call()
+        except OSError as error:
+            _logger.error("cannot %s, retrying: %s", description, error)
+            await backoff.sleep()
 
 
 def select_pack_to_compact(packs: Sequence[Pack], budget_bytes: float | None) -> Pack | None:

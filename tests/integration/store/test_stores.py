@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import dataclasses
 import os
 import shutil
 from collections.abc import AsyncIterator
@@ -153,6 +154,28 @@ async def test_failing_disk_gives_no_receipt_and_heals(
     cluster.disks[1].failing_operation = None
 
     assert get_receipt_nodes(await cluster.client.put_blobs([b"x"], timeout_s=30)) == {1, 2}
+
+
+async def test_store_survives_a_failure_to_measure_free_space(
+    cluster: StoreCluster, caplog: pytest.LogCaptureFixture
+) -> None:
+    await cluster.stop_store(0)
+    cluster.disks[1].failing_operation = "get_space"
+    await wait_until(lambda: "cannot measure the free space" in caplog.text)
+    cluster.disks[1].failing_operation = None
+    assert get_receipt_nodes(await cluster.client.put_blobs([b"x"], timeout_s=30)) == {1, 2}
+
+
+async def test_store_logs_once_that_its_replica_refuses_it(
+    cluster: StoreCluster, caplog: pytest.LogCaptureFixture
+) -> None:
+    replica = cluster.replicas[0]
+    replica.security = dataclasses.replace(SECURITY, secret=b"other")
+    for connection in list(replica.connections):
+        connection.transport.abort()
+    await wait_until(lambda: "secret differs" in caplog.text)
+    await asyncio.sleep(0.5)
+    assert caplog.text.count("cannot follow this node's replica") == 1
 
 
 async def test_stores_take_writes_without_a_ledger(cluster: StoreCluster) -> None:
