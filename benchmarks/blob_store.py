@@ -32,7 +32,7 @@ from rollex.bench.faults.disk import FaultyDisk
 from rollex.bench.roles.conditions import NodeConditions
 from rollex.cluster.certificates import generate_authority, issue_certificate
 from rollex.cluster.credentials import Credential, load_certificate
-from rollex.cluster.runtime import reduce_garbage_collection
+from rollex.cluster.garbage_collection import GarbageCollector, reduce_garbage_collection
 from rollex.ledger.blob_client import BlobClient
 from rollex.ledger.blob_feed import FeedRequest
 from rollex.ledger.store import StoreOptions, run_store
@@ -65,6 +65,7 @@ def serve_store(options: StoreOptions, arguments: argparse.Namespace, pipe: Conn
         capacity_bytes = arguments.disk_mb and round(arguments.disk_mb * 1e6)
         disk = FaultyDisk(options.directory, NodeConditions(), arguments.fsync_ms, capacity_bytes)
         asyncio.get_running_loop().add_reader(pipe, send_metrics)
+        GarbageCollector().start_timer()
         await run_store(dataclasses.replace(options, security=load_security(arguments)), disk)
 
     def send_metrics() -> None:
