@@ -11,10 +11,10 @@ import sys
 import time
 
 YOUNG_COLLECTION_INTERVAL_S = 0.1
-# A full collection frees the cycles that outlived a young one, such as those of closed connections.
-# It runs when the heap has grown by this factor, and otherwise for this share of the time.
+# Few cycles outlive a young collection, and a full one pauses a gateway for up to 0.2 ms per
+# worker. So it runs only when the heap has grown by this factor, or after this interval.
 MAX_HEAP_GROWTH = 2.0
-MAX_FULL_COLLECTION_TIME_SHARE = 0.0002
+MAX_FULL_COLLECTION_INTERVAL_S = 1800.0
 # Counting the heap's blocks visits each of its pools.
 _YOUNG_COLLECTIONS_PER_HEAP_CHECK = 20
 # CPython's own trigger remains for code that allocates without yielding to the event loop.
@@ -45,12 +45,6 @@ class GarbageCollector:
             time.monotonic() >= self._full_collection_due_at
             or sys.getallocatedblocks() > self._max_block_count
         ):
-            self._collect_all_generations()
-
-    def _collect_all_generations(self) -> None:
-        # CPU time, because a pause of the whole process must not postpone the next collection.
-        started_cpu_s = time.thread_time()
-        gc.collect()
-        interval_s = (time.thread_time() - started_cpu_s) / MAX_FULL_COLLECTION_TIME_SHARE
-        self._full_collection_due_at = time.monotonic() + interval_s
-        self._max_block_count = MAX_HEAP_GROWTH * sys.getallocatedblocks()
+            gc.collect()
+            self._full_collection_due_at = time.monotonic() + MAX_FULL_COLLECTION_INTERVAL_S
+            self._max_block_count = MAX_HEAP_GROWTH * sys.getallocatedblocks()

@@ -6,7 +6,6 @@ from collections.abc import Iterator
 
 import pytest
 
-from rollex.cluster import garbage_collection
 from rollex.cluster.garbage_collection import MAX_HEAP_GROWTH, GarbageCollector
 
 
@@ -27,9 +26,8 @@ def create_old_garbage(collector: GarbageCollector) -> weakref.ref[Cycle]:
 
 
 @pytest.fixture
-def collector(monkeypatch: pytest.MonkeyPatch) -> Iterator[GarbageCollector]:
+def collector() -> Iterator[GarbageCollector]:
     """A collector that has done its first full collection, with CPython's own trigger disabled."""
-    monkeypatch.setattr(garbage_collection, "MAX_FULL_COLLECTION_TIME_SHARE", 1e-6)
     collector = GarbageCollector()
     run_timer_ticks(collector)
     gc.disable()
