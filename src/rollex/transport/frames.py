@@ -13,7 +13,7 @@ WIRE_VERSION = 2
 MAX_FRAME_BYTES = 256 * 2**20
 # The limit until the peer has authenticated, so that a stranger cannot allocate memory.
 MAX_HANDSHAKE_BYTES = 512
-SCRATCH_BYTES = 64 * 2**10
+SCRATCH_BYTES = 256 * 2**10
 
 Buffer = bytes | bytearray | memoryview
 
