@@ -31,9 +31,10 @@ class Config:
     # Ledger time stops while it is this far ahead of the last committed entry.
     max_uncommitted_ms: int = 1000
 
-    max_append_bytes: int = 2**20
-    # Sent to one follower and not yet fsynced there.
-    max_inflight_bytes: int = 16 * 2**20
+    max_append_bytes: int = 256 * 2**10
+    # Sent to one follower and not yet fsynced there. A leader sends this much without a pause to
+    # a follower that catches up, and commits nothing meanwhile.
+    max_inflight_bytes: int = 2 * 2**20
     max_uncommitted_bytes: int = 64 * 2**20
     max_unapplied_bytes: int = 64 * 2**20
     # No result leaves the state machine before its job is complete, so jobs are small.

@@ -323,6 +323,20 @@ def test_uncommitted_and_unsynced_bytes_are_bounded(nodes):
     )
 
 
+def test_leader_sends_a_long_backlog_in_short_bursts(nodes):
+    nodes.kill(nodes.c)
+    for _ in range(100):
+        assert nodes.commit(bytes(100_000))
+    nodes.start(nodes.c)
+    log, received_counts = nodes.running[nodes.c].state.log, []
+    for _ in range(100):
+        last_index = log.last_index
+        nodes.run_for(STEP_MS)
+        received_counts.append(log.last_index - last_index)
+    assert sum(received_counts) == 100
+    assert max(received_counts) <= 25
+
+
 def test_reply_from_an_earlier_term_commits_nothing(nodes):
     node = nodes.running[nodes.a]
     nodes.isolate(nodes.a)
