@@ -1,7 +1,7 @@
 """The replica's end of the feed through which the node's store follows the blob table. No I/O.
 
-The store polls. Each update holds the changes since the previous one, or the whole table if the
-store missed an update. The feed also carries the check that gates a recovering node's rejoin.
+The store polls. Each update holds the changes since the previous one, or the whole table if those
+are unknown. The feed also carries the check that gates a recovering node's rejoin.
 """
 
 from msgspec import Struct
@@ -49,6 +49,8 @@ class BlobFeed:
     def __init__(self, node_index: int, first_position: int) -> None:
         self._node_index = node_index
         self._position = first_position
+        # The latest update, unless it was complete. It is sent again if the store missed it.
+        self._last_changes: FeedUpdate | None = None
         self._check_id: int | None = None
         self._is_repaired = False
 
@@ -64,6 +66,7 @@ class BlobFeed:
         from the disk that was lost. That takes a quorum without this node.
         """
         self._position += 1
+        self._last_changes = None
         self._check_id = self._position
         self._is_repaired = False
 
@@ -78,6 +81,8 @@ class BlobFeed:
         if self._check_id is not None and request.completed_check_id == self._check_id:
             self._check_id = None
             self._is_repaired = True
+        if self._last_changes is not None and request.position == self._position - 1:
+            return self._last_changes
         changes = table.take_changes()
         is_complete = changes is None or request.position != self._position
         groups: dict[BlobState, list[bytes]] = {state: [] for state in BlobState}
@@ -89,7 +94,7 @@ class BlobFeed:
             for digest, state in changes.items():
                 groups[state].append(digest)
         self._position += 1
-        return FeedUpdate(
+        update = FeedUpdate(
             position=self._position,
             time_ms=time_ms,
             incarnation=table.incarnations.get(self._node_index, 0),
@@ -100,3 +105,5 @@ class BlobFeed:
             check_id=self._check_id,
             disk_limit_mb=disk_limit_mb,
         )
+        self._last_changes = None if is_complete else update
+        return update

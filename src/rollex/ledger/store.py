@@ -32,7 +32,7 @@ from rollex.transport.security import Security
 from rollex.transport.server import Request, RpcServer
 
 FEED_INTERVAL_S = 0.05
-# The timeout grows after each failure, because the next update is then the whole table.
+# The timeout grows after each failure, because an update may be the whole table.
 FEED_TIMEOUTS_S = (1.0, 8.0)
 REGISTRATION_TIMEOUT_S = 2.0
 REGISTRATION_CHECK_INTERVAL_S = 0.5

@@ -212,7 +212,7 @@ class Inventory:
             self._check_id = update.check_id
             self._unrepaired = set(self._missing)
             self._check_blockers = {digest for digest in self._missing if self._is_pinned(digest)}
-            self._schedule_repairs(sorted(self._check_blockers), now_s)
+            self._repairs[True].add_digests(now_s, sorted(self._check_blockers))
 
     def _update_incarnation(self, update: FeedUpdate) -> None:
         if self.incarnation == 0 or update.incarnation > self.incarnation:

@@ -2,6 +2,8 @@ import copy
 from collections.abc import Sequence
 from random import Random
 
+import pytest
+
 from rollex.exchange.blobs import BlobTable
 from rollex.ledger.blob_feed import BlobFeed
 from rollex.ledger.store_inventory import (
@@ -82,13 +84,32 @@ def test_replayed_old_state_deletes_nothing() -> None:
     assert node.poll_feed(101) == []
 
 
-def test_lost_update_is_replaced_by_the_whole_table() -> None:
+def test_lost_update_is_sent_again_unless_a_repair_check_has_begun() -> None:
+    node = Node()
+    node.register_store()
+    request = node.inventory.create_feed_request()
+    node.table.pin(A, 1)
+    lost_update = node.feed.create_update(request, node.table, 3)
+    node.table.pin(B, 1)
+    assert node.feed.create_update(request, node.table, 4) == lost_update
+    node.poll_feed(5)
+    request = node.inventory.create_feed_request()
+    assert node.feed.create_update(request, node.table, 6).pinned == B
+
+    node.feed.start_repair_check()
+    assert node.feed.create_update(request, node.table, 7).is_complete
+
+
+@pytest.mark.parametrize("needs_whole_table", [False, True])
+def test_changes_of_a_lost_update_are_applied(needs_whole_table: bool) -> None:
     node = Node([A])
     node.table.pin(A, 1)
     node.register_store()
     node.table.unpin(A, 0, retain=False)
     node.table.pin(B, 1)
     node.feed.create_update(node.inventory.create_feed_request(), node.table, 3)
+    if needs_whole_table:
+        node.feed.start_repair_check()
 
     assert node.poll_feed(4) == [A]
     assert node.inventory.take_repairs(now_s=10) == [B]
