@@ -66,6 +66,10 @@ class GatewayConfig(_Table, frozen=True):
     # A certificate from a public CA. Without one, the gateway presents the machine's own.
     certificate_file: Path | None = None
     key_file: Path | None = None
+    # The only TLS key exchange offered to volunteers. Either cuts a handshake from 2.1 to 0.35 ms
+    # where OpenSSL would negotiate P-384. Off, because it replaces the host's list of groups,
+    # including post-quantum ones. See journal/gateway-overload.md.
+    key_exchange_group: Literal["X25519", "prime256v1"] | None = None
     # The rate at which this gateway, all its processes together, may send weights.
     weight_egress_mbit_s: _Rate | None = None
     relays: list[RelayConfig] = []

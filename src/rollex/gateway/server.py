@@ -21,6 +21,7 @@ from rollex.gateway.context import GatewayContext, send_refusal
 from rollex.gateway.demands import WaitingLists
 from rollex.gateway.intake import IntakeQueue
 from rollex.gateway.isolation import REACHABILITY_PATH, IsolationMonitor
+from rollex.gateway.listener import serve_with_admission
 from rollex.gateway.session import attach_worker, authenticate_worker, serve_worker
 from rollex.gateway.weights import Member, WeightService, WeightServiceOptions
 from rollex.ledger.blob_client import BlobClient
@@ -31,7 +32,6 @@ from rollex.protocol.limits import MAX_SESSIONS_PER_WORKER
 from rollex.protocol.messages import PROTOCOL_VERSION, SESSION_PATH, Announcement, Hello, Refusal
 from rollex.protocol.queries import RunView
 from rollex.protocol.signing import sign_document
-from rollex.transport.http import serve_http
 
 logger = logging.getLogger(__name__)
 
@@ -94,7 +94,7 @@ class _Gateway:
         app.add_routes(self._weights.create_routes())
         options = self._options
         async with (
-            serve_http(
+            serve_with_admission(
                 app,
                 options.host,
                 options.port,

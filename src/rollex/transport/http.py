@@ -16,15 +16,8 @@ _SHUTDOWN_TIMEOUT_S = 0.1
 
 
 @contextlib.asynccontextmanager
-async def serve_http(
-    app: web.Application,
-    host: str | None,
-    port: int,
-    ssl_context: SSLContext | None = None,
-    *,
-    reuse_port: bool = False,
-) -> AsyncIterator[int]:
-    """Serve `app` and yield its port. A handler is cancelled if its client disconnects."""
+async def open_app_runner(app: web.Application) -> AsyncIterator[web.AppRunner]:
+    """Yield a runner with no listener. A handler is cancelled if its client disconnects."""
     runner = web.AppRunner(
         app,
         access_log=None,
@@ -34,21 +27,23 @@ async def serve_http(
     )
     await runner.setup()
     try:
-        site = web.TCPSite(
-            runner,
-            host,
-            port,
-            ssl_context=ssl_context,
-            backlog=LISTEN_BACKLOG,
-            reuse_port=reuse_port,
-        )
+        yield runner
+    finally:
+        await runner.cleanup()
+
+
+@contextlib.asynccontextmanager
+async def serve_http(
+    app: web.Application, host: str | None, port: int, ssl_context: SSLContext | None = None
+) -> AsyncIterator[int]:
+    """Serve `app` and yield its port."""
+    async with open_app_runner(app) as runner:
+        site = web.TCPSite(runner, host, port, ssl_context=ssl_context, backlog=LISTEN_BACKLOG)
         try:
             await site.start()
         except OSError as error:
             raise RollexError(f"cannot listen on {host or '*'}:{port}: {error}") from error
         yield int(runner.addresses[0][1])
-    finally:
-        await runner.cleanup()
 
 
 def find_proxy(url: str) -> URL | None:
