@@ -205,7 +205,7 @@ class Volunteer:
     ):
         self.key = key or SigningKey.generate()
         self.disk = disk or MemoryDisk()
-        self.link = FilteredLink(link or WebSocketLink())
+        self.link = FilteredLink(link or WebSocketLink(requests_gateway_list=True))
         self.recorder = Recorder()
         self.events = self.recorder.events
         self.runner = None
@@ -302,9 +302,11 @@ class MemoryCluster:
         for url in self.urls:
             await self.start_gateway(url)
 
-    async def start_gateway(self, url):
+    async def start_gateway(self, url, advertised_urls=()):
         port = self._ports[url]
-        options = GatewayOptions(LOOPBACK, port, self.operator_key, self._ssl_context)
+        options = GatewayOptions(
+            LOOPBACK, port, self.operator_key, self._ssl_context, gateway_urls=advertised_urls
+        )
         self._tasks[url] = asyncio.create_task(run_gateway(options, self.ledger, self.stores))
         await asyncio.sleep(5 * POLL_INTERVAL_S)
 

@@ -29,7 +29,16 @@ from rollex.ledger.client import LedgerClient
 from rollex.ledger.run_watcher import watch_run
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import MAX_SESSIONS_PER_WORKER
-from rollex.protocol.messages import PROTOCOL_VERSION, SESSION_PATH, Announcement, Hello, Refusal
+from rollex.protocol.messages import (
+    GATEWAY_LIST_PARAMETER,
+    MAX_LISTED_GATEWAYS,
+    PROTOCOL_VERSION,
+    SESSION_PATH,
+    Announcement,
+    GatewayList,
+    Hello,
+    Refusal,
+)
 from rollex.protocol.queries import RunView
 from rollex.protocol.signing import sign_document
 
@@ -148,7 +157,7 @@ class _Gateway:
             if self._isolation.is_isolated:
                 raise RefusedError(Reason.UNAVAILABLE, _ISOLATED_DETAIL)
             if hello := await self._authenticate(self._context, channel):
-                await self._serve(self._context, channel, hello, request.remote)
+                await self._serve(self._context, channel, hello, request)
         except RefusedError as error:
             send_refusal(channel, Refusal(error.reason, error.detail))
         await channel.wait_closed()
@@ -166,7 +175,7 @@ class _Gateway:
             self._unauthenticated.pop(channel, None)
 
     async def _serve(
-        self, context: GatewayContext, channel: Channel, hello: Hello, address: str | None
+        self, context: GatewayContext, channel: Channel, hello: Hello, request: web.Request
     ) -> None:
         channels = self._channels_by_key.setdefault(hello.public_key, [])
         channels.append(channel)
@@ -174,7 +183,12 @@ class _Gateway:
             superseded.close()
         try:
             welcome = await attach_worker(context, channel, hello)
-            member = self._weights.add_worker(address, channel.send_message, hello.slot_count)
+            gateway_urls = self._options.gateway_urls
+            if GATEWAY_LIST_PARAMETER in request.query and len(gateway_urls) > 1:
+                channel.send_message(GatewayList(list(gateway_urls[:MAX_LISTED_GATEWAYS])))
+            member = self._weights.add_worker(
+                request.remote, channel.send_message, hello.slot_count
+            )
             self._attached[channel] = member
             with metrics.CONNECTED_WORKERS.track_inprogress():
                 await serve_worker(context, channel, hello, welcome.worker_id, member)

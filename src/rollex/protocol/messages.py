@@ -23,6 +23,9 @@ from rollex.protocol.swarm import SwarmNotice, SwarmRequest
 
 PROTOCOL_VERSION = 1
 SESSION_PATH = f"/v{PROTOCOL_VERSION}/session"
+# The query parameter with which a worker asks for `GatewayList`. 0.2.0 cannot decode that message.
+GATEWAY_LIST_PARAMETER = "gateway_list"
+MAX_LISTED_GATEWAYS = 1024
 
 SampleIds = Annotated[list[Natural], Meta(max_length=MAX_LEASES_PER_SESSION)]
 
@@ -122,6 +125,12 @@ class Announcement(Message):
     manifest: SignedDocument
 
 
+class GatewayList(Message):
+    """The cluster's gateways, which may be more than the invite names."""
+
+    urls: Annotated[list[str], Meta(max_length=MAX_LISTED_GATEWAYS)]
+
+
 class WaitReason(StrEnum):
     """Why a demand was not met in full."""
 
@@ -171,8 +180,10 @@ class Pong(Message):
 
 WorkerMessage = Hello | Demand | Commit | Reveal | Release | Goodbye | Ping | SwarmRequest
 GatewayMessage = (
-    Challenge | Welcome | Announcement | Grant | Committed | Acknowledged | Refusal | Pong
-) | SwarmNotice
+    (Challenge | Welcome | Announcement | GatewayList)
+    | (Grant | Committed | Acknowledged | Refusal | Pong)
+    | SwarmNotice
+)
 
 _worker_decoder: "msgspec.msgpack.Decoder[WorkerMessage]" = msgspec.msgpack.Decoder(WorkerMessage)
 _gateway_decoder: "msgspec.msgpack.Decoder[GatewayMessage]" = msgspec.msgpack.Decoder(

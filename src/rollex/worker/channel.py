@@ -91,6 +91,11 @@ class Channel:
             self.outage_started_at = None
             self._outage_ended_at = time.monotonic()
 
+    def expire_deadline(self) -> None:
+        """End the connection by raising `TimeoutError` from the block of `deadline`."""
+        if not self._deadline.expired():
+            self._deadline.reschedule(0)
+
     def stop_watchdog(self) -> None:
         if self._timer is not None:
             self._timer.cancel()
@@ -120,7 +125,7 @@ class Channel:
             self._silent_since += max(0.0, now - self._timer_due_at)
             unconfirmed_bytes = self._sent_bytes - self._confirmed_bytes
             if now - self._silent_since > self._requester.get_silence_timeout(unconfirmed_bytes):
-                self._deadline.reschedule(0)
+                self.expire_deadline()
                 return
         is_outage = self.outage_started_at is not None and self._silent_since is None
         interval_s = OUTAGE_PING_INTERVAL_S if is_outage else PING_INTERVAL_S

@@ -3,8 +3,10 @@
 import math
 import random
 import time
+from collections import defaultdict
 from collections.abc import Sequence
 
+from rollex.protocol.blobs import compute_digest
 from rollex.transport.backoff import Backoff
 from rollex.worker.submitter import draw_retry_after
 
@@ -22,21 +24,39 @@ MAX_LONG_OUTAGE_DELAY_S = 30.0
 
 
 class GatewayRotation:
-    """The order of the gateways is random for each worker, which spreads the fleet."""
+    """Each worker ranks the gateways at random, which spreads the fleet."""
 
     def __init__(self, gateway_urls: Sequence[str]) -> None:
-        self._urls = random.sample(gateway_urls, len(gateway_urls))
-        self._blocked_until = dict.fromkeys(gateway_urls, -math.inf)
+        self._invite_urls = gateway_urls
+        self._rank_salt = random.randbytes(16)
+        self._rank_urls(gateway_urls)
+        self.current_url = self._urls[0]
+        self._blocked_until: defaultdict[str, float] = defaultdict(lambda: -math.inf)
         self._short_backoff = Backoff(0.1, MAX_SHORT_OUTAGE_DELAY_S)
         self._long_backoff = Backoff(2 * MAX_SHORT_OUTAGE_DELAY_S, MAX_LONG_OUTAGE_DELAY_S)
         self._failing_since: float | None = None
         self._timeout_factor = 1.0
         self._timed_out_at = time.monotonic()
-        self.has_alternative = len(gateway_urls) > 1
 
     @property
-    def current_url(self) -> str:
-        return self._urls[0]
+    def has_alternative(self) -> bool:
+        return len(self._urls) > 1
+
+    def set_advertised_urls(self, urls: Sequence[str]) -> None:
+        """Add `urls` to the invite's. Without `current_url`, they are another network's names."""
+        if self.current_url in urls:
+            self._rank_urls([*self._invite_urls, *urls])
+
+    def select_url(self, url: str) -> None:
+        self._rank_urls([*self._urls, url])
+        self.current_url = url
+
+    def list_preferred_urls(self) -> list[str]:
+        """Return the gateways that rank above the current one, best first."""
+        return self._urls[: self._urls.index(self.current_url)]
+
+    def is_blocked(self, url: str) -> bool:
+        return time.monotonic() < self._blocked_until[url]
 
     def get_timeout_factor(self) -> float:
         half_life_count = (time.monotonic() - self._timed_out_at) / TIMEOUT_FACTOR_HALF_LIFE_S
@@ -64,7 +84,7 @@ class GatewayRotation:
         """
         now = time.monotonic()
         self._blocked_until[self.current_url] = now + draw_retry_after(retry_after_s)
-        self._urls.append(self._urls.pop(0))
+        self.current_url = self._urls[(self._urls.index(self.current_url) + 1) % len(self._urls)]
         if is_timeout:
             self._timeout_factor = min(2 * self.get_timeout_factor(), MAX_TIMEOUT_FACTOR)
             self._timed_out_at = now
@@ -73,3 +93,9 @@ class GatewayRotation:
         is_short = now - self._failing_since < SHORT_OUTAGE_S
         backoff = self._short_backoff if is_short else self._long_backoff
         return max(backoff.draw_delay(), self._blocked_until[self.current_url] - now)
+
+    def _rank_urls(self, urls: Sequence[str]) -> None:
+        """Rendezvous hashing: a new gateway leaves the order of the others unchanged."""
+        self._urls = sorted(
+            set(urls), key=lambda url: compute_digest(self._rank_salt + url.encode())
+        )

@@ -102,6 +102,10 @@ class Participant:
         coroutines = (follower.run(), self._apply_manifests(), self._download_problems())
         self._tasks = [task_group.create_task(coroutine) for coroutine in coroutines]
 
+    @property
+    def is_downloading(self) -> bool:
+        return self._follower.get_progress() is not None
+
     def list_held_sample_ids(self) -> list[int]:
         held = [*self._scheduler.list_sample_ids(), *self._submitter.entries]
         return held[:MAX_LEASES_PER_SESSION]

@@ -6,15 +6,13 @@ import math
 import secrets
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
-from typing import TypeVar
 
-from nacl.signing import SigningKey, VerifyKey
+from nacl.signing import SigningKey
 
-from rollex.protocol.errors import Reason, RefusedError, UnavailableError
+from rollex.protocol.errors import Reason, UnavailableError
 from rollex.protocol.invites import InviteCode
 from rollex.protocol.messages import (
-    Challenge,
-    GatewayMessage,
+    GatewayList,
     Goodbye,
     Grant,
     Hello,
@@ -22,16 +20,16 @@ from rollex.protocol.messages import (
     Welcome,
 )
 from rollex.protocol.records import RunDescription
-from rollex.protocol.signing import open_document, sign_challenge
+from rollex.protocol.signing import sign_challenge
 from rollex.transport.backoff import Backoff
-from rollex.worker.channel import Channel, receive_message
+from rollex.worker.channel import Channel
 from rollex.worker.events import Observer
 from rollex.worker.gateways import GatewayRotation
+from rollex.worker.handshake import Handshake, connect_gateway, convert_refusal, expect_message
 from rollex.worker.link import Connection, Link, RetryAfterError
 from rollex.worker.options import WorkerOptions
 from rollex.worker.participant import Participant
-
-T = TypeVar("T")
+from rollex.worker.rebalancer import Rebalancer
 
 # A challenge that is older than this, after slow preparation, is replaced by a new connection's.
 MAX_CHALLENGE_AGE_S = 1.0
@@ -41,10 +39,6 @@ GOODBYE_TIMEOUT_S = 2.0
 # before its session can time out, then ever less often.
 FIRST_OUTAGE_MOVE_DELAY_S = 16.0
 MAX_OUTAGE_MOVE_DELAY_S = 240.0
-
-_FATAL_REASONS = frozenset(
-    {Reason.BANNED, Reason.INVALID_INVITE, Reason.SELF_TEST_FAILED, Reason.UNSUPPORTED_FORMAT}
-)
 
 
 class Session:
@@ -67,6 +61,7 @@ class Session:
         self._join_run = join_run
         self._session_id = 1 + secrets.randbelow(2**63 - 1)
         self._gateways = GatewayRotation(invite.gateway_urls)
+        self._rebalancer = Rebalancer(self._gateways, self)
         self._participant: Participant | None = None
         self._channel: Channel | None = None
         self._hello_sent_at = math.inf
@@ -79,13 +74,15 @@ class Session:
 
     async def run(self) -> None:
         """Reconnect until `send_goodbye`. Raise only what no retry can mend."""
-        while not self._is_ending:
-            gateway_url = self._gateways.current_url
-            try:
-                await self._use_gateway(gateway_url)
-            except (UnavailableError, TimeoutError) as error:
-                if not self._is_ending:
-                    await self._back_off(gateway_url, error)
+        async with contextlib.aclosing(self._rebalancer):
+            while not self._is_ending:
+                handshake = self._rebalancer.take_handshake()
+                gateway_url = self._gateways.current_url
+                try:
+                    await self._use_gateway(handshake or await self.connect_gateway(gateway_url))
+                except (UnavailableError, TimeoutError) as error:
+                    if not (self._is_ending or self._rebalancer.has_handshake):
+                        await self._back_off(gateway_url, error)
         self._ended.set()
 
     async def send_goodbye(self) -> None:
@@ -95,6 +92,15 @@ class Session:
             self._channel.send(Goodbye())
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(self._ended.wait(), GOODBYE_TIMEOUT_S)
+
+    async def connect_gateway(self, gateway_url: str) -> Handshake:
+        timeout_s = self._gateways.get_connect_timeout()
+        return await connect_gateway(self._link, gateway_url, self._invite, timeout_s)
+
+    def is_idle(self) -> bool:
+        if self._is_ending or self._participant is None or self._participant.is_downloading:
+            return False
+        return self.find_oldest_request_time() == math.inf
 
     def find_oldest_request_time(self) -> float:
         if self._channel is None or self._participant is None:
@@ -128,32 +134,30 @@ class Session:
         self._observer.on_disconnected(gateway_url, detail, delay_s)
         await asyncio.sleep(delay_s)
 
-    async def _use_gateway(self, gateway_url: str) -> None:
-        started_at = time.monotonic()
-        async with open_gateway(
-            self._link, gateway_url, self._invite, self._gateways.get_connect_timeout()
-        ) as (connection, nonce, description):
-            challenged_at = time.monotonic()
-            # TCP and the upgrade take two round trips at least.
-            self._round_trip_s = (challenged_at - started_at) / 2
-            participant = self._participant = await self._join_run(description)
+    async def _use_gateway(self, handshake: Handshake) -> None:
+        challenged_at, self._round_trip_s = time.monotonic(), handshake.round_trip_s
+        try:
+            participant = self._participant = await self._join_run(handshake.run)
             if time.monotonic() - challenged_at > MAX_CHALLENGE_AGE_S:
                 return
             async with asyncio.timeout(None) as deadline:
-                channel = Channel(connection, self, deadline)
+                channel = Channel(handshake.connection, self, deadline)
                 try:
                     self._hello_sent_at = time.monotonic()
-                    channel.send(self._build_hello(participant, description.run_id, nonce))
-                    await self._serve_channel(gateway_url, channel, participant)
+                    channel.send(self._build_hello(participant, handshake))
+                    await self._serve_channel(handshake.gateway_url, channel, participant)
                 finally:
                     self._channel = None
+                    self._rebalancer.cancel_search()
                     participant.detach_channel()
                     channel.stop_watchdog()
+        finally:
+            await handshake.connection.close()
 
-    def _build_hello(self, participant: Participant, run_id: bytes, nonce: bytes) -> Hello:
+    def _build_hello(self, participant: Participant, handshake: Handshake) -> Hello:
         return Hello(
             public_key=bytes(self._key.verify_key),
-            signature=sign_challenge(self._key, run_id, nonce),
+            signature=sign_challenge(self._key, handshake.run.run_id, handshake.nonce),
             session_id=self._session_id,
             invite_token=self._invite.token,
             name=self._options.name,
@@ -165,21 +169,25 @@ class Session:
     async def _serve_channel(
         self, gateway_url: str, channel: Channel, participant: Participant
     ) -> None:
-        welcome = _expect_message(await channel.receive(), Welcome)
+        welcome = expect_message(await channel.receive(), Welcome)
         self._channel = channel
         self._observer.on_connected(gateway_url, welcome)
         participant.attach_channel(gateway_url, channel, welcome)
+        self._rebalancer.start_search(channel)
         while True:
             message = await channel.receive()
             if isinstance(message, Grant):
                 self._gateways.record_success()
                 channel.end_outage()
                 self._report_reachability(True)
+            elif isinstance(message, GatewayList):
+                self._gateways.set_advertised_urls(message.urls)
+                self._rebalancer.start_search(channel)
             participant.handle_message(message)
             if isinstance(message, Refusal) and (
                 message.sample_id is None or message.reason is Reason.BANNED
             ):
-                raise _convert_refusal(message)
+                raise convert_refusal(message)
 
     def _report_reachability(self, is_reachable: bool) -> None:
         if is_reachable != self._is_ledger_reachable:
@@ -194,29 +202,8 @@ async def open_gateway(
     link: Link, gateway_url: str, invite: InviteCode, timeout_s: float
 ) -> AsyncIterator[tuple[Connection, bytes, RunDescription]]:
     """Connect, and yield the connection, its nonce and the run that the operator signed."""
-    async with contextlib.AsyncExitStack() as stack:
-        async with asyncio.timeout(timeout_s):
-            connection = await link.connect(gateway_url)
-            stack.push_async_callback(connection.close)
-            challenge = _expect_message(await receive_message(connection), Challenge)
-        try:
-            run = open_document(VerifyKey(invite.operator_key), challenge.run, RunDescription)
-        except RefusedError as error:
-            raise UnavailableError(
-                f"the gateway belongs to another operator than the invite: {error.detail}"
-            ) from error
-        yield connection, challenge.nonce, run
-
-
-def _expect_message(message: GatewayMessage, message_type: type[T]) -> T:
-    if isinstance(message, message_type):
-        return message
-    if isinstance(message, Refusal):
-        raise _convert_refusal(message)
-    raise UnavailableError(f"received {type(message).__name__}; expected {message_type.__name__}")
-
-
-def _convert_refusal(refusal: Refusal) -> Exception:
-    if refusal.reason in _FATAL_REASONS:
-        return RefusedError(refusal.reason, refusal.detail)
-    return RetryAfterError(f"{refusal.reason}: {refusal.detail}", refusal.retry_after_s)
+    handshake = await connect_gateway(link, gateway_url, invite, timeout_s)
+    try:
+        yield handshake.connection, handshake.nonce, handshake.run
+    finally:
+        await handshake.connection.close()

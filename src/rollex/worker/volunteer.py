@@ -149,7 +149,9 @@ class _Volunteer:
         )
 
     async def run(self) -> None:
-        link = WebSocketLink(self._ssl_context, self._options.max_upload_bytes_per_s)
+        link = WebSocketLink(
+            self._ssl_context, self._options.max_upload_bytes_per_s, requests_gateway_list=True
+        )
         try:
             while True:
                 try:

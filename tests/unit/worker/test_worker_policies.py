@@ -145,3 +145,19 @@ print([name for name in sys.modules if name.startswith(("rollex.ledger", "rollex
 def test_volunteer_commands_import_nothing_posix_only():
     result = subprocess.run([sys.executable, "-c", _IMPORT_PROGRAM], capture_output=True, text=True)
     assert (result.stdout.strip(), result.stderr) == ("[]", "")
+
+
+def test_added_gateway_is_preferred_by_an_equal_share_of_workers():
+    moved_count = 0
+    for _ in range(2000):
+        rotation = GatewayRotation(["a", "b", "c"])
+        rotation.set_advertised_urls(["a", "b", "c", "d"])
+        assert rotation.list_preferred_urls() in ([], ["d"])
+        moved_count += len(rotation.list_preferred_urls())
+    assert 380 < moved_count < 620
+
+
+def test_advertised_urls_without_the_current_one_are_ignored():
+    rotation = GatewayRotation(["public"])
+    rotation.set_advertised_urls(["internal-1", "internal-2"])
+    assert not rotation.has_alternative

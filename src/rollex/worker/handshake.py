@@ -1,0 +1,68 @@
+"""Opens a connection to a gateway, up to its authenticated challenge."""
+
+import asyncio
+import contextlib
+import time
+from typing import NamedTuple, TypeVar
+
+from nacl.signing import VerifyKey
+
+from rollex.protocol.errors import Reason, RefusedError, UnavailableError
+from rollex.protocol.invites import InviteCode
+from rollex.protocol.messages import Challenge, GatewayMessage, Refusal
+from rollex.protocol.records import RunDescription
+from rollex.protocol.signing import open_document
+from rollex.worker.channel import receive_message
+from rollex.worker.link import Connection, Link, RetryAfterError
+
+T = TypeVar("T")
+
+_FATAL_REASONS = frozenset(
+    {Reason.BANNED, Reason.INVALID_INVITE, Reason.SELF_TEST_FAILED, Reason.UNSUPPORTED_FORMAT}
+)
+
+
+class Handshake(NamedTuple):
+    """A connection whose gateway awaits `Hello`, and the run that the operator signed."""
+
+    gateway_url: str
+    connection: Connection
+    nonce: bytes
+    run: RunDescription
+    round_trip_s: float
+
+
+async def connect_gateway(
+    link: Link, gateway_url: str, invite: InviteCode, timeout_s: float
+) -> Handshake:
+    """The caller must close the returned connection."""
+    started_at = time.monotonic()
+    async with contextlib.AsyncExitStack() as on_error:
+        async with asyncio.timeout(timeout_s):
+            connection = await link.connect(gateway_url)
+            on_error.push_async_callback(connection.close)
+            challenge = expect_message(await receive_message(connection), Challenge)
+        try:
+            run = open_document(VerifyKey(invite.operator_key), challenge.run, RunDescription)
+        except RefusedError as error:
+            raise UnavailableError(
+                f"the gateway belongs to another operator than the invite: {error.detail}"
+            ) from error
+        on_error.pop_all()
+    # TCP and the upgrade take two round trips at least.
+    round_trip_s = (time.monotonic() - started_at) / 2
+    return Handshake(gateway_url, connection, challenge.nonce, run, round_trip_s)
+
+
+def expect_message(message: GatewayMessage, message_type: type[T]) -> T:
+    if isinstance(message, message_type):
+        return message
+    if isinstance(message, Refusal):
+        raise convert_refusal(message)
+    raise UnavailableError(f"received {type(message).__name__}; expected {message_type.__name__}")
+
+
+def convert_refusal(refusal: Refusal) -> Exception:
+    if refusal.reason in _FATAL_REASONS:
+        return RefusedError(refusal.reason, refusal.detail)
+    return RetryAfterError(f"{refusal.reason}: {refusal.detail}", refusal.retry_after_s)

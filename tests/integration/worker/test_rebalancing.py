@@ -1,0 +1,95 @@
+"""Workers return to a gateway that restarts, and move to one that is added."""
+
+import asyncio
+
+import aiohttp
+import msgspec
+import pytest
+from nacl.signing import SigningKey
+
+from rollex.protocol.messages import (
+    SESSION_PATH,
+    Acknowledged,
+    Announcement,
+    Hello,
+    Welcome,
+    decode_gateway_message,
+)
+from rollex.protocol.signing import sign_challenge
+from rollex.worker import rebalancer
+from tests.support.exchange import check_invariants
+from tests.support.volunteers import INVITE_TOKEN, open_memory_cluster
+from tests.support.waiting import wait_until
+
+MOVE_DELAY_S = 0.1
+
+
+@pytest.fixture
+async def cluster(monkeypatch):
+    monkeypatch.setattr(rebalancer, "MAX_MOVE_DELAY_S", MOVE_DELAY_S)
+    async with open_memory_cluster(gateway_count=2) as opened:
+        yield opened
+        check_invariants(opened.state)
+
+
+async def stop_first_gateway(cluster, volunteer):
+    await volunteer.wait_for_running()
+    url = volunteer.gateway_url
+    await cluster.stop_gateway(url)
+    await volunteer.wait_until(lambda: volunteer.gateway_url != url)
+    return url
+
+
+async def advertise_all_gateways(cluster):
+    await cluster.stop_gateway(cluster.urls[0])
+    await cluster.start_gateway(cluster.urls[0], advertised_urls=cluster.urls)
+
+
+async def test_worker_returns_to_a_restarted_gateway_with_its_lease(cluster):
+    volunteer = cluster.add_volunteer()
+    url = await stop_first_gateway(cluster, volunteer)
+    await volunteer.wait_until(lambda: volunteer.link.attempted_urls.count(url) > 3)
+    await cluster.start_gateway(url)
+    await volunteer.wait_until(lambda: volunteer.gateway_url == url)
+    await volunteer.submit_samples()
+    await asyncio.sleep(5 * MOVE_DELAY_S)
+    assert volunteer.acknowledged_ids == [1]
+    assert len(volunteer.events["connected"]) == 3
+    assert len(volunteer.events["disconnected"]) == 1
+    assert not cluster.state.totals.lost_lease_counts
+
+
+async def test_worker_does_not_move_while_a_request_is_unanswered(cluster):
+    volunteer = cluster.add_volunteer()
+    url = await stop_first_gateway(cluster, volunteer)
+    volunteer.link.filter_received = lambda each: None if isinstance(each, Acknowledged) else each
+    volunteer.permit_batches()
+    await volunteer.wait_until(lambda: volunteer.events["reveal_sent"])
+    await cluster.start_gateway(url)
+    await asyncio.sleep(5 * MOVE_DELAY_S)
+    assert volunteer.gateway_url != url
+    volunteer.link.filter_received = lambda message: message
+    await volunteer.wait_until(lambda: volunteer.gateway_url == url)
+    assert volunteer.acknowledged_ids == [1]
+
+
+async def test_some_workers_move_to_a_gateway_that_their_invite_lacks(cluster):
+    await advertise_all_gateways(cluster)
+    invite = msgspec.structs.replace(cluster.invite, gateway_urls=cluster.urls[:1])
+    volunteers = [cluster.add_volunteer(invite) for _ in range(24)]
+    for volunteer in volunteers:
+        await volunteer.wait_for_running()
+    await wait_until(lambda: {each.gateway_url for each in volunteers} == set(cluster.urls))
+
+
+async def test_gateway_list_is_not_sent_to_a_worker_that_did_not_request_it(cluster):
+    await advertise_all_gateways(cluster)
+    key, run = SigningKey.generate(), cluster.state.run.description
+    url = cluster.urls[0] + SESSION_PATH
+    async with aiohttp.ClientSession() as http, http.ws_connect(url) as socket:
+        nonce = decode_gateway_message(await socket.receive_bytes()).nonce
+        signature = sign_challenge(key, run.run_id, nonce)
+        hello = Hello(bytes(key.verify_key), signature, 1, INVITE_TOKEN, "", run.fingerprint, 1, [])
+        await socket.send_bytes(msgspec.msgpack.encode(hello))
+        replies = [decode_gateway_message(await socket.receive_bytes()) for _ in range(2)]
+    assert list(map(type, replies)) == [Welcome, Announcement]
