@@ -35,6 +35,12 @@ class Requester(Protocol):
     def get_silence_timeout(self, unconfirmed_bytes: int) -> float:
         """Return how long a ping may go unanswered if so many bytes may be queued before it."""
 
+    def get_ping_factor(self) -> float:
+        """Return the factor, at least 1, by which pings start later and are less frequent."""
+
+    def record_ping_time(self, round_trip_s: float, unconfirmed_bytes: int) -> None:
+        """Note how long a pong took, with at most `unconfirmed_bytes` queued before its ping."""
+
     def handle_pong(self, channel: "Channel") -> None:
         """React to new values of `is_overdue` and `outage_started_at`."""
 
@@ -102,6 +108,9 @@ class Channel:
 
     def _handle_pong(self, pong: Pong) -> None:
         if self._unanswered_ping is not None:
+            unconfirmed_bytes = self._sent_bytes - self._confirmed_bytes
+            round_trip_s = time.monotonic() - self._unanswered_ping[0]
+            self._requester.record_ping_time(round_trip_s, unconfirmed_bytes)
             self._confirmed_at, self._confirmed_bytes = self._unanswered_ping
             self._unanswered_ping = None
         if pong.is_ledger_reachable:
@@ -128,8 +137,10 @@ class Channel:
                 self.expire_deadline()
                 return
         is_outage = self.outage_started_at is not None and self._silent_since is None
-        interval_s = OUTAGE_PING_INTERVAL_S if is_outage else PING_INTERVAL_S
-        if now - oldest_request_time >= CHECK_INTERVAL_S and now - self._pinged_at >= interval_s:
+        factor = self._requester.get_ping_factor()
+        interval_s = max(factor * PING_INTERVAL_S, OUTAGE_PING_INTERVAL_S if is_outage else 0)
+        is_late = now - oldest_request_time >= factor * CHECK_INTERVAL_S
+        if is_late and now - self._pinged_at >= interval_s:
             self._send_ping(now)
         self._schedule_check()
 

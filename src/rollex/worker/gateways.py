@@ -17,6 +17,10 @@ SINGLE_GATEWAY_SILENCE_TIMEOUT_S = 4.0
 # Each timeout doubles the next ones, which adapts them to a slow link or an overloaded gateway.
 MAX_TIMEOUT_FACTOR = 32.0
 TIMEOUT_FACTOR_HALF_LIFE_S = 60.0
+# A gateway that delays a pong by n times this is overloaded, and pings and reconnections would add
+# to its load. So timeouts and ping intervals grow n times (journal/gateway-overload.md).
+NORMAL_PONG_DELAY_S = 0.06
+MAX_OVERLOAD_FACTOR = 8.0
 # The first retries are quick enough to recover within 3 s; a long outage gets slower ones.
 SHORT_OUTAGE_S = 90.0
 MAX_SHORT_OUTAGE_DELAY_S = 1.5
@@ -36,7 +40,7 @@ class GatewayRotation:
         self._long_backoff = Backoff(2 * MAX_SHORT_OUTAGE_DELAY_S, MAX_LONG_OUTAGE_DELAY_S)
         self._failing_since: float | None = None
         self._timeout_factor = 1.0
-        self._timed_out_at = time.monotonic()
+        self._factor_set_at = time.monotonic()
 
     @property
     def has_alternative(self) -> bool:
@@ -59,8 +63,11 @@ class GatewayRotation:
         return time.monotonic() < self._blocked_until[url]
 
     def get_timeout_factor(self) -> float:
-        half_life_count = (time.monotonic() - self._timed_out_at) / TIMEOUT_FACTOR_HALF_LIFE_S
+        half_life_count = (time.monotonic() - self._factor_set_at) / TIMEOUT_FACTOR_HALF_LIFE_S
         return max(1.0, self._timeout_factor * float(0.5**half_life_count))
+
+    def get_ping_factor(self) -> float:
+        return min(self.get_timeout_factor(), MAX_OVERLOAD_FACTOR)
 
     def get_connect_timeout(self) -> float:
         return CONNECT_TIMEOUT_S * self.get_timeout_factor()
@@ -69,6 +76,10 @@ class GatewayRotation:
         """`transfer_s` is the time that a ping may spend on the link."""
         base_s = SILENCE_TIMEOUT_S if self.has_alternative else SINGLE_GATEWAY_SILENCE_TIMEOUT_S
         return (base_s + transfer_s) * self.get_timeout_factor()
+
+    def record_pong_delay(self, delay_s: float) -> None:
+        """`delay_s` excludes the time on the link."""
+        self._raise_timeout_factor(min(delay_s / NORMAL_PONG_DELAY_S, MAX_OVERLOAD_FACTOR))
 
     def record_success(self) -> None:
         """Call when the ledger has answered through the current gateway."""
@@ -86,13 +97,16 @@ class GatewayRotation:
         self._blocked_until[self.current_url] = now + draw_retry_after(retry_after_s)
         self.current_url = self._urls[(self._urls.index(self.current_url) + 1) % len(self._urls)]
         if is_timeout:
-            self._timeout_factor = min(2 * self.get_timeout_factor(), MAX_TIMEOUT_FACTOR)
-            self._timed_out_at = now
+            self._raise_timeout_factor(min(2 * self.get_timeout_factor(), MAX_TIMEOUT_FACTOR))
         if self._failing_since is None:
             self._failing_since = now
         is_short = now - self._failing_since < SHORT_OUTAGE_S
         backoff = self._short_backoff if is_short else self._long_backoff
         return max(backoff.draw_delay(), self._blocked_until[self.current_url] - now)
+
+    def _raise_timeout_factor(self, factor: float) -> None:
+        self._timeout_factor = max(factor, self.get_timeout_factor())
+        self._factor_set_at = time.monotonic()
 
     def _rank_urls(self, urls: Sequence[str]) -> None:
         """Rendezvous hashing: a new gateway leaves the order of the others unchanged."""

@@ -108,9 +108,14 @@ class Session:
         return self._participant.find_oldest_request_time()
 
     def get_silence_timeout(self, unconfirmed_bytes: int) -> float:
-        revealed_bytes = self._participant.get_revealed_bytes() if self._participant else 0
-        upload_s = min(unconfirmed_bytes, revealed_bytes) / self._options.min_upload_bytes_per_s
-        return self._gateways.get_silence_timeout(self._round_trip_s + upload_s)
+        return self._gateways.get_silence_timeout(self._estimate_transfer_s(unconfirmed_bytes))
+
+    def get_ping_factor(self) -> float:
+        return self._gateways.get_ping_factor()
+
+    def record_ping_time(self, round_trip_s: float, unconfirmed_bytes: int) -> None:
+        transfer_s = self._estimate_transfer_s(unconfirmed_bytes)
+        self._gateways.record_pong_delay(round_trip_s - transfer_s)
 
     def handle_pong(self, channel: Channel) -> None:
         self._report_reachability(channel.outage_started_at is None)
@@ -125,6 +130,12 @@ class Session:
             self._hello_sent_at, WELCOME_TIMEOUT_S * self._gateways.get_timeout_factor()
         ):
             raise TimeoutError
+
+    def _estimate_transfer_s(self, unconfirmed_bytes: int) -> float:
+        """Return the time that a ping and its pong may spend on the link."""
+        revealed_bytes = self._participant.get_revealed_bytes() if self._participant else 0
+        upload_s = min(unconfirmed_bytes, revealed_bytes) / self._options.min_upload_bytes_per_s
+        return self._round_trip_s + upload_s
 
     async def _back_off(self, gateway_url: str, error: Exception) -> None:
         is_timeout = isinstance(error, TimeoutError)
