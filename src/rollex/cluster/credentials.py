@@ -131,8 +131,17 @@ def load_public_context(config: Config) -> ssl.SSLContext | None:
     """Return the context that a gateway presents to volunteers."""
     certificate_file, key_file = config.gateway.certificate_file, config.gateway.key_file
     if certificate_file is None or key_file is None:
-        return load_server_context(config)
-    return load_certificate(certificate_file, key_file)
+        context = load_server_context(config)
+    else:
+        context = load_certificate(certificate_file, key_file)
+    if context is not None and (group := config.gateway.key_exchange_group):
+        try:
+            context.set_ecdh_curve(group)
+        except (ValueError, ssl.SSLError) as error:
+            raise ConfigError(
+                f"gateway.key_exchange_group = {group!r}: {ssl.OPENSSL_VERSION} cannot select it"
+            ) from error
+    return context
 
 
 def load_certificate(certificate_file: Path, key_file: Path) -> ssl.SSLContext:

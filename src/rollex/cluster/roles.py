@@ -138,14 +138,11 @@ def run_gateway_process(config: Config, process_index: int = 0) -> None:
         relays=tuple(Relay(r.url, r.egress_mbit_s * bytes_per_mbit) for r in gateway.relays),
         allow_private_peers=gateway.allow_private_peers or is_loopback(config.listen_host),
     )
-    ssl_context = load_public_context(config)
-    if ssl_context is not None and gateway.key_exchange_group is not None:
-        ssl_context.set_ecdh_curve(gateway.key_exchange_group)
     options = GatewayOptions(
         host=config.listen_host,
         port=gateway.port,
         signing_key=SigningKey(load_secret(config, Credential.SIGNING_KEY)),
-        ssl_context=ssl_context,
+        ssl_context=load_public_context(config),
         process_count=gateway.process_count,
         gateway_urls=gateway.urls,
         # A supplied certificate is signed by a public CA, which the default context trusts.

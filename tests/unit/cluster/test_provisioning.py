@@ -1,11 +1,13 @@
+import contextlib
 import shutil
+import ssl
 import stat
 
 import pytest
 
 from rollex.cluster.certificates import generate_authority, issue_certificate
 from rollex.cluster.config import load_config
-from rollex.cluster.credentials import Role, load_security
+from rollex.cluster.credentials import Role, load_client_context, load_public_context, load_security
 from rollex.cluster.invites import InviteEncoder
 from rollex.cluster.provisioning import (
     Topology,
@@ -109,3 +111,23 @@ def test_a_damaged_secret_is_named(tmp_path):
     (tmp_path / "credentials/cluster-secret").write_text("abc\n")
     with pytest.raises(ConfigError, match="cluster-secret is not 64 hexadecimal digits"):
         load_security(config)
+
+
+def perform_handshake(config, client_group):
+    client_context = load_client_context(config)
+    client_context.set_ecdh_curve(client_group)
+    to_client, to_server = ssl.MemoryBIO(), ssl.MemoryBIO()
+    client = client_context.wrap_bio(to_client, to_server, server_hostname="localhost")
+    server = load_public_context(config).wrap_bio(to_server, to_client, server_side=True)
+    for endpoint in (client, server):
+        with contextlib.suppress(ssl.SSLWantReadError):
+            endpoint.do_handshake()
+    client.do_handshake()
+
+
+def test_gateway_offers_only_its_key_exchange_group(tmp_path):
+    overrides = {"tls": True, "gateway.key_exchange_group": "prime256v1"}
+    config = create_local_cluster(tmp_path, overrides)
+    perform_handshake(config, "prime256v1")
+    with pytest.raises(ssl.SSLError):
+        perform_handshake(config, "secp384r1")
