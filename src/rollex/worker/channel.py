@@ -109,7 +109,8 @@ class Channel:
     def _handle_pong(self, pong: Pong) -> None:
         if self._unanswered_ping is not None:
             unconfirmed_bytes = self._sent_bytes - self._confirmed_bytes
-            round_trip_s = time.monotonic() - self._unanswered_ping[0]
+            # From the last ping, so that a lost pong does not count as a slow one.
+            round_trip_s = time.monotonic() - self._pinged_at
             self._requester.record_ping_time(round_trip_s, unconfirmed_bytes)
             self._confirmed_at, self._confirmed_bytes = self._unanswered_ping
             self._unanswered_ping = None
