@@ -10,11 +10,10 @@ import contextlib
 import logging
 import select
 import socket
-import ssl
 import time
 from collections import deque
 from collections.abc import AsyncIterator, Callable
-from typing import Any
+from ssl import SSLContext
 
 from aiohttp import web
 
@@ -37,14 +36,6 @@ _MAX_ACCEPTS_PER_ITERATION = 128
 _ACCEPT_RETRY_DELAY_S = 1.0
 # Only Linux has POLLRDHUP, which reports a peer's close that follows unread data.
 _HANGUP_EVENTS = getattr(select, "POLLRDHUP", select.POLLHUP)
-_MAX_TLS_RECORD_BYTES = 16 * 1024
-
-
-class _RecordSizedReader(ssl.SSLObject):
-    """A read returns at most one record, but allocates `len` bytes, and uvloop passes 256 KiB."""
-
-    def read(self, len: int = 1024, buffer: Any = None) -> bytes:
-        return super().read(min(len, _MAX_TLS_RECORD_BYTES), buffer)
 
 
 @contextlib.asynccontextmanager
@@ -52,13 +43,11 @@ async def serve_with_admission(
     app: web.Application,
     host: str,
     port: int,
-    ssl_context: ssl.SSLContext | None = None,
+    ssl_context: SSLContext | None = None,
     *,
     reuse_port: bool = False,
 ) -> AsyncIterator[int]:
     """Serve `app` behind a `ConnectionQueue`, and yield its port."""
-    if ssl_context is not None:
-        ssl_context.sslobject_class = _RecordSizedReader
     async with open_app_runner(app) as runner, contextlib.AsyncExitStack() as stack:
         try:
             addresses = socket.getaddrinfo(
@@ -90,7 +79,7 @@ class ConnectionQueue:
         self,
         listeners: list[socket.socket],
         create_protocol: Callable[[], asyncio.BaseProtocol],
-        ssl_context: ssl.SSLContext | None,
+        ssl_context: SSLContext | None,
     ) -> None:
         self._create_protocol = create_protocol
         self._ssl_context = ssl_context
