@@ -16,6 +16,7 @@ from rollex.bench.fleet.machine import SimulatedMachine
 from rollex.bench.history.files import Recorder
 from rollex.bench.metrics.observations import compute_percentile
 from rollex.bench.metrics.truth import FleetTruth
+from rollex.cluster.garbage_collection import GarbageCollector, reduce_garbage_collection
 from rollex.cluster.runtime import run_event_loop
 
 STATUS_SUFFIX = ".status"
@@ -30,8 +31,6 @@ _MIN_CONNECT_INTERVAL_S = 0.005
 _CONNECTIONS_PER_S = 2000
 _POLL_INTERVAL_S = 0.05
 _DELAY_PROBE_INTERVAL_S = 0.025
-# A collection stalls every machine of the process, so only a few young objects are ever scanned.
-_GC_THRESHOLDS = (2000, 2**31 - 1)
 
 logger = logging.getLogger(__name__)
 
@@ -49,6 +48,7 @@ async def run_shard(
     try:
         await _start_machines(context, machines)
         gc.freeze()
+        GarbageCollector().start_timer()
         status.is_ready = 1
         while not status.started_at:
             await asyncio.sleep(_POLL_INTERVAL_S)
@@ -103,7 +103,7 @@ def _record_error(truth: FleetTruth, details: dict[str, Any]) -> None:
 
 def main(shard_path: Path, history_directory: Path) -> None:
     logging.basicConfig(format="%(asctime)s %(name)s %(message)s")
-    gc.set_threshold(*_GC_THRESHOLDS)
+    reduce_garbage_collection()
     install_clock_skew()
     shard = msgspec.msgpack.decode(shard_path.read_bytes(), type=Shard)
     status = ShardStatus.open_file(shard_path.with_suffix(STATUS_SUFFIX))
