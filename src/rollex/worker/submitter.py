@@ -23,10 +23,6 @@ MAX_RETRY_AFTER_S = 300.0
 MAX_RESEND_BACKOFF_FACTOR = 8
 # Deferred submissions that each completed one sends, so that a backlog drains geometrically.
 RETRIES_PER_COMPLETION = 8
-# Workers that were offline together reconnect together. After this long offline, a worker submits
-# its backlog after a random delay, or once a new sample completes (journal/gateway-overload.md).
-LONG_DISCONNECTION_S = 5.0
-MAX_BACKLOG_DELAY_S = 4.0
 
 _RETRIED_REASONS = frozenset(
     {
@@ -75,7 +71,6 @@ class Submitter:
         self._backoff = Backoff(0.05, MAX_RETRY_DELAY_S)
         self._retry_timer: asyncio.TimerHandle | None = None
         self._blocked_until = 0.0
-        self._detached_at = math.inf
 
     def add_submission(self, submission: Submission) -> None:
         """Submit a sample that is already on the disk."""
@@ -88,16 +83,10 @@ class Submitter:
 
     def attach_channel(self, channel: Channel) -> None:
         self._channel = channel
-        if self.entries and time.monotonic() - self._detached_at > LONG_DISCONNECTION_S:
-            self._deferred = dict(self.entries)
-            self._schedule_probe(random.uniform(0, MAX_BACKLOG_DELAY_S))
-            return
         for entry in self.entries.values():
             self._send_commit(entry)
 
     def detach_channel(self) -> None:
-        if self._channel is not None:
-            self._detached_at = time.monotonic()
         self._channel = None
         self._deferred.clear()
         if self._retry_timer is not None:
@@ -176,10 +165,9 @@ class Submitter:
         self._blocked_until = max(self._blocked_until, blocked_until)
         self._schedule_probe()
 
-    def _schedule_probe(self, min_delay_s: float = 0.0) -> None:
+    def _schedule_probe(self) -> None:
         if self._deferred and self._retry_timer is None:
-            blocked_s = self._blocked_until - time.monotonic()
-            delay_s = max(min_delay_s, self._backoff.draw_delay(), blocked_s)
+            delay_s = max(self._backoff.draw_delay(), self._blocked_until - time.monotonic())
             self._retry_timer = asyncio.get_running_loop().call_later(delay_s, self._send_probe)
 
     def _send_probe(self) -> None:
