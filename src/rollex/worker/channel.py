@@ -32,8 +32,11 @@ class Requester(Protocol):
     def find_oldest_request_time(self) -> float:
         """Return when the oldest unanswered request was sent; infinity if there is none."""
 
-    def get_silence_timeout(self, unconfirmed_bytes: int) -> float:
-        """Return how long a ping may go unanswered if so many bytes may be queued before it."""
+    def handle_silence(self, channel: "Channel", silence_s: float, unconfirmed_bytes: int) -> None:
+        """React to an unanswered ping, before which `unconfirmed_bytes` may be queued."""
+
+    def end_silence(self) -> None:
+        """React to the first frame after a ping."""
 
     def get_ping_factor(self) -> float:
         """Return the factor, at least 1, by which pings start later and are less frequent."""
@@ -81,7 +84,9 @@ class Channel:
         """Return the next message other than `Pong`, or raise `UnavailableError`."""
         while True:
             message = await receive_message(self._connection)
-            self._silent_since = None
+            if self._silent_since is not None:
+                self._silent_since = None
+                self._requester.end_silence()
             if not isinstance(message, Pong):
                 return message
             self._handle_pong(message)
@@ -109,8 +114,7 @@ class Channel:
     def _handle_pong(self, pong: Pong) -> None:
         if self._unanswered_ping is not None:
             unconfirmed_bytes = self._sent_bytes - self._confirmed_bytes
-            # From the last ping, so that a lost pong does not count as a slow one.
-            round_trip_s = time.monotonic() - self._pinged_at
+            round_trip_s = time.monotonic() - self._unanswered_ping[0]
             self._requester.record_ping_time(round_trip_s, unconfirmed_bytes)
             self._confirmed_at, self._confirmed_bytes = self._unanswered_ping
             self._unanswered_ping = None
@@ -134,23 +138,20 @@ class Channel:
             # While this process was stalled, an answer may have reached its socket.
             self._silent_since += max(0.0, now - self._timer_due_at)
             unconfirmed_bytes = self._sent_bytes - self._confirmed_bytes
-            if now - self._silent_since > self._requester.get_silence_timeout(unconfirmed_bytes):
-                self.expire_deadline()
-                return
-        is_outage = self.outage_started_at is not None and self._silent_since is None
-        factor = self._requester.get_ping_factor()
-        interval_s = max(factor * PING_INTERVAL_S, OUTAGE_PING_INTERVAL_S if is_outage else 0)
-        is_late = now - oldest_request_time >= factor * CHECK_INTERVAL_S
-        if is_late and now - self._pinged_at >= interval_s:
-            self._send_ping(now)
+            self._requester.handle_silence(self, now - self._silent_since, unconfirmed_bytes)
+        elif self._is_ping_due(now, oldest_request_time):
+            self._connection.send(_PING_FRAME)
+            self._pinged_at = self._silent_since = now
+            self._unanswered_ping = self._unanswered_ping or (now, self._sent_bytes)
         self._schedule_check()
 
-    def _send_ping(self, now: float) -> None:
-        self._connection.send(_PING_FRAME)
-        self._pinged_at = now
-        self._unanswered_ping = self._unanswered_ping or (now, self._sent_bytes)
-        if self._silent_since is None:
-            self._silent_since = now
+    def _is_ping_due(self, now: float, oldest_request_time: float) -> bool:
+        factor = self._requester.get_ping_factor()
+        interval_s = factor * PING_INTERVAL_S
+        if self.outage_started_at is not None:
+            interval_s = max(interval_s, OUTAGE_PING_INTERVAL_S)
+        is_late = now - oldest_request_time >= factor * CHECK_INTERVAL_S
+        return is_late and now - self._pinged_at >= interval_s
 
 
 async def receive_message(connection: Connection) -> GatewayMessage:

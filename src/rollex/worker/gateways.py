@@ -11,9 +11,10 @@ from rollex.transport.backoff import Backoff
 from rollex.worker.submitter import draw_retry_after
 
 CONNECT_TIMEOUT_S = 2.0
-SILENCE_TIMEOUT_S = 0.55
-# With one gateway, a new connection helps only if the old one is dead, so it can wait longer.
-SINGLE_GATEWAY_SILENCE_TIMEOUT_S = 4.0
+# After this silence another gateway is tried. Until one answers, or the second timeout passes, the
+# silent connection stays open.
+FAILOVER_TIMEOUT_S = 0.55
+SILENCE_TIMEOUT_S = 4.0
 # Each timeout doubles the next ones, which adapts them to a slow link or an overloaded gateway.
 MAX_TIMEOUT_FACTOR = 32.0
 TIMEOUT_FACTOR_HALF_LIFE_S = 60.0
@@ -59,6 +60,11 @@ class GatewayRotation:
         """Return the gateways that rank above the current one, best first."""
         return self._urls[: self._urls.index(self.current_url)]
 
+    def list_next_urls(self) -> list[str]:
+        """Return the other gateways in the order of failover."""
+        index = self._urls.index(self.current_url)
+        return self._urls[index + 1 :] + self._urls[:index]
+
     def is_blocked(self, url: str) -> bool:
         return time.monotonic() < self._blocked_until[url]
 
@@ -72,10 +78,12 @@ class GatewayRotation:
     def get_connect_timeout(self) -> float:
         return CONNECT_TIMEOUT_S * self.get_timeout_factor()
 
-    def get_silence_timeout(self, transfer_s: float) -> float:
+    def get_failover_timeout(self, transfer_s: float) -> float:
         """`transfer_s` is the time that a ping may spend on the link."""
-        base_s = SILENCE_TIMEOUT_S if self.has_alternative else SINGLE_GATEWAY_SILENCE_TIMEOUT_S
-        return (base_s + transfer_s) * self.get_timeout_factor()
+        return (FAILOVER_TIMEOUT_S + transfer_s) * self.get_timeout_factor()
+
+    def get_silence_timeout(self, transfer_s: float) -> float:
+        return (SILENCE_TIMEOUT_S + transfer_s) * self.get_timeout_factor()
 
     def record_pong_delay(self, delay_s: float) -> None:
         """`delay_s` excludes the time on the link."""
@@ -95,7 +103,7 @@ class GatewayRotation:
         """
         now = time.monotonic()
         self._blocked_until[self.current_url] = now + draw_retry_after(retry_after_s)
-        self.current_url = self._urls[(self._urls.index(self.current_url) + 1) % len(self._urls)]
+        self.current_url = next(iter(self.list_next_urls()), self.current_url)
         if is_timeout:
             self._raise_timeout_factor(min(2 * self.get_timeout_factor(), MAX_TIMEOUT_FACTOR))
         if self._failing_since is None:

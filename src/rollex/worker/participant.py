@@ -143,9 +143,11 @@ class Participant:
         """Return the size of the reveals that are sent and unanswered."""
         return self._submitter.revealed_bytes
 
-    def resend_overdue(self, channel: Channel) -> None:
+    def resend_overdue(self, channel: Channel, timeout_factor: float) -> None:
         demander = self._scheduler.demander
-        timeout_s = max(MIN_RESEND_TIMEOUT_S, RESEND_LATENCY_FACTOR * demander.latency_s)
+        timeout_s = max(
+            timeout_factor * MIN_RESEND_TIMEOUT_S, RESEND_LATENCY_FACTOR * demander.latency_s
+        )
         demander.resend_overdue(channel, timeout_s)
         self._submitter.resend_overdue(channel, timeout_s)
 

@@ -25,11 +25,11 @@ from rollex.transport.backoff import Backoff
 from rollex.worker.channel import Channel
 from rollex.worker.events import Observer
 from rollex.worker.gateways import GatewayRotation
+from rollex.worker.handover import Handover
 from rollex.worker.handshake import Handshake, connect_gateway, convert_refusal, expect_message
 from rollex.worker.link import Connection, Link, RetryAfterError
 from rollex.worker.options import WorkerOptions
 from rollex.worker.participant import Participant
-from rollex.worker.rebalancer import Rebalancer
 
 # A challenge that is older than this, after slow preparation, is replaced by a new connection's.
 MAX_CHALLENGE_AGE_S = 1.0
@@ -61,7 +61,7 @@ class Session:
         self._join_run = join_run
         self._session_id = 1 + secrets.randbelow(2**63 - 1)
         self._gateways = GatewayRotation(invite.gateway_urls)
-        self._rebalancer = Rebalancer(self._gateways, self)
+        self._handover = Handover(self._gateways, self)
         self._participant: Participant | None = None
         self._channel: Channel | None = None
         self._hello_sent_at = math.inf
@@ -74,14 +74,14 @@ class Session:
 
     async def run(self) -> None:
         """Reconnect until `send_goodbye`. Raise only what no retry can mend."""
-        async with contextlib.aclosing(self._rebalancer):
+        async with contextlib.aclosing(self._handover):
             while not self._is_ending:
-                handshake = self._rebalancer.take_handshake()
+                handshake = self._handover.take_handshake()
                 gateway_url = self._gateways.current_url
                 try:
                     await self._use_gateway(handshake or await self.connect_gateway(gateway_url))
                 except (UnavailableError, TimeoutError) as error:
-                    if not (self._is_ending or self._rebalancer.has_handshake):
+                    if not (self._is_ending or self._handover.is_voluntary):
                         await self._back_off(gateway_url, error)
         self._ended.set()
 
@@ -107,8 +107,15 @@ class Session:
             return self._hello_sent_at
         return self._participant.find_oldest_request_time()
 
-    def get_silence_timeout(self, unconfirmed_bytes: int) -> float:
-        return self._gateways.get_silence_timeout(self._estimate_transfer_s(unconfirmed_bytes))
+    def handle_silence(self, channel: Channel, silence_s: float, unconfirmed_bytes: int) -> None:
+        transfer_s = self._estimate_transfer_s(unconfirmed_bytes)
+        if silence_s > self._gateways.get_silence_timeout(transfer_s):
+            channel.expire_deadline()
+        elif silence_s > self._gateways.get_failover_timeout(transfer_s):
+            self._handover.start_failover(channel)
+
+    def end_silence(self) -> None:
+        self._handover.cancel_failover()
 
     def get_ping_factor(self) -> float:
         return self._gateways.get_ping_factor()
@@ -125,7 +132,7 @@ class Session:
                 self._outage_move_delay_s = self._outage_backoff.draw_delay()
                 raise UnavailableError(f"the gateway has had no ledger for {outage_s:.0f} s")
         elif self._channel is not None and self._participant is not None:
-            self._participant.resend_overdue(channel)
+            self._participant.resend_overdue(channel, self.get_ping_factor())
         elif channel.is_overdue(
             self._hello_sent_at, WELCOME_TIMEOUT_S * self._gateways.get_timeout_factor()
         ):
@@ -141,6 +148,8 @@ class Session:
         is_timeout = isinstance(error, TimeoutError)
         retry_after_s = error.retry_after_s if isinstance(error, RetryAfterError) else None
         delay_s = self._gateways.record_failure(is_timeout=is_timeout, retry_after_s=retry_after_s)
+        if self._handover.has_handshake:
+            delay_s = 0.0
         detail = "the gateway does not answer" if is_timeout else str(error)
         self._observer.on_disconnected(gateway_url, detail, delay_s)
         await asyncio.sleep(delay_s)
@@ -159,7 +168,7 @@ class Session:
                     await self._serve_channel(handshake.gateway_url, channel, participant)
                 finally:
                     self._channel = None
-                    self._rebalancer.cancel_search()
+                    self._handover.cancel_moves()
                     participant.detach_channel()
                     channel.stop_watchdog()
         finally:
@@ -184,7 +193,7 @@ class Session:
         self._channel = channel
         self._observer.on_connected(gateway_url, welcome)
         participant.attach_channel(gateway_url, channel, welcome)
-        self._rebalancer.start_search(channel)
+        self._handover.start_rebalancing(channel)
         while True:
             message = await channel.receive()
             if isinstance(message, Grant):
@@ -193,7 +202,7 @@ class Session:
                 self._report_reachability(True)
             elif isinstance(message, GatewayList):
                 self._gateways.set_advertised_urls(message.urls)
-                self._rebalancer.start_search(channel)
+                self._handover.start_rebalancing(channel)
             participant.handle_message(message)
             if isinstance(message, Refusal) and (
                 message.sample_id is None or message.reason is Reason.BANNED

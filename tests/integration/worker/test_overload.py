@@ -16,13 +16,13 @@ async def cluster():
         yield opened
 
 
-async def test_slow_pong_makes_pings_rarer_and_the_silence_timeout_longer(cluster, monkeypatch):
+async def test_slow_pong_makes_pings_rarer_and_the_failover_timeout_longer(cluster, monkeypatch):
     send_message = Channel.send_message
-    delays_s = iter([0.6 * gateways.SILENCE_TIMEOUT_S])
+    delays_s = iter([0.6 * gateways.FAILOVER_TIMEOUT_S])
 
     def send_with_slow_pongs(channel, message):
         if isinstance(message, Pong):
-            delay_s = next(delays_s, 2 * gateways.SILENCE_TIMEOUT_S)
+            delay_s = next(delays_s, 2 * gateways.FAILOVER_TIMEOUT_S)
             asyncio.get_running_loop().call_later(delay_s, send_message, channel, message)
         elif not isinstance(message, Committed):
             send_message(channel, message)
@@ -34,4 +34,19 @@ async def test_slow_pong_makes_pings_rarer_and_the_silence_timeout_longer(cluste
     volunteer.permit_batches()
     await asyncio.sleep(4)
     assert 1 <= len(volunteer.link.list_sent(Ping)) <= 4
+    assert len(volunteer.link.attempted_urls) == 1
+
+
+async def test_stalled_gateway_is_kept_if_it_answers_before_another_one(cluster, monkeypatch):
+    volunteer, stalled_channels = cluster.add_volunteer(), []
+    await volunteer.wait_for_running()
+    volunteer.link.silent_urls = set(cluster.urls) - {volunteer.gateway_url}
+    with monkeypatch.context() as patch:
+        patch.setattr(Channel, "flush_frames", lambda self: stalled_channels.extend([self]))
+        volunteer.permit_batches()
+        await volunteer.wait_until(lambda: len(volunteer.link.attempted_urls) == 2)
+    for channel in stalled_channels:
+        channel.flush_frames()
+    await volunteer.wait_for_acknowledged(1)
     assert not volunteer.events["disconnected"]
+    assert len(volunteer.events["connected"]) == 1

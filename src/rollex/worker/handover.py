@@ -1,0 +1,115 @@
+"""Moves a worker to another gateway, and keeps the old connection until the new one answers.
+
+A failover leaves a silent gateway, unless it answers first (journal/gateway-overload.md).
+Rebalancing returns to the highest-ranked gateway (journal/gateway-rebalancing.md).
+"""
+
+import asyncio
+import contextlib
+import math
+import time
+from itertools import filterfalse
+from typing import Protocol
+
+from rollex.protocol.errors import RollexError
+from rollex.transport.backoff import Backoff
+from rollex.worker.channel import Channel
+from rollex.worker.gateways import GatewayRotation
+from rollex.worker.handshake import Handshake
+
+FIRST_MOVE_DELAY_S = 30.0
+MAX_MOVE_DELAY_S = 240.0
+# The delays keep growing across connections, unless the last attempt is older than this.
+_BACKOFF_RESET_S = 600.0
+_IDLE_TIMEOUT_S = 10.0
+_IDLE_POLL_INTERVAL_S = 0.1
+
+
+class Client(Protocol):
+    async def connect_gateway(self, gateway_url: str) -> Handshake:
+        """Raise `RollexError` or `TimeoutError` if the gateway cannot serve."""
+
+    def is_idle(self) -> bool:
+        """Whether no request and no download is in progress."""
+
+
+class Handover:
+    def __init__(self, gateways: GatewayRotation, client: Client) -> None:
+        self._gateways = gateways
+        self._client = client
+        self._backoff = Backoff(FIRST_MOVE_DELAY_S, MAX_MOVE_DELAY_S)
+        self._attempted_at = -math.inf
+        self._rebalancing: asyncio.Task[None] | None = None
+        self._failover: asyncio.Task[None] | None = None
+        self._handshake: Handshake | None = None
+        # Whether the last connection was ended by rebalancing, and not by a failure.
+        self.is_voluntary = False
+
+    @property
+    def has_handshake(self) -> bool:
+        return self._handshake is not None
+
+    def start_rebalancing(self, channel: Channel) -> None:
+        """End `channel` once a gateway of a higher rank has answered and the client is idle."""
+        if self._rebalancing is None and self._gateways.list_preferred_urls():
+            self._rebalancing = asyncio.create_task(self._move_to_preferred_gateway(channel))
+
+    def start_failover(self, channel: Channel) -> None:
+        """End `channel` once any other gateway has answered."""
+        if self._failover is None:
+            move = self._try_gateways(channel, self._gateways.list_next_urls(), is_voluntary=False)
+            self._failover = asyncio.create_task(move)
+
+    def cancel_failover(self) -> None:
+        if self._failover is not None:
+            self._failover.cancel()
+            self._failover = None
+
+    def cancel_moves(self) -> None:
+        self.cancel_failover()
+        if self._rebalancing is not None:
+            self._rebalancing.cancel()
+            self._rebalancing = None
+
+    def take_handshake(self) -> Handshake | None:
+        """Return the new connection, if any, and make its gateway the current one."""
+        handshake, self._handshake, self.is_voluntary = self._handshake, None, False
+        if handshake is not None:
+            self._gateways.select_url(handshake.gateway_url)
+        return handshake
+
+    async def aclose(self) -> None:
+        if handshake := self.take_handshake():
+            await handshake.connection.close()
+
+    async def _move_to_preferred_gateway(self, channel: Channel) -> None:
+        if time.monotonic() - self._attempted_at > _BACKOFF_RESET_S:
+            self._backoff.reset()
+        while not self.has_handshake:
+            await self._backoff.sleep()
+            self._attempted_at = time.monotonic()
+            urls = self._gateways.list_preferred_urls()
+            await self._try_gateways(channel, urls, is_voluntary=True)
+
+    async def _try_gateways(self, channel: Channel, urls: list[str], *, is_voluntary: bool) -> None:
+        connect = self._connect_when_idle if is_voluntary else self._client.connect_gateway
+        for url in filterfalse(self._gateways.is_blocked, urls):
+            with contextlib.suppress(RollexError, TimeoutError):
+                self._handshake, self.is_voluntary = await connect(url), is_voluntary
+                channel.expire_deadline()
+                self.cancel_moves()
+                return
+
+    async def _connect_when_idle(self, gateway_url: str) -> Handshake:
+        await self._wait_until_idle()
+        async with contextlib.AsyncExitStack() as on_error:
+            handshake = await self._client.connect_gateway(gateway_url)
+            on_error.push_async_callback(handshake.connection.close)
+            await self._wait_until_idle()
+            on_error.pop_all()
+        return handshake
+
+    async def _wait_until_idle(self) -> None:
+        async with asyncio.timeout(_IDLE_TIMEOUT_S):
+            while not self._client.is_idle():
+                await asyncio.sleep(_IDLE_POLL_INTERVAL_S)
