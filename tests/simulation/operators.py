@@ -98,15 +98,15 @@ class Learner:
             for index in range(seal_count):
                 batch = yield from self._call(GetBatch(step, index))
                 weights_hash = train_weights(weights_hash, batch.samples)
-        claimed: list[Sample] = []
+        claimed: dict[int, list[Sample]] = {}
         while not self._has_crashed():
             claimed = claimed or (yield from self._claim_samples())
-            batch = yield from self._seal_batch(step, seal_count, claimed)
-            claimed = []
-            seal_count, weights_hash = seal_count + 1, train_weights(weights_hash, batch.samples)
-            if self._has_crashed():
+            samples = yield from self._seal_batch(step, seal_count, claimed)
+            if samples is None:
                 return
-            if world.draw_chance(0.7 if batch.samples else 0 if world.is_healed else 0.3):
+            claimed = {}
+            seal_count, weights_hash = seal_count + 1, train_weights(weights_hash, samples)
+            if world.draw_chance(0.7 if samples else 0 if world.is_healed else 0.3):
                 if world.draw_chance(0.5):
                     # These may be stale by the time they are sealed, in the next step.
                     claimed = yield from self._claim_samples()
@@ -115,18 +115,29 @@ class Learner:
                 seal_count = 0
 
     def _claim_samples(self) -> Process:
-        world = self._world
-        self._claim_index += 1
-        max_count, allow_partial = world.random.choice([2, 6]), world.draw_chance(0.5)
-        claim = commands.ClaimSamples(self._epoch, self._claim_index, 1, max_count, allow_partial)
-        return (yield from self._call(claim, hold=500))
+        """Return the samples of one or more claims, by claim index."""
+        world, claimed = self._world, {}
+        while True:
+            index = self._claim_index = self._claim_index + 1
+            max_count, allow_partial = world.random.choice([2, 6]), world.draw_chance(0.5)
+            claim = commands.ClaimSamples(self._epoch, index, 1, max_count, allow_partial)
+            claimed[index] = yield from self._call(claim, hold=0 if claimed else 500)
+            if not (claimed[index] and world.draw_chance(0.5)):
+                return claimed
 
-    def _seal_batch(self, step: int, index: int, samples: list[Sample]) -> Process:
-        world = self._world
+    def _seal_batch(self, step: int, index: int, claimed: dict[int, list[Sample]]) -> Process:
+        """Seal the claims in any order. Return the batch's samples, or None after a crash."""
+        world, samples = self._world, []
         yield world.draw_duration(100)
-        withheld_ids = [sample.sample_id for sample in samples if world.draw_chance(0.1)]
-        seal = commands.SealBatch(self._epoch, step, index, self._claim_index, withheld_ids)
-        return (yield from self._call(seal))
+        for claim_index in world.random.sample([*claimed], len(claimed)):
+            withheld_ids = [s.sample_id for s in claimed[claim_index] if world.draw_chance(0.1)]
+            seal = commands.SealBatch(
+                self._epoch, step, index, claim_index, withheld_ids, [], [*claimed]
+            )
+            samples += (yield from self._call(seal)).samples
+            if self._has_crashed():
+                return None
+        return samples
 
     def _publish_version(self, version: int, weights_hash: bytes, seal_count: int) -> Process:
         while True:
@@ -174,7 +185,7 @@ def run_operator(cluster: Cluster) -> Process:
         worker_ids = cluster.oracle.promises.claimed_worker_ids
         if worker_ids and world.draw_chance(0.2):
             worker_id = world.random.choice(worker_ids)
-            yield from ledger.call(commands.AddBan(worker_id, "simulation"))
+            yield from ledger.call(commands.AddBan(worker_id, "simulation", audit_limit=1))
             if world.draw_chance(0.5):
                 yield from ledger.call(commands.RemoveBan(worker_id))
         yield world.draw_duration(150)

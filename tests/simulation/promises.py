@@ -4,6 +4,7 @@ It sees only what clients send and receive, and shares no logic with the state m
 """
 
 from collections.abc import Callable, Iterable
+from functools import reduce
 from typing import Any
 
 from rollex.protocol import commands
@@ -48,8 +49,11 @@ class PromiseChecker:
         self._epoch = 0
         self._checkpoint_version = 0
         self._batches: dict[tuple[int, int], list[int]] = {}
+        # The offset and the sample IDs of each seal, by step, batch index and claim index.
+        self._parts: dict[tuple[int, int, int], tuple[int, list[int]]] = {}
         self._published_hashes = [INITIAL_WEIGHTS_HASH]
-        self._weights_hash = INITIAL_WEIGHTS_HASH
+        # The samples of the step in progress, by batch index.
+        self._open_batches: dict[int, list[Sample]] = {}
 
     def check_command(self, command: Command[Any], result: Any) -> None:
         match command:
@@ -131,8 +135,9 @@ class PromiseChecker:
 
     def _check_seal(self, command: commands.SealBatch, batch: SealedBatch) -> None:
         key, sample_ids = (command.step, command.index), [s.sample_id for s in batch.samples]
-        if key in self._batches:
-            require(self._batches[key] == sample_ids, "P3d: a repeated seal gave another batch")
+        part_key, part = (*key, command.claim_index), (batch.offset, sample_ids)
+        if part_key in self._parts:
+            require(self._parts[part_key] == part, "P3d: a repeated seal gave another batch")
             self._counters["seal repeated"] += 1
             return
         require(command.epoch == self._epoch, "P3e: a fenced learner sealed a batch")
@@ -140,8 +145,12 @@ class PromiseChecker:
         for sample in batch.samples:
             self._check_consumption(sample)
         self._check_payloads(sample_ids)
-        self._batches[key] = sample_ids
-        self._weights_hash = train_weights(self._weights_hash, batch.samples)
+        self._parts[part_key] = part
+        earlier_ids = self._batches.get(key, [])
+        require(batch.offset == len(earlier_ids), "P3d: a part does not follow the previous one")
+        self._batches[key] = earlier_ids + sample_ids
+        self._counters["batch sealed in parts"] += bool(earlier_ids and sample_ids)
+        self._open_batches.setdefault(command.index, []).extend(batch.samples)
         self.claimed_worker_ids = []
 
     def _check_consumption(self, sample: Sample) -> None:
@@ -174,10 +183,11 @@ class PromiseChecker:
             return
         require(command.epoch == self._epoch, "P3e: a fenced learner published a version")
         require(publication.version == self.version + 1, "P3a: a version number was skipped")
-        self._weights_hash = finish_step(self._weights_hash)
-        require(publication.weights_hash == self._weights_hash, "P3d: weights differ from a replay")
+        batches, self._open_batches = self._open_batches.values(), {}
+        weights_hash = finish_step(reduce(train_weights, batches, self._published_hashes[-1]))
+        require(publication.weights_hash == weights_hash, "P3d: weights differ from a replay")
         self.version += 1
-        self._published_hashes.append(self._weights_hash)
+        self._published_hashes.append(weights_hash)
         self._counters["version published"] += 1
         if publication.checkpoint is not None:
             self._checkpoint_version = self.version

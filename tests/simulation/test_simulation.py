@@ -13,6 +13,7 @@ MAX_SEARCHED_SEED_COUNT = 1000
 RARE_PATHS = {
     "ban between claim and seal",
     "batch replayed after a restart",
+    "batch sealed in parts",
     "blob collected",
     "blob repaired",
     "crash during recovery",
