@@ -7,6 +7,7 @@ objects of every connection (journal/registry.md). A timer bounds their number i
 
 import asyncio
 import gc
+import math
 import sys
 import time
 
@@ -28,10 +29,12 @@ def reduce_garbage_collection() -> None:
 
 
 class GarbageCollector:
-    def __init__(self) -> None:
+    """Without `has_full_collections`, a cycle that outlives a young collection is never freed."""
+
+    def __init__(self, *, has_full_collections: bool = True) -> None:
         self._young_collection_count = 0
-        self._max_block_count = 0.0
-        self._full_collection_due_at = 0.0
+        self._max_block_count = math.inf
+        self._full_collection_due_at = -math.inf if has_full_collections else math.inf
 
     def start_timer(self) -> None:
         """Collect for as long as the current event loop runs."""

@@ -60,3 +60,9 @@ def test_old_cycles_are_eventually_freed_without_growth(
         patch.setattr(time, "monotonic", lambda: 1e12)
         run_timer_ticks(collector)
     assert garbage() is None
+
+
+def test_full_collections_can_be_disabled(collector: GarbageCollector) -> None:
+    garbage = create_old_garbage(collector)
+    run_timer_ticks(GarbageCollector(has_full_collections=False))
+    assert garbage() is not None

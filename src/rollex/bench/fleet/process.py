@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import gc
 import logging
 import sys
 from pathlib import Path
@@ -44,11 +43,11 @@ async def run_shard(
     loop.set_exception_handler(lambda _, details: _record_error(context.truth, details))
     if any(machine.sleeps for machine in shard.machines):
         loop.set_task_factory(create_freezable_task)
+    # A full collection would stall every machine of the process for half a second.
+    GarbageCollector(has_full_collections=False).start_timer()
     machines: dict[int, SimulatedMachine] = {}
     try:
         await _start_machines(context, machines)
-        gc.freeze()
-        GarbageCollector().start_timer()
         status.is_ready = 1
         while not status.started_at:
             await asyncio.sleep(_POLL_INTERVAL_S)
