@@ -48,7 +48,9 @@ class SubmissionHandler:
 
     def handle_request(self, request: Commit | Reveal) -> None:
         key = (request.sample_id, isinstance(request, Reveal))
-        if key in self._pending:
+        # `Committed` would make the worker upload the pending reveal's payload again.
+        is_revealing = (request.sample_id, True) in self._pending
+        if key in self._pending or (is_revealing and self._commits.get(key[0]) == request):
             return
         try:
             if len(self._pending) >= _MAX_PENDING_REQUESTS:

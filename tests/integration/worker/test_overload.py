@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from rollex.gateway.channel import Channel
-from rollex.protocol.messages import Committed, Ping, Pong
+from rollex.protocol.messages import Commit, Committed, Ping, Pong, Reveal
 from rollex.worker import gateways
 from tests.support.volunteers import open_memory_cluster
 
@@ -50,3 +50,19 @@ async def test_stalled_gateway_is_kept_if_it_answers_before_another_one(cluster,
     await volunteer.wait_for_acknowledged(1)
     assert not volunteer.events["disconnected"]
     assert len(volunteer.events["connected"]) == 1
+
+
+async def test_payload_is_uploaded_once_while_its_write_is_slow(cluster, monkeypatch):
+    put_blobs, is_writable = cluster.stores.put_blobs, asyncio.Event()
+
+    async def put_blobs_when_writable(blobs, **options):
+        await is_writable.wait()
+        return await put_blobs(blobs, **options)
+
+    monkeypatch.setattr(cluster.stores, "put_blobs", put_blobs_when_writable)
+    volunteer = cluster.add_volunteer()
+    volunteer.permit_batches()
+    await volunteer.wait_until(lambda: len(volunteer.link.list_sent(Commit)) >= 3)
+    is_writable.set()
+    await volunteer.wait_for_acknowledged(1)
+    assert len(volunteer.link.list_sent(Reveal)) == 1
