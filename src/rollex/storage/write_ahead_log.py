@@ -17,9 +17,9 @@ from rollex.storage.disk import Disk
 from rollex.storage.framing import FRAME_HEADER_BYTES, encode_frame, iterate_frames
 
 SEGMENT_BYTES = 8 * 2**20
-# Version 2 may hold commands with fields that a reader of version 1 would silently ignore.
-_FORMAT_VERSION = 2
-_READABLE_FORMAT_VERSIONS = (1, 2)
+# Each version may hold commands with fields that a reader of an earlier one would silently ignore.
+_FORMAT_VERSION = 3
+_READABLE_FORMAT_VERSIONS = (1, 2, 3)
 
 _logger = logging.getLogger(__name__)
 
