@@ -4,7 +4,6 @@ import asyncio
 import math
 import time
 from collections.abc import Callable, Iterator
-from enum import Enum, auto
 from functools import partial
 from typing import TypeAlias
 
@@ -38,7 +37,7 @@ _WRITE_INTERVALS_PER_COMMAND = 2
 # A batch of this size amortizes the fixed cost, and does not wait for the interval.
 _EFFICIENT_PAYLOAD_COUNT = 16
 _EFFICIENT_OPERATION_COUNT = 128
-_CONCURRENT_WRITES = 2
+_CONCURRENT_WRITES = 4
 _MAX_PAYLOADS_PER_WRITE = 256
 # The ledger refuses an oversized command as a whole, and applies one without yielding.
 _MAX_LISTED_IDS_PER_COMMAND = 32_768
@@ -47,8 +46,8 @@ _MAX_QUEUED_PAYLOAD_BYTES = 256 * 1024 * 1024
 # Leases are shed at this share of either limit, so that finished work is refused last.
 _SHEDDING_SHARE = 0.25
 _UNREACHABLE_AFTER_S = 2.0
-# The leader prefers commands with reveals, so after a slower command they carry nothing else.
-_SLOW_COMMAND_S = 0.03
+# The leader prefers commands with reveals, so they carry at most this many other operations.
+_MAX_SHARED_OPERATIONS = 16
 
 _STAGE_SECONDS = Histogram(
     "rollex_intake_stage_seconds",
@@ -59,15 +58,10 @@ _STAGE_SECONDS = Histogram(
 _STORE_SECONDS, _LEDGER_SECONDS = map(_STAGE_SECONDS.labels, ("store", "ledger"))
 
 
-class _Lane(Enum):
-    ORDERED = auto()
-    REVEALS = auto()
-
-
 class IntakeQueue:
     """Submits operations in order, one command at a time, and retries until the ledger answers.
 
-    A reveal depends only on its commit, which is already applied, so it may use a second command.
+    A reveal depends only on its commit, which is already applied, so it may use another command.
     """
 
     def __init__(self, ledger: LedgerClient, blobs: BlobClient, process_count: int = 1) -> None:
@@ -75,19 +69,19 @@ class IntakeQueue:
         self._ledger = ledger
         self._blobs = blobs
         self._operations = Batcher(
-            partial(self._submit_operations, _Lane.ORDERED),
+            self._submit_in_order,
             MAX_SAMPLES_PER_COMMAND,
             _WRITE_INTERVALS_PER_COMMAND * interval_s,
         )
         self._stored_reveals = Batcher(
-            partial(self._submit_operations, _Lane.REVEALS), MAX_SAMPLES_PER_COMMAND, interval_s=0
+            self._submit_operations, MAX_SAMPLES_PER_COMMAND, interval_s=0
         )
         self._reveals = Batcher(self._store_payloads, _MAX_PAYLOADS_PER_WRITE, interval_s)
         self._payload_bytes = 0
         # When each unanswered command was submitted.
-        self._submitted_at: dict[_Lane, float] = {}
+        self._submitted_at: list[float] = []
+        self._is_submitting_in_order = False
         self._answered_at = -math.inf
-        self._is_ledger_slow = False
 
     @property
     def is_ledger_reachable(self) -> bool:
@@ -100,7 +94,7 @@ class IntakeQueue:
     def get_stall_s(self) -> float:
         """Return how long the oldest command in progress has been unanswered."""
         now = time.monotonic()
-        return now - min(self._submitted_at.values(), default=now)
+        return now - min(self._submitted_at, default=now)
 
     def get_answer_age_s(self) -> float:
         return time.monotonic() - self._answered_at
@@ -108,8 +102,8 @@ class IntakeQueue:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._operations.run())
-            tasks.create_task(self._stored_reveals.run())
             for _ in range(_CONCURRENT_WRITES):
+                tasks.create_task(self._stored_reveals.run())
                 tasks.create_task(self._reveals.run())
 
     def check_capacity(self) -> None:
@@ -139,7 +133,7 @@ class IntakeQueue:
             digests=[operation.payload_digest for operation, _, _ in reveals],
         )
         _STORE_SECONDS.observe(time.monotonic() - started_at)
-        is_separate = self._is_ledger_slow or _Lane.ORDERED in self._submitted_at
+        is_separate = len(self._operations) > _MAX_SHARED_OPERATIONS or self._is_submitting_in_order
         batcher = self._stored_reveals if is_separate else self._operations
         for reveal in reveals:
             operation = reveal[0]
@@ -155,17 +149,20 @@ class IntakeQueue:
         self._payload_bytes -= len(payload)
         on_result(result)
 
-    async def _submit_operations(self, lane: _Lane, queued: list[_PendingOperation]) -> None:
+    async def _submit_in_order(self, queued: list[_PendingOperation]) -> None:
+        self._is_submitting_in_order = True
         for batch in _split_by_size(queued):
-            self._submitted_at[lane] = time.monotonic()
-            results = await self._ledger.submit(Intake([operation for operation, _ in batch]))
-            self._answered_at = time.monotonic()
-            latency_s = self._answered_at - self._submitted_at.pop(lane)
-            _LEDGER_SECONDS.observe(latency_s)
-            if lane is _Lane.ORDERED:
-                self._is_ledger_slow = latency_s > _SLOW_COMMAND_S
-            for (_, on_result), result in zip(batch, results, strict=True):
-                on_result(result)
+            await self._submit_operations(batch)
+        self._is_submitting_in_order = False
+
+    async def _submit_operations(self, batch: list[_PendingOperation]) -> None:
+        self._submitted_at.append(started_at := time.monotonic())
+        results = await self._ledger.submit(Intake([operation for operation, _ in batch]))
+        self._submitted_at.remove(started_at)
+        self._answered_at = time.monotonic()
+        _LEDGER_SECONDS.observe(self._answered_at - started_at)
+        for (_, on_result), result in zip(batch, results, strict=True):
+            on_result(result)
 
 
 def _split_by_size(queued: list[_PendingOperation]) -> Iterator[list[_PendingOperation]]:

@@ -43,6 +43,10 @@ async def test_only_reveals_overtake_an_unanswered_command():
             operations, is_reveal_answered = await ledger.calls.get()
             assert operations == [reveal]
 
+            intake.submit_reveal(reveal, b"data", results.put_nowait)
+            operations, _ = await ledger.calls.get()
+            assert operations == [reveal]
+
             await asyncio.sleep(QUIET_PERIOD_S)
             is_reveal_answered.set()
             await results.get()
