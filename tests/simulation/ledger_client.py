@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
-from rollex.ledger.replica_calls import Call
+from rollex.ledger.replica_calls import Call, has_reveal
 from rollex.ledger.replica_protocol import DONE, NOT_READY
 from rollex.protocol.blobs import REQUIRED_COPY_COUNT, Receipt, Upload
 from rollex.protocol.commands import Command
@@ -107,5 +107,8 @@ class LedgerClient:
         replica = self._cluster.replicas[node_index]
         is_command = isinstance(message, Command)
         responder = _Responder(self._cluster, replica, body if is_command else None, mailbox)
-        call = Call(responder, not is_command, body, hold * self._world.ms_per_tick, is_final=True)
+        hold_ms = hold * self._world.ms_per_tick
+        call = Call(
+            responder, not is_command, body, hold_ms, True, type(message), has_reveal(message)
+        )
         replica.run_event(replica.core.handle_call, call)

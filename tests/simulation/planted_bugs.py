@@ -72,10 +72,11 @@ PLANTED_BUGS = {
     "read_before_applying": PlantedBug(JobQueue.add_query, "self._state.commit_index", "0"),
     "read_before_the_entries_of_its_job": PlantedBug(
         Applier.run_job,
-        "results = [self._apply_entry(entry, job.needs_results) for entry in job.entries]\n"
+        "results, durations_s = self._apply_entries(job)\n"
         "    results += map(self._run_query, job.queries)",
         "answers = list(map(self._run_query, job.queries))\n"
-        "    results = [self._apply_entry(e, job.needs_results) for e in job.entries] + answers",
+        "    results, durations_s = self._apply_entries(job)\n"
+        "    results += answers",
     ),
     "acknowledge_one_blob_copy": PlantedBug(
         BlobTable.check_receipts, "< REQUIRED_COPY_COUNT", "< 1"

@@ -29,7 +29,7 @@ def test_jobs_create_no_reference_cycles(monkeypatch):
         gc.disable()
         try:
             for jobs in jobs_by_applier.values():
-                applier = Applier(BlobFeed(0, 0))
+                applier = Applier(BlobFeed(0, 0), read_clock=lambda: 0.0)
                 for job in jobs:
                     applier.run_job(job)
             assert gc.collect() == 0

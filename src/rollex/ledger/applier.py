@@ -5,6 +5,7 @@ core and so that no pause of the state machine delays replication (journal/repli
 """
 
 import logging
+from collections.abc import Callable
 from typing import Any
 
 import msgspec
@@ -58,6 +59,7 @@ class Report(Struct, array_like=True):
     ready_watch_ids: list[int]
     # Whether the latest `Tick` left work for the next one.
     needs_tick: bool
+    entry_durations_s: list[float]
     # Measured by the host.
     duration_s: float = 0.0
 
@@ -65,9 +67,10 @@ class Report(Struct, array_like=True):
 class Applier:
     """Any exception is fatal, since the state may then differ from the other replicas'."""
 
-    def __init__(self, feed: BlobFeed) -> None:
+    def __init__(self, feed: BlobFeed, read_clock: Callable[[], float]) -> None:
         self.exchange = Exchange()
         self._feed = feed
+        self._read_clock = read_clock
         self._is_repair_check_started = False
         self._watches: dict[int, Command[Any] | Query[Any]] = {}
         self._needs_tick = False
@@ -75,14 +78,24 @@ class Applier:
     def run_job(self, job: Job) -> Report:
         if job.snapshot_chunks is not None:
             self.exchange = Exchange.decode_snapshot(b"".join(job.snapshot_chunks))
-        results = [self._apply_entry(entry, job.needs_results) for entry in job.entries]
+        results, durations_s = self._apply_entries(job)
         results += map(self._run_query, job.queries)
         feed_update = None
         if job.feed_request is not None:
             feed_update = self._create_feed_update(job.feed_request, job.is_caught_up)
         is_store_current = self._is_repair_check_started and self._feed.is_repaired
         ready_ids = self._update_watches(job)
-        return Report(results, feed_update, is_store_current, ready_ids, self._needs_tick)
+        return Report(
+            results, feed_update, is_store_current, ready_ids, self._needs_tick, durations_s
+        )
+
+    def _apply_entries(self, job: Job) -> tuple[list[Result], list[float]]:
+        results, durations_s = [], []
+        for entry in job.entries:
+            started_at = self._read_clock()
+            results.append(self._apply_entry(entry, job.needs_results))
+            durations_s.append(self._read_clock() - started_at)
+        return results, durations_s
 
     def _apply_entry(self, entry: Entry, needs_result: bool) -> Result:
         if not entry.command:

@@ -79,7 +79,7 @@ def _run_process(node_index: int, job_descriptor: int, pipe_descriptor: int) -> 
     gc.disable()
     # No other thread holds a lock that a forked child needs.
     warnings.filterwarnings("ignore", ".*use of fork", DeprecationWarning)
-    applier = Applier(BlobFeed(node_index, secrets.randbits(62)))
+    applier = Applier(BlobFeed(node_index, secrets.randbits(62)), time.perf_counter)
     job_socket, pipe_socket = (socket.socket(fileno=d) for d in (job_descriptor, pipe_descriptor))
     with contextlib.suppress(ConnectionError):
         serve_jobs(applier, job_socket, pipe_socket)

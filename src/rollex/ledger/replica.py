@@ -19,7 +19,7 @@ from rollex.consensus.leader import Leader
 from rollex.ledger import replica_metrics as metrics
 from rollex.ledger.applier_client import ApplierClient, start_applier
 from rollex.ledger.blob_feed import FEED_METHOD, FeedRequest
-from rollex.ledger.replica_calls import Call
+from rollex.ledger.replica_calls import Call, has_reveal
 from rollex.ledger.replica_core import ReplicaCore
 from rollex.ledger.replica_peers import Peers
 from rollex.ledger.replica_persistence import Persistence
@@ -33,9 +33,8 @@ from rollex.ledger.replica_protocol import (
 )
 from rollex.ledger.replica_snapshots import Snapshots
 from rollex.ledger.replica_status import describe_role, describe_waiting_reason
-from rollex.protocol.commands import Intake, decode_command
+from rollex.protocol.commands import decode_command
 from rollex.protocol.errors import Reason, RefusedError, RollexError
-from rollex.protocol.operations import RevealSample
 from rollex.protocol.queries import decode_query
 from rollex.storage.call_thread import shorten_switch_interval
 from rollex.storage.disk import Disk
@@ -171,9 +170,9 @@ class _Replica:
         # Decoding here keeps a malformed command out of the log.
         body = bytes(request.body[REQUEST_HEADER.size :])
         message = (decode_query if is_query else decode_command)(body)
-        is_urgent = isinstance(message, Intake) and RevealSample in map(type, message.operations)
         hold_ms = min(hold_ms, MAX_HOLD_MS)
-        self._core.handle_call(Call(request, is_query, body, hold_ms, is_final, is_urgent))
+        call = Call(request, is_query, body, hold_ms, is_final, type(message), has_reveal(message))
+        self._core.handle_call(call)
         self._has_work.set()
 
     def _handle_peer_message(self, request: Request) -> None:

@@ -3,7 +3,9 @@
 from dataclasses import dataclass
 from typing import Protocol
 
+from rollex.protocol.commands import Intake
 from rollex.protocol.errors import RefusedError
+from rollex.protocol.operations import RevealSample
 
 
 class Responder(Protocol):
@@ -22,5 +24,10 @@ class Call:
     hold_ms: int
     # Whether to run it after `hold_ms` even if it is not ready.
     is_final: bool
+    message_type: type
     # Whether an acknowledgement waits for it.
-    is_urgent: bool = False
+    is_urgent: bool
+
+
+def has_reveal(message: object) -> bool:
+    return isinstance(message, Intake) and RevealSample in map(type, message.operations)

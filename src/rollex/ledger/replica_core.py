@@ -30,13 +30,13 @@ BATCH_INTERVAL_MS = 20
 URGENT_BATCH_INTERVAL_MS = 3
 FULL_BATCH_BYTES = 12 * 2**10
 BATCH_BURST_MS = 100
-# Commands wait behind a tick, so each does little. This many bytes of commands, about 200 samples,
+# Commands wait behind a tick, so each does little. This many bytes of commands, about 100 samples,
 # cause a tick too, which keeps maintenance a little faster than intake.
-TICK_LIMIT = 256
-LOG_BYTES_PER_TICK = 96 * 2**10
+TICK_LIMIT = 128
+LOG_BYTES_PER_TICK = 48 * 2**10
 # The interval between ticks while they leave work undone. A shorter one would concentrate the
 # work that follows a publication, and delay commands (journal/registry.md).
-BUSY_TICK_INTERVAL_MS = 45
+BUSY_TICK_INTERVAL_MS = 20
 # A node with more unapplied entries than this lets the other follower campaign first.
 MAX_CAMPAIGN_BACKLOG_BYTES = 2**20
 # A running store polls the feed 20 times a second.
@@ -112,9 +112,7 @@ class ReplicaCore:
         job = self.jobs.handle_report(report)
         if self._requests is not None:
             self._requests.release_held_calls(report.ready_watch_ids)
-            pacer, state = self._requests.pacer, self.node.state
-            pacer.record_job(len(job.entries), 1000 * report.duration_s)
-            pacer.record_backlog(state.commit_index - self.jobs.applied_index, state.now_ms)
+            self._requests.pacer.record_job(self.jobs.applied_index, report.entry_durations_s)
         return job
 
     def run_timers(self) -> None:
@@ -139,15 +137,14 @@ class ReplicaCore:
         # A commit needs this node's fsync, so commands lose nothing by waiting for the next one.
         if requests is None or state.is_writing:
             return
-        if requests.queued_bytes and self.batch_delay_ms <= 0:
+        if self.batch_delay_ms <= 0 and (proposed_bytes := requests.propose_commands()):
             earliest_ms = max(self._next_batch_at_ms, state.now_ms - BATCH_BURST_MS)
             self._next_batch_at_ms = min(earliest_ms, state.now_ms) + BATCH_INTERVAL_MS
-            self._bytes_since_tick += requests.propose_commands()
+            self._bytes_since_tick += proposed_bytes
         if requests.leader.can_propose:
             for _ in range(self._count_due_ticks()):
                 self._tick_at_ms, self._bytes_since_tick = state.now_ms, 0
-                requests.pacer.record_proposal(state.now_ms)
-                requests.leader.propose(_TICK)
+                requests.propose_entry(_TICK, Tick)
 
     def take_write(self) -> Write | None:
         # A follower that applies too slowly withholds its fsyncs, so the leader stops sending.
@@ -169,7 +166,7 @@ class ReplicaCore:
         if self._requests is None:
             return self.jobs.take_jobs(None)
         self._requests.release_reads()
-        return self.jobs.take_jobs(self._requests.take_responder)
+        return self.jobs.take_jobs(self._requests.proposed_calls)
 
     def count_log_bytes(self) -> int:
         """Return the size of the entries that a new snapshot would add to the current one."""

@@ -2,7 +2,6 @@
 
 import itertools
 from collections import deque
-from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from rollex.consensus.log import Snapshot
@@ -17,8 +16,6 @@ QUERIES_PER_JOB = 8
 MAX_UNREPORTED_QUERIES = 64
 # Nobody waits for a follower's results, so it saves CPU time by sending fewer jobs.
 FOLLOWER_JOB_INTERVAL_MS = 100
-
-TakeResponder = Callable[[int], Responder | None]
 
 
 @dataclass(slots=True)
@@ -96,11 +93,11 @@ class JobQueue:
         pending.job.feed_request, pending.job.is_caught_up = request, is_caught_up
         pending.feed_responder = responder
 
-    def take_jobs(self, take_responder: TakeResponder | None) -> list[Job]:
-        """Return the jobs to send. `take_responder` is None unless this node leads."""
+    def take_jobs(self, calls: dict[int, Call] | None) -> list[Job]:
+        """Return the jobs to send. They remove their own from a leader's `calls`, by log index."""
         jobs: list[Job] = []
         while True:
-            self._add_entries(take_responder)
+            self._add_entries(calls)
             self._add_queries()
             if self._next is None:
                 return jobs
@@ -134,7 +131,7 @@ class JobQueue:
             self._next = _PendingJob()
         return self._next
 
-    def _add_entries(self, take_responder: TakeResponder | None) -> None:
+    def _add_entries(self, calls: dict[int, Call] | None) -> None:
         state, log, index = self._state, self._state.log, self.sent_index
         # The state is below `base_index` from the arrival of a snapshot until `restore_snapshot`.
         if not log.base_index <= index < state.commit_index:
@@ -142,7 +139,7 @@ class JobQueue:
         if self._unreported_bytes >= state.config.max_unreported_bytes:
             return
         is_due = (
-            take_responder is not None
+            calls is not None
             or self._next is not None
             or state.now_ms - self._sent_at_ms >= FOLLOWER_JOB_INTERVAL_MS
             or log.count_bytes(index, state.commit_index) >= state.config.job_bytes
@@ -150,13 +147,19 @@ class JobQueue:
         if not is_due:
             return
         pending = self._get_next()
-        entries = log.get_entries(index + 1, state.config.job_bytes)
-        pending.job.entries = entries[: state.commit_index - index]
-        self.sent_index += len(pending.job.entries)
+        pending.job.needs_results = calls is not None
+        calls = calls or {}
+        for entry in log.get_entries(index + 1, state.config.job_bytes)[
+            : state.commit_index - index
+        ]:
+            self.sent_index += 1
+            call = calls.pop(self.sent_index, None)
+            pending.job.entries.append(entry)
+            pending.responders.append(None if call is None else call.responder)
+            # No result leaves the applier before its job is complete.
+            if _is_urgent(call) and not _is_urgent(calls.get(self.sent_index + 1)):
+                break
         pending.entry_bytes = log.count_bytes(index, self.sent_index)
-        pending.job.needs_results = take_responder is not None
-        indexes = range(index + 1, self.sent_index + 1)
-        pending.responders = [take_responder(i) if take_responder else None for i in indexes]
 
     def _add_queries(self) -> None:
         for _ in range(min(QUERIES_PER_JOB, MAX_UNREPORTED_QUERIES - self._unreported_query_count)):
@@ -176,6 +179,10 @@ class JobQueue:
         self._unreported.append(pending)
         self._unreported_bytes += pending.entry_bytes
         return pending.job
+
+
+def _is_urgent(call: Call | None) -> bool:
+    return call is not None and call.is_urgent
 
 
 def _send_result(responder: Responder, result: Result) -> None:

@@ -1,50 +1,55 @@
-"""Predicts the applier's queue, so that commands that can wait are kept out of it.
+"""Estimates the applier's queue, so that commands that can wait are kept out of it.
 
 The log fixes the order of commands, so only the leader, before it proposes them, can let an
-acknowledgement pass other work (journal/registry.md).
+acknowledgement pass other work (journal/acknowledgement-latency.md).
 """
 
-# Deferrable commands are proposed while the applier is predicted to have less work than this.
-MAX_PREDICTED_QUEUE_MS = 8.0
-# When batches are further apart, as on a slow disk, the limit is this many of their intervals.
-# Otherwise the applier would idle between two batches.
-QUEUED_BATCH_INTERVALS = 2
-_MAX_BATCH_INTERVAL_MS = 500
-_INTERVAL_SMOOTHING = 1 / 16
-# While the applier restores a snapshot, its backlog counts every index that the snapshot covers.
-# The next report renews the correction if the backlog is real.
-MAX_BACKLOG_CORRECTION_MS = 1000.0
-_COST_SMOOTHING = 1 / 64
+import math
+from collections import defaultdict, deque
+from collections.abc import Hashable
+from dataclasses import dataclass
+
+# A deferrable command is proposed while the unapplied entries are less work than a window. The
+# window grows with the square root of the command's wait: at first quickly, so that a saturated
+# applier does not idle during a commit, and then slowly, so that reveals stay ahead in an overload.
+MIN_WINDOW_MS = 2.0
+WINDOW_GROWTH_MS = 16.0
+_COST_DECAY = 15 / 16
+
+
+@dataclass(slots=True)
+class _Cost:
+    """Decaying sums over the applied commands of one kind."""
+
+    duration_ms: float = 0.0
+    byte_count: float = 1.0
 
 
 class ApplierPacer:
-    """Charges each entry the mean cost when it is proposed, and the difference once it has run."""
+    """Charges each entry by its kind and size, from its proposal until it has been applied."""
 
     def __init__(self) -> None:
-        self._mean_cost_ms = 0.0
-        self._busy_until_ms = 0.0
-        self._batch_at_ms = 0
-        self._mean_interval_ms = 0.0
+        self._costs: defaultdict[Hashable, _Cost] = defaultdict(_Cost)
+        # Each with its index, its size and its charge in ms.
+        self._unapplied: deque[tuple[_Cost, int, int, float]] = deque()
+        self._charged_ms = 0.0
 
-    def get_delay_ms(self, now_ms: int) -> int:
-        """If positive, a deferrable command should wait this long."""
-        limit_ms = max(MAX_PREDICTED_QUEUE_MS, QUEUED_BATCH_INTERVALS * self._mean_interval_ms)
-        return int(self._busy_until_ms - limit_ms - now_ms)
+    def has_capacity(self, waited_ms: int, running_ms: int) -> bool:
+        """Whether a command that has `waited_ms` fits, when the current job is `running_ms` old."""
+        window_ms = MIN_WINDOW_MS + math.sqrt(WINDOW_GROWTH_MS * waited_ms)
+        return self._charged_ms - running_ms < window_ms
 
-    def record_batch(self, now_ms: int) -> None:
-        interval_ms = min(now_ms - self._batch_at_ms, _MAX_BATCH_INTERVAL_MS)
-        self._mean_interval_ms += _INTERVAL_SMOOTHING * (interval_ms - self._mean_interval_ms)
-        self._batch_at_ms = now_ms
+    def record_proposal(self, index: int, kind: Hashable, byte_count: int) -> None:
+        cost = self._costs[kind]
+        charge_ms = byte_count * cost.duration_ms / cost.byte_count
+        self._unapplied.append((cost, index, byte_count, charge_ms))
+        self._charged_ms += charge_ms
 
-    def record_proposal(self, now_ms: int) -> None:
-        self._busy_until_ms = max(self._busy_until_ms, now_ms) + self._mean_cost_ms
-
-    def record_backlog(self, entry_count: int, now_ms: int) -> None:
-        """Correct the prediction, which omits the applier's I/O, from the entries it still has."""
-        backlog_ms = min(entry_count * self._mean_cost_ms, MAX_BACKLOG_CORRECTION_MS)
-        self._busy_until_ms = max(self._busy_until_ms, now_ms + backlog_ms)
-
-    def record_job(self, entry_count: int, duration_ms: float) -> None:
-        error_ms = duration_ms - entry_count * self._mean_cost_ms
-        self._busy_until_ms += error_ms
-        self._mean_cost_ms += error_ms / max(entry_count, 1 / _COST_SMOOTHING)
+    def record_job(self, last_index: int, durations_s: list[float]) -> None:
+        """Take the `durations_s` of the entries that end at `last_index`."""
+        while self._unapplied and self._unapplied[0][1] <= last_index:
+            cost, index, byte_count, charge_ms = self._unapplied.popleft()
+            self._charged_ms -= charge_ms
+            duration_ms = 1000 * durations_s[index - last_index - 1]
+            cost.duration_ms = _COST_DECAY * cost.duration_ms + duration_ms
+            cost.byte_count = _COST_DECAY * cost.byte_count + byte_count

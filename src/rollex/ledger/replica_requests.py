@@ -1,10 +1,11 @@
 """The client requests that a leader holds during one term, until they go to the applier."""
 
 from collections import deque
+from collections.abc import Hashable
 
 from rollex.consensus.leader import Leader
 from rollex.consensus.state import State
-from rollex.ledger.replica_calls import Call, Responder
+from rollex.ledger.replica_calls import Call
 from rollex.ledger.replica_jobs import JobQueue
 from rollex.ledger.replica_pacing import ApplierPacer
 from rollex.ledger.replica_protocol import NOT_LEADER, NOT_READY, OVERLOADED
@@ -25,9 +26,11 @@ class LeaderRequests:
         self._held: dict[int, tuple[Call, int]] = {}
         self.pacer = ApplierPacer()
         self._urgent: deque[Call] = deque()
-        self._deferrable: deque[Call] = deque()
+        # Each with the time at which it was queued.
+        self._deferrable: deque[tuple[Call, int]] = deque()
         self.queued_bytes = 0
-        self._proposed: dict[int, Responder] = {}
+        # By log index. The entry is that call's command, because a leader never replaces entries.
+        self.proposed_calls: dict[int, Call] = {}
         self._reads: deque[tuple[int, Call]] = deque()
 
     @property
@@ -59,23 +62,17 @@ class LeaderRequests:
     def propose_commands(self) -> int:
         """Return the size of the commands that were proposed."""
         queued_bytes = self.queued_bytes
-        now_ms = self._state.now_ms
-        self.pacer.record_batch(now_ms)
-        while self.leader.can_propose:
-            if self._urgent:
-                call = self._urgent.popleft()
-            elif self._deferrable and self.pacer.get_delay_ms(now_ms) <= 0:
-                call = self._deferrable.popleft()
-            else:
-                break
-            self.pacer.record_proposal(now_ms)
+        while self.leader.can_propose and (call := self._take_next_command()) is not None:
             self.queued_bytes -= len(call.encoded_message)
-            self._proposed[self.leader.propose(call.encoded_message)] = call.responder
+            index = self.propose_entry(call.encoded_message, (call.message_type, call.is_urgent))
+            self.proposed_calls[index] = call
         return queued_bytes - self.queued_bytes
 
-    def take_responder(self, index: int) -> Responder | None:
-        """The entry at `index` is that call's command, because a leader never replaces entries."""
-        return self._proposed.pop(index, None)
+    def propose_entry(self, command: bytes, kind: Hashable) -> int:
+        """Return its index. Commands of one `kind` take about the same time per byte."""
+        index = self.leader.propose(command)
+        self.pacer.record_proposal(index, kind, len(command))
+        return index
 
     def release_reads(self) -> None:
         while self._reads and self._reads[0][0] <= self.leader.confirmed_read_round:
@@ -83,10 +80,23 @@ class LeaderRequests:
 
     def redirect_calls(self) -> None:
         """Send every client to the next leader."""
-        reads = [call for _, call in self._reads]
-        calls = [*map(self._end_hold, list(self._held)), *self._urgent, *self._deferrable, *reads]
-        for responder in (*[call.responder for call in calls], *self._proposed.values()):
-            responder.reply(NOT_LEADER)
+        for call in (
+            *map(self._end_hold, list(self._held)),
+            *self._urgent,
+            *[call for call, _ in self._deferrable],
+            *[call for _, call in self._reads],
+            *self.proposed_calls.values(),
+        ):
+            call.responder.reply(NOT_LEADER)
+
+    def _take_next_command(self) -> Call | None:
+        if self._urgent:
+            return self._urgent.popleft()
+        if self._deferrable:
+            waited_ms = self._state.now_ms - self._deferrable[0][1]
+            if self.pacer.has_capacity(waited_ms, self._jobs.stall_ms):
+                return self._deferrable.popleft()[0]
+        return None
 
     def _end_hold(self, watch_id: int) -> Call:
         self._jobs.end_watch(watch_id)
@@ -101,5 +111,8 @@ class LeaderRequests:
         elif call.is_query:
             self._reads.append((self.leader.request_read(), call))
         else:
-            (self._urgent if call.is_urgent else self._deferrable).append(call)
             self.queued_bytes += len(call.encoded_message)
+            if call.is_urgent:
+                self._urgent.append(call)
+            else:
+                self._deferrable.append((call, self._state.now_ms))

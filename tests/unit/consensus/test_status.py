@@ -15,7 +15,7 @@ from rollex.ledger.replica_status import describe_waiting_reason
 def test_node_is_not_reported_as_repaired_while_its_store_lacks_kept_blobs() -> None:
     core = ReplicaCore(Config(0), DurableState(is_current=True), [], Random(0), now_ms=0)
     core.node.follower = Follower(core.node.state, leader_index=1)
-    applier = Applier(BlobFeed(0, 0))
+    applier = Applier(BlobFeed(0, 0), read_clock=lambda: 0.0)
 
     def poll_feed(request):
         responder = Mock()
