@@ -32,6 +32,8 @@ MIN_EARLY_SNAPSHOT_PAUSE_S = 10.0
 MAX_EARLY_SNAPSHOT_TIME_SHARE = 0.05
 # Below this size a fork delays the leader by a few milliseconds only.
 MIN_COPIED_SNAPSHOT_BYTES = 4 * 2**20
+# A chunk in transit occupies the event loops of both nodes, which delays commits.
+MAX_COPY_TIME_SHARE = 0.2
 
 _logger = logging.getLogger(__name__)
 
@@ -145,13 +147,16 @@ class Snapshots:
     ) -> Iterator[bytes]:
         """Runs on the executor's thread."""
         for chunk_index in range(offer.snapshot.chunk_count):
+            started_at = time.monotonic()
             coroutine = self._peers.fetch_snapshot_chunk(offer, chunk_index)
             fetch = asyncio.run_coroutine_threadsafe(coroutine, loop)
             # At shutdown the event loop waits for this thread, and so never completes `fetch`.
             while not futures.wait([fetch], POLL_INTERVAL_S).done:
                 if self._is_closed:
                     raise UnavailableError("the replica is stopping")
-            yield fetch.result()
+            chunk, duration_s = fetch.result(), time.monotonic() - started_at
+            time.sleep(min(duration_s / MAX_COPY_TIME_SHARE - duration_s, POLL_INTERVAL_S))
+            yield chunk
 
     def _read_chunk(self, snapshot: Snapshot, chunk_index: int) -> bytes | None:
         try:
