@@ -65,7 +65,6 @@ class ReplicaCore:
         self._store_polled_at_ms = 0
         self._requests: LeaderRequests | None = None
         self._needs_tick = False
-        self._held_reports: list[Report] = []
         self._tick_at_ms = 0
         self._bytes_since_tick = 0
         self._next_batch_at_ms = 0
@@ -106,19 +105,6 @@ class ReplicaCore:
         self.jobs.poll_feed(request, responder, is_caught_up=is_caught_up)
 
     def handle_report(self, report: Report) -> Job:
-        """Hold the report until its entries are committed. There is no rollback."""
-        index = self.jobs.get_report_index(len(self._held_reports))
-        if self._requests is not None:
-            self._requests.pacer.record_job(index, report.entry_durations_s)
-        self._held_reports.append(report)
-        self._release_reports()
-        return Job()
-
-    def _release_reports(self) -> None:
-        while self._held_reports and self.jobs.next_report_index <= self.node.state.commit_index:
-            self._release_report(self._held_reports.pop(0))
-
-    def _release_report(self, report: Report) -> Job:
         """Take the applier's next report, and return the job that it belongs to."""
         self.is_store_current, self._needs_tick = report.is_store_current, report.needs_tick
         if self.node.recovery is not None:
@@ -126,6 +112,7 @@ class ReplicaCore:
         job = self.jobs.handle_report(report)
         if self._requests is not None:
             self._requests.release_held_calls(report.ready_watch_ids)
+            self._requests.pacer.record_job(self.jobs.applied_index, report.entry_durations_s)
         return job
 
     def run_timers(self) -> None:
@@ -145,7 +132,6 @@ class ReplicaCore:
         """Run the node's timers, and propose the commands that are waiting."""
         state = self.node.state
         self.node.advance_time(now_ms)
-        self._release_reports()
         self._follow_leadership()
         requests = self._requests
         # A commit needs this node's fsync, so commands lose nothing by waiting for the next one.

@@ -12,7 +12,6 @@ from rollex.ledger.replica_calls import Call, Responder
 from rollex.ledger.replica_protocol import DONE
 from rollex.protocol.errors import Reason, RefusedError
 
-APPLIES_BEFORE_COMMIT = True
 QUERIES_PER_JOB = 8
 MAX_UNREPORTED_QUERIES = 64
 # Nobody waits for a follower's results, so it saves CPU time by sending fewer jobs.
@@ -63,16 +62,6 @@ class JobQueue:
         """The size of the committed entries in the log that are not applied."""
         log = self._state.log
         return log.count_bytes(max(self.applied_index, log.base_index), self._state.commit_index)
-
-    @property
-    def next_report_index(self) -> int:
-        pending = self._unreported[0]
-        return pending.previous_index + len(pending.job.entries)
-
-    def get_report_index(self, offset: int) -> int:
-        self._progress_at_ms = self._state.now_ms
-        pending = self._unreported[offset]
-        return pending.previous_index + len(pending.job.entries)
 
     @property
     def query_count(self) -> int:
@@ -145,9 +134,7 @@ class JobQueue:
     def _add_entries(self, calls: dict[int, Call] | None) -> None:
         state, log, index = self._state, self._state.log, self.sent_index
         # The state is below `base_index` from the arrival of a snapshot until `restore_snapshot`.
-        is_early = APPLIES_BEFORE_COMMIT and calls is not None
-        last_index = log.last_index if is_early else state.commit_index
-        if not log.base_index <= index < last_index:
+        if not log.base_index <= index < state.commit_index:
             return
         if self._unreported_bytes >= state.config.max_unreported_bytes:
             return
@@ -163,7 +150,7 @@ class JobQueue:
         pending.job.needs_results = calls is not None
         calls = calls or {}
         for entry in log.get_entries(index + 1, state.config.job_bytes)[
-            : last_index - index
+            : state.commit_index - index
         ]:
             self.sent_index += 1
             call = calls.pop(self.sent_index, None)
