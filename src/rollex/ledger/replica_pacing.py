@@ -13,7 +13,7 @@ from dataclasses import dataclass
 # window grows with the square root of the command's wait: at first quickly, so that a saturated
 # applier does not idle during a commit, and then slowly, so that reveals stay ahead in an overload.
 MIN_WINDOW_MS = 2.0
-WINDOW_GROWTH_MS = 16.0
+WINDOW_GROWTH_MS = 6.0
 _COST_DECAY = 15 / 16
 
 

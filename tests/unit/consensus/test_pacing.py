@@ -46,7 +46,7 @@ def test_deferred_commands_follow_urgent_ones_in_order_once_applied_or_overdue(i
     if is_applied:
         requests.pacer.record_job(state.log.last_index, [0.05, 0.0])
     else:
-        state.now_ms = 200
+        state.now_ms = 1000
     requests.propose_commands()
     assert list_commands(state.log.get_entries(1)) == [b"urgent", b"first", b"second"]
     assert requests.queued_bytes == 0
