@@ -25,6 +25,8 @@ class Claimer:
         self._claim_indexes = itertools.count()
         # One more than the previous claim needed. An excess part costs a log entry.
         self._expected_part_count = 1
+        # If the previous claim left samples behind, the next one tries without the waiting round.
+        self._has_backlog = False
 
     async def claim_records(
         self, epoch: int, min_count: int, max_count: int, wait_s: float, *, allow_partial: bool
@@ -32,26 +34,30 @@ class Claimer:
         """Return the commands that reserved any samples, and those samples."""
         parts: list[ClaimSamples] = []
         records: list[Sample] = []
-        # Only one part can wait: it takes the samples for which the others would wait.
-        part_count = 1 if wait_s and min_count else self._expected_part_count
-        is_done = max_count <= 0
+        must_wait = wait_s > 0 and min_count > 0 and not self._has_backlog
+        is_full = is_done = max_count <= 0
         while not is_done:
             missing_count, vacancy_count = min_count - len(records), max_count - len(records)
+            # Only one part can wait: it takes the samples for which the others would wait.
+            part_count = 1 if must_wait else max(len(parts), self._expected_part_count - len(parts))
             commands = [
                 self._create_part(epoch, offset, missing_count, vacancy_count, allow_partial)
                 for offset in range(0, vacancy_count, self._part_size)[:part_count]
             ]
-            replies = await self._submit_parts(commands, wait_s)
+            replies = await self._submit_parts(commands, wait_s if must_wait else 0)
             parts += itertools.compress(commands, replies)
             records += itertools.chain(*replies)
-            if len(records) < min_count:
-                is_done = any(len(r) < c.min_count for c, r in zip(commands, replies, strict=True))
-            else:
+            if must_wait:
+                must_wait, wait_s = False, 0
+            if len(records) >= min_count:
                 is_drained = len(replies[-1]) + self._group_size <= commands[-1].max_count
                 is_full = len(records) + self._group_size > max_count
                 is_done = is_drained or is_full or not any(replies)
-            wait_s, part_count = 0, max(len(parts), self._expected_part_count - len(parts))
+            elif any(len(r) < c.min_count for c, r in zip(commands, replies, strict=True)):
+                must_wait = wait_s > 0
+                is_done = not must_wait
         self._expected_part_count = len(parts) + 1
+        self._has_backlog = is_full and len(records) > min_count
         return parts, records
 
     async def list_claimed_records(self, parts: list[ClaimSamples]) -> list[Sample]:

@@ -92,13 +92,13 @@ async def test_incomplete_groups_reach_min_count_and_at_most_one_is_split(count)
     assert sum(bool(harness.state.groups[key].verified_ids) for key in group_ids) <= 1
 
 
-async def test_steady_learner_needs_three_round_trips_for_a_batch():
+async def test_learner_with_a_backlog_needs_two_round_trips_for_a_batch():
     harness, ledger, learner = create_learner(group_size=8)
     add_samples(harness, 4096)
     for _ in range(2):
         ledger.round_count = 0
         batch = await learner.seal_batch(await learner.claim_samples(2048, min_count=1, wait_s=1))
-    assert (len(batch.samples), ledger.round_count) == (2048, 3)
+    assert (len(batch.samples), ledger.round_count) == (2048, 2)
 
 
 async def test_claim_waits_for_all_of_min_count():
@@ -108,6 +108,16 @@ async def test_claim_waits_for_all_of_min_count():
     await asyncio.sleep(0.05)
     assert not harness.state.claims
     add_samples(harness, 1)
+    assert len((await claiming).samples) == 300
+
+
+async def test_claim_still_waits_when_the_backlog_has_run_out():
+    harness, _, learner = create_learner(group_size=1)
+    add_samples(harness, 400)
+    await learner.claim_samples(300)
+    claiming = asyncio.create_task(learner.claim_samples(2048, min_count=300, wait_s=60))
+    await asyncio.sleep(0.05)
+    add_samples(harness, 200)
     assert len((await claiming).samples) == 300
 
 
