@@ -13,7 +13,7 @@ PARAMETER_COUNT = 4096
 MIN_CLAIM_SIZE = 256
 MAX_CLAIM_SIZE = 2048
 # Claims and their reads overlap each other and the seals, as they would overlap training.
-CONCURRENT_CLAIM_COUNT = 3
+CONCURRENT_CLAIM_COUNT = 5
 CLAIM_WAIT_S = 0.5
 
 
