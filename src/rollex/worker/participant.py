@@ -36,7 +36,7 @@ from rollex.worker.submitter import Submitter
 from rollex.worker.weights import WeightFollower
 
 # A request is sent again after this long, or after so many lease latencies if that is longer.
-MIN_RESEND_TIMEOUT_S = 1.0
+MIN_RESEND_TIMEOUT_S = 0.5
 RESEND_LATENCY_FACTOR = 6.0
 MAX_PROBLEMS_RETRY_DELAY_S = 30.0
 CANCEL_REPEAT_INTERVAL_S = 1.0

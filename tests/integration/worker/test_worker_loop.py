@@ -19,6 +19,7 @@ from rollex.protocol.messages import (
     Committed,
     Demand,
     Grant,
+    Ping,
     Refusal,
     Release,
     Reveal,
@@ -95,6 +96,16 @@ async def test_lost_reply_is_recovered_without_losing_a_lease(cluster, message_t
     await volunteer.submit_samples(2)
     assert sorted(volunteer.acknowledged_ids) == [1, 2]
     assert len(volunteer.events["connected"]) == 1
+
+
+async def test_request_is_repeated_by_the_second_pong(cluster, monkeypatch):
+    monkeypatch.setattr("rollex.worker.gateways.MAX_OVERLOAD_FACTOR", 1)
+    volunteer = cluster.add_volunteer()
+    volunteer.link.filter_received = drop_first(Committed)
+    await volunteer.submit_samples()
+    types = list(map(type, volunteer.link.sent))
+    first_index = types.index(Commit)
+    assert types[first_index : types.index(Commit, first_index + 1)].count(Ping) <= 2
 
 
 @pytest.mark.parametrize("reason", [Reason.NOT_COMMITTED, Reason.UNAVAILABLE, Reason.RATE_LIMITED])
