@@ -26,7 +26,6 @@ logger = logging.getLogger(__name__)
 # An event loop that is never idle still admits one connection per interval.
 MAX_ADMISSION_INTERVAL_S = 0.02
 MAX_QUEUED_CONNECTIONS = 4096
-MAX_FIFO_LENGTH = 256
 # A new connection's first bytes are processed within this many iterations of the event loop. The
 # loop is idle if they take less than `_MAX_IDLE_PROBE_S` in total.
 _ITERATIONS_PER_PROBE = 4
@@ -122,8 +121,7 @@ class ConnectionQueue:
         while await self._has_sockets.wait():
             remaining_count = await _wait_for_capacity()
             while self._sockets and remaining_count:
-                is_fifo = len(self._sockets) <= MAX_FIFO_LENGTH
-                connection = self._sockets.popleft() if is_fifo else self._sockets.pop()
+                connection = self._sockets.pop()
                 if _is_closed_by_peer(connection):
                     _drop_connection(connection)
                     continue
