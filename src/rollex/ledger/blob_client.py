@@ -35,7 +35,7 @@ MAX_PUT_BYTES = 2 * 2**20
 # Samples of the usual size then fit in one reply.
 SAMPLE_DIGESTS_PER_READ = 26
 BULK_DIGESTS_PER_READ = 2
-MAX_CONCURRENT_READS_PER_CALL = 6
+MAX_CONCURRENT_READS_PER_CALL = 16
 # A read also goes to the next store once it has taken this multiple of the best store's latency.
 HEDGE_LATENCY_FACTOR = 4
 MIN_HEDGE_DELAY_S = 0.02
