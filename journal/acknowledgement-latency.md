@@ -1,0 +1,99 @@
+# Acknowledgement latency under heavy load
+
+**Problem.** At 80% of its saturated rate, 0.2.0 had an acknowledgement p99 of 61 to 151 ms, against a limit of 50.
+Its leader's preference for reveals also cost a fifth of the saturated rate.
+
+## Method
+
+A tracer outside the repository stamped every fourth reveal and every command at each stage of `rollex bench saturate`.
+The machine's speed drifts more between two runs than most changes gain. So the tracer also switched the constants
+under test every 4 s, in all processes at once, and each table below is one run of 32 to 64 s. Other jobs ran on 8 of
+the 32 cores. Latencies are the gateway's own, which are 3 to 8 ms below the worker's.
+
+## Where the time went
+
+0.2.0 at 12,000 samples a second:
+
+| Stage | p50 (ms) | p99 (ms) | Mean in the slowest 2% (ms) |
+|---|---|---|---|
+| Waiting for a write | 0.9 | 27 | 24 |
+| The write to two stores | 5.5 | 77 | **73** |
+| Waiting for a command | 0.3 | 16 | 3 |
+| The command | 12.2 | 24 | 15 |
+
+I had blamed the applier's queue. But the slowest 2% all fell in the window's first two seconds, while the stores still
+grew and every write touched memory that the virtual machine had never used. After that, 0.2.0 had a p99 of 40 to 45 ms.
+[blob-store-latency.md](blob-store-latency.md) has that fix. The rest of this entry is about the command.
+
+## The pacer
+
+Only the leader can let a reveal pass other work, by holding that work out of the log. A held command reaches the
+applier one commit later, which takes 7 ms on average and 17 ms at p90, including the wait for the previous fsync. So the
+leader keeps a *window* of work ahead of the applier. A small one idles it, and reveals wait behind a large one.
+
+0.2.0 charged every entry one mean cost, although a seal took 30 times as long as a small intake, and corrected the
+resulting drift from the backlog. The pacer now charges an entry by its kind and size, from its proposal until its report,
+so it cannot drift. A job also ends after its reveals: their results used to wait for whatever shared the job.
+
+Saturated; *w* is the time in ms that the oldest held command has waited:
+
+| Run | Window (ms) | Acknowledged per second | Applier busy | Command p50, p99 (ms) |
+|---|---|---|---|---|
+| 1 | 4 + *w* / 4 | 15,200 | 81% | 22, 57 |
+| 1 | 2 + *w* | 17,082 | 88% | 28, 61 |
+| 1 | Unlimited | 17,790 | 90% | 38, 71 |
+| 2 | **2 + √(6 *w*)** | 15,617 | 86% | 24, 56 |
+| 2 | 2 + √(12 *w*) | 15,990 | 89% | 28, 58 |
+| 2 | 2 + √(24 *w*) | 17,065 | 89% | 31, 59 |
+| 2 | Unlimited | 16,411 | 92% | 44, 86 |
+
+At 13,500 samples a second:
+
+| Window (ms) | Other operations in a command with reveals | Command p50, p99 (ms) | Whole p99 (ms) |
+|---|---|---|---|
+| Unlimited | Any number | 22, 82 | 96 |
+| Unlimited | At most 16 | 16, 47 | 67 |
+| 2 + *w* | At most 16 | 16, 33 | 66 |
+| 4 + *w* / 4 | At most 16 | 14, 32 | 55 |
+
+So the lost rate was an idle applier, and not deferred seals as I had guessed. A better estimate does not remove the
+trade-off: at 80% load the slow acknowledgements come from the half seconds in which the host slows the applier, and it is
+saturated then too. The square root is wide enough at saturation and still holds back a backlog of seconds. I chose its
+smallest factor, at 5 to 12% of the saturated rate, because no fleet runs at saturation and the registry's p99 was 7 ms
+lower with a factor of 4 than of 16.
+
+## Applying before the commit
+
+The leader could send an entry to its applier when it proposes it, and hold the report until the entry commits. Applying
+then overlaps replication, and the window need not cover a commit. Commit 68ec392 is a prototype. At 13,500 a second:
+
+| Design | Window factor | Command p50, p99 (ms) | Whole p50, p99 (ms) |
+|---|---|---|---|
+| After the commit | 16 | 10.9, 44 | 20.0, 65 |
+| After the commit | 4 | 10.6, 27 | 20.1, 52 |
+| Before | 4 | 7.7, 26 | 16.7, 49 |
+| Before | 1 | 7.8, 20 | 16.9, 44 |
+
+It gains 3 ms at the median and 3 to 8 ms at p99. But a deposed leader has then applied entries that its successor
+replaces, and must load its snapshot and apply its log again. At registry scale I estimate 30 s in which the cluster has no
+spare node, after every pause of a leader. I reverted it.
+
+## Smaller changes
+
+| Change | Result | Kept |
+|---|---|---|
+| Four commands with reveals in flight for each gateway process, not one | Wait for a command: p90 12 ms to 0.7, p99 20 ms to 3 (two runs) | Yes |
+| Four writes in flight, not two | Wait for a write: p90 12 ms to 4.6, p99 28 ms to 15 (the same two runs) | Yes |
+| 16 reads of one call in flight, not six | Reading 2,048 payloads from saturated stores: 394 ms to 195, measured with 24 | Yes |
+| Ticks of 128 records, twice as often | Not separated | Yes |
+| The leader pauses between the chunks of a snapshot that it copies | Not separated. The slow seconds that prompted it turned out to be the archiver's | Yes |
+| Each applier pinned to a core | 81% busy to 78%; command p99 31 ms against 32 | No |
+
+## What is left
+
+In the 22 slowest quarter seconds of a run, either processes of every kind stalled together for 15 to 50 ms, or the applier
+ran at as little as half its usual speed. Neither coincides with publications. Both look like the host's scheduling, which I
+cannot observe.
+
+The write and the command are two fsyncs in sequence. Overlapping them would save about 7 ms, but the log would then
+name payloads that may never become durable, which repair and recovery would have to tell from lost ones. Not built.
