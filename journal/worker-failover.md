@@ -59,3 +59,5 @@ fault within 3 s needs the gateway to learn that its siblings do reach the ledge
 - Any grant counted as the answer to the latest demand. With two demands in flight and the second
   reply lost, a slot would have idled until the next heartbeat. A short grant with no wait reason now
   leaves the demand unanswered.
+- A worker closed a silent connection before it had another, pinged at a fixed rate, and repeated a
+  request only after a second. gateway-overload.md has the failures and the present rules.
