@@ -13,6 +13,7 @@ from random import SystemRandom
 import msgspec
 from prometheus_client import Counter, Gauge
 
+from rollex.ledger.allocator import retain_freed_memory
 from rollex.ledger.blob_feed import FEED_METHOD, FeedUpdate, split_digests
 from rollex.ledger.client import LedgerClient
 from rollex.ledger.store_connection import MAX_DIGESTS_PER_GET, StoreConnection, StoreMethod
@@ -69,6 +70,7 @@ async def run_store(options: StoreOptions, disk: Disk | None = None) -> None:
     with contextlib.closing(directory):
         store = _Store(options, directory)
         shorten_switch_interval()
+        retain_freed_memory()
         # Full collections then skip the modules and the inventory's sets of digests.
         gc.freeze()
         await store.run()
