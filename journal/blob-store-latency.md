@@ -73,6 +73,7 @@ Beacon's load on the 32-core machine, a store took 0.238, 0.238 and 0.225 cores 
 
 **Mistake:** I first filled every pack. At 9,000 samples a second the p99 was then 85 and 37 ms, against 13 and 13
 without zeros, and `rollex bench saturate` slowed. Packs are now filled only while records average under 128 KiB.
+[blob-store-commits.md](blob-store-commits.md) later replaced that size by a rate.
 
 **Mistake, found in review:** a failed write or fsync of the zeros was ignored, and the file then took records. It is now
 truncated and released, as after a failed record.
