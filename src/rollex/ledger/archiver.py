@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 
 import msgspec
 
@@ -12,7 +13,6 @@ from rollex.protocol.errors import CorruptDataError, RefusedError
 from rollex.protocol.limits import SAMPLES_PER_ARCHIVE_PAGE
 from rollex.protocol.queries import ListFinishedPages, ReadSamples
 from rollex.protocol.samples import Sample
-from rollex.transport.backoff import Backoff
 
 logger = logging.getLogger(__name__)
 
@@ -22,6 +22,10 @@ _POLL_S = 30.0
 SAMPLES_PER_READ = SAMPLES_PER_ARCHIVE_PAGE // 4
 # With one page at a time, a busy ledger's latency would keep the archiver behind the intake.
 _MAX_CONCURRENT_PAGES = 8
+# A checkpoint finishes many pages at once. They are spread over this time, or over less if few.
+_BACKLOG_DURATION_S = 4.0
+_MAX_PAGE_INTERVAL_S = 0.1
+_RETRY_DELAY_S = 1.0
 
 
 def encode_page(samples: list[Sample]) -> bytes:
@@ -39,17 +43,21 @@ def decode_page(data: bytes) -> list[Sample]:
 
 async def run_archiver(ledger: LedgerClient, blobs: BlobClient) -> None:
     """Archive pages until cancelled. One archiver is enough, and several do no harm."""
-    backoff = Backoff()
-    while True:
-        page_indexes = await ledger.query(ListFinishedPages(_MAX_CONCURRENT_PAGES), wait_s=_POLL_S)
-        if all(await asyncio.gather(*(_archive_page(ledger, blobs, i) for i in page_indexes))):
-            backoff.reset()
-        else:
-            await backoff.sleep()
+    running: dict[int, asyncio.Task[None]] = {}
+    async with asyncio.TaskGroup() as tasks:
+        started_at = 0.0
+        while True:
+            page_indexes = await ledger.query(ListFinishedPages(), wait_s=_POLL_S)
+            interval_s = min(_MAX_PAGE_INTERVAL_S, _BACKLOG_DURATION_S / max(1, len(page_indexes)))
+            await asyncio.sleep(started_at + interval_s - time.monotonic())
+            started_at = time.monotonic()
+            page_index = next((index for index in page_indexes if index not in running), None)
+            running = {index: task for index, task in running.items() if not task.done()}
+            if page_index is not None and len(running) < _MAX_CONCURRENT_PAGES:
+                running[page_index] = tasks.create_task(_archive_page(ledger, blobs, page_index))
 
 
-async def _archive_page(ledger: LedgerClient, blobs: BlobClient, page_index: int) -> bool:
-    """Return whether the page is now archived."""
+async def _archive_page(ledger: LedgerClient, blobs: BlobClient, page_index: int) -> None:
     first_id = page_index * SAMPLES_PER_ARCHIVE_PAGE + 1
     samples = []
     for start_id in range(first_id, first_id + SAMPLES_PER_ARCHIVE_PAGE, SAMPLES_PER_READ):
@@ -57,7 +65,7 @@ async def _archive_page(ledger: LedgerClient, blobs: BlobClient, page_index: int
         for sample in await ledger.query(query):
             if not isinstance(sample, Sample):
                 # Another archiver has archived the page.
-                return True
+                return
             # It matters only until the sample is terminal.
             sample.commitment = b""
             samples.append(sample)
@@ -66,5 +74,4 @@ async def _archive_page(ledger: LedgerClient, blobs: BlobClient, page_index: int
         await ledger.submit(ArchivePage(page_index, upload))
     except RefusedError as error:
         logger.warning("archiving page %d again: %s", page_index, error)
-        return False
-    return True
+        await asyncio.sleep(_RETRY_DELAY_S)

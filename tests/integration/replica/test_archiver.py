@@ -1,6 +1,7 @@
 """The archiver against the real state machine."""
 
 import asyncio
+import time
 
 from msgspec.structs import replace
 
@@ -12,7 +13,7 @@ from tests.support.volunteers import MemoryLedger, MemoryStores, cancel_task
 from tests.support.waiting import wait_until
 
 
-async def test_concurrent_archivers_keep_every_field_but_the_commitment():
+def finish_two_pages():
     harness, ledger, stores = Harness(max_batch_samples=10**6), MemoryLedger(), MemoryStores()
     ledger.exchange = harness.exchange
     for _ in range(2):
@@ -21,6 +22,11 @@ async def test_concurrent_archivers_keep_every_field_but_the_commitment():
         harness.consume()
     harness.publish()
     harness.advance_time()
+    return harness, ledger, stores
+
+
+async def test_concurrent_archivers_keep_every_field_but_the_commitment():
+    harness, ledger, stores = finish_two_pages()
     expected = [replace(sample, commitment=b"") for sample in harness.state.samples]
 
     archivers = []
@@ -33,3 +39,12 @@ async def test_concurrent_archivers_keep_every_field_but_the_commitment():
     assert await read_samples(ledger, stores, [s.sample_id for s in expected]) == expected
     assert not any(archiver.done() for archiver in archivers)
     await asyncio.gather(*map(cancel_task, archivers))
+
+
+async def test_pages_that_finish_together_are_archived_at_intervals():
+    harness, ledger, stores = finish_two_pages()
+    started_at = time.monotonic()
+    archiver = asyncio.create_task(run_archiver(ledger, stores))
+    await wait_until(lambda: len(harness.state.samples) == 0)
+    assert time.monotonic() - started_at > 0.09
+    await cancel_task(archiver)
