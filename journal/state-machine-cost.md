@@ -3,6 +3,7 @@
 **Goal.** Half the CPU per sample in `Exchange.apply`, and no command or frequent query above 5 ms, in plain Python
 and with every logged command keeping its effect. **Both are missed.** A sample costs 1.6 times less at registry scale
 and 1.4 times less at saturation. The longest pause fell from 45-219 ms to 11-15 ms.
+Later, [short commands](short-commands.md) cut the pauses to about 3 ms, and [huge pages](#huge-pages) saved another 7 to 13%.
 
 ## Method
 
@@ -105,7 +106,7 @@ profile has 36% in the evaluation loop, 13% in dict lookups and 9% in allocation
 suggests that the time goes to memory stalls: a sample is a dozen separate objects, visited ten times. I had no hardware
 counts to confirm it. Another factor of two needs contiguous records, and so compiled code, or several state machines.
 
-Pauses that remain:
+Pauses that remained, until [short-commands.md](short-commands.md):
 
 - Heartbeats and lease requests take up to 15 ms, presumably when `sessions` and `groups`, 40,000 entries or more, are rebuilt.
 - A tick that releases 256 samples and evicts 512 blobs takes up to 12 ms, and a seal of 256 up to 8 ms.
@@ -115,7 +116,7 @@ Pauses that remain:
 
 ## Compatibility
 
-Snapshots have format 2, and `exchange/migration.py` reads format 1: 2.1 s for a state of 121 MB, against 1.3 s for format 2.
+That release's snapshots have format 2, and `exchange/migration.py` reads format 1: 2.1 s for a state of 121 MB, against 1.3 s for format 2.
 A `Tick` with no `limit` has the released one, and a batch is split only if it is larger than the limit, which no
 batch is at 4,096.
 
@@ -130,3 +131,47 @@ the open groups, so a replayed request could get another task, and its acknowled
 than 16 unsuitable open groups. With large requests and uneven token counts, 3 of 480 released histories diverged; with the
 released search limit restored, none did in 1.86 million commands. `test_migration.py` now replays 800 commands of one of the
 three against the results of the released code.
+
+## Work per batch instead of per sample
+
+Before restructuring anything I deleted each candidate outright, which bounds what it can gain. The saturate log, in
+lockstep on one core of a busy 32-core AMD EPYC virtual machine, two runs:
+
+| Without | µs per sample | In the affected commands alone |
+|---|---|---|
+| Nothing (two processes) | 42.8, 42.7; 43.7, 42.5 | |
+| The blob table and the store's feed | 35.6; 37.4 | 6.8 less |
+| Encoding `Sample` records in checks, claims, seals and pages | 39.6; 41.2 | About 1 less in each |
+| Checking receipts | 41.9; 43.7 | 0.5 less |
+| Credits to workers and accounts | 42.8; 44.1 | 0.3 less |
+| The index of live IDs | 43.4; 44.6 | 0.2 less |
+
+So all of them together are a quarter of the time, and none can be removed whole.
+
+- **Releasing and evicting payloads in bulk** (62ea38a) halved the calls per blob. It gave 48.9 and 49.4 µs against 49.3 and
+  50.1, and was harder to read, so it is reverted.
+- **Encoding a record takes 0.15 µs when it is cached and 1.1 µs here.** That confirms the earlier guess: the time goes to
+  memory stalls, not to instructions. Only the seal's reply could do without records. It would gain 2%, and the learner would
+  have to repeat the seal's changes to each record, so I did not build it.
+
+## Huge pages
+
+In a virtual machine a TLB miss walks two sets of page tables. The earlier attempts missed the objects themselves: they are
+in Python's 1 MiB arenas, which are mapped one at a time and not through `malloc`. One lockstep run per column:
+
+| Variant | saturate, µs | registry, µs | Longest saturate call, ms |
+|---|---|---|---|
+| Small pages | 43.8 | 89.7 | 3.9 |
+| `glibc.malloc.hugetlb=1` | 42.6 | | 9.4 |
+| The same with `PYTHONMALLOC=malloc` | 44.5 | | 10.4 |
+| The same with arenas from `aligned_alloc`, which were never freed | 39.1 | | 10.2 |
+| **`MADV_COLLAPSE` on the existing heap** | **39.9** | **77.8** | 5.8 |
+
+A thread of the leader's applier now collapses its heap, 2 MiB at a time (`ledger/huge_pages.py`). Followers do not, because
+each snapshot's fork would split the pages again. The applier stalls while a range is copied, so copying gets 2% of the
+time, and a new leader needs about 20 s for 500 MB. The stalls were 1.2 ms at the median but 9.3 ms at p90, presumably while
+the host backs an unused page. Touching and freeing a huge page just before each copy lowered the p99 to 1.6 ms.
+
+In three pairs of `rollex bench saturate` on an idle machine, the leader's applier used 1.12, 1.12 and 1.11 times a
+follower's user time before, and 1.04, 1.07 and 1.02 after: about 7% less. The rate did not change (12,496, 9,673, 13,735
+against 12,403, 12,132, 12,967), since the applier was at most 82% busy in those runs.
