@@ -74,8 +74,8 @@ samples a second in 70 s. Their 41,573 disconnections were about one per worker.
 which my loopback runs did not, so I infer that a worker's first slow pong already exceeded its timeout.
 
 A worker now keeps the silent connection while it opens another, and uses whichever answers first. An abandoned attempt
-that is still in the gateway's queue costs no handshake. Recovery from a paused gateway in `network-faults` took 2.8 and
-3.4 s, against 3.0 s in 0.2.0 (8-core runs, void for the driver's delay).
+that is still in the gateway's queue costs no handshake. Recovery from a paused gateway in `network-faults` took 2.7, 2.8
+and 3.4 s, against 3.0 s in 0.2.0 (8-core runs, all but the first void for the driver's delay).
 
 ### Payloads sent again
 
@@ -85,13 +85,20 @@ too. I found this by reading the code, and did not measure it alone.
 
 That made an earlier retry cheap. At 1 s, every lost reply made its sample late, and `network-faults` was a coin toss:
 9.7% and 10.2% of samples were late while a gateway dropped replies, against a threshold of 10%, for recovery times of
-1.2 s and 14.2 s. At 0.5 s, 3.3% and 5.6% were late, and recovery was 0 s twice.
+1.2 s and 14.2 s. At 0.5 s, 3.3% and 5.6% were late, and recovery was 0 s in three runs.
 
 ## At full scale
 
-Two gateway machines with all four changes and X25519 held 4,400 to 4,890 samples a second for 90 s, with 19
-disconnections and an acknowledgement p50 of 60 ms and p99 of 483 ms. That is one run, on faster machines than the
-failed one (2 to 4% stolen CPU time instead of 9%), so it does not separate the causes. registry.md has the later runs.
+One run of 90 s each, with all four changes and eight processes a machine. The first had faster machines than the
+failed run above (2 to 4% stolen CPU time instead of 9%), and the ledger changed between runs too.
+
+| Gateway machines | Samples/s in each 10 s after the first publication | 0.2.0 | Disconnections | Ack p50; p99 |
+|---|---|---|---|---|
+| 2, with X25519 | 4,400 to 4,890 | | 19 | 60; 483 ms |
+| 2 | 4,600 to 4,770 | 3,380, then 2,670 | 23 | 65; 309 ms |
+| 1 | 3,200 to 4,670 | 1,710 | 4 | 3.1; 10 s |
+
+So X25519 is not needed, and the benchmark keeps the default. The single machine's memory reached 9.4 GB.
 
 ## The reconnection in `beacon-faults`
 
@@ -118,6 +125,11 @@ The same event with 2,000 workers on one gateway process, without TLS, in three 
 
 I removed the delay. It is steadier, but other workers gain nothing from it, and it mostly moves waiting to before the
 reveal, where the metric does not see it.
+
+A full run of seed 1 on 54961c3, which also has changes to the ledger, the planner and the collector, had a p99 of 29 ms
+and 75 slow acknowledgements, 38 of them at 265 s. But recovery from the gateway's death rose from 0.5 s to 1.5 s,
+against a limit of 3 s. That death follows a publication by 0.3 s, and presumably the survivor now serves its downloads
+before it admits the other 1,500 workers.
 
 ## What did not help
 
