@@ -9,6 +9,7 @@ content of a recycled file nor a payload that imitates a record is taken for one
 """
 
 import contextlib
+import math
 import os
 import re
 import secrets
@@ -29,8 +30,7 @@ BLOCK_BYTES = 4096
 _MAGIC = b"RXP" + bytes([PACK_FORMAT])
 _CHECKSUM_BYTES = 16
 _PREFIX_BYTES = len(_MAGIC) + _CHECKSUM_BYTES
-# The kernel may not preempt a load. A plain read would load the whole readahead window at once.
-_CACHE_LOAD_BYTES = 256 * 2**10
+_DISCARD_BUFFER_BYTES = 64 * 2**10
 _NAME_PATTERN = re.compile(r"(\d{12})-[0-9a-f]{32}\.pack(\d+)")
 # Only Linux can read on the condition that the data is in the page cache.
 _NO_WAIT_FLAG: int | None = getattr(os, "RWF_NOWAIT", None)
@@ -134,11 +134,9 @@ class Pack:
 
     def load_cache(self, offset: int, byte_count: int) -> None:
         """Read a range into the page cache. It may run concurrently with any other method."""
-        if not hasattr(os, "posix_fadvise"):
-            return
+        buffers = [bytearray(_DISCARD_BUFFER_BYTES)] * math.ceil(byte_count / _DISCARD_BUFFER_BYTES)
         with contextlib.suppress(OSError):
-            for start in range(offset, offset + byte_count, _CACHE_LOAD_BYTES):
-                os.posix_fadvise(self.descriptor, start, _CACHE_LOAD_BYTES, os.POSIX_FADV_WILLNEED)
+            os.preadv(self.descriptor, buffers, offset)
 
     def scan_records(self) -> list[tuple[bytes, Location]]:
         """List the blobs of every record with intact entries. The blobs are not verified."""
