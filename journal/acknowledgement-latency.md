@@ -62,6 +62,10 @@ saturated then too. The square root is wide enough at saturation and still holds
 smallest factor, at 5 to 12% of the saturated rate, because no fleet runs at saturation and the registry's p99 was 7 ms
 lower with a factor of 4 than of 16.
 
+**Mistake, found in review.** I had dropped 0.2.0's allowance for slow commits, expecting the growth to replace it. In a
+model with 200 ms commits, held commands then waited 7 to 13 s beside an applier that was up to half idle. The window now also
+grows with the measured duration of a commit beyond 10 ms.
+
 ## Applying before the commit
 
 The leader could send an entry to its applier when it proposes it, and hold the report until the entry commits. Applying

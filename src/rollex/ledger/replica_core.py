@@ -145,6 +145,7 @@ class ReplicaCore:
             for _ in range(self._count_due_ticks()):
                 self._tick_at_ms, self._bytes_since_tick = state.now_ms, 0
                 requests.propose_entry(_TICK, Tick)
+        requests.pacer.record_log_progress(state.commit_index, state.log.last_index, state.now_ms)
 
     def take_write(self) -> Write | None:
         # A follower that applies too slowly withholds its fsyncs, so the leader stops sending.

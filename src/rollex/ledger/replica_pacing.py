@@ -14,6 +14,11 @@ from dataclasses import dataclass
 # applier does not idle during a commit, and then slowly, so that reveals stay ahead in an overload.
 MIN_WINDOW_MS = 2.0
 WINDOW_GROWTH_MS = 6.0
+# The window covers a commit of this duration. A slower one widens it by twice the excess: the next
+# entries wait for the current commit and then for their own.
+USUAL_COMMIT_MS = 10.0
+_MAX_COMMIT_MS = 1000
+_COMMIT_SMOOTHING = 1 / 8
 _COST_DECAY = 15 / 16
 
 
@@ -33,10 +38,14 @@ class ApplierPacer:
         # Each with its index, its size and its charge in ms.
         self._unapplied: deque[tuple[_Cost, int, int, float]] = deque()
         self._charged_ms = 0.0
+        self._mean_commit_ms = 0.0
+        # An uncommitted index, and when it was first seen.
+        self._timed_entry: tuple[int, int] | None = None
 
     def has_capacity(self, waited_ms: int, running_ms: int) -> bool:
         """Whether a command that has `waited_ms` fits, when the current job is `running_ms` old."""
         window_ms = MIN_WINDOW_MS + math.sqrt(WINDOW_GROWTH_MS * waited_ms)
+        window_ms += 2 * max(0.0, self._mean_commit_ms - USUAL_COMMIT_MS)
         return self._charged_ms - running_ms < window_ms
 
     def record_proposal(self, index: int, kind: Hashable, byte_count: int) -> None:
@@ -44,6 +53,15 @@ class ApplierPacer:
         charge_ms = byte_count * cost.duration_ms / cost.byte_count
         self._unapplied.append((cost, index, byte_count, charge_ms))
         self._charged_ms += charge_ms
+
+    def record_log_progress(self, commit_index: int, last_index: int, now_ms: int) -> None:
+        """Time the commit of one entry after another."""
+        if self._timed_entry is not None and self._timed_entry[0] <= commit_index:
+            commit_ms = min(now_ms - self._timed_entry[1], _MAX_COMMIT_MS)
+            self._mean_commit_ms += _COMMIT_SMOOTHING * (commit_ms - self._mean_commit_ms)
+            self._timed_entry = None
+        if self._timed_entry is None and commit_index < last_index:
+            self._timed_entry = last_index, now_ms
 
     def record_job(self, last_index: int, durations_s: list[float]) -> None:
         """Take the `durations_s` of the entries that end at `last_index`."""

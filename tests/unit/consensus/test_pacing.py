@@ -87,3 +87,16 @@ def test_charge_follows_kind_and_size(kind, byte_count, running_ms, has_capacity
     pacer.record_job(last_index=9, durations_s=[1.0, 0.001, 0.02])
     pacer.record_proposal(10, kind, byte_count)
     assert pacer.has_capacity(0, running_ms) is has_capacity
+
+
+@pytest.mark.parametrize("commit_ms", [50, 500])
+def test_slow_commits_keep_the_applier_busy_until_the_next_one(commit_ms):
+    pacer, last_index = ApplierPacer(), 0
+    for now_ms in range(0, 20 * commit_ms, commit_ms):
+        commit_index = last_index
+        while pacer.has_capacity(0, 0) and last_index - commit_index < 3 * commit_ms:
+            last_index += 1
+            pacer.record_proposal(last_index, "kind", 1000)
+        pacer.record_log_progress(commit_index, last_index, now_ms)
+        pacer.record_job(last_index, [0.001] * (last_index - commit_index))
+    assert commit_ms <= last_index - commit_index <= 2 * commit_ms
