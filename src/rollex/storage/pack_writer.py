@@ -81,6 +81,7 @@ class PackWriter:
         self._next_pack: asyncio.Task[Pack | None] | None = None
         self._is_waiting_for_pack = False
         self._is_failing = False
+        self._callback_error: Exception | None = None
         self._written_bytes = _WRITTEN_BYTES.labels(lane)
         self._commit_seconds = _COMMIT_SECONDS.labels(lane)
 
@@ -132,6 +133,8 @@ class PackWriter:
             await thread.start_call(partial(self._commit_groups, pack, asyncio.get_running_loop()))
         finally:
             pack.user_count -= 1
+            if self._callback_error is not None:
+                raise RuntimeError(f"lane {self._lane} failed") from self._callback_error
 
     def _commit_groups(self, pack: Pack, loop: asyncio.AbstractEventLoop) -> None:
         """Run on the lane's thread until `pack` is full. No commit waits for the event loop."""
@@ -141,7 +144,16 @@ class PackWriter:
             started_at = time.monotonic()
             locations = pack.append_record([blob for write in group for blob in write.blobs])
             duration_s = time.monotonic() - started_at
-            loop.call_soon_threadsafe(self._finish_group, pack, len(group), locations, duration_s)
+            finish_group = partial(self._finish_group, pack, len(group), locations, duration_s)
+            loop.call_soon_threadsafe(self._run_callback, finish_group)
+
+    def _run_callback(self, callback: Callable[[], None]) -> None:
+        """Make `run_commits` fail if `callback` does. The event loop would only log the error."""
+        try:
+            callback()
+        except Exception as error:
+            self._callback_error = error
+            self._unwritten.put(None)
 
     def _take_group(self) -> list[_Write] | None:
         """Block until there are writes. Return None once the lane has stopped."""

@@ -114,6 +114,13 @@ async def test_failed_fsync_refuses_the_queued_writes_and_never_writes_them(
     assert read_intact_blobs(tmp_path) == {b"first", b"last"}
 
 
+async def test_exception_in_a_callback_stops_the_lane(tmp_path: Path) -> None:
+    lane = Lane(tmp_path)
+    lane.writer.queue_blobs([hash_blob(b"data")], mock.Mock(side_effect=KeyError))
+    with contextlib.closing(lane.directory), pytest.raises(RuntimeError, match="lane sample"):
+        await asyncio.wait_for(lane.writer.run_commits(), timeout=30)
+
+
 async def test_prepared_pack_does_not_take_the_reserved_space(
     lane: Lane, monkeypatch: pytest.MonkeyPatch
 ) -> None:
