@@ -36,5 +36,14 @@ async def get_cluster_status(ledger: LedgerClient) -> ClusterStatus:
             return None
 
     run, nodes = await asyncio.gather(get_run_status(), ledger.get_node_statuses())
-    refusals = {index: error.detail for index, error in ledger.get_refusals().items()}
-    return ClusterStatus(run, nodes, refusals)
+    return ClusterStatus(run, nodes, _describe_refusals(ledger))
+
+
+async def trust_disks(ledger: LedgerClient) -> ClusterStatus:
+    """Return the nodes' answers to `LedgerClient.trust_disks`, without the run's status."""
+    nodes = await ledger.trust_disks()
+    return ClusterStatus(None, nodes, _describe_refusals(ledger))
+
+
+def _describe_refusals(ledger: LedgerClient) -> dict[int, str]:
+    return {index: error.detail for index, error in ledger.get_refusals().items()}

@@ -73,15 +73,17 @@ def recover_ledger(
 
     If one of their disks is old, this loses what only the third node still holds.
     """
+    from rollex.admin.status import trust_disks
+
     if not trust_disk:
         raise typer.BadParameter(
             "recovery without the third node can lose acknowledged samples if one of the two "
             "disks is out of date; pass --trust-disk to accept that"
         )
     config = load_command_config(config_path)
-    nodes = call_cluster(config, lambda clients: clients.ledger.trust_disks())
-    _print_nodes(config, nodes, refusals={})
-    if sum(node is not None for node in nodes) < 2:
+    status = call_cluster(config, lambda clients: trust_disks(clients.ledger))
+    _print_nodes(config, status.nodes, status.refusals)
+    if sum(node is not None for node in status.nodes) < 2:
         print("Fewer than two nodes answered. Start `rollex ledger` on two, then repeat this.")
         raise typer.Exit(1)
 
