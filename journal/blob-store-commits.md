@@ -32,17 +32,27 @@ thread was saturated. The next pack is now extended by a hole, and four threads 
 
 Only the first of those six runs began on a fresh machine, and it also lost the most time to its host.
 
-**Mistake:** I first loaded the hole with one read per thread (2737fa2). With 8 MiB of readahead that held a core for up to 90 ms
-on a kernel without preemption, and the event loop sometimes waited behind it. It also made folios of 2 MiB. The load is now `posix_fadvise`
-in calls of 256 KiB. Stalls that included over 15 ms of waiting for a core fell from 19 to 1, in one 65 s run each.
+Each thread loads its 8 MiB with one read. That can hold a core for 90 ms on a kernel without preemption, and the event loop
+sometimes waits behind it. It also makes large folios: overwriting and syncing 192 KB takes 140 µs of CPU time instead of 110.
 
-The cost is small folios. Overwriting and syncing 192 KB takes 210 µs of CPU time in such a pack, 140 µs after the read,
-and 110 µs in a pack that grew by its records. In the whole store at the registry's rate, the read, `posix_fadvise` and writing zeros
-were within 5% of each other. Zeros double the writes to the disk, so they remain for lanes below 32 MiB/s.
+**Mistake:** I replaced the read by `posix_fadvise` in calls of 256 KiB (b5a3ce5), and a noisy host hid that this was worse. Giving each
+of the three stores its own variant showed it in one run. The cause is probably the interpreter lock, which every call takes again.
+
+| Load of the next pack; p99 in ms, range over 10 s windows | Put, inside the store | Event-loop lag |
+|---|---|---|
+| None | 16 to 124 | 4 to 8 |
+| One read (chosen) | 15 to 21 | 5 to 6 |
+| `posix_fadvise` of 256 KiB | 25 to 35 | 9 to 19 |
+
+In a second run, neither `posix_fadvise` of 4 MiB nor `SCHED_BATCH` for the loading threads differed from the read. At the registry's rate,
+writing zeros is as good. Zeros double the writes to the disk, so they remain for lanes below 32 MiB/s.
+
+**The target of 15 ms at the p99 was missed.** A gateway saw 16 to 23 ms in the 10 s windows of one run at 13,500 samples a second on a
+quiet host. In runs with slower fsyncs it saw 20 to 39 ms at 12,000, and 31 to 111 ms at 13,500.
 
 The heap had the same problem. glibc returned the buffers of each burst, and the next burst faulted them in again, which made
-it longer. `mallopt` now keeps up to 128 MiB. Stalls with over 500 page faults fell from 286 to 28, in the same two runs. The
-host was busy during both, so they show no change in latency.
+it longer. `mallopt` now keeps up to 128 MiB. Stalls with over 500 page faults fell from 286 to 28, in one 65 s run each. The
+host was busy and the runs loaded the page cache differently, so they show no change in latency.
 
 ## Commits and TLS
 
