@@ -4,6 +4,7 @@ import asyncio
 import collections
 import logging
 import secrets
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import aclosing
 from dataclasses import dataclass
@@ -42,7 +43,7 @@ _COMMAND_INTERVAL_S = 0.05
 _IDLE_POLL_S = 1.0
 _BUSY_POLL_S = 0.1
 # Rescores are short, so each unit of capacity queues several.
-_RESCORES_PER_CAPACITY = 16
+_RESCORES_PER_CAPACITY = 32
 # Reports are small, so with one at a time the ledger's latency would bound the rate of verdicts.
 _MAX_CONCURRENT_REPORTS = MAX_SAMPLES_PER_COMMAND // SAMPLES_PER_SHORT_COMMAND
 
@@ -139,12 +140,13 @@ class _Verifier:
             )
             # While checks are open, the counts in the command soon become too low.
             wait_s = _BUSY_POLL_S if any(self._open_counts.values()) else _IDLE_POLL_S
+            next_take_at = time.monotonic() + _COMMAND_INTERVAL_S
             checks = await self._ledger.submit(command, wait_s=wait_s)
             for is_audit, samples in ((False, checks.rescores), (True, checks.audits)):
                 if samples:
                     self._open_counts[is_audit] += len(samples)
                     tasks.create_task(self._start_checks(tasks, samples, is_audit))
-            await asyncio.sleep(_COMMAND_INTERVAL_S)
+            await asyncio.sleep(next_take_at - time.monotonic())
 
     async def _start_checks(
         self, tasks: asyncio.TaskGroup, samples: list[Sample], is_audit: bool
