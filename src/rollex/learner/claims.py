@@ -27,15 +27,16 @@ class Claimer:
         self._expected_part_count = 1
         # If the previous claim left samples behind, the next one tries without the waiting round.
         self._has_backlog = False
+        # The parts of each claim that was cancelled while it waited, with their samples.
+        self._cancelled: list[tuple[list[ClaimSamples], list[Sample]]] = []
 
     async def claim_records(
         self, epoch: int, min_count: int, max_count: int, wait_s: float, *, allow_partial: bool
     ) -> tuple[list[ClaimSamples], list[Sample]]:
         """Return the commands that reserved any samples, and those samples."""
-        parts: list[ClaimSamples] = []
-        records: list[Sample] = []
-        must_wait = wait_s > 0 and min_count > 0 and not self._has_backlog
-        is_full = is_done = max_count <= 0
+        parts, records = await self._resume_cancelled_claim(epoch, max_count)
+        must_wait = wait_s > 0 and min_count > len(records) and not self._has_backlog
+        is_full = is_done = max_count <= len(records)
         while not is_done:
             missing_count, vacancy_count = min_count - len(records), max_count - len(records)
             # Only one part can wait: it takes the samples for which the others would wait.
@@ -44,7 +45,12 @@ class Claimer:
                 self._create_part(epoch, offset, missing_count, vacancy_count, allow_partial)
                 for offset in range(0, vacancy_count, self._part_size)[:part_count]
             ]
-            replies = await self._submit_parts(commands, wait_s if must_wait else 0)
+            try:
+                replies = await self._submit_parts(commands, wait_s if must_wait else 0)
+            except asyncio.CancelledError:
+                if parts:
+                    self._cancelled.append((parts, records))
+                raise
             parts += itertools.compress(commands, replies)
             records += itertools.chain(*replies)
             if must_wait:
@@ -63,6 +69,16 @@ class Claimer:
     async def list_claimed_records(self, parts: list[ClaimSamples]) -> list[Sample]:
         """Repeat `parts`, which gives only the samples that they still reserve."""
         return list(itertools.chain(*await self._submit_parts(parts, wait_s=0)))
+
+    async def _resume_cancelled_claim(
+        self, epoch: int, max_count: int
+    ) -> tuple[list[ClaimSamples], list[Sample]]:
+        """Take over reserved samples that no caller has received, and that would expire."""
+        for index, (parts, records) in enumerate(self._cancelled):
+            if parts[0].epoch == epoch and len(records) <= max_count:
+                del self._cancelled[index]
+                return parts, await self.list_claimed_records(parts)
+        return [], []
 
     def _create_part(
         self, epoch: int, offset: int, missing_count: int, vacancy_count: int, allow_partial: bool

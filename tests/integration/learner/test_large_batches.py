@@ -125,3 +125,13 @@ async def test_more_than_256_parts_may_be_open():
     harness, _, learner = create_learner(group_size=1)
     add_samples(harness, 300)
     assert all([(await learner.claim_samples(1)).samples for _ in range(300)])
+
+
+async def test_samples_of_a_claim_that_is_cancelled_while_waiting_go_to_the_next_claim():
+    harness, _, learner = create_learner(1)
+    add_samples(harness, 400)
+    await learner.seal_batch(await learner.claim_samples(300))
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(learner.claim_samples(2048, min_count=300, wait_s=60), 1)
+    batch = await learner.seal_batch(await learner.claim_samples(2048))
+    assert len(batch.samples) == 100
