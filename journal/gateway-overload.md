@@ -67,6 +67,10 @@ A pong does not involve the ledger, so its delay measures the gateway. A delay o
 worker's ping intervals and timeouts by n, at most 8, with a half-life of a minute. The cost: if a gateway hangs just
 after an overload, its workers need up to 7 s to leave instead of 1 s.
 
+A review showed that one 0.5 s stall of the worker itself set the factor to 8, after which a dead connection was kept for 25 s
+and its leases were lost. One pong now at most doubles the factor, and the connection is kept for at most 12 s after the
+failover begins. The tables in this entry predate that.
+
 ### Leaving a connection that still works
 
 With those two changes and the default key exchange, two machines at full scale still decayed, from 4,270 to 1,990

@@ -11,10 +11,11 @@ from rollex.transport.backoff import Backoff
 from rollex.worker.submitter import draw_retry_after
 
 CONNECT_TIMEOUT_S = 2.0
-# After this silence another gateway is tried. Until one answers, or the second timeout passes, the
-# silent connection stays open.
+# After this silence another gateway is tried. Until one answers, or the grace period passes too,
+# the silent connection stays open. Its limit leaves time to reconnect before the session ends.
 FAILOVER_TIMEOUT_S = 0.55
-SILENCE_TIMEOUT_S = 4.0
+GRACE_PERIOD_S = 3.5
+MAX_GRACE_PERIOD_S = 12.0
 # Each timeout doubles the next ones, which adapts them to a slow link or an overloaded gateway.
 MAX_TIMEOUT_FACTOR = 32.0
 TIMEOUT_FACTOR_HALF_LIFE_S = 60.0
@@ -50,6 +51,9 @@ class GatewayRotation:
     def set_advertised_urls(self, urls: Sequence[str]) -> None:
         """Add `urls` to the invite's. Without `current_url`, they are another network's names."""
         if self.current_url in urls:
+            if self.current_url.startswith("https://"):
+                # A connection without TLS would expose the invite's token.
+                urls = [url for url in urls if url.startswith("https://")]
             self._rank_urls([*self._invite_urls, *urls])
 
     def select_url(self, url: str) -> None:
@@ -83,11 +87,13 @@ class GatewayRotation:
         return (FAILOVER_TIMEOUT_S + transfer_s) * self.get_timeout_factor()
 
     def get_silence_timeout(self, transfer_s: float) -> float:
-        return (SILENCE_TIMEOUT_S + transfer_s) * self.get_timeout_factor()
+        grace_period_s = min(GRACE_PERIOD_S * self.get_timeout_factor(), MAX_GRACE_PERIOD_S)
+        return self.get_failover_timeout(transfer_s) + grace_period_s
 
     def record_pong_delay(self, delay_s: float) -> None:
-        """`delay_s` excludes the time on the link."""
-        self._raise_timeout_factor(min(delay_s / NORMAL_PONG_DELAY_S, MAX_OVERLOAD_FACTOR))
+        """`delay_s` excludes the time on the link. One late pong may be this machine's fault."""
+        max_factor = min(2 * self.get_timeout_factor(), MAX_OVERLOAD_FACTOR)
+        self._raise_timeout_factor(min(delay_s / NORMAL_PONG_DELAY_S, max_factor))
 
     def record_success(self) -> None:
         """Call when the ledger has answered through the current gateway."""

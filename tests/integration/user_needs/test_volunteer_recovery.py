@@ -80,7 +80,7 @@ async def test_need_4_after_sleep_it_reconnects_and_drops_dead_leases_without_pe
     cluster, monkeypatch
 ):
     monkeypatch.setattr("rollex.worker.demand.HEARTBEAT_INTERVAL_S", 0.2)
-    monkeypatch.setattr(gateways, "SILENCE_TIMEOUT_S", 0.5)
+    monkeypatch.setattr(gateways, "GRACE_PERIOD_S", 0.5)
     sleeper = cluster.add_volunteer()
     [dead_id] = await sleeper.wait_for_running()
     sleeper.link.silent_urls.update(cluster.urls)

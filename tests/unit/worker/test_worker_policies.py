@@ -161,3 +161,19 @@ def test_advertised_urls_without_the_current_one_are_ignored():
     rotation = GatewayRotation(["public"])
     rotation.set_advertised_urls(["internal-1", "internal-2"])
     assert not rotation.has_alternative
+
+
+def test_late_pongs_raise_the_timeouts_gradually_and_keep_them_below_the_session_timeout():
+    rotation = gateways.GatewayRotation(["https://a"])
+    rotation.record_pong_delay(10)
+    assert rotation.get_timeout_factor() == pytest.approx(2, rel=0.1)
+    for _ in range(10):
+        rotation.record_pong_delay(10)
+    assert rotation.get_timeout_factor() == pytest.approx(gateways.MAX_OVERLOAD_FACTOR, rel=0.1)
+    assert rotation.get_silence_timeout(transfer_s=0) < 20
+
+
+def test_advertised_gateway_without_tls_is_ignored():
+    rotation = gateways.GatewayRotation(["https://a"])
+    rotation.set_advertised_urls(["https://a", "http://b", "https://c"])
+    assert rotation.list_next_urls() == ["https://c"]
