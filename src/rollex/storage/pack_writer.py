@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections import deque
 from collections.abc import Callable, Sequence
@@ -30,8 +31,10 @@ PREPARATION_START_SHARE = 0.125
 ZERO_FILL_BYTES = 2**20
 # In a faster lane, writing every byte twice costs more than the metadata does.
 MAX_ZERO_FILL_BYTES_PER_S = 32 * 2**20
-# A virtual machine may map unused memory at only 250 MB/s a thread.
-CACHE_LOAD_THREAD_COUNT = 4
+# A virtual machine may map unused memory at only 250 MB/s a thread. A load may not be preempted,
+# so a lane uses no more threads than its rate needs.
+CACHE_LOAD_BYTES_PER_THREAD_S = 80 * 2**20
+MAX_CACHE_LOAD_THREAD_COUNT = 4
 
 _logger = logging.getLogger(__name__)
 _WRITTEN_BYTES = Counter("rollex_store_written_bytes", "Bytes of blobs made durable.", ["lane"])
@@ -197,7 +200,8 @@ class PackWriter:
         """Return an open pack, filled as far as time allows, or None if the disk refuses."""
         pack = None
         elapsed_s = time.monotonic() - self._pack_taken_at
-        writes_zeros = elapsed_s > PREPARATION_START_SHARE * PACK_BYTES / MAX_ZERO_FILL_BYTES_PER_S
+        bytes_per_s = PREPARATION_START_SHARE * PACK_BYTES / elapsed_s
+        writes_zeros = bytes_per_s < MAX_ZERO_FILL_BYTES_PER_S
         try:
             space = await self._directory.measure_space()
             # The current pack may still grow too. Near the reserve, a pack is opened when needed.
@@ -209,7 +213,7 @@ class PackWriter:
                 await thread.start_call(partial(pack.append_zeros, byte_count))
             if (hole_offset := pack.file_bytes) < PACK_BYTES:
                 await thread.start_call(partial(pack.append_hole, PACK_BYTES - hole_offset))
-                _start_cache_load(pack, hole_offset)
+                _start_cache_load(pack, hole_offset, bytes_per_s)
         except OSError:
             # A lasting error recurs, and is reported, when the next pack is needed.
             if pack is not None:
@@ -236,8 +240,9 @@ class PackWriter:
         self._answer_writes(writes, refusal)
 
 
-def _start_cache_load(pack: Pack, start_offset: int) -> None:
+def _start_cache_load(pack: Pack, start_offset: int, lane_bytes_per_s: float) -> None:
     """Allocate the page cache of `pack` from `start_offset` on. Writes need not wait for it."""
-    step_bytes = PACK_BYTES // CACHE_LOAD_THREAD_COUNT
+    thread_count = math.ceil(lane_bytes_per_s / CACHE_LOAD_BYTES_PER_THREAD_S)
+    step_bytes = math.ceil(PACK_BYTES / min(thread_count, MAX_CACHE_LOAD_THREAD_COUNT))
     for offset in range(start_offset, PACK_BYTES, step_bytes):
         asyncio.get_running_loop().run_in_executor(None, pack.load_cache, offset, step_bytes)

@@ -64,14 +64,21 @@ async def test_next_pack_has_its_full_size_before_it_is_used(lane: Lane, tmp_pat
     assert read_intact_blobs(tmp_path) == {b"first", *blobs}
 
 
+@pytest.mark.parametrize(("bytes_per_thread_s", "thread_count"), [(1, 4), (2**50, 1)])
 async def test_fast_lane_loads_the_cache_of_the_next_pack_without_writing_zeros(
-    lane: Lane, monkeypatch: pytest.MonkeyPatch, tmp_path: Path
+    lane: Lane,
+    bytes_per_thread_s: int,
+    thread_count: int,
+    monkeypatch: pytest.MonkeyPatch,
+    tmp_path: Path,
 ) -> None:
     monkeypatch.setattr(pack_writer, "MAX_ZERO_FILL_BYTES_PER_S", 1)
+    monkeypatch.setattr(pack_writer, "CACHE_LOAD_BYTES_PER_THREAD_S", bytes_per_thread_s)
     monkeypatch.delattr(Pack, "append_zeros")
     with mock.patch.object(Pack, "load_cache", autospec=True, side_effect=Pack.load_cache) as load:
         await lane.write_blob(b"first")
         await wait_until(lambda: sum(call.args[2] for call in load.call_args_list) == PACK_BYTES)
+    assert load.call_count == thread_count
     assert lane.list_file_sizes() == [BLOCK_BYTES, PACK_BYTES]
 
     blobs = {os.urandom(PACK_BYTES // 3) for _ in range(200)}
