@@ -142,8 +142,9 @@ class _Store:
         if not request.body:
             raise RefusedError(Reason.MALFORMED, "request has no flags byte")
         digests = split_digests(bytes(request.body[1:]))[:MAX_DIGESTS_PER_GET]
-        result = await self._reader.read_blobs(digests, request.body[0])
-        request.reply(COUNT.pack(result.answered_count), *encode_batch(result.blobs))
+        async with request.connection.reserve_large_reply():
+            result = await self._reader.read_blobs(digests, request.body[0])
+            request.reply(COUNT.pack(result.answered_count), *encode_batch(result.blobs))
         _READ_BYTES.inc(sum(len(blob.data) for blob in result.blobs))
 
     async def _follow_feed(self) -> None:

@@ -1,9 +1,10 @@
 """The RPC server: dispatches requests and one-way messages to handlers by method number."""
 
 import asyncio
+import contextlib
 import logging
 import socket
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 
 import msgspec
 
@@ -14,8 +15,11 @@ from rollex.transport.frames import Buffer, Frame, FrameKind, encode_refusal
 from rollex.transport.security import Security
 
 MAX_REQUESTS_PER_CONNECTION = 65_536
-# A client that leaves this many reply bytes unread is not read from until it catches up.
-MAX_UNSENT_REPLY_BYTES = 32 * 2**20
+# A client that leaves this many reply bytes unread is not read from until it catches up. With TLS
+# they are then copied in one step, which every other client waits for.
+MAX_UNSENT_REPLY_BYTES = 2 * 2**20
+# One read can hold hundreds of requests, so pausing reads alone does not bound their replies.
+MAX_CONCURRENT_LARGE_REPLIES = 8
 LISTEN_BACKLOG = 1024
 
 _logger = logging.getLogger(__name__)
@@ -66,6 +70,16 @@ class ServerConnection(Connection):
         self.open_request_count = 0
         self._server = server
         self._tasks: set[asyncio.Task[None]] = set()
+        self._is_writable = asyncio.Event()
+        self._is_writable.set()
+        self._large_reply_slots = asyncio.Semaphore(MAX_CONCURRENT_LARGE_REPLIES)
+
+    @contextlib.asynccontextmanager
+    async def reserve_large_reply(self) -> AsyncIterator[None]:
+        """Wait until the client has read earlier replies. Build and send the reply inside."""
+        async with self._large_reply_slots:
+            await self._is_writable.wait()
+            yield
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
@@ -85,9 +99,11 @@ class ServerConnection(Connection):
             self._server.on_disconnect(self)
 
     def pause_writing(self) -> None:
+        self._is_writable.clear()
         self.transport.pause_reading()
 
     def resume_writing(self) -> None:
+        self._is_writable.set()
         self.transport.resume_reading()
 
     def handle_frame(self, frame: Frame) -> None:

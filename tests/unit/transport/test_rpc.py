@@ -16,7 +16,13 @@ from rollex.transport.addresses import parse_address
 from rollex.transport.client import RpcClient
 from rollex.transport.frames import WIRE_VERSION, FrameKind, encode_frame
 from rollex.transport.security import Security
-from rollex.transport.server import Handler, Request, RpcServer
+from rollex.transport.server import (
+    MAX_CONCURRENT_LARGE_REPLIES,
+    MAX_UNSENT_REPLY_BYTES,
+    Handler,
+    Request,
+    RpcServer,
+)
 from tests.support.stores import listen_silently
 from tests.support.waiting import wait_until
 
@@ -56,6 +62,23 @@ async def test_concurrent_calls_get_their_own_replies(tmp_path: Path, uses_tls: 
     bodies = [os.urandom(size) for size in (0, 1, 70_000, 3_000_000, 5)]
     async with connect_pair({1: echo_request}, security, security) as client:
         assert await asyncio.gather(*[client.call(1, body) for body in bodies]) == bodies
+
+
+@pytest.mark.parametrize("uses_tls", [False, True])
+async def test_reserved_replies_bound_the_write_buffer(tmp_path: Path, uses_tls: bool) -> None:
+    security = create_tls_security(tmp_path / "keys") if uses_tls else SECURITY
+    body, buffer_sizes = os.urandom(MAX_UNSENT_REPLY_BYTES // 4), []
+
+    async def reply_when_writable(request: Request) -> None:
+        async with request.connection.reserve_large_reply():
+            await asyncio.sleep(0)
+            buffer_sizes.append(request.connection.transport.get_write_buffer_size())
+            request.reply(body)
+
+    async with connect_pair({1: reply_when_writable}, security, security) as client:
+        for _ in range(2):
+            assert await asyncio.gather(*[client.call(1) for _ in range(64)]) == [body] * 64
+    assert max(buffer_sizes) <= MAX_UNSENT_REPLY_BYTES + MAX_CONCURRENT_LARGE_REPLIES * len(body)
 
 
 async def test_slow_call_blocks_no_other_and_outlasts_the_silence_timeout() -> None:
