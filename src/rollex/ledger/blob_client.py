@@ -36,7 +36,7 @@ MAX_PUT_BYTES = 2 * 2**20
 SAMPLE_DIGESTS_PER_READ = 26
 BULK_DIGESTS_PER_READ = 2
 MAX_CONCURRENT_READS_PER_CALL = 16
-# A read also goes to the next store once it has taken this multiple of the best store's latency.
+# A read also goes to the next store once it has taken this multiple of that store's latency.
 HEDGE_LATENCY_FACTOR = 4
 MIN_HEDGE_DELAY_S = 0.02
 MAX_HEDGE_DELAY_S = 0.5
@@ -138,7 +138,7 @@ class BlobClient:
         self, digests: list[bytes], is_bulk: bool, required_flags: int, found: dict[bytes, bytes]
     ) -> bool:
         """Ask one store after another. Return whether every digest now has a final answer."""
-        stores, hedge_delay_s = _rank_stores(self._readers[is_bulk])
+        stores = _rank_stores(self._readers[is_bulk])
         running: set[asyncio.Task[bool]] = set()
         unanswered_count = len(stores)
         try:
@@ -146,10 +146,11 @@ class BlobClient:
                 if stores:
                     reading = self._read_store(stores.pop(0), digests, required_flags, found)
                     running.add(asyncio.create_task(reading))
+                # An abandoned read is still answered. The delay follows the next store's own
+                # latency, or hedges would add to its backlog without limit.
+                delay_s = _compute_hedge_delay(stores[0].estimate_latency()) if stores else None
                 done, running = await asyncio.wait(
-                    running,
-                    timeout=hedge_delay_s if stores else None,
-                    return_when=asyncio.FIRST_COMPLETED,
+                    running, timeout=delay_s, return_when=asyncio.FIRST_COMPLETED
                 )
                 unanswered_count -= sum(task.result() for task in done)
                 digests = [digest for digest in digests if digest not in found]
@@ -271,13 +272,15 @@ def _find_stale_receipts(
     return [store for store, receipt in receipts.items() if receipt.expires_at_ms < earliest_ms]
 
 
-def _rank_stores(stores: list[StoreConnection]) -> tuple[list[StoreConnection], float]:
-    """Return the responsive stores in random order, then the others; and the hedge delay."""
+def _compute_hedge_delay(latency_s: float) -> float:
+    return min(max(HEDGE_LATENCY_FACTOR * latency_s, MIN_HEDGE_DELAY_S), MAX_HEDGE_DELAY_S)
+
+
+def _rank_stores(stores: list[StoreConnection]) -> list[StoreConnection]:
+    """Return the responsive stores in random order, then the others."""
     latencies = {store: store.estimate_latency() for store in stores}
-    hedge_delay_s = HEDGE_LATENCY_FACTOR * min(latencies.values())
-    hedge_delay_s = min(max(hedge_delay_s, MIN_HEDGE_DELAY_S), MAX_HEDGE_DELAY_S)
+    hedge_delay_s = _compute_hedge_delay(min(latencies.values()))
     for store, latency_s in latencies.items():
         if latency_s > hedge_delay_s:
             store.refresh_latency()
-    ranked = sorted(stores, key=lambda s: (max(latencies[s], hedge_delay_s), random.random()))
-    return ranked, hedge_delay_s
+    return sorted(stores, key=lambda s: (max(latencies[s], hedge_delay_s), random.random()))
