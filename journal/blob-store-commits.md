@@ -23,7 +23,7 @@ the reads, and the stand-in ledger of `benchmarks.blob_store` with 3 s steps. Co
 
 While a store grew, 49% of its CPU time was the kernel's copy into the page cache. These machines return free memory to
 their host, which maps it again at 250 MB/s a thread. A write of 256 KB took 1,100 µs instead of 90, so the lane's one
-thread was saturated. The next pack is now extended by a hole, and four threads load that into the page cache.
+thread was saturated. The next pack is now extended by a hole, and up to four threads load that into the page cache.
 
 | 12,000 samples a second, ms | Before | After |
 |---|---|---|
@@ -32,7 +32,7 @@ thread was saturated. The next pack is now extended by a hole, and four threads 
 
 Only the first of those six runs began on a fresh machine, and it also lost the most time to its host.
 
-Each thread loads its 8 MiB with one read. That can hold a core for 90 ms on a kernel without preemption, and the event loop
+Each thread loads its part with one read. That can hold a core for 90 ms on a kernel without preemption, and the event loop
 sometimes waits behind it. It also makes large folios: overwriting and syncing 192 KB takes 140 µs of CPU time instead of 110.
 
 **Mistake:** I replaced the read by `posix_fadvise` in calls of 256 KiB (b5a3ce5), and a noisy host hid that this was worse. Giving each
@@ -44,8 +44,20 @@ of the three stores its own variant showed it in one run. The cause is probably 
 | One read (chosen) | 15 to 21 | 5 to 6 |
 | `posix_fadvise` of 256 KiB | 25 to 35 | 9 to 19 |
 
-In a second run, neither `posix_fadvise` of 4 MiB nor `SCHED_BATCH` for the loading threads differed from the read. At the registry's rate,
-writing zeros is as good. Zeros double the writes to the disk, so they remain for lanes below 32 MiB/s.
+In a second run, neither `posix_fadvise` of 4 MiB nor `SCHED_BATCH` for the loading threads differed from the read.
+
+**Mistake:** every lane used four threads, so three growing stores occupied all cores of an 8-core machine. A lane now uses one thread
+per 80 MiB/s. Put p99 in ms of `benchmarks.blob_store` at the registry's load, on three such machines:
+
+| Variant | First | Second | Third |
+|---|---|---|---|
+| 0.2.0 | 10 | | |
+| Four threads | 43, 41, 32 | 11 | |
+| Threads by rate (chosen) | 8, 25, 12 | 10 | 24 |
+| Zeros up to 128 MiB/s, not 32 | | 9 | 9 |
+
+So at this rate the load may still be worse than none, and zeros look better, although they double the writes of a growing store.
+I have not tried that limit with 40,000 workers.
 
 **The target of 15 ms at the p99 was missed.** A gateway saw 16 to 23 ms in the 10 s windows of one run at 13,500 samples a second on a
 quiet host. In runs with slower fsyncs it saw 20 to 39 ms at 12,000, and 31 to 111 ms at 13,500.
