@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
-from rollex.ledger.replica_calls import Call, has_reveal
+from rollex.ledger.replica_calls import Call, count_reveals
 from rollex.ledger.replica_protocol import DONE, NOT_READY
 from rollex.protocol.blobs import REQUIRED_COPY_COUNT, Receipt, Upload
 from rollex.protocol.commands import Command
@@ -109,6 +109,6 @@ class LedgerClient:
         responder = _Responder(self._cluster, replica, body if is_command else None, mailbox)
         hold_ms = hold * self._world.ms_per_tick
         call = Call(
-            responder, not is_command, body, hold_ms, True, type(message), has_reveal(message)
+            responder, not is_command, body, hold_ms, True, type(message), count_reveals(message)
         )
         replica.run_event(replica.core.handle_call, call)

@@ -19,7 +19,7 @@ from rollex.consensus.leader import Leader
 from rollex.ledger import replica_metrics as metrics
 from rollex.ledger.applier_client import ApplierClient, start_applier
 from rollex.ledger.blob_feed import FEED_METHOD, FeedRequest
-from rollex.ledger.replica_calls import Call, has_reveal
+from rollex.ledger.replica_calls import Call, count_reveals
 from rollex.ledger.replica_core import ReplicaCore
 from rollex.ledger.replica_peers import Peers
 from rollex.ledger.replica_persistence import Persistence
@@ -171,7 +171,9 @@ class _Replica:
         body = bytes(request.body[REQUEST_HEADER.size :])
         message = (decode_query if is_query else decode_command)(body)
         hold_ms = min(hold_ms, MAX_HOLD_MS)
-        call = Call(request, is_query, body, hold_ms, is_final, type(message), has_reveal(message))
+        call = Call(
+            request, is_query, body, hold_ms, is_final, type(message), count_reveals(message)
+        )
         self._core.handle_call(call)
         self._has_work.set()
 

@@ -1,6 +1,7 @@
 """A client's call, as a replica holds it between its arrival and the reply."""
 
 from dataclasses import dataclass
+from operator import countOf
 from typing import Protocol
 
 from rollex.protocol.commands import Intake
@@ -25,9 +26,14 @@ class Call:
     # Whether to run it after `hold_ms` even if it is not ready.
     is_final: bool
     message_type: type
-    # Whether an acknowledgement waits for it.
-    is_urgent: bool
+    reveal_count: int
+
+    @property
+    def is_urgent(self) -> bool:
+        """Whether an acknowledgement waits for it."""
+        return self.reveal_count > 0
 
 
-def has_reveal(message: object) -> bool:
-    return isinstance(message, Intake) and RevealSample in map(type, message.operations)
+def count_reveals(message: object) -> int:
+    operations = message.operations if isinstance(message, Intake) else []
+    return countOf(map(type, operations), RevealSample)

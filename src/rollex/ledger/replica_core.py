@@ -30,10 +30,10 @@ BATCH_INTERVAL_MS = 20
 URGENT_BATCH_INTERVAL_MS = 3
 FULL_BATCH_BYTES = 12 * 2**10
 BATCH_BURST_MS = 100
-# Commands wait behind a tick, so each does little. This many bytes of commands, about 100 samples,
-# cause a tick too, which keeps maintenance a little faster than intake.
+# Commands wait behind a tick, so each does little. Fewer reveals than its limit cause a tick too,
+# which keeps maintenance faster than intake.
 TICK_LIMIT = 128
-LOG_BYTES_PER_TICK = 48 * 2**10
+REVEALS_PER_TICK = 100
 # The interval between ticks while they leave work undone. A shorter one would concentrate the
 # work that follows a publication, and delay commands (journal/registry.md).
 BUSY_TICK_INTERVAL_MS = 20
@@ -66,7 +66,7 @@ class ReplicaCore:
         self._requests: LeaderRequests | None = None
         self._needs_tick = False
         self._tick_at_ms = 0
-        self._bytes_since_tick = 0
+        self._reveals_since_tick = 0
         self._next_batch_at_ms = 0
         self._next_transfer_at_ms = 0
 
@@ -137,13 +137,14 @@ class ReplicaCore:
         # A commit needs this node's fsync, so commands lose nothing by waiting for the next one.
         if requests is None or state.is_writing:
             return
-        if self.batch_delay_ms <= 0 and (proposed_bytes := requests.propose_commands()):
+        if self.batch_delay_ms <= 0 and (calls := requests.propose_commands()):
             earliest_ms = max(self._next_batch_at_ms, state.now_ms - BATCH_BURST_MS)
             self._next_batch_at_ms = min(earliest_ms, state.now_ms) + BATCH_INTERVAL_MS
-            self._bytes_since_tick += proposed_bytes
+            self._reveals_since_tick += sum(call.reveal_count for call in calls)
         if requests.leader.can_propose:
             for _ in range(self._count_due_ticks()):
-                self._tick_at_ms, self._bytes_since_tick = state.now_ms, 0
+                self._tick_at_ms = state.now_ms
+                self._reveals_since_tick = max(0, self._reveals_since_tick - REVEALS_PER_TICK)
                 requests.propose_entry(_TICK, Tick)
         requests.pacer.record_log_progress(state.commit_index, state.log.last_index, state.now_ms)
 
@@ -201,7 +202,7 @@ class ReplicaCore:
         if self._needs_tick:
             interval_ms = min(interval_ms, BUSY_TICK_INTERVAL_MS)
         is_due = state.now_ms - self._tick_at_ms >= interval_ms
-        return max(is_due, self._bytes_since_tick // LOG_BYTES_PER_TICK)
+        return max(is_due, self._reveals_since_tick // REVEALS_PER_TICK)
 
     def _follow_leadership(self) -> None:
         leader, state = self.node.leader, self.node.state

@@ -59,14 +59,15 @@ class LeaderRequests:
             else:
                 call.responder.reply(NOT_READY)
 
-    def propose_commands(self) -> int:
-        """Return the size of the commands that were proposed."""
-        queued_bytes = self.queued_bytes
+    def propose_commands(self) -> list[Call]:
+        """Return the calls that were proposed."""
+        calls = []
         while self.leader.can_propose and (call := self._take_next_command()) is not None:
             self.queued_bytes -= len(call.encoded_message)
             index = self.propose_entry(call.encoded_message, (call.message_type, call.is_urgent))
             self.proposed_calls[index] = call
-        return queued_bytes - self.queued_bytes
+            calls.append(call)
+        return calls
 
     def propose_entry(self, command: bytes, kind: Hashable) -> int:
         """Return its index. Commands of one `kind` take about the same time per byte."""

@@ -1,5 +1,6 @@
 """Urgent commands pass the others while the applier is estimated to be busy."""
 
+from random import Random
 from types import SimpleNamespace
 
 import pytest
@@ -9,10 +10,12 @@ from rollex.consensus.durability import DurableState
 from rollex.consensus.leader import Leader
 from rollex.consensus.state import State
 from rollex.ledger.replica_calls import Call
+from rollex.ledger.replica_core import ReplicaCore
 from rollex.ledger.replica_jobs import JobQueue
 from rollex.ledger.replica_pacing import ApplierPacer
 from rollex.ledger.replica_protocol import NOT_LEADER
 from rollex.ledger.replica_requests import LeaderRequests
+from rollex.protocol.commands import decode_command
 
 
 def create_requests():
@@ -26,7 +29,7 @@ def create_requests():
 
 
 def create_call(command, *, is_urgent=False, on_reply=None):
-    return Call(SimpleNamespace(reply=on_reply), False, command, 0, True, bytes, is_urgent)
+    return Call(SimpleNamespace(reply=on_reply), False, command, 0, True, bytes, int(is_urgent))
 
 
 def list_commands(entries):
@@ -55,7 +58,7 @@ def test_deferred_commands_follow_urgent_ones_in_order_once_applied_or_overdue(i
 def test_deferred_command_is_redirected_when_the_term_ends():
     (requests, _, _), replies = create_requests(), []
     requests.add_call(create_call(b"deferred", on_reply=replies.append))
-    assert requests.propose_commands() == 0
+    assert requests.propose_commands() == []
     requests.redirect_calls()
     assert replies == [NOT_LEADER]
 
@@ -100,3 +103,16 @@ def test_slow_commits_keep_the_applier_busy_until_the_next_one(commit_ms):
         pacer.record_log_progress(commit_index, last_index, now_ms)
         pacer.record_job(last_index, [0.001] * (last_index - commit_index))
     assert commit_ms <= last_index - commit_index <= 2 * commit_ms
+
+
+@pytest.mark.parametrize("reveal_count", [70, 190, 2048])
+def test_ticks_can_release_samples_faster_than_they_are_revealed(reveal_count):
+    core = ReplicaCore(Config(0), DurableState(is_current=True), [], Random(0), now_ms=0)
+    core.node.leader = Leader(core.node.state)
+    for now_ms in range(0, 500, 5):
+        core.handle_call(Call(None, False, b"intake", 0, True, bytes, reveal_count))
+        core.advance_time(now_ms)
+    commands = [entry.command for entry in core.node.state.log.get_entries(2)]
+    assert commands.count(b"intake") == 100
+    limits = [decode_command(command).limit for command in commands if command != b"intake"]
+    assert sum(limits) > 100 * reveal_count
