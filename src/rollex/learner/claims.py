@@ -52,7 +52,7 @@ class Claimer:
                     self._cancelled.append((parts, records))
                 raise
             parts += itertools.compress(commands, replies)
-            records += itertools.chain(*replies)
+            records = _merge_records([records, *replies])
             if must_wait:
                 must_wait, wait_s = False, 0
             if len(records) >= min_count:
@@ -68,7 +68,7 @@ class Claimer:
 
     async def list_claimed_records(self, parts: list[ClaimSamples]) -> list[Sample]:
         """Repeat `parts`, which gives only the samples that they still reserve."""
-        return list(itertools.chain(*await self._submit_parts(parts, wait_s=0)))
+        return _merge_records(await self._submit_parts(parts, wait_s=0))
 
     async def _resume_cancelled_claim(
         self, epoch: int, max_count: int
@@ -101,3 +101,8 @@ class Claimer:
 
     async def _submit_parts(self, parts: list[ClaimSamples], wait_s: float) -> list[list[Sample]]:
         return await asyncio.gather(*(self._ledger.submit(part, wait_s=wait_s) for part in parts))
+
+
+def _merge_records(replies: list[list[Sample]]) -> list[Sample]:
+    """A sample that leaves one part to be re-executed can be reserved again by a later one."""
+    return list({record.sample_id: record for record in itertools.chain(*replies)}.values())

@@ -228,6 +228,7 @@ class LearnerClient:
     async def seal_batch(self, claim: Claim, withheld_sample_ids: Iterable[int] = ()) -> Batch:
         """Consume the claimed samples that are fresh, from unbanned workers and not withheld.
 
+        A withheld sample is re-executed first, unless it already was.
         Seals must not overlap each other or `publish_version`.
         """
         if self.is_replaying:

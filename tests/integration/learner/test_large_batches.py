@@ -6,6 +6,7 @@ import random
 import numpy as np
 import pytest
 
+from rollex.exchange.audits import start_probation_audits
 from rollex.learner.client import LearnerClient
 from rollex.protocol.commands import ClaimSamples, SealBatch
 from rollex.protocol.limits import SAMPLES_PER_SHORT_COMMAND
@@ -135,3 +136,20 @@ async def test_samples_of_a_claim_that_is_cancelled_while_waiting_go_to_the_next
         await asyncio.wait_for(learner.claim_samples(2048, min_count=300, wait_s=60), 1)
     batch = await learner.seal_batch(await learner.claim_samples(2048))
     assert len(batch.samples) == 100
+
+
+async def test_sample_that_is_reexecuted_between_two_parts_is_listed_once():
+    harness, ledger, learner = create_learner(1)
+    add_samples(harness, 200)
+    submit = ledger.submit
+
+    async def reexecute_before_second_part(command, **options):
+        if len(ledger.claims) == 1:
+            samples = harness.state.samples.find_all(harness.state.claims[0])
+            start_probation_audits(harness.state, samples)
+            harness.verify_all()
+        return await submit(command, **options)
+
+    ledger.submit = reexecute_before_second_part
+    claim = await learner.claim_samples(2048)
+    assert len(claim.samples) == len((await learner.seal_batch(claim)).samples) == 200
