@@ -144,6 +144,9 @@ class _Store:
         digests = split_digests(bytes(request.body[1:]))[:MAX_DIGESTS_PER_GET]
         async with request.connection.reserve_large_reply():
             result = await self._reader.read_blobs(digests, request.body[0])
+            if result.unreadable_digests:
+                detail = f"the disk failed to read {len(result.unreadable_digests)} blobs"
+                raise RefusedError(Reason.UNAVAILABLE, detail)
             request.reply(COUNT.pack(result.answered_count), *encode_batch(result.blobs))
         _READ_BYTES.inc(sum(len(blob.data) for blob in result.blobs))
 
@@ -198,7 +201,7 @@ class _Store:
 
     def _record_corruption(self, digest: bytes) -> None:
         _CORRUPT_BLOBS.inc()
-        _logger.warning("dropped the corrupt local copy of blob %s", digest.hex())
+        _logger.warning("the local copy of blob %s is corrupt or unreadable", digest.hex())
         self._inventory.record_corruption(digest, time.monotonic())
 
     def _export_gauges(self) -> None:

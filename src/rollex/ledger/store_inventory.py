@@ -151,7 +151,7 @@ class Inventory:
         self._hold_blobs(digests, 0)
 
     def record_corruption(self, digest: bytes, now_s: float) -> None:
-        """Note that the local copy failed its checksum and has been dropped."""
+        """Note that the local copy failed its checksum or could not be read."""
         if record := self._records.get_shard(digest).get(digest):
             record.expires_at_ms = _NOT_HELD
             if record.is_live and digest not in self._missing:

@@ -16,7 +16,7 @@ from rollex.protocol.errors import RefusedError, UnavailableError
 from rollex.storage.blob_batch import Blob
 from rollex.storage.pack_directory import PackDirectory, Space
 from rollex.storage.pack_file import Pack
-from rollex.storage.pack_reader import PackReader
+from rollex.storage.pack_reader import PackReader, ReadResult
 from rollex.storage.pack_writer import PACK_BYTES, PackWriter
 from rollex.transport.backoff import Backoff
 
@@ -78,8 +78,9 @@ class Maintenance:
         while True:
             await asyncio.sleep(SCRUB_PAUSE_S)
             for pack in list(self._directory.packs):
-                async for blobs in self._read_local(self._directory.list_digests(pack)):
-                    await asyncio.sleep(sum(len(blob.data) for blob in blobs) / SCRUB_BYTES_PER_S)
+                async for result in self._read_local(self._directory.list_digests(pack)):
+                    byte_count = sum(len(blob.data) for blob in result.blobs)
+                    await asyncio.sleep(byte_count / SCRUB_BYTES_PER_S)
 
     async def run_compactions(self) -> None:
         while True:
@@ -99,11 +100,15 @@ class Maintenance:
         return min(BLOB_SHARE_OF_DISK * limit_mb * 1e6, file_bytes + free_bytes)
 
     async def _repair_blobs(self, digests: list[bytes]) -> set[bytes]:
-        """Verify local copies and fetch the rest. Return the digests that every peer lacks."""
+        """Verify local copies and fetch the rest. Return the digests that every store lacks."""
         missing = set(digests)
-        async for blobs in self._read_local(digests):
+        unreadable_digests = []
+        async for result in self._read_local(digests):
+            unreadable_digests += result.unreadable_digests
             # Garbage collection may have dropped a blob while it was being read.
-            verified = [blob.digest for blob in blobs if blob.digest in self._directory.index]
+            verified = [
+                blob.digest for blob in result.blobs if blob.digest in self._directory.index
+            ]
             self._inventory.record_copies(verified)
             missing.difference_update(verified)
         is_conclusive = True
@@ -114,7 +119,7 @@ class Maintenance:
             except (RefusedError, UnavailableError) as error:
                 _logger.debug("repair failed: %s", error)
                 is_conclusive = False
-        return missing if is_conclusive else set()
+        return missing.difference(unreadable_digests) if is_conclusive else set()
 
     async def _fetch_from_peer(
         self, peer: StoreConnection, digests: list[bytes], missing: set[bytes]
@@ -129,18 +134,20 @@ class Maintenance:
     async def _compact_pack(self, pack: Pack) -> bool:
         """Copy the blobs of `pack` to the open pack. Return False if the disk refuses."""
         try:
-            async for blobs in self._read_local(self._directory.list_digests(pack)):
-                await self._write_copies(blobs)
-                _COMPACTED_BYTES.inc(sum(len(blob.data) for blob in blobs))
+            async for result in self._read_local(self._directory.list_digests(pack)):
+                await self._write_copies(result.blobs)
+                _COMPACTED_BYTES.inc(sum(len(blob.data) for blob in result.blobs))
+                if result.unreadable_digests:
+                    return False
         except RefusedError:
             return False
         return True
 
-    async def _read_local(self, digests: list[bytes]) -> AsyncIterator[list[Blob]]:
+    async def _read_local(self, digests: list[bytes]) -> AsyncIterator[ReadResult]:
         while digests:
             result = await self._reader.read_blobs(digests)
             digests = digests[result.answered_count :]
-            yield result.blobs
+            yield result
 
     async def _write_copies(self, blobs: list[Blob]) -> None:
         if not blobs:

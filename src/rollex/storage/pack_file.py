@@ -44,16 +44,13 @@ class Location(Struct, gc=False):
     flags: int
 
     def read_blob(self, digest: bytes) -> Blob | None:
-        """Return the blob, or None if it is unreadable or corrupt. Blocks on the disk."""
-        try:
-            data = os.pread(self.pack.descriptor, self.size, self.offset)
-        except OSError:
-            return None
+        """Return the blob, or None if it is corrupt. Blocks on the disk, and raises OSError."""
+        data = os.pread(self.pack.descriptor, self.size, self.offset)
         blob = Blob(digest, self.checksum, self.flags, data)
         return blob if blob.is_intact() else None
 
     def read_cached_blob(self, digest: bytes) -> Blob | None:
-        """Like `read_blob`, but also return None rather than wait for the disk."""
+        """Like `read_blob`, but return None rather than raise an error or wait for the disk."""
         if _NO_WAIT_FLAG is None:
             return None
         data = bytearray(self.size)
@@ -139,7 +136,10 @@ class Pack:
             os.preadv(self.descriptor, buffers, offset)
 
     def scan_records(self) -> list[tuple[bytes, Location]]:
-        """List the blobs of every record with intact entries. The blobs are not verified."""
+        """List the blobs of every record with intact entries. The blobs are not verified.
+
+        A read error is raised, since it may hide intact records.
+        """
         found = []
         offset = 0
         while offset < self.file_bytes:
@@ -166,16 +166,13 @@ class Pack:
             raise
 
     def _read_entries(self, offset: int) -> bytes | None:
-        try:
-            header = os.pread(self.descriptor, _PREFIX_BYTES + COUNT.size, offset)
-            if len(header) < _PREFIX_BYTES + COUNT.size or not header.startswith(_MAGIC):
-                return None
-            size = COUNT.size + COUNT.unpack_from(header, _PREFIX_BYTES)[0] * ENTRY.size
-            if offset + size > self.file_bytes:
-                return None
-            entries = os.pread(self.descriptor, size, offset + _PREFIX_BYTES)
-        except OSError:
+        header = os.pread(self.descriptor, _PREFIX_BYTES + COUNT.size, offset)
+        if len(header) < _PREFIX_BYTES + COUNT.size or not header.startswith(_MAGIC):
             return None
+        size = COUNT.size + COUNT.unpack_from(header, _PREFIX_BYTES)[0] * ENTRY.size
+        if offset + size > self.file_bytes:
+            return None
+        entries = os.pread(self.descriptor, size, offset + _PREFIX_BYTES)
         is_intact = self._compute_checksum(entries) == header[len(_MAGIC) : _PREFIX_BYTES]
         return entries if is_intact else None
 

@@ -19,11 +19,13 @@ class ReadResult(Struct):
     """The intact blobs among the first `answered_count` requested digests."""
 
     answered_count: int
-    blobs: list[Blob]
+    blobs: list[Blob] = []
+    # The disk failed to read these. They may be intact, so they must not be taken for absent.
+    unreadable_digests: list[bytes] = []
 
 
 class PackReader:
-    """Removes every corrupt copy that it finds from the index, and reports it to `on_corrupt`."""
+    """Reports each corrupt or unreadable copy to `on_corrupt`, and drops a corrupt one."""
 
     def __init__(self, directory: PackDirectory, on_corrupt: Callable[[bytes], None]) -> None:
         self._directory = directory
@@ -36,7 +38,7 @@ class PackReader:
         # puts between any two, however many have arrived together.
         async with self._admission_lock:
             await asyncio.sleep(0)
-        result = ReadResult(0, [])
+        result = ReadResult(0)
         uncached: list[tuple[bytes, Location]] = []
         byte_count = 0
         for digest in digests:
@@ -54,23 +56,37 @@ class PackReader:
             if byte_count >= MAX_READ_BYTES:
                 break
         if uncached:
-            result.blobs += await self._read_from_disk(uncached)
+            await self._read_from_disk(uncached, result)
         return result
 
-    async def _read_from_disk(self, requests: list[tuple[bytes, Location]]) -> list[Blob]:
+    async def _read_from_disk(
+        self, requests: list[tuple[bytes, Location]], result: ReadResult
+    ) -> None:
         packs = {location.pack for _, location in requests}
         for pack in packs:
             pack.user_count += 1
         try:
             blobs = await asyncio.to_thread(
-                lambda: [location.read_blob(digest) for digest, location in requests]
+                lambda: [_attempt_read(digest, location) for digest, location in requests]
             )
         finally:
             # After a cancellation the thread may read a recycled file; its result is discarded.
             for pack in packs:
                 pack.user_count -= 1
         for (digest, location), blob in zip(requests, blobs, strict=True):
-            if blob is None and self._directory.find_location(digest) is location:
-                self._directory.remove_blobs([digest])
+            if isinstance(blob, Blob):
+                result.blobs.append(blob)
+                continue
+            if isinstance(blob, OSError):
+                result.unreadable_digests.append(digest)
+            if self._directory.find_location(digest) is location:
+                if blob is None:
+                    self._directory.remove_blobs([digest])
                 self._on_corrupt(digest)
-        return [blob for blob in blobs if blob is not None]
+
+
+def _attempt_read(digest: bytes, location: Location) -> Blob | OSError | None:
+    try:
+        return location.read_blob(digest)
+    except OSError as error:
+        return error.with_traceback(None)

@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import dataclasses
+import errno
 import os
 import shutil
 from collections.abc import AsyncIterator
@@ -304,3 +305,31 @@ async def test_one_fast_store_does_not_cause_hedges_to_the_others(
         assert await cluster.client.get_blobs(digests) == blobs
 
     assert sum(reader is not readers[0] for reader in readers) < 1.75 * read_count
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+async def test_read_error_on_the_only_copy_delays_reads_and_loses_nothing(
+    cluster: StoreCluster, is_restarted: bool
+) -> None:
+    await cluster.stop_store(2)
+    blobs = create_blobs(3)
+    digests = cluster.pin_upload(await cluster.client.put_blobs(blobs))
+    await cluster.stop_store(1)
+    shutil.rmtree(cluster.directories[1])
+
+    def fail_read(*_arguments):
+        raise OSError(errno.EIO, "Input/output error")
+
+    async with asyncio.TaskGroup() as tasks:
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(os, "pread", fail_read)
+            patch.setattr(os, "preadv", fail_read)
+            if is_restarted:
+                await cluster.stop_store(0)
+            for node_index in NODE_INDEXES[not is_restarted :]:
+                tasks.create_task(cluster.start_store(node_index))
+            with pytest.raises(UnavailableError):
+                await cluster.client.get_blobs(digests, timeout_s=2)
+
+    assert await cluster.client.get_blobs(digests) == blobs
+    await cluster.wait_for_copies(1, digests, len(digests))
