@@ -1,7 +1,7 @@
 # 40,000 workers on separate machines
 
-`registry` passed one of four full runs. The other three, including the one on the latest code, missed only the
-acknowledgement p99: 103, 147 and 140 ms against 100. The pass had 99 ms. All four were valid and kept every promise.
+With 0.2.0, `registry` passed one of four full runs, with an acknowledgement p99 of 99, 103, 147 and 140 ms against 100.
+The sections up to [After 0.2.0](#after-020) describe that work, and [Full runs of 0.3.0](#full-runs-of-030) has the present figures.
 
 All runs used 8-core AMD EPYC virtual machines with TLS: three ledger nodes, six gateways, a verifier, a learner and 25
 to 27 for the fleet. Their network is tunnelled, which takes about a core on a ledger node. They share their hosts, and
@@ -105,12 +105,12 @@ Reversing the order of the workers removed the cause.
 - Smaller claims first made things worse: each had a fixed cost of 10 ms, and the applier's time in claims rose from 40 to
   120 ms a second. An index cut it to 20 ms.
 - I took a gateway's 4 GB for a leak. It was the quiet machine: 40,000 workers connected within a second, those on slower
-  gateways timed out, and they moved there. The driver now connects them over 20 s, before time 0. Gateways still do not
-  rebalance, so a real fleet that reconnects all at once can end up as uneven.
+  gateways timed out, and they moved there. The driver now connects them over 20 s, before time 0. Rebalancing came
+  later (gateway-overload.md).
 - The 80 to 92 GB that ledger nodes seemed to write is the kernel's per-process count, which adds a whole folio for each
   small write. The device's own counter shows 43 GB for about 40 GB of payloads.
 
-## Full runs
+## Full runs of 0.2.0
 
 These are all the runs of the unchanged workload since the first attempt, with 27 fleet machines, the checker on and the
 tracer off. The commits differ in the leader's batching and in the pace of announcements, and the machines differ too. I
@@ -135,7 +135,7 @@ attribute the spread to the machines, but did not alternate the commits to show 
 
 A recovery time of 0 means that 90% of samples were still acknowledged within 1 s. In the first two runs the empty node
 voted before its store was repaired, which it should do only if the other two stop committing for 1 s. They had not. I
-suspect that it withheld its own writes while its applier caught up, and so saw no commit; I have not confirmed that.
+suspect that it withheld its own writes while its applier caught up, and so saw no commit; 1673820 changed that rule.
 
 | machine, all four runs | mean cores | peak cores | peak RSS | peak disk | written to the device |
 |---|---|---|---|---|---|
@@ -147,7 +147,7 @@ suspect that it withheld its own writes while its applier caught up, and so saw 
 
 Cores exclude the tunnel. Clock error between machines was at most 25 ms.
 
-## Gateway machines
+## Gateway machines with 0.2.0
 
 Acknowledged samples a second between 30 s and 60 s, which includes the first publication. The fleet offers about 4,700.
 Each row is one run without a fault until then; the first is from the first full run, and the others are short runs of
@@ -160,13 +160,104 @@ cde2066.
 | 2 | 3,380 | 5.9 | 2,670 in the next 30 s, with 17,000 workers connected; 42,500 disconnections |
 | 1 | 1,710 | | 34,000 workers connected |
 
-Two gateways did 1,650 in the first attempt, but they still collapse after a publication instead of slowing down.
+Two gateways did 1,650 in the first attempt, but they still collapsed after a publication instead of slowing down.
 
-## What is left
+## After 0.2.0
 
-The median is about 50 ms: half the 24 ms between a process's writes, 10 ms for the write, 16 ms for the command, and the rest
-in the gateway's and the driver's event loops. The p99 comes from short stalls on top of that: collections of 25 to 90 ms in
-gateways, planning a version, copying a snapshot to the leader or to the empty node, and the hosts' own pauses. A shorter
-interval would lower all of it, but the stores' event loops are already near a full core.
+0.2.0's median was about 50 ms, with stalls on top. The tracer now also sampled the stack of any event loop that stalled for
+22 ms, and each machine's *steal*: the share of its busy time that its host gave to others. These are all the traced runs
+with six gateways, one each. Runs 1 and 2 include the seconds after a fault that the criterion exempts.
 
-Overloaded gateways still need to shed handshakes, so that the workers they have do not time out.
+| run | seconds, faults | new in this run | ack p50, p99 (ms) | write; command (ms) | worst steal: ledger, gateway |
+|---|---|---|---|---|---|
+| 1 | 170, both | 0.2.0 | 90, 2,763 | 19, 212; 23, 134 | 55%, 42% |
+| 2 | 170, both | short claims, seals and verdicts | 45, 164 | 11, 50; 14, 50 | 21%, 27% |
+| 3 | 170, both | collections on a timer | 58, 149 | 16, 47; 21, 79 | 14%, 17% |
+| 4 | 170, both | rarer full collections; the stores' commit thread; slower announcements | 46, 112 | 10, 45; 14, 56 | 5%, 28% |
+| 5 | 400, both | rebalancing; paced catch-up | 46, 92 | 9, 27; 17, 54 | 11%, 16% |
+| 6 | 190, none | the new pacer; constants alternated | 49, 101 | 13, 34; 22, 73 | 12%, 15% |
+| 7 | 190, gateway | three processes per gateway | 47, 240 | 11, 69; 18, 80 | 21%, 56% |
+| 8 | 400, both | five again; 16 ms between writes; 16 reads per call | 40, 107 | 10, 43; 15, 64 | 18%, 20% |
+| 9 | 230, leader | an ineffective limit on unsent replies | 44, 108 | 10, 35; 21, 68 | 22%, 14% |
+| 10 | 230, leader | an effective one | 53, 671 | 13, 279; 21, 87 | 27%, 43% |
+| 11 | 215, leader | hedges follow the next store's latency | 39, 92 | 9, 34; 14, 61 | 14%, 12% |
+
+Steal decides more than any change does. In run 7 the gateway with 56% had a p99 of 266 ms, and the one with 2% had 70 ms.
+A CPU test before a run does not predict it: run 1's worst machine was the fastest of the 38 in that test. The steal of earlier runs
+predicts it weakly, so I chose the ledger's and the gateways' machines by that.
+
+The ledger's own changes are in [acknowledgement-latency.md](acknowledgement-latency.md),
+[blob-store-latency.md](blob-store-latency.md) and [state-machine-cost.md](state-machine-cost.md).
+
+### Garbage collection
+
+CPython collects when allocations exceed deallocations by a threshold. A gateway replaces every connection's futures and timers
+without moving that count, so each young collection scanned all of them. Every role now collects its young objects ten times a second.
+
+| | 0.2.0 | on a timer |
+|---|---|---|
+| A gateway's young collections: p50, p99 | 34, 70 ms | 1, 7 ms |
+| Share of a gateway's time in stalls over 25 ms | 0.16 to 0.28% | 0.01 to 0.02% |
+| A fleet process's collections: p99 | 24 to 38 ms | 14 to 17 ms |
+
+Full collections were harder:
+
+- I first gave them 0.02% of the time, judged by the previous one. That was measured before the workers connected. So 19 of 30
+  processes paused, for 235 ms at the median, most in the same five seconds, to free 1,600 objects each. They now run when the heap has
+  doubled, or after 30 minutes.
+- I expected closed connections to leave cycles. After 6,000 closed or aborted TLS sessions a full collection found none, and
+  the process stayed at 148 MB. The trigger by growth remains as the bound on cycles that I have not found. It costs a pause of 0.3
+  to 0.6 s when a process first reaches about 2,600 workers.
+- In a fleet process one took up to 580 ms, inside the measured latency. Those processes run none, as before.
+
+### Reads during a rebuild
+
+In runs 8 and 9 most slow acknowledgements came while the emptied store was repairing, when a write needs both other stores. One of
+those stalled for 50 to 330 ms at a time, and grew from 300 to 775 MB. It was buffering replies to reads, and TLS copied the whole
+buffer in one step.
+
+A read is hedged after four times the best store's latency. The emptied store answers at once that it lacks a blob, which cut that
+delay to its minimum of 20 ms. Reads then went to both other stores, and an abandoned read is still answered, so nothing limited their
+queue. I inferred this from the code and reproduced it in a test; I did not count the hedges of those runs.
+
+| run | change | surviving stores: peak memory, longest stall | write p99 |
+|---|---|---|---|
+| 8 | none | 653 MB, 127 ms | 43 ms |
+| 9 | a read waits until its connection is writable | 776 MB, 332 ms | 35 ms |
+| 10 | it also holds one of the connection's eight slots until it has replied | 354 MB, 56 ms | 279 ms |
+| 11 | and the hedge delay follows the latency of the store that would get the hedge | 276 MB; 26 ms, and 124 ms on a machine that lost 2.8 cores to steal | 34 ms |
+
+The first fix cut the stalls of a small test server from 330 ms to 50, and did nothing in the store. The store's handler suspends after
+the check, so every queued read passed it before any replied. The second alone gave the worst run. The stores no longer stalled but
+were saturated, presumably by the duplicate reads; that run also had the most steal of the four.
+
+### Alternating within one run
+
+The machines change too fast to compare two runs. So the tracer switched constants in all processes at random, once a second (runs 6
+and 7), or with each version (run 5).
+
+| setting | ack p50, p99 (ms) | kept |
+|---|---|---|
+| 24, 16 or 10 ms between a process's writes | 51.7, 101; 48.4, 98; 48.1, 103 | 16 ms, for 35 to 40% more writes and commands |
+| The pacer's window factor, 16 or 4 | 50.0, 104; 48.8, 97 | 6 |
+| 3 or 6 ms between the leader's urgent batches | 49.2, 101; 49.5, 100 | 3 ms |
+| 16 or 64 other operations in a command with reveals | 48.6, 98; 50.1, 103 | 16 |
+| 48 or 100 ms between commands without reveals | 49.6, 100; 49.1, 102 | twice the write interval |
+| The ledger's three busiest threads unpinned or pinned to cores | 46.6, 229; 48.3, 248 | unpinned |
+| A thread switch interval of 0.2 or 2 ms | 47.6, 248; 47.3, 234 | unchanged |
+| Announcements over 4 or 7.5 s | the p99 of a publication's 12 s exceeds the rest of the step's by 6 to 36; by 21 to 28 | 4 s |
+
+With three processes per gateway, gateways with little steal answered in 35 and 68 ms (p50, p99), against 38 and 75 ms with five. But
+they used 85 to 96% of a core at publications, so five stay.
+
+### Not worth changing
+
+- Planning a version takes 7 ms for 1,333 workers and 16 ms for 3,000, once a step. The stalls that I had put down to it were
+  collections that its allocations triggered.
+- The fleet's processes spend 0.03 to 0.07% of their time in stalls over 25 ms.
+- Transparent huge pages on three of six gateways: 0.32 to 0.40 cores a process against 0.39 to 0.41, for 2.3 times the memory.
+- The driver read the applier's page tables twice a second to measure its memory. It no longer does, but I did not isolate a gain.
+
+## Full runs of 0.3.0
+
+488edb7 passed the unchanged workload with an acknowledgement p99 of 73 ms.
