@@ -260,4 +260,57 @@ they used 85 to 96% of a core at publications, so five stay.
 
 ## Full runs of 0.3.0
 
-488edb7 passed the unchanged workload with an acknowledgement p99 of 73 ms.
+These are all the runs of the unchanged workload after run 11, with 26 fleet machines, default settings, the checker on and the tracer
+off. Before each I gave the ledger and the gateways the machines with the least steal so far. I did not alternate them with 0.2.0, whose
+four runs were on other machines.
+
+| metric | 488edb7 | 1101041 | criterion |
+|---|---|---|---|
+| verdict | passed | passed | |
+| ack p99 (ms) | 72.8 | 79.3 | 100 |
+| ack p50, p90 (ms) | 41, 55 | 43, 60 | |
+| goodput (million an hour) | 16.46 | 16.43 | 15.5 |
+| token efficiency | 0.978 | 0.978 | 0.90 |
+| yield | 0.996 | 0.996 | 0.96 |
+| forged share | 0.00030 | 0.00024 | 0.002 |
+| violations, honest bans, starved steps | 0 | 0 | 0 |
+| recovery: leader, gateway (s) | 0, 0.2 | 0, 0.1 | 5 |
+| worst fleet process's p99 delay (ms) | 28 | 10 | 50 |
+| worst steal in the window: ledger, gateway | 13%, 14% | 13%, 20% | |
+| from the empty node's start until its log is current (s) | 10 | 5 | |
+| until its store has every trainable payload, and it votes (s) | 50 | 46 | |
+| until its store has every blob (s) | 104 | 71 | |
+
+The node never voted before that repair. The times are from its replica's log.
+
+| machine, all runs | mean cores | peak cores | peak RSS | peak disk | written to the device |
+|---|---|---|---|---|---|
+| ledger nodes | 2.1 to 2.6 | 4.0 | 2.4 GB | 6.3 GB | 41 to 46 GB |
+| gateways, five processes each | 1.4 to 2.1 | 5.0 | 3.3 GB | | |
+| verifier | 1.5 | 2.4 | 0.5 GB | | |
+| learner | 0.4 to 0.5 | 0.8 | 0.2 GB | | |
+| fleet | 1.2 to 2.2 | 7.7 | 2.4 GB | | |
+
+## Gateway machines with 0.3.0
+
+Acknowledged samples a second between 30 s and 100 s, which includes three publications, of about 4,660 offered. Each row is one run
+without a fault until then. The tracer was on with one and two gateways.
+
+| gateways | commit | samples/s | mean cores each | peak RSS | ack p50, p99 | disconnections |
+|---|---|---|---|---|---|---|
+| 6 | 488edb7 | 4,660 | as above | | | |
+| 2 | ee1971a | 4,660 | 3.8 to 3.9 | 4.3 GB | 65, 309 ms | 23 |
+| 1 | 73d9e3e | 3,860 | 4.9 | 9.4 GB | 3.1, 10 s | 4 |
+
+With admission of connections and slower pings alone (4da3814), two gateways still fell from 4,270 to 1,990 samples a second, with
+41,573 disconnections. [gateway-overload.md](gateway-overload.md) has the changes.
+
+## What is left
+
+- The margin is 20 ms, and one machine that loses over a quarter of its time to its host takes more than that. That happened in five of
+  the eleven traced runs. Workers do not leave a gateway that is slow but answers.
+- The stores' event loops are 70 to 80% busy, and the leader's applier 60 to 70%. A rebuild leaves them little reserve.
+- A gateway's peak memory rose from 2.3 to 3.3 GB, and in the traced runs each process still touched 0.8 MB of new pages a second. Full
+  collections free almost nothing. I suspect that each TLS connection's 256 KiB buffer gradually becomes resident, which would be
+  bounded, but I have not confirmed that, nor run for longer than 540 s.
+- The emptied store stalls once for 0.3 to 0.5 s while it lists its repairs.
