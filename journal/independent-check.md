@@ -4,7 +4,8 @@ The project's own checker was written beside the system, and could share its bli
 promises were listed again from the brief and from `docs/`, and checked with a separate client,
 fault injector and checker that use nothing from `rollex.bench`. That code is not in this repository.
 
-The sections up to "Not checked here" are about 0.1.0. [The check of 0.2.0](#the-check-of-020) follows them.
+The sections up to "Not checked here" are about 0.1.0. [The check of 0.2.0](#the-check-of-020) and
+[the third check](#the-third-check) follow them.
 
 ## Method
 
@@ -242,3 +243,108 @@ Separate machines, power loss of one node alone, more than 48 workers or about 1
 and so the pacing of a saturated leader. Full or failing disks, clock jumps, peers, relays and queued bulk
 downloads, gateways of several processes, the built-in learner, `rollex ledger replace`, lifted bans and the
 documented timings. P3a was checked on each connection, but not inside the shipped worker.
+
+## The third check
+
+After 0.2.0, claims and seals were split into concurrent parts, and bans, archiving, the recovering node's
+vote, the stores' writes, the leader's pacing and gateway admission changed. The check was written again.
+
+- **Deployment.** Eight network namespaces with TLS on an 8-core AMD EPYC virtual machine, two clusters at
+  once. Each ledger node has its own ext4 file system, and every fsync is delayed by up to 3 ms, 1% by 50 ms.
+- **Faults.** Power loss of one, two or three nodes is SIGKILL and `EXT4_IOC_SHUTDOWN` without a log flush,
+  which drops unsynced data and metadata. Disks are also frozen, full, failing with EIO, old, empty, torn or
+  corrupt. Partitions drop packets one way or both. Roles and appliers are killed and paused, and 800 workers
+  connect at once. Two of the ten scenarios draw up to six overlapping faults.
+- **Clients.** 64 workers written from `docs/protocol.md`, some forging and some sharing their account; the
+  shipped workers of all three versions; and the shipped verifiers, whose verdicts are now recorded.
+- **The trainer** delays, reorders and repeats the parts of claims and seals. It stops at eight points, most
+  often between two parts of a seal. Then come a ban, a kill, a successor, a failover, a power loss, a
+  snapshot or a backup.
+- **Further predicates.** Advantages, credit and the leaderboard equal a recomputation. After a ban, the
+  account's earlier samples are sealed only if re-executed. A node without its store does not vote while its
+  peers commit. Each replica, made leader in turn, has the same terminal records.
+- **Upgrade.** 0.1.0 and 0.2.0 are killed or lose power under load, and the new code continues on their
+  directories and restores their backups. Both versions also apply copies of the old log, and every result
+  must be equal. 0.2.0 must refuse the new directories and backups.
+
+### Findings
+
+**1. Data loss: a read error counted as a missing blob.** A store dropped a blob from its index after EIO, and
+answered that it lacked it. One random schedule combined that with an old disk on another node, and a read
+failed with "no store holds archive page", although the page was intact. A scripted scenario then stopped one
+store, emptied a second disk, and made the third return EIO for 12 s. On 488edb7, 2,285 samples ended as
+`rejected`; on 0.2.0, 2,328. The earlier checks never made a read fail.
+
+| Option | Verdict |
+|---|---|
+| Count a disk that fails reads as a second lost disk | Rejected: its data is intact, and the ledger may wait but not forget |
+| Keep the copy, refuse the read, and fetch another copy | Chosen, in 5ae3a2d |
+
+The scenario fails on 0.2.0, 488edb7 and 1101041, and passes unchanged on 5ae3a2d. The fix has two costs. The
+store logs each blob of each failed read, 127,005 lines in that run. And, from reading the code, a record
+header that stays unreadable keeps a store from starting until its disk is emptied.
+
+**2. A claim could list a sample twice.** One part reserved it, a ban in its account sent it to re-execution,
+and a later part reserved it again. It was trained on once, but the screen got it twice. A pause of 1 s after
+such a ban reproduced it, with 173 distinct samples in a claim of 185. Fixed in 1101041.
+
+### Counts
+
+These are all the full passes on the last three commits. A pass takes 12 to 14 minutes of one machine. The
+first two lack the scenarios for the findings.
+
+| | 488edb7, seed 11 | 488edb7, seed 12 | 1101041, seed 11 | 5ae3a2d, seed 11 |
+|---|---|---|---|---|
+| Faults, including the operator's bans | 312 | 320 | 344 | 344 |
+| Acknowledged samples | 703,020 | 740,326 | 692,856 | 747,231 |
+| First reveals without a quorum | 4,271 | 4,605 | 4,652 | 4,505 |
+| First reveals of a stale version | 2,984 | 3,416 | 3,833 | 3,960 |
+| Learners; fenced | 57; 18 | 64; 21 | 65; 21 | 65; 20 |
+| Stops between the parts of a seal | 34 | 39 | 38 | 39 |
+| Bans; parts that lost a sample to one | 353; 307 | 372; 258 | 355; 215 | 385; 164 |
+| Results compared with the released code's | 28,560 | 26,654 | 22,820 | 31,982 |
+| Bugs | Finding 2 | Finding 1 | Finding 1 | None |
+| Failures of a [wrong condition](#mistakes-in-the-check) | 1 | 0 | 0 | 1 |
+
+Every sample that was acknowledged before the final read was read back, which is over 99.9% of them. The
+random scenario that exposed finding 1 also passes on 5ae3a2d with seed 12, but a seed does not fix timing.
+
+### Can the third check fail?
+
+It catches all 50 violations that are planted in a clean history, and twelve bugs planted in a copy of rollex:
+
+| Bug | Reported as |
+|---|---|
+| A payload is acknowledged after one copy; the leader commits alone | P5a, each |
+| Packs are not fsynced; an old disk votes | P1a, each |
+| A released ban replays with the new audit limit | P1a and P3d after the upgrade |
+| The window is K + 1 | P2c, P2d |
+| The learner ignores the order of a seal's parts | P3d, and wrong advantages |
+| A ban skips claimed samples | P4a |
+| A ban starts no audits in its account; the migration omits the leaderboard | Their own predicates |
+| A node votes without its store; its status clears before the repair ends | Their own predicates |
+
+### Mistakes in the check
+
+- It required a repaired store to hold every consumed payload, and failed once on 10 of 2,860. That included
+  payloads acknowledged after the store's start, whose third copy follows within 2 s. A store may now lack
+  only those, and only if both others hold them. The failed run did not record which ten it lacked.
+- That replacement missed the planted early status, because it listed samples while the repair finished. It
+  now reads a list made before the fault, and catches it.
+- That change repeated the first mistake for pages and evidence. On 5ae3a2d a store lacked two that did not
+  exist before its fault, while both others held them, and it had them 3 s later. With that case allowed, the
+  scenario passes and still catches the planted bug.
+- It forbade sealing a withheld sample, although one that was already re-executed may be sealed. It now
+  requires that verdict. This wrong condition is what exposed finding 2.
+- Two upgrade runs stopped on an encoding error in the check, and a first attempt at the old disk's vote
+  only kept the cluster from starting.
+
+The replaced conditions for payloads and for withheld samples had a separate review.
+
+### Not checked in the third check
+
+Separate machines, network delay, torn sectors, clock jumps, and more than about 5,000 samples a second, so
+not a leader at its limit. A read error that ends without a restart, or that occurs as a store starts. The
+bytes of downloaded weights, peers, relays, volunteer checkers, the built-in learner, `disk_limit_mb`,
+`rollex ledger replace`, lifted bans and the documented timings. Workers changed gateways, but their balance
+was not measured, and no gateway announced an older version after a reconnection.
