@@ -1,6 +1,7 @@
 # 40,000 workers on separate machines
 
 With 0.2.0, `registry` passed one of four full runs, with an acknowledgement p99 of 99, 103, 147 and 140 ms against 100.
+0.3.0 passed two of three, with 73, 79 and 129 ms. The miss was on the latest code.
 The sections up to [After 0.2.0](#after-020) describe that work, and [Full runs of 0.3.0](#full-runs-of-030) has the present figures.
 
 All runs used 8-core AMD EPYC virtual machines with TLS: three ledger nodes, six gateways, a verifier, a learner and 25
@@ -264,37 +265,42 @@ These are all the runs of the unchanged workload after run 11, with 26 fleet mac
 off. Before each I gave the ledger and the gateways the machines with the least steal so far. I did not alternate them with 0.2.0, whose
 four runs were on other machines.
 
-| metric | 488edb7 | 1101041 | criterion |
-|---|---|---|---|
-| verdict | passed | passed | |
-| ack p99 (ms) | 72.8 | 79.3 | 100 |
-| ack p50, p90 (ms) | 41, 55 | 43, 60 | |
-| goodput (million an hour) | 16.46 | 16.43 | 15.5 |
-| token efficiency | 0.978 | 0.978 | 0.90 |
-| yield | 0.996 | 0.996 | 0.96 |
-| forged share | 0.00030 | 0.00024 | 0.002 |
-| violations, honest bans, starved steps | 0 | 0 | 0 |
-| recovery: leader, gateway (s) | 0, 0.2 | 0, 0.1 | 5 |
-| worst fleet process's p99 delay (ms) | 28 | 10 | 50 |
-| worst steal in the window: ledger, gateway | 13%, 14% | 13%, 20% | |
-| from the empty node's start until its log is current (s) | 10 | 5 | |
-| until its store has every trainable payload, and it votes (s) | 50 | 46 | |
-| until its store has every blob (s) | 104 | 71 | |
+| metric | 488edb7 | 1101041 | 5ae3a2d | criterion |
+|---|---|---|---|---|
+| verdict | passed | passed | **failed** | |
+| ack p99 (ms) | 72.8 | 79.3 | **129** | 100 |
+| ack p50, p90 (ms) | 41, 55 | 43, 60 | 41, 65 | |
+| goodput (million an hour) | 16.46 | 16.43 | 16.47 | 15.5 |
+| token efficiency | 0.978 | 0.978 | 0.977 | 0.90 |
+| yield | 0.996 | 0.996 | 0.996 | 0.96 |
+| forged share | 0.00030 | 0.00024 | 0.00023 | 0.002 |
+| violations, honest bans, starved steps | 0 | 0 | 0 | 0 |
+| recovery: leader, gateway (s) | 0, 0.2 | 0, 0.1 | 1.6, 0 | 5 |
+| worst fleet process's p99 delay (ms) | 28 | 10 | 42 | 50 |
+| worst steal in the window: ledger, gateway | 13%, 14% | 13%, 20% | 24%, 14% | |
+| from the empty node's start until its log is current (s) | 10 | 5 | 8 | |
+| until its store has every trainable payload, and it votes (s) | 50 | 46 | 50 | |
+| until its store has every blob (s) | 104 | 71 | 87 | |
+
+The third run, on the latest code, missed only the p99. Its slowest acknowledgements came in a few bursts: at 130 to 145, 185, 245 to 255
+and 275 s. One gateway retransmitted 2,476 TCP segments, against about 250 on the other survivors, and one ledger machine lost a core or
+more to its host throughout. I attribute the miss to those machines, but with the tracer off and one run I have not ruled out the commit.
 
 The node never voted before that repair. The times are from its replica's log.
 
 | machine, all runs | mean cores | peak cores | peak RSS | peak disk | written to the device |
 |---|---|---|---|---|---|
-| ledger nodes | 2.1 to 2.6 | 4.0 | 2.4 GB | 6.3 GB | 41 to 46 GB |
+| ledger nodes | 2.1 to 2.6 | 4.0 | 2.4 GB | 6.7 GB | 41 to 46 GB |
 | gateways, five processes each | 1.4 to 2.1 | 5.0 | 3.3 GB | | |
-| verifier | 1.5 | 2.4 | 0.5 GB | | |
+| verifier | 1.5 to 1.8 | 2.6 | 0.5 GB | | |
 | learner | 0.4 to 0.5 | 0.8 | 0.2 GB | | |
-| fleet | 1.2 to 2.2 | 7.7 | 2.4 GB | | |
+| fleet | 1.2 to 2.2 | 7.8 | 2.4 GB | | |
 
 ## Gateway machines with 0.3.0
 
 Acknowledged samples a second between 30 s and 100 s, which includes three publications, of about 4,660 offered. Each row is one run
-without a fault until then. The tracer was on with one and two gateways.
+without a fault until then. The tracer was on with one and two gateways. I did not repeat four gateways, which
+carried the whole load with 0.2.0.
 
 | gateways | commit | samples/s | mean cores each | peak RSS | ack p50, p99 | disconnections |
 |---|---|---|---|---|---|---|
@@ -307,7 +313,7 @@ With admission of connections and slower pings alone (4da3814), two gateways sti
 
 ## What is left
 
-- The margin is 20 ms, and one machine that loses over a quarter of its time to its host takes more than that. That happened in five of
+- The passing runs have a margin of 20 ms, and one machine that loses over a quarter of its time to its host takes more than that. That happened in five of
   the eleven traced runs. Workers do not leave a gateway that is slow but answers.
 - The stores' event loops are 70 to 80% busy, and the leader's applier 60 to 70%. A rebuild leaves them little reserve.
 - A gateway's peak memory rose from 2.3 to 3.3 GB, and in the traced runs each process still touched 0.8 MB of new pages a second. Full
