@@ -283,7 +283,8 @@ four runs were on other machines.
 | until its store has every blob (s) | 104 | 71 | 87 | |
 
 The third run, on the latest code, missed only the p99. Its slowest acknowledgements came in a few bursts: at 130 to 145, 185, 245 to 255
-and 275 s. One gateway retransmitted 2,476 TCP segments, against about 250 on the other survivors, and one ledger machine lost a core or
+and 275 s. In each of them one gateway lost 0.7 to 1.8 cores to its host and retransmitted up to 531 TCP segments in 5 s, against
+its usual 10 or fewer. One ledger machine lost about a core or
 more to its host throughout. I attribute the miss to those machines, but with the tracer off and one run I have not ruled out the commit.
 
 The node never voted before that repair. The times are from its replica's log.
