@@ -150,3 +150,5 @@ before it admits the other 1,500 workers.
 - Weight streams queue with sessions. On a saturated process their children report them as failed and turn to the
   gateway, so 900 to 3,200 streams were replaced per run.
 - Workers of 0.2.0 still ping at the full rate, and still close a silent connection first.
+- Recovery from a gateway's death in `beacon-faults` took 0.1, 1.3 and 2.9 s on three seeds, against at most 0.5 s for any fault in three
+  of 0.2.0's four runs. The limit is 3 s. I suspect admission: on a shared machine the loop may rarely pass the 0.3 ms test for being idle.

@@ -339,7 +339,7 @@ It catches all 50 violations that are planted in a clean history, and twelve bug
 - Two upgrade runs stopped on an encoding error in the check, and a first attempt at the old disk's vote
   only kept the cluster from starting.
 
-The replaced conditions for payloads and for withheld samples had a separate review.
+All three replaced conditions had a separate review.
 
 ### Not checked in the third check
 

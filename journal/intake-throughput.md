@@ -1,7 +1,7 @@
 # Intake throughput
 
 **Goal.** 11,000 samples a second for five minutes, twice NATS, 70% of the disk's roofline, and an
-acknowledgement p99 under 50 ms at 80% load. The first two are met, narrowly. The last two are not.
+acknowledgement p99 under 50 ms at 80% load. The first two are met. The last two are not.
 The sections up to [After the split](#after-the-split) describe the replica as one process.
 
 Figures are from `rollex bench saturate` on an otherwise idle 32-core AMD EPYC virtual machine with
@@ -214,3 +214,43 @@ None of these is a gain of the product, and none changed the rate measurably.
 | Rarer garbage collection in its learner | Measured only together with the next row | Yes |
 | Higher `malloc` trim and mmap thresholds in every process | With the row above: learner 41 to 44 µs against 45 to 52, verifiers 108 to 112 against 126 to 135; rate 15,146 to 16,686 against 13,812 to 16,792 | No |
 | Five open claims, not three | The learner still trailed the acknowledgements | No |
+
+## Maintenance fell behind
+
+[acknowledgement-latency.md](acknowledgement-latency.md), [short-commands.md](short-commands.md) and
+[blob-store-commits.md](blob-store-commits.md) describe most of what changed for 0.3.0. Runs of 30 s then gave 17,300 samples a
+second. But five minutes gave 16,622, with a dip to 11,500 about every 40 s, and on a second machine the same commit was
+slower than 0.2.0.
+
+The dips were fsyncs of 25 ms instead of 2, so I first blamed the host's disk. A log of the nodes' status showed something else: the
+snapshot grew from 17 to 101 MB in 110 s. Ticks release consumed samples, and one was due per so many bytes of log. That assumed
+490 bytes a sample where this load has 350, and dropped the remainder at each tick. So ticks released only about 11,000 samples a
+second. The rest stayed pinned, and the stores never stopped growing into new files. 0.2.0 had the same fault. My traces had shown
+it from the first run, as 6 archived pages a second where 8 were due, and I had not noticed.
+
+A tick is now due per 100 reveals, and the snapshot stays at 24 MB.
+
+| Five minutes, one run each | Samples/s | Slowest 10 s | Ack p99, worst (ms) | Cores of the stores | NATS |
+|---|---|---|---|---|---|
+| Ticks by bytes (488edb7) | 16,622 | 11,450 | 407, 1,152 | 3.43 | 5,108 |
+| Ticks by reveals (1101041) | 18,672 | 16,839 | 134, 205 | 2.82 | 5,547 |
+
+Each pair of rows below alternated on an otherwise idle machine. 0.2.0's benchmark has three open claims, not five.
+
+| Code | Saturated for 40 s | Its ack p99 (ms) | Ack p99 at 12,800 a second |
+|---|---|---|---|
+| 0.2.0 | 13,640, 13,195, 14,360 | 350, 355, 414 | 68, 72, 61 |
+| 488edb7 | 11,783, 12,971, 13,261 | 511, 448, 449 | 567, 275, 386 |
+| 0.2.0 | 14,307, 13,591, 12,141 | 393, 465, 496 | 51, 69, 58 |
+| 1101041 | 16,000, 16,564, 16,910 | 132, 132, 130 | 50, 55, 47 |
+
+Verifiers were close to a limit too, set by their round trips to a busy ledger. Each change alternated within one short run:
+
+| Change | Verifiers | Consumed per second | Kept |
+|---|---|---|---|
+| Four times as many open audits, if they are short | 3 | 13,959 to 14,898, but audits had kept up anyway | No |
+| The 50 ms between two takes include the command's latency | 2 | 7,233 to 8,083 | Yes |
+| Twice as many open rescores | 2 | 7,233 to 9,649 | Yes |
+
+The rate is now 85% of that run's roofline for new files. I do not count that as the target: the stores reuse their files, and
+on the second machine, whose disk appends faster, it is 51%. At 80% of the rate the p99 is 52 to 54 ms, with the applier 87 to 89% busy.
