@@ -154,11 +154,7 @@ def test_probe_reply_to_an_earlier_run_is_ignored():
 
 
 def test_store_delays_recovery_only_while_the_others_commit(nodes):
-    nodes.kill(nodes.c, loses_power=True)
-    nodes.start(nodes.c)
-    for _ in range(20):
-        assert nodes.commit(b"command")
-    assert nodes.running[nodes.c].recovery.is_log_current
+    start_recovery_of_c(nodes, commit_count=20)
 
     nodes.kill(nodes.a)
     nodes.run_for(3000)
@@ -166,11 +162,11 @@ def test_store_delays_recovery_only_while_the_others_commit(nodes):
     assert nodes.commit(b"command")
 
 
-def start_recovery_of_c(nodes):
+def start_recovery_of_c(nodes, commit_count=3):
     """Return C's recovery, which waits only for its store."""
     nodes.kill(nodes.c, loses_power=True)
     nodes.start(nodes.c)
-    for _ in range(3):
+    for _ in range(commit_count):
         assert nodes.commit(b"command")
     assert nodes.running[nodes.c].recovery.is_log_current
     return nodes.running[nodes.c].recovery
