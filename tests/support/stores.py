@@ -3,11 +3,14 @@
 import asyncio
 import contextlib
 import errno
+import os
 import socket
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
+from typing import Any
+from unittest import mock
 
 import msgspec
 
@@ -35,6 +38,27 @@ def listen_silently(port: int = 0) -> Iterator[str]:
     """Yield the address of a socket that behaves like a paused server."""
     with socket.create_server(("127.0.0.1", port)) as listener:
         yield f"127.0.0.1:{listener.getsockname()[1]}"
+
+
+@contextlib.contextmanager
+def fail_reads(path: Path | None = None, offsets: range = range(2**62)) -> Iterator[list[int]]:
+    """Fail each read that starts at one of `offsets` in `path`, or in any file, with EIO.
+
+    Yields the list of the failed reads' offsets.
+    """
+    inode = path and path.stat().st_ino
+    failed_offsets = []
+
+    def read_or_fail(read: Callable[..., Any], descriptor: int, *arguments: Any) -> Any:
+        if arguments[1] in offsets and inode in (None, os.fstat(descriptor).st_ino):
+            failed_offsets.append(arguments[1])
+            raise OSError(errno.EIO, "Input/output error")
+        return read(descriptor, *arguments)
+
+    with mock.patch.multiple(
+        os, pread=partial(read_or_fail, os.pread), preadv=partial(read_or_fail, os.preadv)
+    ):
+        yield failed_offsets
 
 
 class FaultyDisk(Disk):

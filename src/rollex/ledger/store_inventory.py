@@ -29,14 +29,13 @@ DIGESTS_PER_STEP = 512
 # Random low bits keep incarnations distinct when a store sees an old ledger state.
 INCARNATION_RANDOM_BITS = 30
 
-_NOT_HELD = -1
-
 
 class _BlobRecord(Struct, gc=False):
     """One record serves all purposes, since each lookup among so many misses the CPU's cache."""
 
-    # The expiry of the latest receipt for the verified copy, 0 if it has none, or _NOT_HELD.
-    expires_at_ms: int = _NOT_HELD
+    # The expiry of the latest receipt, which stays valid even if the copy fails to be read.
+    expires_at_ms: int = 0
+    is_verified: bool = False
     is_live: bool = False
     is_pinned: bool = False
     # The number of the latest update that listed the blob as live.
@@ -153,7 +152,7 @@ class Inventory:
     def record_corruption(self, digest: bytes, now_s: float) -> None:
         """Note that the local copy failed its checksum or could not be read."""
         if record := self._records.get_shard(digest).get(digest):
-            record.expires_at_ms = _NOT_HELD
+            record.is_verified = False
             if record.is_live and digest not in self._missing:
                 self._missing.add(digest)
                 self._schedule_repairs([digest], now_s)
@@ -247,7 +246,7 @@ class Inventory:
         for digest in digests:
             record = self._ensure_record(digest)
             # A missing blob is already scheduled. It is scheduled again to raise its priority.
-            if record.expires_at_ms == _NOT_HELD and (
+            if not record.is_verified and (
                 digest not in self._missing or is_pinned > record.is_pinned
             ):
                 unscheduled.append(digest)
@@ -274,6 +273,7 @@ class Inventory:
     def _hold_blobs(self, digests: list[bytes], expires_at_ms: int) -> None:
         for digest in digests:
             record = self._ensure_record(digest)
+            record.is_verified = True
             if record.expires_at_ms < expires_at_ms:
                 record.expires_at_ms = expires_at_ms
         self._clear_missing(digests)

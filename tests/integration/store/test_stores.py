@@ -1,7 +1,6 @@
 import asyncio
 import contextlib
 import dataclasses
-import errno
 import os
 import shutil
 from collections.abc import AsyncIterator
@@ -10,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from rollex.ledger import store_connection, store_maintenance
+from rollex.ledger.store import FEED_INTERVAL_S
 from rollex.ledger.store_connection import StoreConnection
 from rollex.protocol.blobs import SAMPLE_RECEIPT_LIFETIME_MS, Upload, compute_digest
 from rollex.protocol.errors import Reason, RefusedError, UnavailableError
@@ -17,7 +17,7 @@ from rollex.storage import pack_directory, pack_writer
 from rollex.storage.blob_batch import create_blob, encode_batch
 from rollex.storage.pack_reader import PackReader
 from rollex.transport.server import Request
-from tests.support.stores import NODE_INDEXES, SECURITY, StoreCluster, listen_silently
+from tests.support.stores import NODE_INDEXES, SECURITY, StoreCluster, fail_reads, listen_silently
 from tests.support.waiting import wait_until
 
 
@@ -317,13 +317,8 @@ async def test_read_error_on_the_only_copy_delays_reads_and_loses_nothing(
     await cluster.stop_store(1)
     shutil.rmtree(cluster.directories[1])
 
-    def fail_read(*_arguments):
-        raise OSError(errno.EIO, "Input/output error")
-
     async with asyncio.TaskGroup() as tasks:
-        with pytest.MonkeyPatch.context() as patch:
-            patch.setattr(os, "pread", fail_read)
-            patch.setattr(os, "preadv", fail_read)
+        with fail_reads():
             if is_restarted:
                 await cluster.stop_store(0)
             for node_index in NODE_INDEXES[not is_restarted :]:
@@ -333,3 +328,21 @@ async def test_read_error_on_the_only_copy_delays_reads_and_loses_nothing(
 
     assert await cluster.client.get_blobs(digests) == blobs
     await cluster.wait_for_copies(1, digests, len(digests))
+
+
+async def test_read_error_before_the_pin_loses_nothing(cluster: StoreCluster) -> None:
+    await cluster.stop_store(2)
+    blob, unpinned_blob = create_blobs(2)
+    await cluster.client.put_blobs([blob, unpinned_blob])
+    cluster.time_ms += SAMPLE_RECEIPT_LIFETIME_MS * 2 // 3
+    await asyncio.sleep(10 * FEED_INTERVAL_S)
+    upload = await cluster.client.put_blobs([blob])
+    with fail_reads(), pytest.raises(UnavailableError):
+        await cluster.client.get_blobs([compute_digest(blob)], timeout_s=0.5)
+
+    cluster.time_ms += SAMPLE_RECEIPT_LIFETIME_MS // 2
+    for node_index in get_receipt_nodes(upload):
+        await cluster.wait_for_copies(node_index, [compute_digest(unpinned_blob)], 0)
+
+    await cluster.start_store(2)
+    assert await cluster.client.get_blobs(cluster.pin_upload(upload)) == [blob]

@@ -68,6 +68,22 @@ def test_blob_outlives_its_latest_receipt() -> None:
     assert set(node.poll_feed(receipt.expires_at_ms + 1)) == {A}
 
 
+@pytest.mark.parametrize("is_copied", [False, True])
+def test_read_error_does_not_shorten_a_receipt(is_copied: bool) -> None:
+    node = Node()
+    node.register_store()
+    node.inventory.issue_receipt([A], is_bulk=False)
+    node.poll_feed(5000)
+    receipt = node.inventory.issue_receipt([A], is_bulk=False)
+
+    node.inventory.record_corruption(A, now_s=0)
+    if is_copied:
+        node.inventory.record_copies([A])
+
+    assert node.poll_feed(receipt.expires_at_ms) == []
+    assert node.poll_feed(receipt.expires_at_ms + 1) == [A]
+
+
 def test_replayed_old_state_deletes_nothing() -> None:
     node = Node()
     node.register_store()
