@@ -4,7 +4,9 @@ The parts are sent in concurrent rounds, so that the ledger's latency does not b
 """
 
 import asyncio
+import contextlib
 import itertools
+from collections.abc import Iterator
 
 from rollex.ledger.client import LedgerClient
 from rollex.protocol.commands import ClaimSamples
@@ -27,14 +29,34 @@ class Claimer:
         self._expected_part_count = 1
         # If the previous claim left samples behind, the next one tries without the waiting round.
         self._has_backlog = False
-        # The parts of each claim that was cancelled while it waited, with their samples.
-        self._cancelled: list[tuple[list[ClaimSamples], list[Sample]]] = []
+        # The indexes of parts that may reserve samples which no caller has received.
+        self._abandoned_parts: list[int] = []
+
+    @contextlib.contextmanager
+    def open_claim(self) -> Iterator[list[int]]:
+        """Yield the list for the indexes of a claim's parts.
+
+        If the block is cancelled or raises, later claims take over those parts.
+        """
+        parts: list[int] = []
+        try:
+            yield parts
+        except BaseException:
+            self._abandoned_parts += parts
+            raise
 
     async def claim_records(
-        self, epoch: int, min_count: int, max_count: int, wait_s: float, *, allow_partial: bool
-    ) -> tuple[list[ClaimSamples], list[Sample]]:
-        """Return the commands that reserved any samples, and those samples."""
-        parts, records = await self._resume_cancelled_claim(epoch, max_count)
+        self,
+        epoch: int,
+        parts: list[int],
+        *,
+        min_count: int,
+        max_count: int,
+        wait_s: float,
+        allow_partial: bool,
+    ) -> list[Sample]:
+        """Return the reserved samples, and add the index of each part that has any to `parts`."""
+        records = await self._adopt_abandoned_parts(epoch, parts, max_count)
         must_wait = wait_s > 0 and min_count > len(records) and not self._has_backlog
         is_full = is_done = max_count <= len(records)
         while not is_done:
@@ -45,13 +67,10 @@ class Claimer:
                 self._create_part(epoch, offset, missing_count, vacancy_count, allow_partial)
                 for offset in range(0, vacancy_count, self._part_size)[:part_count]
             ]
-            try:
-                replies = await self._submit_parts(commands, wait_s if must_wait else 0)
-            except asyncio.CancelledError:
-                if parts:
-                    self._cancelled.append((parts, records))
-                raise
-            parts += itertools.compress(commands, replies)
+            indexes = [command.claim_index for command in commands]
+            parts += indexes
+            replies = await self._submit_parts(commands, wait_s if must_wait else 0)
+            parts[-len(indexes) :] = itertools.compress(indexes, replies)
             records = _merge_records([records, *replies])
             if must_wait:
                 must_wait, wait_s = False, 0
@@ -64,21 +83,35 @@ class Claimer:
                 is_done = not must_wait
         self._expected_part_count = len(parts) + 1
         self._has_backlog = is_full and len(records) > min_count
-        return parts, records
+        return records
 
-    async def list_claimed_records(self, parts: list[ClaimSamples]) -> list[Sample]:
-        """Repeat `parts`, which gives only the samples that they still reserve."""
-        return _merge_records(await self._submit_parts(parts, wait_s=0))
+    async def list_claimed_records(self, epoch: int, parts: list[int]) -> list[Sample]:
+        """Return the samples that `parts` still reserve."""
+        return _merge_records(await self._repeat_parts(epoch, parts))
 
-    async def _resume_cancelled_claim(
-        self, epoch: int, max_count: int
-    ) -> tuple[list[ClaimSamples], list[Sample]]:
-        """Take over reserved samples that no caller has received, and that would expire."""
-        for index, (parts, records) in enumerate(self._cancelled):
-            if parts[0].epoch == epoch and len(records) <= max_count:
-                del self._cancelled[index]
-                return parts, await self.list_claimed_records(parts)
-        return [], []
+    async def _adopt_abandoned_parts(
+        self, epoch: int, parts: list[int], max_count: int
+    ) -> list[Sample]:
+        """Move the abandoned parts that fit in `max_count` to `parts`, and return their samples."""
+        indexes, self._abandoned_parts = self._abandoned_parts, []
+        parts += indexes
+        records: list[Sample] = []
+        for index, reply in zip(indexes, await self._repeat_parts(epoch, indexes), strict=True):
+            if 0 < len(reply) <= max_count - len(records):
+                records = _merge_records([records, reply])
+            else:
+                parts.remove(index)
+                if reply:
+                    self._abandoned_parts.append(index)
+        return records
+
+    async def _repeat_parts(self, epoch: int, parts: list[int]) -> list[list[Sample]]:
+        """A part that the ledger has not applied yet reserves nothing, now or when it arrives."""
+        commands = [
+            ClaimSamples(epoch, index, 0, 0, False, max_open_claims=_MAX_OPEN_PARTS)
+            for index in parts
+        ]
+        return await self._submit_parts(commands, wait_s=0)
 
     def _create_part(
         self, epoch: int, offset: int, missing_count: int, vacancy_count: int, allow_partial: bool

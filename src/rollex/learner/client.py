@@ -208,22 +208,29 @@ class LearnerClient:
 
         Whole groups come first; `allow_partial` lets incomplete ones make up `min_count`. A claim
         has at most 2,048 samples. Several may be open at once; each nonempty one must be sealed.
+        If the call is cancelled, its samples go to the next claims that have room for them.
         """
         max_count = min(max_count, MAX_SAMPLES_PER_COMMAND)
         started_at = time.monotonic()
-        parts, records = await self._claimer.claim_records(
-            self.epoch, min(min_count, max_count), max_count, wait_s, allow_partial=allow_partial
-        )
-        samples = await self._read_samples(records)
-        if len(samples) < len(records):
-            # A ban or an expiry since the claim frees the payload, which is not a loss.
-            records = await self._claimer.list_claimed_records(parts)
-            claimed_ids = {record.sample_id for record in records}
-            samples = [sample for sample in samples if sample.record.sample_id in claimed_ids]
+        with self._claimer.open_claim() as parts:
+            records = await self._claimer.claim_records(
+                self.epoch,
+                parts,
+                min_count=min(min_count, max_count),
+                max_count=max_count,
+                wait_s=wait_s,
+                allow_partial=allow_partial,
+            )
+            samples = await self._read_samples(records)
+            if len(samples) < len(records):
+                # A ban or an expiry since the claim frees the payload, which is not a loss.
+                records = await self._claimer.list_claimed_records(self.epoch, parts)
+                claimed_ids = {record.sample_id for record in records}
+                samples = [sample for sample in samples if sample.record.sample_id in claimed_ids]
         _WAIT_SECONDS.inc(time.monotonic() - started_at)
         read_ids = {sample.record.sample_id for sample in samples}
         unreadable_ids = [r.sample_id for r in records if r.sample_id not in read_ids]
-        return Claim([part.claim_index for part in parts], samples, unreadable_ids)
+        return Claim(parts, samples, unreadable_ids)
 
     async def seal_batch(self, claim: Claim, withheld_sample_ids: Iterable[int] = ()) -> Batch:
         """Consume the claimed samples that are fresh, from unbanned workers and not withheld.

@@ -1,7 +1,9 @@
 """A large claim or seal reaches the ledger as short commands, and behaves like one."""
 
 import asyncio
+import itertools
 import random
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
@@ -9,6 +11,7 @@ import pytest
 from rollex.exchange.audits import start_probation_audits
 from rollex.learner.client import LearnerClient
 from rollex.protocol.commands import ClaimSamples, SealBatch
+from rollex.protocol.errors import UnavailableError
 from rollex.protocol.limits import SAMPLES_PER_SHORT_COMMAND
 from rollex.protocol.payloads import FinishReason, Generation, Payload, encode_payload
 from rollex.protocol.run import Problem
@@ -43,6 +46,7 @@ class ReorderingLedger(MemoryLedger):
 
 class ConstantStores(MemoryStores):
     async def get_blobs(self, digests, **_options):
+        await asyncio.sleep(0)
         return [PAYLOAD] * len(digests)
 
 
@@ -136,6 +140,48 @@ async def test_samples_of_a_claim_that_is_cancelled_while_waiting_go_to_the_next
         await asyncio.wait_for(learner.claim_samples(2048, min_count=300, wait_s=60), 1)
     batch = await learner.seal_batch(await learner.claim_samples(2048))
     assert len(batch.samples) == 100
+
+
+async def cancel_claim(learner, max_count, loop_iteration_count):
+    """Return the claim if it finished within `loop_iteration_count`, and otherwise None."""
+    claiming = asyncio.create_task(learner.claim_samples(max_count))
+    for _ in range(loop_iteration_count):
+        await asyncio.sleep(0)
+    claiming.cancel()
+    await asyncio.wait([claiming])
+    return None if claiming.cancelled() else claiming.result()
+
+
+@pytest.mark.parametrize("cancellation_count", [1, 2])
+async def test_claim_that_is_cancelled_at_any_await_loses_no_sample(cancellation_count):
+    for loop_iteration_count in itertools.count():
+        harness, _, learner = create_learner(group_size=1)
+        add_samples(harness, 150)
+        for _ in range(cancellation_count):
+            if await cancel_claim(learner, 2048, loop_iteration_count):
+                return
+        batch = await learner.seal_batch(await learner.claim_samples(2048))
+        assert len(batch.samples) == 150
+        check_invariants(harness.state)
+
+
+async def test_samples_of_a_failed_claim_are_divided_among_smaller_claims(monkeypatch):
+    harness, _, learner = create_learner(group_size=1)
+    add_samples(harness, 300)
+    with monkeypatch.context() as patch, pytest.raises(UnavailableError):
+        patch.setattr(ConstantStores, "get_blobs", AsyncMock(side_effect=UnavailableError("")))
+        await learner.claim_samples(2048)
+    batches = [await learner.seal_batch(await learner.claim_samples(200)) for _ in range(2)]
+    assert [len(batch.samples) for batch in batches] == [172, 128]
+
+
+async def test_cancelled_part_that_reaches_the_ledger_late_reserves_nothing():
+    harness, ledger, learner = create_learner(group_size=1)
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(learner.claim_samples(8, min_count=8, wait_s=60), 0.05)
+    await learner.claim_samples(8)
+    add_samples(harness, 8)
+    assert await ledger.submit(ledger.claims[0]) == []
 
 
 async def test_sample_that_is_reexecuted_between_two_parts_is_listed_once():
