@@ -199,13 +199,23 @@ class StoreCluster:
         request.reply(msgspec.msgpack.encode({**fields, "role": "leader", "waiting_reason": None}))
 
 
+def create_blobs(count: int, size: int = 5000) -> list[bytes]:
+    return [os.urandom(size) for _ in range(count)]
+
+
+def get_receipt_nodes(upload: Upload) -> set[int]:
+    return {receipt.node_index for receipt in upload.receipts}
+
+
+async def store_everywhere(cluster: StoreCluster, blobs: list[bytes]) -> list[bytes]:
+    digests = cluster.pin_upload(await cluster.client.put_blobs(blobs))
+    for node_index in NODE_INDEXES:
+        await cluster.wait_for_copies(node_index, digests, len(digests))
+    return digests
+
+
 async def _count_copies(store: StoreConnection, digests: list[bytes]) -> int | None:
-    copy_count = 0
-    while digests:
-        try:
-            answered_count, blobs = await store.fetch_blobs(digests)
-        except RollexError:
-            return None
-        copy_count += len(blobs)
-        digests = digests[answered_count:]
-    return copy_count
+    try:
+        return sum([len(blobs) async for blobs in store.iterate_blobs(digests)])
+    except RollexError:
+        return None

@@ -168,12 +168,10 @@ class BlobClient:
     ) -> bool:
         """Add the blobs that `store` has to `found`. Return whether it answered for all."""
         try:
-            while digests := [digest for digest in digests if digest not in found]:
-                answered_count, blobs = await store.fetch_blobs(digests, required_flags)
+            async for blobs in store.iterate_blobs(digests, required_flags, skipped=found):
                 for blob in blobs:
                     data = bytes(blob.data)
                     found[compute_digest(data)] = data
-                digests = digests[answered_count:]
         except (RefusedError, UnavailableError) as error:
             self._record_error(error)
             return False

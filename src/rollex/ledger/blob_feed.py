@@ -87,9 +87,10 @@ class BlobFeed:
         is_complete = changes is None or request.position != self._position
         groups: dict[BlobState, list[bytes]] = {state: [] for state in BlobState}
         if changes is None or is_complete:
-            groups[BlobState.PINNED] += table.pinned
+            # One join of all digests would allocate 80 bytes for each, and miss the CPU's cache.
+            groups[BlobState.PINNED] += map(b"".join, table.pinned.shards)
             # Repair follows this order, and permanent blobs are the few that matter most.
-            groups[BlobState.KEPT] += [*table.permanent, *table.retained]
+            groups[BlobState.KEPT] += map(b"".join, [table.permanent, *table.retained.shards])
         else:
             for digest, state in changes.items():
                 groups[state].append(digest)

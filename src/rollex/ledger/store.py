@@ -18,6 +18,7 @@ from rollex.ledger.blob_feed import FEED_METHOD, FeedUpdate, split_digests
 from rollex.ledger.client import LedgerClient
 from rollex.ledger.store_connection import MAX_DIGESTS_PER_GET, StoreConnection, StoreMethod
 from rollex.ledger.store_inventory import Inventory
+from rollex.ledger.store_log import RateLimitedLog
 from rollex.ledger.store_maintenance import Maintenance, retry_disk_call
 from rollex.protocol.commands import RegisterStore
 from rollex.protocol.errors import Reason, RefusedError, UnavailableError
@@ -47,6 +48,7 @@ _REGISTERED = Gauge("rollex_store_registered", "1 while the store can give recei
 _CURRENT = Gauge("rollex_store_current", "1 once the repair after a start is done.")
 _BLOBS = Gauge("rollex_store_blobs", "Blobs in the index.")
 _MISSING_BLOBS = Gauge("rollex_store_missing_blobs", "Live blobs without a verified local copy.")
+_UNLISTED_PACKS = Gauge("rollex_store_unlisted_packs", "Packs whose records a read error hides.")
 _BLOB_BYTES = Gauge("rollex_store_blob_bytes", "Size of the blobs in the index.")
 _DISK_BYTES = Gauge("rollex_store_disk_bytes", "Size of the pack files, spares included.")
 
@@ -81,7 +83,10 @@ class _Store:
         self._options = options
         self._directory = directory
         self._inventory = Inventory(options.node_index, directory.index, SystemRandom())
-        self._reader = PackReader(directory, self._record_corruption)
+        self._reader = PackReader(
+            directory, self._record_corruption, self._inventory.needs_earlier_copy
+        )
+        self._corruption_log = RateLimitedLog(_logger)
         # On a filling disk samples stop first, so that the checkpoint which frees them still fits.
         self._sample_writer = PackWriter(
             directory, "sample", reserve_share=1.0, prepares_packs=True
@@ -111,6 +116,7 @@ class _Store:
                     tasks.create_task(writer.run_commits())
                 for _ in range(CONCURRENT_REPAIR_COUNT):
                     tasks.create_task(maintenance.run_repairs())
+                tasks.create_task(maintenance.complete_scans())
                 tasks.create_task(maintenance.run_scrubs())
                 tasks.create_task(maintenance.run_compactions())
                 tasks.create_task(self._follow_feed())
@@ -144,10 +150,14 @@ class _Store:
         digests = split_digests(bytes(request.body[1:]))[:MAX_DIGESTS_PER_GET]
         async with request.connection.reserve_large_reply():
             result = await self._reader.read_blobs(digests, request.body[0])
-            if result.unreadable_digests:
-                detail = f"the disk failed to read {len(result.unreadable_digests)} blobs"
-                raise RefusedError(Reason.UNAVAILABLE, detail)
-            request.reply(COUNT.pack(result.answered_count), *encode_batch(result.blobs))
+            # The client takes an answered digest without a blob for absent.
+            answered_count = result.answered_count
+            if unreadable := set(result.unreadable_digests):
+                answered_count = next(i for i, d in enumerate(digests) if d in unreadable)
+                if answered_count == 0 and not result.blobs:
+                    detail = f"the disk failed to read {len(unreadable)} blobs"
+                    raise RefusedError(Reason.UNAVAILABLE, detail)
+            request.reply(COUNT.pack(answered_count), *encode_batch(result.blobs))
         _READ_BYTES.inc(sum(len(blob.data) for blob in result.blobs))
 
     async def _follow_feed(self) -> None:
@@ -178,6 +188,10 @@ class _Store:
         inventory = self._inventory
         for _ in inventory.apply_update_in_steps(update, time.monotonic()):
             await asyncio.sleep(0)
+        if self._directory.scan_errors and inventory.may_discard_unlisted:
+            _logger.info("repair has replaced every needed blob of the unreadable records")
+            for pack in list(self._directory.scan_errors):
+                self._directory.clear_scan_error(pack)
         while inventory.has_garbage_checks:
             self._directory.remove_blobs(inventory.collect_garbage())
             await asyncio.sleep(0)
@@ -199,9 +213,9 @@ class _Store:
         finally:
             await ledger.close()
 
-    def _record_corruption(self, digest: bytes) -> None:
+    def _record_corruption(self, digest: bytes, cause: str) -> None:
         _CORRUPT_BLOBS.inc()
-        _logger.warning("the local copy of blob %s is corrupt or unreadable", digest.hex())
+        self._corruption_log.log_error(f"cannot read blob {digest.hex()} in {cause}")
         self._inventory.record_corruption(digest, time.monotonic())
 
     def _export_gauges(self) -> None:
@@ -211,5 +225,6 @@ class _Store:
         _CURRENT.set_function(lambda: self._inventory.is_current)
         _MISSING_BLOBS.set_function(lambda: self._inventory.missing_count)
         _BLOBS.set_function(lambda: len(directory.index))
+        _UNLISTED_PACKS.set_function(lambda: len(directory.scan_errors))
         _BLOB_BYTES.set_function(lambda: sum(p.indexed_bytes for p in list(directory.packs)))
         _DISK_BYTES.set_function(lambda: sum(p.file_bytes for p in directory.list_open_packs()))

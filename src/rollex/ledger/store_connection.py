@@ -2,12 +2,13 @@
 
 PUT: a batch of blobs in, a msgpack Receipt out.
 GET: a byte of required flags and concatenated digests in; out comes the number of digests that
-were answered, counted from the first, and a batch of the blobs found among those.
+were answered, counted from the first, and a batch of the blobs found. The count stops at a blob
+that the disk failed to read, but the batch may hold later ones.
 """
 
 import asyncio
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Container, Sequence
 from enum import IntEnum
 from functools import partial
 from typing import cast
@@ -99,9 +100,22 @@ class StoreConnection:
             raise reply
         answered_count = decode_count(reply)
         blobs = decode_batch(reply[COUNT.size :])
-        if answered_count == 0 or not all(blob.is_intact() for blob in blobs):
+        if not (answered_count or blobs) or not all(blob.is_intact() for blob in blobs):
             raise UnavailableError(f"{self._client.address}: the reply is corrupt")
         return answered_count, blobs
+
+    async def iterate_blobs(
+        self, digests: list[bytes], required_flags: int = 0, skipped: Container[bytes] = ()
+    ) -> AsyncIterator[list[Blob]]:
+        """Yield each reply's blobs, until the store has said that it lacks all the others.
+
+        `skipped` may grow meanwhile. Raises RefusedError or UnavailableError.
+        """
+        while digests := [digest for digest in digests if digest not in skipped]:
+            answered_count, blobs = await self.fetch_blobs(digests, required_flags)
+            received_digests = {blob.digest for blob in blobs}
+            digests = [d for d in digests[answered_count:] if d not in received_digests]
+            yield blobs
 
     def close(self) -> None:
         self._client.close()

@@ -7,8 +7,6 @@ ledger time is past every receipt given for it, and which has superseded the rec
 earlier runs of this store. No later log entry can then pin it with a receipt of this store.
 """
 
-import heapq
-import itertools
 from collections.abc import Collection, Iterable, Iterator
 from random import Random
 
@@ -16,6 +14,7 @@ from msgspec import Struct
 
 from rollex.exchange.tables import DigestMap
 from rollex.ledger.blob_feed import FeedRequest, FeedUpdate, split_digests
+from rollex.ledger.store_schedule import DIGESTS_PER_BATCH, DigestSchedule
 from rollex.protocol.blobs import DIGEST_BYTES, Receipt, get_receipt_lifetime_ms
 
 # A blob is often pinned before its third copy has arrived from the writer.
@@ -23,8 +22,7 @@ REPAIR_DELAY_S = 1.0
 REPAIR_RETRY_DELAY_S = 0.5
 # The delay before peers that lacked a blob are asked for it again.
 ABSENT_RETRY_DELAY_S = 10.0
-DIGESTS_PER_BATCH = 256
-# Bounds the time that a step of an update, or a `collect_garbage` call, holds the event loop.
+# Bounds how long a step of an update, `collect_garbage` or `take_repairs` holds the event loop.
 DIGESTS_PER_STEP = 512
 # Random low bits keep incarnations distinct when a store sees an old ledger state.
 INCARNATION_RANDOM_BITS = 30
@@ -40,27 +38,8 @@ class _BlobRecord(Struct, gc=False):
     is_pinned: bool = False
     # The number of the latest update that listed the blob as live.
     update_number: int = 0
-
-
-class _Schedule:
-    """Batches of digests, each due at some time."""
-
-    def __init__(self) -> None:
-        # The cyclic garbage collector stops visiting a tuple that holds no container.
-        self._heap: list[tuple[float, int, tuple[bytes, ...]]] = []
-        self._order = itertools.count()
-
-    def add_digests(self, due_at: float, digests: list[bytes]) -> None:
-        for offset in range(0, len(digests), DIGESTS_PER_BATCH):
-            batch = tuple(digests[offset : offset + DIGESTS_PER_BATCH])
-            heapq.heappush(self._heap, (due_at, next(self._order), batch))
-
-    def is_due(self, now: float) -> bool:
-        return bool(self._heap) and self._heap[0][0] < now
-
-    def pop_batch(self, now: float) -> tuple[bytes, ...]:
-        """Return a batch that was due before `now`, or an empty one."""
-        return heapq.heappop(self._heap)[2] if self.is_due(now) else ()
+    # The number of the latest repair check that does not wait for the blob.
+    check_number: int = 0
 
 
 class Inventory:
@@ -83,22 +62,21 @@ class Inventory:
         self._update_number = 0
         # Every blob that is live or has a verified copy. A garbage check removes the record.
         self._records: DigestMap[_BlobRecord] = DigestMap()
-        # The live blobs without a verified copy.
-        self._missing: set[bytes] = set()
         # Due in ledger ms. Every stored blob that is not live is in here.
-        self._garbage_checks = _Schedule()
-        self._garbage_checks.add_digests(0, list(stored_digests))
-        # Due in local seconds, by whether the blobs are pinned.
-        self._repairs = {True: _Schedule(), False: _Schedule()}
+        self._garbage_checks = DigestSchedule()
+        self.record_unverified_copies(list(stored_digests))
+        # Due in local seconds, by whether the blobs are pinned. Every missing blob is in here.
+        self._repairs = {True: DigestSchedule(), False: DigestSchedule()}
+        # A repair check begins with each registration, and when the replica asks for one.
+        self._check_number = 0
         self._check_id: int | None = None
-        # The blobs that were missing when the check began and still are. Only the pinned ones,
-        # the blockers, delay the node's vote, but the node is not repaired until it has all.
-        self._unrepaired: set[bytes] = set()
-        self._check_blockers: set[bytes] = set()
-
-    @property
-    def missing_count(self) -> int:
-        return len(self._missing)
+        # The live blobs without a verified copy. Sets of them would hold the event loop too long.
+        self.missing_count = 0
+        # Those that have had no verified copy since the check began. Only the pinned ones delay
+        # the node's vote, but the node is not repaired until it has all.
+        self._unrepaired_count = 0
+        self._pinned_missing_count = 0
+        self._pinned_unrepaired_count = 0
 
     @property
     def needs_registration(self) -> bool:
@@ -108,16 +86,33 @@ class Inventory:
     @property
     def is_current(self) -> bool:
         """Whether this run has registered, and verified or fetched all that was live by then."""
-        return self.is_registered and not self._unrepaired
+        return self.is_registered and self._unrepaired_count == 0
+
+    @property
+    def may_discard_unlisted(self) -> bool:
+        """Whether no needed copy can be in the records that the scan at the start missed."""
+        return self._may_delete and self.is_current
 
     @property
     def has_garbage_checks(self) -> bool:
         """Whether `collect_garbage` has work to do."""
         return self._may_delete and self._garbage_checks.is_due(self._time_ms)
 
+    def has_repairs(self, now_s: float) -> bool:
+        """Whether `take_repairs` has work to do."""
+        return any(schedule.is_due(now_s) for schedule in self._repairs.values())
+
+    def needs_earlier_copy(self, digest: bytes) -> bool:
+        """Whether the ledger may rely on a copy that an earlier run wrote."""
+        record = self._records.get_shard(digest).get(digest)
+        if record is None:
+            return not self.is_registered
+        is_exempt = self.is_registered and record.check_number == self._check_number
+        return not (record.is_verified or is_exempt)
+
     def create_feed_request(self) -> FeedRequest:
-        completed_check_id = None if self._check_blockers else self._check_id
-        return FeedRequest(self._position, completed_check_id, len(self._unrepaired))
+        completed_check_id = None if self._pinned_unrepaired_count else self._check_id
+        return FeedRequest(self._position, completed_check_id, self._unrepaired_count)
 
     def apply_update_in_steps(self, update: FeedUpdate, now_s: float) -> Iterator[None]:
         """Apply the answer to the latest `create_feed_request`, a step for each iteration.
@@ -149,13 +144,19 @@ class Inventory:
         """Note durable, verified copies that no receipt was asked for."""
         self._hold_blobs(digests, 0)
 
+    def record_unverified_copies(self, digests: list[bytes]) -> None:
+        """Note copies that a scan of the disk has found."""
+        self._garbage_checks.add_digests(0, digests)
+
     def record_corruption(self, digest: bytes, now_s: float) -> None:
         """Note that the local copy failed its checksum or could not be read."""
-        if record := self._records.get_shard(digest).get(digest):
+        record = self._records.get_shard(digest).get(digest)
+        if record is not None and record.is_verified:
             record.is_verified = False
-            if record.is_live and digest not in self._missing:
-                self._missing.add(digest)
-                self._schedule_repairs([digest], now_s)
+            record.check_number = self._check_number
+            if record.is_live:
+                self._add_to_missing_counts(record, 1)
+                self._repairs[record.is_pinned].add_digests(now_s, [digest])
 
     def collect_garbage(self) -> list[bytes]:
         """Return blobs that the caller must delete before it records another write."""
@@ -175,10 +176,15 @@ class Inventory:
     def take_repairs(self, now_s: float) -> list[bytes]:
         """Return missing blobs to fetch, pinned ones first. Report back with `finish_repairs`."""
         digests: list[bytes] = []
+        check_count = 0
         for is_pinned in (True, False):
-            schedule = self._repairs[is_pinned]
-            while len(digests) < DIGESTS_PER_BATCH and (batch := schedule.pop_batch(now_s)):
-                digests += [digest for digest in batch if digest in self._missing]
+            while (
+                len(digests) < DIGESTS_PER_BATCH
+                and check_count < DIGESTS_PER_STEP
+                and (batch := self._repairs[is_pinned].pop_batch(now_s))
+            ):
+                check_count += len(batch)
+                digests += self._find_missing(batch)
         return list(dict.fromkeys(digests))
 
     def finish_repairs(
@@ -189,13 +195,17 @@ class Inventory:
         `absent_digests` are those that every peer said it lacks. Waiting for them cannot help,
         and usually the peers have applied a deletion that this node has not.
         """
-        self._unrepaired.difference_update(absent_digests)
-        self._check_blockers.difference_update(absent_digests)
-        missing = [digest for digest in digests if digest in self._missing]
-        absent = [digest for digest in missing if digest in absent_digests]
-        unfetched = [digest for digest in missing if digest not in absent_digests]
-        self._schedule_repairs(absent, now_s + ABSENT_RETRY_DELAY_S)
-        self._schedule_repairs(unfetched, now_s + REPAIR_RETRY_DELAY_S)
+        retries: dict[tuple[bool, float], list[bytes]] = {}
+        for digest, record in self._find_missing(digests).items():
+            delay_s = REPAIR_RETRY_DELAY_S
+            if digest in absent_digests:
+                delay_s = ABSENT_RETRY_DELAY_S
+                self._add_to_missing_counts(record, -1)
+                record.check_number = self._check_number
+                self._add_to_missing_counts(record, 1)
+            retries.setdefault((record.is_pinned, delay_s), []).append(digest)
+        for (is_pinned, delay_s), retried_digests in retries.items():
+            self._repairs[is_pinned].add_digests(now_s + delay_s, retried_digests)
 
     def _finish_update(self, update: FeedUpdate, now_s: float) -> None:
         self._position = update.position
@@ -209,9 +219,10 @@ class Inventory:
         has_new_check = update.check_id not in (None, self._check_id)
         if update.incarnation == self.incarnation and (has_new_check or not was_registered):
             self._check_id = update.check_id
-            self._unrepaired = set(self._missing)
-            self._check_blockers = {digest for digest in self._missing if self._is_pinned(digest)}
-            self._repairs[True].add_digests(now_s, sorted(self._check_blockers))
+            self._check_number += 1
+            self._unrepaired_count = self.missing_count
+            self._pinned_unrepaired_count = self._pinned_missing_count
+            self._repairs[True].limit_due_times(now_s)
 
     def _update_incarnation(self, update: FeedUpdate) -> None:
         if self.incarnation == 0 or update.incarnation > self.incarnation:
@@ -234,56 +245,64 @@ class Inventory:
                 if record.is_live and record.update_number != self._update_number
             ]
 
+    def _find_missing(self, digests: Iterable[bytes]) -> dict[bytes, _BlobRecord]:
+        return {
+            digest: record
+            for digest in digests
+            if (record := self._records.get_shard(digest).get(digest))
+            and record.is_live
+            and not record.is_verified
+        }
+
     def _remove_live(self, digests: list[bytes]) -> None:
         for digest in digests:
             if record := self._records.get_shard(digest).get(digest):
+                if record.is_live and not record.is_verified:
+                    self._add_to_missing_counts(record, -1)
                 record.is_live = False
-        self._clear_missing(digests)
         self._garbage_checks.add_digests(0, digests)
 
     def _add_live(self, digests: list[bytes], is_pinned: bool, due_at_s: float) -> None:
         unscheduled = []
         for digest in digests:
             record = self._ensure_record(digest)
-            # A missing blob is already scheduled. It is scheduled again to raise its priority.
-            if not record.is_verified and (
-                digest not in self._missing or is_pinned > record.is_pinned
-            ):
-                unscheduled.append(digest)
+            if not record.is_verified:
+                # A missing blob is already scheduled. It is scheduled again to raise its priority.
+                if not record.is_live or is_pinned > record.is_pinned:
+                    unscheduled.append(digest)
+                if record.is_live:
+                    self._add_to_missing_counts(record, -1)
             record.is_live = True
             record.is_pinned = is_pinned
             record.update_number = self._update_number
-        self._missing.update(unscheduled)
+            if not record.is_verified:
+                self._add_to_missing_counts(record, 1)
         self._repairs[is_pinned].add_digests(due_at_s, unscheduled)
 
     def _ensure_record(self, digest: bytes) -> _BlobRecord:
         shard = self._records.get_shard(digest)
         record = shard.get(digest)
         if record is None:
-            record = shard[digest] = _BlobRecord()
+            record = shard[digest] = _BlobRecord(check_number=self._check_number)
         return record
-
-    def _is_pinned(self, live_digest: bytes) -> bool:
-        return self._records.get_shard(live_digest)[live_digest].is_pinned
-
-    def _schedule_repairs(self, digests: list[bytes], due_at_s: float) -> None:
-        for is_pinned, schedule in self._repairs.items():
-            schedule.add_digests(due_at_s, [d for d in digests if self._is_pinned(d) == is_pinned])
 
     def _hold_blobs(self, digests: list[bytes], expires_at_ms: int) -> None:
         for digest in digests:
             record = self._ensure_record(digest)
+            if record.is_live and not record.is_verified:
+                self._add_to_missing_counts(record, -1)
             record.is_verified = True
             if record.expires_at_ms < expires_at_ms:
                 record.expires_at_ms = expires_at_ms
-        self._clear_missing(digests)
         self._garbage_checks.add_digests(expires_at_ms, digests)
 
-    def _clear_missing(self, digests: list[bytes]) -> None:
-        if self._missing:
-            self._missing.difference_update(digests)
-            self._unrepaired.difference_update(digests)
-            self._check_blockers.difference_update(digests)
+    def _add_to_missing_counts(self, record: _BlobRecord, increment: int) -> None:
+        """Call it with -1 before the record of a missing blob changes, and with 1 after."""
+        self.missing_count += increment
+        self._pinned_missing_count += increment * record.is_pinned
+        if record.check_number < self._check_number:
+            self._unrepaired_count += increment
+            self._pinned_unrepaired_count += increment * record.is_pinned
 
 
 def _split_steps(data: bytes) -> Iterator[list[bytes]]:

@@ -12,6 +12,7 @@ from prometheus_client import Counter
 from rollex.exchange.admission import BLOB_SHARE_OF_DISK
 from rollex.ledger.store_connection import StoreConnection
 from rollex.ledger.store_inventory import Inventory
+from rollex.ledger.store_log import RateLimitedLog
 from rollex.protocol.errors import RefusedError, UnavailableError
 from rollex.storage.blob_batch import Blob
 from rollex.storage.pack_directory import PackDirectory, Space
@@ -37,6 +38,7 @@ GARBAGE_RESERVE_SHARE = 2.0
 # Spare packs are deleted when less than this share of the log's reserve is free.
 SPARE_RESERVE_SHARE = 0.5
 MAX_DISK_RETRY_DELAY_S = 1.0
+RESCAN_INTERVAL_S = 1.0
 
 T = TypeVar("T")
 
@@ -68,10 +70,23 @@ class Maintenance:
             if digests:
                 absent_digests = await self._repair_blobs(digests)
                 self._inventory.finish_repairs(digests, absent_digests, time.monotonic())
+            elif self._inventory.has_repairs(time.monotonic()):
+                await asyncio.sleep(0)
             elif self._inventory.is_current:
                 await asyncio.sleep(CURRENT_REPAIR_CHECK_INTERVAL_S)
             else:
                 await asyncio.sleep(REPAIR_CHECK_INTERVAL_S)
+
+    async def complete_scans(self) -> None:
+        """Repeat the scans that failed at the start, until they succeed or repair has ended."""
+        directory, inventory = self._directory, self._inventory
+        log = RateLimitedLog(_logger)
+        while directory.scan_errors:
+            for pack, error in list(directory.scan_errors.items()):
+                log.log_error(f"cannot list all records of {pack.path}, repairing: {error}")
+                digests = await directory.rescan_pack(pack, inventory.needs_earlier_copy)
+                inventory.record_unverified_copies(digests)
+            await asyncio.sleep(RESCAN_INTERVAL_S)
 
     async def run_scrubs(self) -> None:
         """Read every blob in turn. The reader reports corrupt ones, which are then repaired."""
@@ -124,9 +139,7 @@ class Maintenance:
     async def _fetch_from_peer(
         self, peer: StoreConnection, digests: list[bytes], missing: set[bytes]
     ) -> None:
-        while digests:
-            answered_count, blobs = await peer.fetch_blobs(digests)
-            digests = digests[answered_count:]
+        async for blobs in peer.iterate_blobs(digests):
             await self._write_copies(blobs)
             missing.difference_update(blob.digest for blob in blobs)
             _REPAIRED_BLOBS.inc(len(blobs))
@@ -165,13 +178,14 @@ class Maintenance:
 
 
 async def retry_disk_call(call: Callable[[], Awaitable[T]], description: str) -> T:
-    """Repeat `call`, and log each failure, until it raises no OSError."""
+    """Repeat `call`, and log its failures, until it raises no OSError."""
     backoff = Backoff(max_s=MAX_DISK_RETRY_DELAY_S)
+    log = RateLimitedLog(_logger)
     while True:
         try:
             return await call()
         except OSError as error:
-            _logger.error("cannot %s, retrying: %s", description, error)
+            log.log_error(f"cannot {description}, retrying: {error}")
             await backoff.sleep()
 
 

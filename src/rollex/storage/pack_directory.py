@@ -6,13 +6,13 @@ import itertools
 import logging
 import time
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import NamedTuple
 
 from rollex.exchange.tables import DigestMap
 from rollex.storage.disk import Disk
-from rollex.storage.pack_file import Location, Pack, create_pack_name, find_pack_paths
+from rollex.storage.pack_file import Location, Pack, Scan, create_pack_name, find_pack_paths
 
 # A pack that holds no blob is kept this long for reuse. Overwriting a file is up to four times
 # faster than growing one, and does not raise peak disk use (journal/blob-disk-layout.md).
@@ -40,6 +40,8 @@ class PackDirectory:
         self.index: DigestMap[Location] = DigestMap()
         # A dict for its insertion order, oldest pack first.
         self.packs: dict[Pack, None] = {}
+        # The packs whose records a read error may hide. Each counts as in use.
+        self.scan_errors: dict[Pack, OSError] = {}
         self._disk = disk
         self._path = path
         # (Time of release, pack), oldest first.
@@ -88,6 +90,27 @@ class PackDirectory:
             for digest in pack.digests
             if (location := self.find_location(digest)) is not None and location.pack is pack
         ]
+
+    async def rescan_pack(self, pack: Pack, is_needed: Callable[[bytes], bool]) -> list[bytes]:
+        """Index the needed blobs that an error hid in `pack`, and return their digests."""
+        if pack not in self.scan_errors:
+            return []
+        pack.user_count += 1
+        try:
+            scan = await asyncio.to_thread(self._scan_new_copies, pack, is_needed)
+        finally:
+            pack.user_count -= 1
+        copies = {digest: location for digest, location in scan.copies if is_needed(digest)}
+        for digest, location in copies.items():
+            self.add_blob(digest, location)
+        if scan.error is None:
+            self.clear_scan_error(pack)
+        return list(copies)
+
+    def clear_scan_error(self, pack: Pack) -> None:
+        """Let `pack` be compacted and recycled, which destroys any record that is still hidden."""
+        if self.scan_errors.pop(pack, None):
+            pack.user_count -= 1
 
     async def open_pack(self, reserve_share: float) -> Pack:
         """Return a pack without records that has one user, the caller. Raises OSError.
@@ -139,10 +162,28 @@ class PackDirectory:
         self.packs[pack] = None
         # A killed process leaves unsynced records in the page cache, where the scan sees them.
         self._disk.sync_file(pack.descriptor)
-        for digest, location in pack.scan_records():
+        scan = self._scan_new_copies(pack, lambda _: True)
+        for digest, location in scan.copies:
+            self.add_blob(digest, location)
+        if scan.error is not None:
+            self.scan_errors[pack] = scan.error
+            pack.user_count += 1
+
+    def _scan_new_copies(self, pack: Pack, is_needed: Callable[[bytes], bool]) -> Scan:
+        """Return the copies in `pack` that should be indexed. Blocks, and changes nothing."""
+        scan = pack.scan_records()
+        selected = Scan(error=scan.error)
+        selected_digests = set()
+        for digest, location in scan.copies:
             # The later of two copies may be torn, and must not hide the earlier one.
-            if digest not in self.index or location.read_blob(digest) is not None:
-                self.add_blob(digest, location)
+            is_duplicate = digest in selected_digests or digest in self.index
+            try:
+                if is_needed(digest) and not (is_duplicate and location.read_blob(digest) is None):
+                    selected.copies.append((digest, location))
+                    selected_digests.add(digest)
+            except OSError as error:
+                selected.error = error.with_traceback(None)
+        return selected
 
     def _delete_pack(self, pack: Pack) -> None:
         try:

@@ -62,6 +62,14 @@ class Location(Struct, gc=False):
         return blob if byte_count == self.size and blob.is_intact() else None
 
 
+class Scan(Struct):
+    """The digest and location of each blob that was found in a pack."""
+
+    copies: list[tuple[bytes, Location]] = []
+    # If set, the pack may hold more blobs.
+    error: OSError | None = None
+
+
 def create_pack_name(sequence_number: int) -> str:
     return f"{sequence_number:012}-{secrets.token_hex(16)}.pack{PACK_FORMAT}"
 
@@ -135,24 +143,30 @@ class Pack:
         with contextlib.suppress(OSError):
             os.preadv(self.descriptor, buffers, offset)
 
-    def scan_records(self) -> list[tuple[bytes, Location]]:
-        """List the blobs of every record with intact entries. The blobs are not verified.
-
-        A read error is raised, since it may hide intact records.
-        """
-        found = []
+    def scan_records(self) -> Scan:
+        """List the blobs of every record with intact entries. The blobs are not verified."""
+        scan = Scan()
         offset = 0
+        # A failed read may take seconds, so each one in a row skips twice as far.
+        skip_bytes = BLOCK_BYTES
         while offset < self.file_bytes:
-            entries = self._read_entries(offset)
+            try:
+                entries = self._read_entries(offset)
+            except OSError as error:
+                scan.error = error.with_traceback(None)
+                offset += skip_bytes
+                skip_bytes *= 2
+                continue
+            skip_bytes = BLOCK_BYTES
             if entries is None:
                 offset += BLOCK_BYTES
                 continue
             offset += _PREFIX_BYTES + len(entries)
             for digest, size, checksum, flags in ENTRY.iter_unpack(entries[COUNT.size :]):
-                found.append((digest, Location(self, offset, size, checksum, flags)))
+                scan.copies.append((digest, Location(self, offset, size, checksum, flags)))
                 offset += size
             offset += -offset % BLOCK_BYTES
-        return found
+        return scan
 
     def _write_durably(self, parts: Sequence[Buffer], offset: int) -> None:
         try:

@@ -25,11 +25,20 @@ class ReadResult(Struct):
 
 
 class PackReader:
-    """Reports each corrupt or unreadable copy to `on_corrupt`, and drops a corrupt one."""
+    """Reports each corrupt or unreadable copy to `on_corrupt`, and drops a corrupt one.
 
-    def __init__(self, directory: PackDirectory, on_corrupt: Callable[[bytes], None]) -> None:
+    While the index is incomplete, a blob that it lacks is unreadable if `is_needed` is true of it.
+    """
+
+    def __init__(
+        self,
+        directory: PackDirectory,
+        on_corrupt: Callable[[bytes, str], None],
+        is_needed: Callable[[bytes], bool],
+    ) -> None:
         self._directory = directory
         self._on_corrupt = on_corrupt
+        self._is_needed = is_needed
         self._admission_lock = asyncio.Lock()
 
     async def read_blobs(self, digests: Sequence[bytes], required_flags: int = 0) -> ReadResult:
@@ -45,6 +54,8 @@ class PackReader:
             result.answered_count += 1
             location = self._directory.find_location(digest)
             if location is None or location.flags & required_flags != required_flags:
+                if self._may_be_unlisted(digest):
+                    result.unreadable_digests.append(digest)
                 continue
             is_small = location.size <= MAX_INLINE_BLOB_BYTES
             blob = location.read_cached_blob(digest) if is_small else None
@@ -77,12 +88,15 @@ class PackReader:
             if isinstance(blob, Blob):
                 result.blobs.append(blob)
                 continue
-            if isinstance(blob, OSError):
-                result.unreadable_digests.append(digest)
             if self._directory.find_location(digest) is location:
                 if blob is None:
                     self._directory.remove_blobs([digest])
-                self._on_corrupt(digest)
+                self._on_corrupt(digest, f"{location.pack.path}: {blob or 'checksum mismatch'}")
+            if digest in self._directory.index or self._may_be_unlisted(digest):
+                result.unreadable_digests.append(digest)
+
+    def _may_be_unlisted(self, digest: bytes) -> bool:
+        return bool(self._directory.scan_errors) and self._is_needed(digest)
 
 
 def _attempt_read(digest: bytes, location: Location) -> Blob | OSError | None:

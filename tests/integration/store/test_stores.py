@@ -3,38 +3,28 @@ import contextlib
 import dataclasses
 import os
 import shutil
-from collections.abc import AsyncIterator
 from pathlib import Path
 
 import pytest
 
 from rollex.ledger import store_connection, store_maintenance
-from rollex.ledger.store import FEED_INTERVAL_S
 from rollex.ledger.store_connection import StoreConnection
-from rollex.protocol.blobs import SAMPLE_RECEIPT_LIFETIME_MS, Upload, compute_digest
+from rollex.protocol.blobs import SAMPLE_RECEIPT_LIFETIME_MS, compute_digest
 from rollex.protocol.errors import Reason, RefusedError, UnavailableError
 from rollex.storage import pack_directory, pack_writer
 from rollex.storage.blob_batch import create_blob, encode_batch
 from rollex.storage.pack_reader import PackReader
 from rollex.transport.server import Request
-from tests.support.stores import NODE_INDEXES, SECURITY, StoreCluster, fail_reads, listen_silently
+from tests.support.stores import (
+    NODE_INDEXES,
+    SECURITY,
+    StoreCluster,
+    create_blobs,
+    get_receipt_nodes,
+    listen_silently,
+    store_everywhere,
+)
 from tests.support.waiting import wait_until
-
-
-@pytest.fixture
-async def cluster(tmp_path: Path) -> AsyncIterator[StoreCluster]:
-    cluster = StoreCluster(tmp_path)
-    await cluster.start()
-    yield cluster
-    await cluster.stop()
-
-
-def create_blobs(count: int, size: int = 5000) -> list[bytes]:
-    return [os.urandom(size) for _ in range(count)]
-
-
-def get_receipt_nodes(upload: Upload) -> set[int]:
-    return {receipt.node_index for receipt in upload.receipts}
 
 
 def count_disk_bytes(directory: Path) -> int:
@@ -50,13 +40,6 @@ def flip_bit(directory: Path, content: bytes) -> None:
     with path.open("r+b") as file:
         file.seek(path.read_bytes().index(content))
         file.write(bytes([content[0] ^ 1]))
-
-
-async def store_everywhere(cluster: StoreCluster, blobs: list[bytes]) -> list[bytes]:
-    digests = cluster.pin_upload(await cluster.client.put_blobs(blobs))
-    for node_index in NODE_INDEXES:
-        await cluster.wait_for_copies(node_index, digests, len(digests))
-    return digests
 
 
 @pytest.mark.parametrize("is_bulk", [False, True])
@@ -305,44 +288,3 @@ async def test_one_fast_store_does_not_cause_hedges_to_the_others(
         assert await cluster.client.get_blobs(digests) == blobs
 
     assert sum(reader is not readers[0] for reader in readers) < 1.75 * read_count
-
-
-@pytest.mark.parametrize("is_restarted", [False, True])
-async def test_read_error_on_the_only_copy_delays_reads_and_loses_nothing(
-    cluster: StoreCluster, is_restarted: bool
-) -> None:
-    await cluster.stop_store(2)
-    blobs = create_blobs(3)
-    digests = cluster.pin_upload(await cluster.client.put_blobs(blobs))
-    await cluster.stop_store(1)
-    shutil.rmtree(cluster.directories[1])
-
-    async with asyncio.TaskGroup() as tasks:
-        with fail_reads():
-            if is_restarted:
-                await cluster.stop_store(0)
-            for node_index in NODE_INDEXES[not is_restarted :]:
-                tasks.create_task(cluster.start_store(node_index))
-            with pytest.raises(UnavailableError):
-                await cluster.client.get_blobs(digests, timeout_s=2)
-
-    assert await cluster.client.get_blobs(digests) == blobs
-    await cluster.wait_for_copies(1, digests, len(digests))
-
-
-async def test_read_error_before_the_pin_loses_nothing(cluster: StoreCluster) -> None:
-    await cluster.stop_store(2)
-    blob, unpinned_blob = create_blobs(2)
-    await cluster.client.put_blobs([blob, unpinned_blob])
-    cluster.time_ms += SAMPLE_RECEIPT_LIFETIME_MS * 2 // 3
-    await asyncio.sleep(10 * FEED_INTERVAL_S)
-    upload = await cluster.client.put_blobs([blob])
-    with fail_reads(), pytest.raises(UnavailableError):
-        await cluster.client.get_blobs([compute_digest(blob)], timeout_s=0.5)
-
-    cluster.time_ms += SAMPLE_RECEIPT_LIFETIME_MS // 2
-    for node_index in get_receipt_nodes(upload):
-        await cluster.wait_for_copies(node_index, [compute_digest(unpinned_blob)], 0)
-
-    await cluster.start_store(2)
-    assert await cluster.client.get_blobs(cluster.pin_upload(upload)) == [blob]

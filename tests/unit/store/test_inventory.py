@@ -1,4 +1,5 @@
 import copy
+import tracemalloc
 from collections.abc import Sequence
 from random import Random
 
@@ -6,12 +7,8 @@ import pytest
 
 from rollex.exchange.blobs import BlobTable
 from rollex.ledger.blob_feed import BlobFeed
-from rollex.ledger.store_inventory import (
-    ABSENT_RETRY_DELAY_S,
-    DIGESTS_PER_BATCH,
-    DIGESTS_PER_STEP,
-    Inventory,
-)
+from rollex.ledger.store_inventory import ABSENT_RETRY_DELAY_S, DIGESTS_PER_STEP, Inventory
+from rollex.ledger.store_schedule import DIGESTS_PER_BATCH
 
 A, B = b"a" * 32, b"b" * 32
 
@@ -153,6 +150,39 @@ def test_large_update_takes_steps_and_keeps_a_blob_that_is_put_between_them() ->
 
     assert step_count == 3
     assert garbage == set(digests[1:-1])
+
+
+def test_start_of_a_repair_check_does_not_list_the_missing_blobs() -> None:
+    node = Node()
+    blob_count = 20_000
+    for number in range(blob_count):
+        node.table.pin(number.to_bytes(32, "little"), 1)
+    node.poll_feed(1)
+
+    tracemalloc.start()
+    node.register_store()
+    peak_bytes = tracemalloc.get_traced_memory()[1]
+    tracemalloc.stop()
+
+    assert node.inventory.create_feed_request().unrepaired_count == blob_count
+    assert peak_bytes < 8 * blob_count
+
+
+def test_replayed_old_state_does_not_discard_unlisted_records() -> None:
+    node = Node()
+    node.table.pin(A, 1)
+    assert node.inventory.needs_earlier_copy(B)
+    node.register_store()
+    assert not node.inventory.needs_earlier_copy(B)
+
+    for time_ms, table in ((1, BlobTable()), (3, node.table)):
+        node.table, node.feed = table, BlobFeed(0, 1000 * time_ms)
+        node.poll_feed(time_ms)
+        assert node.inventory.needs_earlier_copy(A)
+        assert not node.inventory.may_discard_unlisted
+
+    node.inventory.record_copies([A])
+    assert node.inventory.may_discard_unlisted
 
 
 def test_pinned_blobs_are_repaired_first() -> None:

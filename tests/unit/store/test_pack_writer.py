@@ -187,7 +187,7 @@ async def test_no_record_follows_zeros_whose_fsync_failed(
 
 
 async def test_event_loop_runs_between_reads_that_arrive_together(lane: Lane) -> None:
-    reader = PackReader(lane.directory, lambda _: None)
+    reader = PackReader(lane.directory, lambda *_: None, lambda _: True)
     reads = [asyncio.create_task(reader.read_blobs([bytes(32)])) for _ in range(5)]
     done_counts = {0}
     while max(done_counts) < len(reads):

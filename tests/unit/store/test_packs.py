@@ -12,7 +12,8 @@ from rollex.storage.blob_batch import Blob, create_blob, decode_batch, encode_ba
 from rollex.storage.disk import Disk
 from rollex.storage.pack_directory import PackDirectory
 from rollex.storage.pack_file import BLOCK_BYTES, Pack, create_pack_name
-from tests.support.stores import FaultyDisk
+from rollex.storage.pack_reader import PackReader
+from tests.support.stores import FaultyDisk, fail_reads
 
 
 def hash_blob(data: bytes, flags: int = 0) -> Blob:
@@ -71,6 +72,30 @@ def test_torn_duplicate_does_not_hide_the_earlier_copy(tmp_path: Path) -> None:
     write_pack(tmp_path, 0, [data])
     os.truncate(write_pack(tmp_path, 1, [data]), 5000)
     assert read_intact_blobs(tmp_path) == {data}
+
+
+def test_scan_of_an_unreadable_file_makes_few_reads(tmp_path: Path) -> None:
+    path = write_pack(tmp_path, 0, [bytes(1000 * BLOCK_BYTES)])
+    with fail_reads(path) as failed_offsets:
+        assert read_intact_blobs(tmp_path) == set()
+    assert len(failed_offsets) == 10
+
+
+async def test_unreadable_duplicate_of_a_torn_copy_is_found_by_a_rescan(tmp_path: Path) -> None:
+    blob = hash_blob(os.urandom(10_000))
+    os.truncate(write_pack(tmp_path, 0, [bytes(blob.data)]), 5000)
+    path = write_pack(tmp_path, 1, [bytes(BLOCK_BYTES), bytes(blob.data)])
+    with fail_reads(path, range(BLOCK_BYTES, 2 * BLOCK_BYTES)):
+        directory = PackDirectory(Disk(), tmp_path)
+    reader = PackReader(directory, lambda *_: None, lambda _: True)
+    assert (await reader.read_blobs([blob.digest])).unreadable_digests == [blob.digest]
+
+    (pack,) = directory.scan_errors
+    await directory.rescan_pack(pack, lambda _: True)
+
+    assert (await reader.read_blobs([blob.digest])).blobs == [blob]
+    assert (directory.scan_errors, pack.user_count) == ({}, 0)
+    directory.close()
 
 
 def test_record_whose_fsync_failed_is_not_found_after_a_restart(tmp_path: Path) -> None:
