@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import time
 
 import msgspec
 
@@ -43,18 +42,27 @@ def decode_page(data: bytes) -> list[Sample]:
 
 async def run_archiver(ledger: LedgerClient, blobs: BlobClient) -> None:
     """Archive pages until cancelled. One archiver is enough, and several do no harm."""
-    running: dict[int, asyncio.Task[None]] = {}
+    running_indexes: set[int] = set()
+    slots = asyncio.Semaphore(_MAX_CONCURRENT_PAGES)
+
+    async def archive_and_release(page_index: int) -> None:
+        await _archive_page(ledger, blobs, page_index)
+        running_indexes.remove(page_index)
+        slots.release()
+
     async with asyncio.TaskGroup() as tasks:
-        started_at = 0.0
         while True:
-            page_indexes = await ledger.query(ListFinishedPages(), wait_s=_POLL_S)
-            interval_s = min(_MAX_PAGE_INTERVAL_S, _BACKLOG_DURATION_S / max(1, len(page_indexes)))
-            await asyncio.sleep(started_at + interval_s - time.monotonic())
-            started_at = time.monotonic()
-            page_index = next((index for index in page_indexes if index not in running), None)
-            running = {index: task for index, task in running.items() if not task.done()}
-            if page_index is not None and len(running) < _MAX_CONCURRENT_PAGES:
-                running[page_index] = tasks.create_task(_archive_page(ledger, blobs, page_index))
+            listed_indexes = await ledger.query(ListFinishedPages(), wait_s=_POLL_S)
+            page_indexes = [index for index in listed_indexes if index not in running_indexes]
+            if not page_indexes:
+                await asyncio.sleep(_MAX_PAGE_INTERVAL_S)
+            for page_index in page_indexes:
+                await slots.acquire()
+                running_indexes.add(page_index)
+                tasks.create_task(archive_and_release(page_index))
+                await asyncio.sleep(
+                    min(_MAX_PAGE_INTERVAL_S, _BACKLOG_DURATION_S / len(page_indexes))
+                )
 
 
 async def _archive_page(ledger: LedgerClient, blobs: BlobClient, page_index: int) -> None:

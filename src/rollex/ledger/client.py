@@ -1,6 +1,7 @@
 """The client of the replicated state machine: finds the leader and retries until it answers."""
 
 import asyncio
+import contextlib
 import functools
 import time
 from collections.abc import Callable, Sequence
@@ -220,18 +221,14 @@ class LedgerClient:
             await backoff.sleep()
 
     async def _call_every_node(self, method: Method) -> list[NodeStatus | None]:
-        refusals = []
-
         async def call_node(node: RpcClient) -> NodeStatus | None:
-            try:
+            with contextlib.suppress(RefusedError):
                 return await self._request_status(node, method)
-            except RefusedError as error:
-                refusals.append(error)
-                return None
+            return None
 
         statuses = await asyncio.gather(*map(call_node, self._nodes))
-        if refusals and not any(statuses):
-            raise refusals[0]
+        if not any(statuses) and (refusals := self.get_refusals()):
+            raise refusals[min(refusals)]
         return statuses
 
     async def _request_status(self, node: RpcClient, method: Method) -> NodeStatus | None:
