@@ -11,6 +11,10 @@ def run_relay(
         list[str], typer.Option("--upstream", help="URL of a gateway or relay. Can be repeated.")
     ],
     listen_address: Annotated[str, typer.Option("--listen", help="HOST:PORT.")] = "127.0.0.1:7490",
+    admin_address: Annotated[
+        str | None,
+        typer.Option("--admin-listen", help="HOST:PORT for /health and /metrics, with no token."),
+    ] = None,
     cache_mb: Annotated[int, typer.Option(min=1, help="Memory for cached chunks.")] = 4096,
     egress_mbit_s: Annotated[
         float | None, typer.Option(min=0.001, help="Cap on the rate at which it sends.")
@@ -45,4 +49,4 @@ def run_relay(
     context = (
         load_certificate(certificate_file, key_file) if certificate_file and key_file else None
     )
-    run_event_loop(run_until_signal(serve_relay(options, listen_address, context)))
+    run_event_loop(run_until_signal(serve_relay(options, listen_address, admin_address, context)))

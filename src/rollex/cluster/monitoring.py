@@ -35,13 +35,7 @@ def build_unauthorized_error() -> web.HTTPException:
     )
 
 
-def create_admin_app(token: str, check_health: HealthCheck) -> web.Application:
-    @web.middleware
-    async def require_token(request: web.Request, handler: Handler) -> web.StreamResponse:
-        if not is_authorized(request, token):
-            raise build_unauthorized_error()
-        return await handler(request)
-
+def create_admin_app(check_health: HealthCheck) -> web.Application:
     async def get_health(_request: web.Request) -> web.Response:
         try:
             await check_health()
@@ -52,7 +46,7 @@ def create_admin_app(token: str, check_health: HealthCheck) -> web.Application:
     async def get_metrics(_request: web.Request) -> web.Response:
         return web.Response(body=generate_latest(), headers={"Content-Type": CONTENT_TYPE_LATEST})
 
-    app = web.Application(middlewares=[require_token])
+    app = web.Application()
     app.add_routes([web.get("/health", get_health), web.get("/metrics", get_metrics)])
     return app
 
@@ -65,4 +59,14 @@ def serve_app(config: Config, app: web.Application, port: int) -> AbstractAsyncC
 def serve_admin_port(
     config: Config, port: int, check_health: HealthCheck
 ) -> AbstractAsyncContextManager[int]:
-    return serve_app(config, create_admin_app(load_admin_token(config), check_health), port)
+    token = load_admin_token(config)
+
+    @web.middleware
+    async def require_token(request: web.Request, handler: Handler) -> web.StreamResponse:
+        if not is_authorized(request, token):
+            raise build_unauthorized_error()
+        return await handler(request)
+
+    app = create_admin_app(check_health)
+    app.middlewares.append(require_token)
+    return serve_app(config, app, port)

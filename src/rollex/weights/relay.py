@@ -1,15 +1,16 @@
 """A relay: a cache between gateways and workers that holds no credentials and needs no trust."""
 
+import asyncio
 import contextlib
 import logging
 import random
-from collections.abc import AsyncGenerator, AsyncIterator, Sequence
+from collections.abc import AsyncGenerator, Iterable, Sequence
 from ssl import SSLContext
 
 from aiohttp import web
 from msgspec import Struct
 
-from rollex.protocol.errors import RollexError
+from rollex.protocol.errors import RefusedError, RollexError, UnavailableError
 from rollex.protocol.swarm import Priority
 from rollex.weights.cache import ChunkCache
 from rollex.weights.http_source import HttpSource
@@ -35,7 +36,7 @@ class RelayOptions(Struct, frozen=True, kw_only=True):
 class FailoverSource(ChunkSource):
     """Uses one source until it fails, then the next. A call tries each source once."""
 
-    def __init__(self, sources: Sequence[ChunkSource]) -> None:
+    def __init__(self, sources: Iterable[ChunkSource]) -> None:
         self._sources = list(sources)
 
     async def fetch_index(self, index_digest: bytes) -> FileIndex:
@@ -72,20 +73,40 @@ class FailoverSource(ChunkSource):
         self._sources.append(source)
 
 
-@contextlib.asynccontextmanager
-async def open_relay(options: RelayOptions) -> AsyncIterator[list[web.RouteDef]]:
-    """Yield the routes of a relay, for the caller to serve."""
-    transport = HttpTransport(ssl=options.upstream_ssl or True)
-    # Shuffled, so that the relays of a fleet do not all read from its first gateway.
-    urls = [url.rstrip("/") for url in options.upstream_urls]
-    random.shuffle(urls)
-    for url in urls:
-        transport.add_gateway(url)
-    upstream = FailoverSource([HttpSource(transport, url) for url in urls])
-    cache = ChunkCache(upstream, options.cache_bytes)
-    pacer = Pacer(options.egress_bytes_per_s)
-    try:
-        yield ChunkServer(cache, pacer.send_bytes, MAX_STREAMS_PER_PROCESS).create_routes()
-    finally:
-        await cache.close()
-        await transport.close()
+class RelayService:
+    def __init__(self, options: RelayOptions) -> None:
+        self._transport = HttpTransport(ssl=options.upstream_ssl or True)
+        # Shuffled, so that the relays of a fleet do not all read from its first gateway.
+        urls = [url.rstrip("/") for url in options.upstream_urls]
+        random.shuffle(urls)
+        for url in urls:
+            self._transport.add_gateway(url)
+        self._upstreams = {url: HttpSource(self._transport, url) for url in urls}
+        self._cache = ChunkCache(FailoverSource(self._upstreams.values()), options.cache_bytes)
+        self._pacer = Pacer(options.egress_bytes_per_s)
+
+    def create_routes(self) -> list[web.RouteDef]:
+        server = ChunkServer(self._cache, self._pacer.send_bytes, MAX_STREAMS_PER_PROCESS)
+        return server.create_routes()
+
+    async def check_health(self, timeout_s: float) -> None:
+        """Raise `UnavailableError` unless an upstream answers within `timeout_s`."""
+        probes = (self._probe_upstream(url, timeout_s) for url in self._upstreams)
+        failures = [failure for failure in await asyncio.gather(*probes) if failure]
+        if len(failures) == len(self._upstreams):
+            raise UnavailableError(f"no upstream answers: {'; '.join(failures)}")
+
+    async def aclose(self) -> None:
+        await self._cache.close()
+        await self._transport.close()
+
+    async def _probe_upstream(self, url: str, timeout_s: float) -> str | None:
+        """Return the failure, if any. The path has no route, so status 404 is expected."""
+        try:
+            with contextlib.suppress(RefusedError):
+                await asyncio.wait_for(self._upstreams[url].fetch_body("ping", 0), timeout_s)
+        except TimeoutError:
+            return f"{url} did not answer within {timeout_s:g} s"
+        except RollexError as error:
+            return str(error)
+        return None

@@ -18,7 +18,7 @@ from rollex.protocol.swarm import Priority
 from rollex.weights.files import fetch_file, store_file
 from rollex.weights.http_source import PATH_PREFIX, HttpSource
 from rollex.weights.index import encode_index
-from rollex.weights.relay import RelayOptions, open_relay
+from rollex.weights.relay import RelayOptions, RelayService
 from rollex.weights.server import SENT_BYTES
 from rollex.weights.transport import HttpTransport
 from tests.support.weights import LOOPBACK, VersionChain, open_swarm, serve_routes
@@ -44,7 +44,8 @@ async def transport() -> AsyncIterator[HttpTransport]:
 @contextlib.asynccontextmanager
 async def serve_relay(*upstream_urls: str) -> AsyncIterator[str]:
     options = RelayOptions(upstream_urls=upstream_urls, cache_bytes=10**7)
-    async with open_relay(options) as routes, serve_routes(routes) as url:
+    relay = RelayService(options)
+    async with contextlib.aclosing(relay), serve_routes(relay.create_routes()) as url:
         yield url
 
 
@@ -105,6 +106,34 @@ async def test_fleet_behind_a_relay_costs_the_gateway_one_copy(
             await swarm.publish_version()
             await swarm.wait_for_newest()
             assert get_sent_bytes() - sent_bytes == chain.artifacts[-1].file.size
+
+
+async def test_admin_port_reports_metrics_and_whether_any_upstream_answers(
+    chain: VersionChain, transport: HttpTransport, tmp_path: Path
+) -> None:
+    async def fetch_page(port: int, path: str) -> tuple[int, str]:
+        async with aiohttp.request("GET", f"http://{LOOPBACK}:{port}{path}") as response:
+            return response.status, await response.text()
+
+    async with contextlib.AsyncExitStack() as stack:
+        ports = stack.enter_context(contextlib.closing(PortReservations()))
+        port, admin_port, closed_port = (ports.reserve_port() for _ in range(3))
+        async with open_swarm(chain, WeightServiceOptions()) as swarm:
+            command = [
+                *build_command("rollex", port, swarm.url, tmp_path),
+                f"--upstream=http://{LOOPBACK}:{closed_port}",
+                f"--admin-listen={LOOPBACK}:{admin_port}",
+            ]
+            await stack.enter_async_context(run_server(command, admin_port))
+            source = HttpSource(transport, f"http://{LOOPBACK}:{port}")
+            data = await fetch_file(source, chain.artifacts[0].file)
+            _, metrics = await fetch_page(admin_port, "/metrics")
+            assert f"rollex_weight_sent_bytes_total {len(data)}.0" in metrics
+            assert (await fetch_page(admin_port, "/health"))[0] == 200
+            assert (await fetch_page(port, "/metrics"))[0] == 404
+        status, detail = await fetch_page(admin_port, "/health")
+        assert status == 503
+        assert swarm.url in detail
 
 
 async def test_workers_outlast_a_dead_relay(chain: VersionChain) -> None:
