@@ -8,6 +8,7 @@ from msgspec import Struct, field
 from rollex.protocol.payloads import Generation
 from rollex.protocol.run import Problem
 from rollex.protocol.samples import GroupStatistics, Sample
+from rollex.weights.parallel import Buffer
 
 # Keeps an advantage bounded when a group's rewards barely differ.
 _DEVIATION_EPSILON = 1e-6
@@ -60,6 +61,14 @@ class TrainerState(Struct, frozen=True):
     weights: bytes | Path
     checkpoint: bytes | ExternalCheckpoint | None = None
     metrics: dict[str, float] = field(default_factory=dict)
+
+    def __post_init__(self) -> None:
+        if not isinstance(self.weights, Buffer | Path):
+            raise TypeError(f"weights is {type(self.weights)}; expected bytes or a pathlib.Path")
+        if not isinstance(self.checkpoint, Buffer | ExternalCheckpoint | None):
+            raise TypeError(
+                f"checkpoint is {type(self.checkpoint)}; expected bytes or an ExternalCheckpoint"
+            )
 
 
 class ResumePoint(Struct, frozen=True):

@@ -190,6 +190,7 @@ class LearnerClient:
 
     async def read_sealed_batches(self) -> AsyncIterator[Batch]:
         """Yield the batches that are already sealed for the step in progress."""
+        self._require_session()
         for index in range(self._seal_counts[self.step]):
             async with self._check_epoch_on_error():
                 sealed = await self._ledger.query(GetBatch(self.step, index))
@@ -210,6 +211,7 @@ class LearnerClient:
         has at most 2,048 samples. Several may be open at once; each nonempty one must be sealed.
         If the call is cancelled, its samples go to the next claims that have room for them.
         """
+        self._require_session()
         max_count = min(max_count, MAX_SAMPLES_PER_COMMAND)
         started_at = time.monotonic()
         with self._claimer.open_claim() as parts:
@@ -262,6 +264,7 @@ class LearnerClient:
         A checkpoint commits together with its version. Without one, a restart replays the step,
         so the trainer must then be deterministic.
         """
+        self._require_session()
         weights = await load_weights(self.step + 1, state.weights)
         if self.is_replaying:
             self._check_weights(weights)
@@ -281,6 +284,10 @@ class LearnerClient:
         if self._snapshot_task is not None:
             self._snapshot_task.cancel()
             await asyncio.wait([self._snapshot_task])
+
+    def _require_session(self) -> None:
+        if not self._seal_counts:
+            raise RuntimeError("call open_session first")
 
     @contextlib.asynccontextmanager
     async def _check_epoch_on_error(self) -> AsyncIterator[None]:

@@ -21,10 +21,10 @@ async def load_weights(version: int, source: bytes | Path) -> Weights:
     """Hash a safetensors file. Raises `RefusedError` if it is malformed or not finite.
 
     A path is mapped, not copied. It may be deleted or replaced by a rename, but must not be
-    rewritten in place until the next version has been published.
+    rewritten in place until the next version has been published. A mutable buffer is copied.
     """
     path = source if isinstance(source, Path) else None
-    buffer = map_file(source) if isinstance(source, Path) else source
+    buffer = map_file(source) if isinstance(source, Path) else bytes(source)
 
     def check_and_hash() -> bytes:
         check_finite(buffer)

@@ -6,6 +6,7 @@ import pytest
 from prometheus_client import REGISTRY
 
 from rollex.cluster.exit_codes import ExitCode, get_exit_code
+from rollex.learner.batches import TrainerState
 from rollex.learner.client import LearnerClient
 from rollex.protocol.commands import AddBan, ClaimSamples, OpenSession
 from rollex.protocol.errors import Reason, RefusedError, RollexError
@@ -52,6 +53,33 @@ async def test_zero_group_timeout_still_waits_in_a_long_poll(monkeypatch):
 
 def create_learner(cluster):
     return LearnerClient(cluster.learner.settings, cluster.ledger, cluster.stores)
+
+
+async def test_calls_before_open_session_name_it():
+    async with open_memory_cluster() as cluster:
+        learner, state = create_learner(cluster), build_trainer_state(1)
+        calls = collect_samples(learner), learner.claim_samples(1), learner.publish_version(state)
+        for call in calls:
+            with pytest.raises(RuntimeError, match="open_session"):
+                await call
+
+
+@pytest.mark.parametrize("field", ["weights", "checkpoint"])
+def test_trainer_state_names_the_field_that_is_a_string(field):
+    with pytest.raises(TypeError, match=f"{field} is <class 'str'>"):
+        TrainerState(**{"weights": b"", field: "model.safetensors"})
+
+
+async def test_weights_in_a_reused_buffer_can_be_downloaded():
+    async with open_memory_cluster() as cluster:
+        buffer = bytearray()
+        for version in (1, 2):
+            buffer[:] = build_trainer_state(version).weights
+            await cluster.learner.publish_version(TrainerState(buffer, b"checkpoint"))
+        successor = create_learner(cluster)
+        await successor.open_session(lambda: build_trainer_state(0))
+        # The base of this delta is downloaded, and checked against its hash.
+        assert await successor.publish_version(build_trainer_state(3)) == 3
 
 
 async def test_learner_that_is_replaced_during_a_replay_is_told_that_it_is_fenced():
