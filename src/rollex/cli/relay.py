@@ -1,5 +1,6 @@
 """`rollex relay`."""
 
+import re
 from pathlib import Path
 from typing import Annotated
 
@@ -35,7 +36,7 @@ def run_relay(
     from rollex.weights.relay import RelayOptions
 
     for url in upstream_urls:
-        if not url.startswith(("http://", "https://")):
+        if not re.match("https?://[^/]", url):
             raise typer.BadParameter(f"--upstream is {url!r}, which is not http[s]://HOST[:PORT]")
     if (certificate_file is None) != (key_file is None):
         raise typer.BadParameter("--certificate-file and --key-file must be set together")

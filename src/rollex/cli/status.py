@@ -19,6 +19,8 @@ if TYPE_CHECKING:
     from rollex.ledger.replica_protocol import NodeStatus
     from rollex.protocol.queries import Status
 
+_LISTED_TASK_COUNT = 10
+
 
 class CheckedRole(StrEnum):
     LEDGER = "ledger"
@@ -109,7 +111,8 @@ def _describe_run(status: "Status | None") -> dict[str, object]:
     if status is None:
         return {}
     metrics = ", ".join(f"{name} {value:.4g}" for name, value in status.latest_metrics.items())
-    counts = ", ".join(f"{count} {state}" for state, count in status.sample_counts.items() if count)
+    totals = status.totals
+    problem_indexes = sorted({index for _, index in status.closed_tasks[-_LISTED_TASK_COUNT:]})
     return {
         "version": "none published yet" if status.version is None else status.version,
         "checkpoint": status.checkpoint_version,
@@ -118,8 +121,17 @@ def _describe_run(status: "Status | None") -> dict[str, object]:
         f"enrolled, {status.banned_worker_count} banned",
         "verifiers": f"{status.verifier_count} online; backlog of {status.rescore_backlog} "
         f"rescores and {status.audit_backlog} re-executions",
-        "samples": counts or None,
-        "max lag": status.totals.max_observed_lag,
+        "samples": _format_counts(status.sample_counts),
+        "scores": _format_counts(totals.score_status_counts),
+        "lost leases": _format_counts(totals.lost_lease_counts),
+        "closed tasks": f"{totals.closed_task_count}, most recently of problems {problem_indexes}"
+        if problem_indexes
+        else None,
+        "max observed lag": totals.max_observed_lag,
         "storage": f"{status.pinned_bytes / 1e6:.1f} MB in use, "
         f"{status.retained_bytes / 1e6:.1f} MB retained for export",
     }
+
+
+def _format_counts(counts: dict[str, int]) -> str | None:
+    return ", ".join(f"{count} {name}" for name, count in counts.items() if count) or None

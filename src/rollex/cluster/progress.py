@@ -64,7 +64,7 @@ class ProgressDisplay:
 
     def _describe_status(self, status: Status) -> str:
         if status.version is None:
-            return "waiting for the learner's warm start and version 0"
+            return "waiting for the learner to publish version 0"
         target = "" if self._last_version is None else f"/{self._last_version}"
         parts = [f"version {status.version}{target}"]
         initial_accuracy = status.initial_metrics.get("accuracy")
