@@ -17,6 +17,9 @@ from rollex.storage.disk import Disk
 from rollex.storage.framing import FRAME_HEADER_BYTES, encode_frame, iterate_frames
 
 SEGMENT_BYTES = 8 * 2**20
+# A record that extends the file is followed by this many zeros, which are no valid frame. The next
+# records overwrite them, so their fsyncs write no metadata (journal/acknowledgement-latency.md).
+ZERO_FILL_BYTES = 512 * 2**10
 # Each version may hold commands with fields that a reader of an earlier one would silently ignore.
 _FORMAT_VERSION = 3
 _READABLE_FORMAT_VERSIONS = (1, 2, 3)
@@ -51,7 +54,7 @@ class WriteAheadLog:
         self._next_segment_number = 0
         self._write_count = 0
         self._descriptor: int | None = None
-        self._offset = 0
+        self._offset = self._file_bytes = 0
         # The last frame that was read, as (path, offset, frame), until it is known to be durable.
         self._unsynced_frame: tuple[Path, int, bytes] | None = None
 
@@ -78,11 +81,14 @@ class WriteAheadLog:
         data = encode_frame(msgspec.msgpack.encode((self._write_count + 1, record)))
         if self._offset == 0:
             data = encode_frame(msgspec.msgpack.encode(self._header)) + data
-        self._disk.write_at(self._descriptor, data, self._offset)
+        end_offset = self._offset + len(data)
+        zeros = bytes(ZERO_FILL_BYTES if end_offset > self._file_bytes else 0)
+        self._disk.write_parts_at(self._descriptor, [data, zeros], self._offset)
         self._disk.sync_file(self._descriptor)
         if self._offset == 0:
             self._disk.sync_directory(self._directory)
-        self._offset += len(data)
+        self._offset = end_offset
+        self._file_bytes = max(self._file_bytes, end_offset + len(zeros))
         self._write_count += 1
         _extend_segment(self._segments[-1], record)
         return Marker(self._header.disk_id, self._write_count)
@@ -150,7 +156,7 @@ class WriteAheadLog:
         descriptor = self._disk.open_file(path)
         self._segments.append(_Segment(path))
         self._next_segment_number += 1
-        self._offset = 0
+        self._offset = self._file_bytes = 0
         return descriptor
 
 

@@ -27,9 +27,9 @@ class ForgetfulDisk(Disk):
         self.synced_ranges = []
         self._dirty_ranges = []
 
-    def write_at(self, descriptor, data, offset):
-        super().write_at(descriptor, data, offset)
-        self._dirty_ranges.append((offset, offset + len(data)))
+    def write_parts_at(self, descriptor, parts, offset):
+        super().write_parts_at(descriptor, parts, offset)
+        self._dirty_ranges.append((offset, offset + sum(map(len, parts))))
 
     def sync_file(self, descriptor):
         dirty_ranges, self._dirty_ranges = self._dirty_ranges, []
@@ -65,6 +65,24 @@ def perform_writes(root, *writes):
             storage.delete_files(storage.perform_write(write))
 
 
+def count_record_bytes(root):
+    return sum(len(path.read_bytes().rstrip(b"\0")) for path in (root / "data").glob("log-*"))
+
+
+def test_records_overwrite_zeros_and_rarely_extend_the_segment(tmp_path):
+    entry = Entry(1, 0, b"x" * (write_ahead_log.ZERO_FILL_BYTES // 10))
+    file_sizes = set()
+    with open_storage(tmp_path) as storage:
+        storage.load_state()
+        for index in range(1, 26):
+            storage.perform_write(create_write(index, [entry]))
+            (segment,) = (tmp_path / "data").glob("log-*")
+            file_sizes.add(segment.stat().st_size)
+    assert len(file_sizes) == 3
+    state = load_state(tmp_path)
+    assert (state.entries, state.is_current) == ([entry] * 25, True)
+
+
 def test_new_directory_is_not_current(tmp_path):
     state = load_state(tmp_path)
     assert (state.term, state.entries, state.is_current) == (0, [], False)
@@ -97,18 +115,18 @@ def test_record_whose_fsync_failed_is_written_again_by_the_next_process(tmp_path
         storage.load_state()
         for index in range(synced_count):
             storage.perform_write(create_write(index + 1, create_entries(1, 1)))
+        synced_bytes = count_record_bytes(tmp_path)
         disk.is_failing = True
         with pytest.raises(OSError, match="Input/output"):
             storage.perform_write(create_write(synced_count + 1, create_entries(1, 1)))
     (segment,) = (tmp_path / "data").iterdir()
     content = segment.read_bytes()
-    synced_bytes = disk.synced_ranges[-1][1] if synced_count else 0
 
     disk = ForgetfulDisk()
     with open_storage(tmp_path, disk) as storage:
         assert len(storage.load_state()[0].entries) == synced_count + 1
         storage.perform_write(create_write(synced_count + 2, []))
-    assert disk.synced_ranges[0] == (synced_bytes, len(content))
+    assert disk.synced_ranges[0] == (synced_bytes, len(content.rstrip(b"\0")))
     assert segment.read_bytes() == content
 
 
@@ -117,14 +135,14 @@ def test_failed_write_leaves_the_marker_and_succeeds_when_repeated(tmp_path):
     with open_storage(tmp_path, disk) as storage:
         storage.load_state()
         storage.perform_write(create_write(1, create_entries(1, 1)))
-        marker = (tmp_path / "marker").read_bytes()
+        marker, synced_bytes = (tmp_path / "marker").read_bytes(), count_record_bytes(tmp_path)
         disk.is_failing = True
         with pytest.raises(OSError, match="Input/output"):
             storage.perform_write(write)
         assert (tmp_path / "marker").read_bytes() == marker
         disk.is_failing = False
         storage.perform_write(write)
-    assert disk.synced_ranges[0][1] == disk.synced_ranges[1][0]
+    assert disk.synced_ranges[1][0] == synced_bytes
     assert [entry.term for entry in load_state(tmp_path).entries] == [1, 2]
 
 
@@ -177,7 +195,7 @@ def test_damaged_file_gives_the_whole_state_or_one_that_is_not_current(data):
 
         path = data.draw(st.sampled_from([*sorted(root.rglob("*.bin")), root / "marker"]))
         content = path.read_bytes()
-        offset = data.draw(st.integers(0, len(content)))
+        offset = data.draw(st.integers(0, len(content.rstrip(b"\0"))))
         replacement = data.draw(st.binary(max_size=16))
         skipped_bytes = data.draw(st.sampled_from([0, len(replacement), len(content)]))
         path.write_bytes(content[:offset] + replacement + content[offset + skipped_bytes :])
