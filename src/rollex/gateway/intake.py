@@ -37,6 +37,10 @@ _WRITE_INTERVALS_PER_COMMAND = 2
 # A batch of this size amortizes the fixed cost, and does not wait for the interval.
 _EFFICIENT_PAYLOAD_COUNT = 16
 _EFFICIENT_OPERATION_COUNT = 128
+# While writes average more payloads than this, their interval shrinks in proportion. Otherwise the
+# last few payloads of each burst would wait for all of it.
+_SMALL_WRITE_PAYLOAD_COUNT = 8
+_WRITE_SIZE_SMOOTHING = 1 / 8
 _CONCURRENT_WRITES = 4
 _MAX_PAYLOADS_PER_WRITE = 256
 # The ledger refuses an oversized command as a whole, and applies one without yielding.
@@ -77,6 +81,8 @@ class IntakeQueue:
             self._submit_operations, MAX_SAMPLES_PER_COMMAND, interval_s=0
         )
         self._reveals = Batcher(self._store_payloads, _MAX_PAYLOADS_PER_WRITE, interval_s)
+        self._max_write_interval_s = interval_s
+        self._mean_payload_count = 0.0
         self._payload_bytes = 0
         # When each unanswered command was submitted.
         self._submitted_at: list[float] = []
@@ -126,7 +132,14 @@ class IntakeQueue:
             self._payload_bytes / _MAX_QUEUED_PAYLOAD_BYTES,
         )
 
+    def _update_write_interval(self, payload_count: int) -> None:
+        deviation = payload_count - self._mean_payload_count
+        self._mean_payload_count += _WRITE_SIZE_SMOOTHING * deviation
+        divisor = max(1, self._mean_payload_count / _SMALL_WRITE_PAYLOAD_COUNT)
+        self._reveals.interval_s = self._max_write_interval_s / divisor
+
     async def _store_payloads(self, reveals: list[_PendingReveal]) -> None:
+        self._update_write_interval(len(reveals))
         started_at = time.monotonic()
         upload = await self._blobs.put_blobs(
             [payload for _, payload, _ in reveals],
