@@ -18,9 +18,9 @@ from rollex.protocol.records import RunDescription
 from rollex.transport.http import find_proxy
 from rollex.worker.channel import receive_message
 from rollex.worker.core import run_self_test
+from rollex.worker.handshake import open_gateway
 from rollex.worker.identity import IDENTITY_FILE_NAME, read_identity, resolve_invite
 from rollex.worker.link import WebSocketLink, create_ssl_context
-from rollex.worker.session import open_gateway
 
 GATEWAY_TIMEOUT_S = 10.0
 

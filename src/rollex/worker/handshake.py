@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import time
+from collections.abc import AsyncIterator
 from typing import NamedTuple, TypeVar
 
 from nacl.signing import VerifyKey
@@ -52,6 +53,18 @@ async def connect_gateway(
     # TCP and the upgrade take two round trips at least.
     round_trip_s = (time.monotonic() - started_at) / 2
     return Handshake(gateway_url, connection, challenge.nonce, run, round_trip_s)
+
+
+@contextlib.asynccontextmanager
+async def open_gateway(
+    link: Link, gateway_url: str, invite: InviteCode, timeout_s: float
+) -> AsyncIterator[tuple[Connection, bytes, RunDescription]]:
+    """Connect, and yield the connection, its nonce and the run that the operator signed."""
+    handshake = await connect_gateway(link, gateway_url, invite, timeout_s)
+    try:
+        yield handshake.connection, handshake.nonce, handshake.run
+    finally:
+        await handshake.connection.close()
 
 
 def expect_message(message: GatewayMessage, message_type: type[T]) -> T:

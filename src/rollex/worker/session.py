@@ -5,7 +5,7 @@ import contextlib
 import math
 import secrets
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import Awaitable, Callable
 
 from nacl.signing import SigningKey
 
@@ -27,7 +27,7 @@ from rollex.worker.events import Observer
 from rollex.worker.gateways import GatewayRotation
 from rollex.worker.handover import Handover
 from rollex.worker.handshake import Handshake, connect_gateway, convert_refusal, expect_message
-from rollex.worker.link import Connection, Link, RetryAfterError
+from rollex.worker.link import Link, RetryAfterError
 from rollex.worker.options import WorkerOptions
 from rollex.worker.participant import Participant
 
@@ -215,15 +215,3 @@ class Session:
             self._outage_backoff.reset()
             self._outage_move_delay_s = self._outage_backoff.draw_delay()
             self._observer.on_ledger_reachability(is_reachable)
-
-
-@contextlib.asynccontextmanager
-async def open_gateway(
-    link: Link, gateway_url: str, invite: InviteCode, timeout_s: float
-) -> AsyncIterator[tuple[Connection, bytes, RunDescription]]:
-    """Connect, and yield the connection, its nonce and the run that the operator signed."""
-    handshake = await connect_gateway(link, gateway_url, invite, timeout_s)
-    try:
-        yield handshake.connection, handshake.nonce, handshake.run
-    finally:
-        await handshake.connection.close()

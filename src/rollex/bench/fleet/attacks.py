@@ -27,8 +27,8 @@ from rollex.protocol.payloads import Payload, decode_payload, encode_payload
 from rollex.protocol.samples import Lease
 from rollex.protocol.signing import open_document, sign_challenge
 from rollex.worker.channel import receive_message
+from rollex.worker.handshake import open_gateway
 from rollex.worker.link import Connection, Link, WebSocketLink
-from rollex.worker.session import open_gateway
 from rollex.worker.submission import Submission, build_submission
 
 M = TypeVar("M")
