@@ -9,6 +9,7 @@ from typing import TypeAlias
 
 from prometheus_client import Histogram
 
+from rollex.gateway.latency import LatencyWindow
 from rollex.ledger.blob_client import BlobClient
 from rollex.ledger.client import LedgerClient
 from rollex.protocol.commands import Intake
@@ -26,7 +27,8 @@ from rollex.transport.batcher import Batcher
 
 OnResult: TypeAlias = Callable[[OperationResult], None]
 _PendingOperation: TypeAlias = tuple[Operation, OnResult]
-_PendingReveal: TypeAlias = tuple[RevealSample, bytes, OnResult]
+# The last item is the time of its submission.
+_PendingReveal: TypeAlias = tuple[RevealSample, bytes, OnResult, float]
 
 # Each command and each write has a fixed cost on every ledger node, so their rate is bounded for
 # one process and for all gateway processes together (journal/gateway-cpu.md).
@@ -88,6 +90,7 @@ class IntakeQueue:
         self._submitted_at: list[float] = []
         self._is_submitting_in_order = False
         self._answered_at = -math.inf
+        self.reveal_latencies = LatencyWindow()
 
     @property
     def is_ledger_reachable(self) -> bool:
@@ -124,7 +127,8 @@ class IntakeQueue:
         """Make `payload` durable on two stores, then submit `operation` with their receipts."""
         self._payload_bytes += len(payload)
         is_efficient = len(self._reveals) + 1 >= _EFFICIENT_PAYLOAD_COUNT
-        self._reveals.add_item((operation, payload, on_result), is_urgent=is_efficient)
+        reveal = (operation, payload, on_result, time.monotonic())
+        self._reveals.add_item(reveal, is_urgent=is_efficient)
 
     def _get_load(self) -> float:
         return max(
@@ -142,8 +146,8 @@ class IntakeQueue:
         self._update_write_interval(len(reveals))
         started_at = time.monotonic()
         upload = await self._blobs.put_blobs(
-            [payload for _, payload, _ in reveals],
-            digests=[operation.payload_digest for operation, _, _ in reveals],
+            [payload for _, payload, _, _ in reveals],
+            digests=[operation.payload_digest for operation, _, _, _ in reveals],
         )
         _STORE_SECONDS.observe(time.monotonic() - started_at)
         is_separate = len(self._operations) > _MAX_SHARED_OPERATIONS or self._is_submitting_in_order
@@ -158,7 +162,8 @@ class IntakeQueue:
             # A store restarted, or the receipt expired during an outage.
             self._reveals.add_item(reveal)
             return
-        _, payload, on_result = reveal
+        _, payload, on_result, submitted_at = reveal
+        self.reveal_latencies.add_latency(time.monotonic() - submitted_at)
         self._payload_bytes -= len(payload)
         on_result(result)
 

@@ -9,10 +9,10 @@ import logging
 import ssl
 from collections.abc import Callable, Sequence
 
-import aiohttp
 from aiohttp import web
 
 from rollex.gateway.intake import IntakeQueue
+from rollex.gateway.peers import open_gateway_probe
 from rollex.ledger.client import LedgerClient
 
 logger = logging.getLogger(__name__)
@@ -22,7 +22,6 @@ REACHABILITY_PATH = "/v1/ledger-reachability"
 _POLL_INTERVAL_S = 0.2
 # Longer than an election, including the time that it takes to notice a silent leader.
 _STALL_S = 1.4
-_PROBE_TIMEOUT_S = 0.5
 _LEADER_TIMEOUT_S = 0.3
 # When an outage ends, another gateway may be answered a moment before this one.
 _CONFIRMATION_COUNT = 2
@@ -51,18 +50,18 @@ class IsolationMonitor:
         return web.Response(text=f"{self._intake.get_answer_age_s():.3f}")
 
     async def run(self, on_isolation: Callable[[], None]) -> None:
-        connector = aiohttp.TCPConnector(ssl=self._ssl_context or True)
-        timeout = aiohttp.ClientTimeout(total=_PROBE_TIMEOUT_S)
-        async with aiohttp.ClientSession(connector=connector, timeout=timeout) as http:
+        probe = open_gateway_probe(self._gateway_urls, REACHABILITY_PATH, self._ssl_context)
+        async with probe as probe_gateways:
             while True:
                 await asyncio.sleep(_POLL_INTERVAL_S)
                 if self._intake.get_stall_s() < _STALL_S:
                     self._confirmation_count = 0
                     continue
                 was_isolated = self.is_isolated
-                probes = [_is_served(http, url) for url in self._gateway_urls]
-                has_leader, *are_served = await asyncio.gather(self._probe_leader(), *probes)
-                is_confirmed = any(are_served) and not has_leader
+                has_leader, ages_s = await asyncio.gather(self._probe_leader(), probe_gateways())
+                # Whether the ledger has answered any gateway since this one stalled.
+                is_any_served = any(age_s < _STALL_S / 2 for age_s in ages_s.values())
+                is_confirmed = is_any_served and not has_leader
                 self._confirmation_count = self._confirmation_count + 1 if is_confirmed else 0
                 if self.is_isolated and not was_isolated:
                     logger.warning("only other gateways reach the ledger; sending workers to them")
@@ -76,12 +75,3 @@ class IsolationMonitor:
         except TimeoutError:
             return False
         return any(status is not None and status.role == "leader" for status in statuses)
-
-
-async def _is_served(http: aiohttp.ClientSession, gateway_url: str) -> bool:
-    """Return whether the ledger has answered that gateway since this one stalled."""
-    try:
-        async with http.get(gateway_url.rstrip("/") + REACHABILITY_PATH) as response:
-            return float(await response.content.read(32)) < _STALL_S / 2
-    except (aiohttp.ClientError, TimeoutError, ValueError):
-        return False

@@ -11,3 +11,4 @@ DROPPED_CONNECTIONS = Counter(
     "rollex_dropped_connections",
     "Connections closed before their handshake, because the client had left or the queue was full",
 )
+REDIRECTS = Counter("rollex_redirects", "Workers that were asked to move to a faster gateway")

@@ -22,6 +22,7 @@ from rollex.gateway.demands import WaitingLists
 from rollex.gateway.intake import IntakeQueue
 from rollex.gateway.isolation import REACHABILITY_PATH, IsolationMonitor
 from rollex.gateway.listener import serve_with_admission
+from rollex.gateway.redirects import LATENCY_PATH, Redirector
 from rollex.gateway.session import attach_worker, authenticate_worker, serve_worker
 from rollex.gateway.weights import Member, WeightService, WeightServiceOptions
 from rollex.ledger.blob_client import BlobClient
@@ -33,6 +34,7 @@ from rollex.protocol.messages import (
     GATEWAY_LIST_PARAMETER,
     MAX_LISTED_GATEWAYS,
     PROTOCOL_VERSION,
+    REDIRECT_PARAMETER,
     SESSION_PATH,
     Announcement,
     GatewayList,
@@ -82,6 +84,9 @@ class _Gateway:
         self._isolation = IsolationMonitor(
             ledger, self._intake, options.gateway_urls, options.client_context
         )
+        self._redirector = Redirector(
+            self._intake.reveal_latencies, options.gateway_urls, options.client_context
+        )
         self._announcer = Announcer()
         self._waiting_lists = WaitingLists()
         self._frame_writer = FrameWriter()
@@ -100,6 +105,7 @@ class _Gateway:
         app.router.add_get(SESSION_PATH, self._handle_connection)
         app.router.add_get(r"/v{version:\d+}/session", _refuse_protocol_version)
         app.router.add_get(REACHABILITY_PATH, self._isolation.handle_probe)
+        app.router.add_get(LATENCY_PATH, self._redirector.handle_probe)
         app.add_routes(self._weights.create_routes())
         options = self._options
         async with (
@@ -119,6 +125,7 @@ class _Gateway:
             tasks.create_task(self._waiting_lists.admission.run())
             tasks.create_task(self._waiting_lists.probation.run())
             tasks.create_task(self._isolation.run(self._refuse_all_connections))
+            tasks.create_task(self._redirector.run())
             tasks.create_task(self._close_idle_connections())
             async for view in watch_run(self._ledger):
                 await self._announce_manifest(view, tasks)
@@ -190,9 +197,12 @@ class _Gateway:
                 request.remote, channel.send_message, hello.slot_count
             )
             self._attached[channel] = member
+            if REDIRECT_PARAMETER in request.query:
+                self._redirector.add_worker(channel, hello.slot_count)
             with metrics.CONNECTED_WORKERS.track_inprogress():
                 await serve_worker(context, channel, hello, welcome.worker_id, member)
         finally:
+            self._redirector.remove_worker(channel)
             if channel in self._attached:
                 self._weights.remove_worker(self._attached.pop(channel))
             channels.remove(channel)

@@ -25,9 +25,12 @@ PROTOCOL_VERSION = 1
 SESSION_PATH = f"/v{PROTOCOL_VERSION}/session"
 # The query parameter with which a worker asks for `GatewayList`. 0.2.0 cannot decode that message.
 GATEWAY_LIST_PARAMETER = "gateway_list"
+# The same for `Redirect`, which 0.3.0 cannot decode.
+REDIRECT_PARAMETER = "redirect"
 MAX_LISTED_GATEWAYS = 1024
 
 SampleIds = Annotated[list[Natural], Meta(max_length=MAX_LEASES_PER_SESSION)]
+GatewayUrls = Annotated[list[str], Meta(max_length=MAX_LISTED_GATEWAYS)]
 
 
 class Message(Struct, tag=str.lower, array_like=True, forbid_unknown_fields=True, gc=False):
@@ -128,7 +131,13 @@ class Announcement(Message):
 class GatewayList(Message):
     """The cluster's gateways, which may be more than the invite names."""
 
-    urls: Annotated[list[str], Meta(max_length=MAX_LISTED_GATEWAYS)]
+    urls: GatewayUrls
+
+
+class Redirect(Message):
+    """Asks the worker to move to one of `urls`, which are faster. The connection stays usable."""
+
+    urls: GatewayUrls
 
 
 class WaitReason(StrEnum):
@@ -180,7 +189,7 @@ class Pong(Message):
 
 WorkerMessage = Hello | Demand | Commit | Reveal | Release | Goodbye | Ping | SwarmRequest
 GatewayMessage = (
-    (Challenge | Welcome | Announcement | GatewayList)
+    (Challenge | Welcome | Announcement | GatewayList | Redirect)
     | (Grant | Committed | Acknowledged | Refusal | Pong)
     | SwarmNotice
 )

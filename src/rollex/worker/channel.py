@@ -9,9 +9,12 @@ import msgspec
 
 from rollex.protocol.errors import RefusedError, UnavailableError
 from rollex.protocol.messages import (
+    Commit,
+    Demand,
     GatewayMessage,
     Ping,
     Pong,
+    Reveal,
     WorkerMessage,
     decode_gateway_message,
 )
@@ -21,6 +24,7 @@ from rollex.worker.link import Connection
 CHECK_INTERVAL_S = 0.2
 PING_INTERVAL_S = 0.35
 OUTAGE_PING_INTERVAL_S = 1.0
+_DRAIN_POLL_INTERVAL_S = 0.01
 
 _encoder = msgspec.msgpack.Encoder()
 _PING_FRAME = _encoder.encode(Ping())
@@ -71,9 +75,12 @@ class Channel:
         self._confirmed_bytes = 0
         self._silent_since: float | None = None
         self._outage_ended_at = -math.inf
+        self._is_draining = False
         self.outage_started_at: float | None = None
 
     def send(self, message: WorkerMessage) -> None:
+        if self._is_draining and isinstance(message, Commit | Reveal | Demand):
+            return
         frame = _encoder.encode(message)
         self._sent_bytes += len(frame)
         self._connection.send(frame)
@@ -90,6 +97,15 @@ class Channel:
             if not isinstance(message, Pong):
                 return message
             self._handle_pong(message)
+
+    async def drain_requests(self) -> None:
+        """Wait for the replies to the requests sent so far, and drop every later request.
+
+        The next channel repeats those, as after any reconnection.
+        """
+        self._is_draining, started_at = True, time.monotonic()
+        while self._requester.find_oldest_request_time() <= started_at:
+            await asyncio.sleep(_DRAIN_POLL_INTERVAL_S)
 
     def is_overdue(self, sent_at: float, timeout_s: float) -> bool:
         """Whether a gateway with a working ledger has had a request for `timeout_s`."""

@@ -2,12 +2,14 @@
 
 A failover leaves a silent gateway, unless it answers first (journal/gateway-overload.md).
 Rebalancing returns to the highest-ranked gateway (journal/gateway-rebalancing.md).
+A redirect leaves a gateway that reports itself as slow (journal/slow-gateway.md).
 """
 
 import asyncio
 import contextlib
 import math
 import time
+from collections.abc import Collection
 from itertools import filterfalse
 from typing import Protocol
 
@@ -21,16 +23,18 @@ FIRST_MOVE_DELAY_S = 30.0
 MAX_MOVE_DELAY_S = 240.0
 # The delays keep growing across connections, unless the last attempt is older than this.
 _BACKOFF_RESET_S = 600.0
-_IDLE_TIMEOUT_S = 10.0
-_IDLE_POLL_INTERVAL_S = 0.1
+_DOWNLOAD_TIMEOUT_S = 10.0
+_DOWNLOAD_POLL_INTERVAL_S = 0.1
+# Requests that are still unanswered after this long are repeated on the new connection.
+DRAIN_TIMEOUT_S = 2.0
 
 
 class Client(Protocol):
     async def connect_gateway(self, gateway_url: str) -> Handshake:
         """Raise `RollexError` or `TimeoutError` if the gateway cannot serve."""
 
-    def is_idle(self) -> bool:
-        """Whether no request and no download is in progress."""
+    def can_move(self) -> bool:
+        """False during a download, which a move would abort."""
 
 
 class Handover:
@@ -40,9 +44,10 @@ class Handover:
         self._backoff = Backoff(FIRST_MOVE_DELAY_S, MAX_MOVE_DELAY_S)
         self._attempted_at = -math.inf
         self._rebalancing: asyncio.Task[None] | None = None
+        self._redirect: asyncio.Task[None] | None = None
         self._failover: asyncio.Task[None] | None = None
         self._handshake: Handshake | None = None
-        # Whether the last connection was ended by rebalancing, and not by a failure.
+        # Whether the last connection was ended by rebalancing or a redirect, and not by a failure.
         self.is_voluntary = False
 
     @property
@@ -50,9 +55,16 @@ class Handover:
         return self._handshake is not None
 
     def start_rebalancing(self, channel: Channel) -> None:
-        """End `channel` once a gateway of a higher rank has answered and the client is idle."""
+        """End `channel` once a gateway of a higher rank has answered."""
         if self._rebalancing is None and self._gateways.list_preferred_urls():
             self._rebalancing = asyncio.create_task(self._move_to_preferred_gateway(channel))
+
+    def start_redirect(self, channel: Channel, urls: Collection[str]) -> None:
+        """End `channel` once a known gateway among `urls` has answered."""
+        if self._redirect is None or self._redirect.done():
+            known_urls = [url for url in self._gateways.list_next_urls() if url in urls]
+            move = self._try_gateways(channel, known_urls, is_voluntary=True)
+            self._redirect = asyncio.create_task(move)
 
     def start_failover(self, channel: Channel) -> None:
         """End `channel` once any other gateway has answered."""
@@ -66,10 +78,9 @@ class Handover:
             self._failover = None
 
     def cancel_moves(self) -> None:
-        self.cancel_failover()
-        if self._rebalancing is not None:
-            self._rebalancing.cancel()
-            self._rebalancing = None
+        for task in filter(None, (self._rebalancing, self._redirect, self._failover)):
+            task.cancel()
+        self._rebalancing = self._redirect = self._failover = None
 
     def take_handshake(self) -> Handshake | None:
         """Return the new connection, if any, and make its gateway the current one."""
@@ -92,24 +103,36 @@ class Handover:
             await self._try_gateways(channel, urls, is_voluntary=True)
 
     async def _try_gateways(self, channel: Channel, urls: list[str], *, is_voluntary: bool) -> None:
-        connect = self._connect_when_idle if is_voluntary else self._client.connect_gateway
+        connect = self._connect_between_downloads if is_voluntary else self._client.connect_gateway
         for url in filterfalse(self._gateways.is_blocked, urls):
             with contextlib.suppress(RollexError, TimeoutError):
-                self._handshake, self.is_voluntary = await connect(url), is_voluntary
-                channel.expire_deadline()
-                self.cancel_moves()
+                await self._replace_channel(channel, await connect(url), is_voluntary=is_voluntary)
                 return
 
-    async def _connect_when_idle(self, gateway_url: str) -> Handshake:
-        await self._wait_until_idle()
+    async def _replace_channel(
+        self, channel: Channel, handshake: Handshake, *, is_voluntary: bool
+    ) -> None:
+        if self.has_handshake:
+            # A concurrent move has connected first.
+            await handshake.connection.close()
+            return
+        self._handshake, self.is_voluntary = handshake, is_voluntary
+        if is_voluntary:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(DRAIN_TIMEOUT_S):
+                    await channel.drain_requests()
+        channel.expire_deadline()
+
+    async def _connect_between_downloads(self, gateway_url: str) -> Handshake:
+        await self._wait_until_movable()
         async with contextlib.AsyncExitStack() as on_error:
             handshake = await self._client.connect_gateway(gateway_url)
             on_error.push_async_callback(handshake.connection.close)
-            await self._wait_until_idle()
+            await self._wait_until_movable()
             on_error.pop_all()
         return handshake
 
-    async def _wait_until_idle(self) -> None:
-        async with asyncio.timeout(_IDLE_TIMEOUT_S):
-            while not self._client.is_idle():
-                await asyncio.sleep(_IDLE_POLL_INTERVAL_S)
+    async def _wait_until_movable(self) -> None:
+        async with asyncio.timeout(_DOWNLOAD_TIMEOUT_S):
+            while not self._client.can_move():
+                await asyncio.sleep(_DOWNLOAD_POLL_INTERVAL_S)

@@ -11,7 +11,12 @@ from typing import Protocol
 import aiohttp
 
 from rollex.protocol.errors import Reason, RefusedError, UnavailableError
-from rollex.protocol.messages import GATEWAY_LIST_PARAMETER, PROTOCOL_VERSION, SESSION_PATH
+from rollex.protocol.messages import (
+    GATEWAY_LIST_PARAMETER,
+    PROTOCOL_VERSION,
+    REDIRECT_PARAMETER,
+    SESSION_PATH,
+)
 from rollex.transport.http import find_proxy
 
 # Bounds a manifest, which is the largest message from a gateway.
@@ -59,7 +64,9 @@ class WebSocketLink:
         connector: aiohttp.BaseConnector | None = None,
         requests_gateway_list: bool = False,
     ) -> None:
-        self._query = {GATEWAY_LIST_PARAMETER: 1} if requests_gateway_list else {}
+        self._query = {REDIRECT_PARAMETER: 1}
+        if requests_gateway_list:
+            self._query[GATEWAY_LIST_PARAMETER] = 1
         self._upload_bytes_per_s = upload_bytes_per_s
         connector = connector or aiohttp.TCPConnector(ssl=ssl_context or True, limit=0)
         self._session = aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout())

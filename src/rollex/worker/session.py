@@ -16,6 +16,7 @@ from rollex.protocol.messages import (
     Goodbye,
     Grant,
     Hello,
+    Redirect,
     Refusal,
     Welcome,
 )
@@ -97,10 +98,9 @@ class Session:
         timeout_s = self._gateways.get_connect_timeout()
         return await connect_gateway(self._link, gateway_url, self._invite, timeout_s)
 
-    def is_idle(self) -> bool:
-        if self._is_ending or self._participant is None or self._participant.is_downloading:
-            return False
-        return self.find_oldest_request_time() == math.inf
+    def can_move(self) -> bool:
+        participant = self._participant
+        return not (self._is_ending or participant is None or participant.is_downloading)
 
     def find_oldest_request_time(self) -> float:
         if self._channel is None or self._participant is None:
@@ -203,6 +203,8 @@ class Session:
             elif isinstance(message, GatewayList):
                 self._gateways.set_advertised_urls(message.urls)
                 self._handover.start_rebalancing(channel)
+            elif isinstance(message, Redirect):
+                self._handover.start_redirect(channel, message.urls)
             participant.handle_message(message)
             if isinstance(message, Refusal) and (
                 message.sample_id is None or message.reason is Reason.BANNED

@@ -1,0 +1,160 @@
+"""Acknowledgement latency of a reduced `registry` over TLS while nodes stall at random.
+
+Run `python -m benchmarks.slow_gateway` on Linux with eight idle cores. SIGSTOP and SIGCONT model a
+virtual machine that loses half of its time to its host.
+"""
+
+import argparse
+import asyncio
+import contextlib
+import json
+import os
+import random
+import re
+import signal
+import tempfile
+import time
+from pathlib import Path
+from typing import Any, NamedTuple
+from unittest import mock
+
+import aiohttp
+import numpy as np
+
+from rollex.bench.driver.deployment import Deployment, deploy_locally
+from rollex.bench.driver.run import START_DELAY_S, RunProgress, RunResult, run_workload
+from rollex.bench.faults import system
+from rollex.bench.workload.loading import load_workload
+from rollex.cluster.config import Config
+from rollex.cluster.provisioning import create_local_cluster
+from rollex.cluster.runtime import run_event_loop
+
+GATEWAY_COUNT = 4
+GATEWAY_CORE_COUNT = 3
+MEAN_STALL_S = 0.04
+
+
+class Phase(NamedTuple):
+    """During `bursts_s`, each node whose name starts with `node_prefix` stalls independently."""
+
+    name: str
+    start_s: float
+    end_s: float
+    node_prefix: str
+    bursts_s: list[tuple[float, float]]
+
+
+PHASES = [
+    Phase("undisturbed", 15, 45, "", []),
+    Phase("slow ledger", 45, 75, "ledger", [(45, 73)]),
+    Phase("all gateways", 75, 105, "gateway", [(75, 103)]),
+    Phase("one, in bursts", 105, 195, "gateway-0", [(107, 122), (165, 170), (180, 190)]),
+    Phase("one, throughout", 195, 255, "gateway-1", [(195, 255)]),
+]
+
+
+def create_tls_cluster(directory: Path, overrides: dict[str, Any]) -> Config:
+    urls = [url.replace("http:", "https:") for url in overrides["gateway.urls"]]
+    return create_local_cluster(directory, overrides | {"tls": True, "gateway.urls": urls})
+
+
+async def stall_processes(pids: list[int], start_s: float, end_s: float, seed: str) -> None:
+    generator, ends_at = random.Random(seed), time.monotonic() + end_s
+    await asyncio.sleep(start_s)
+    while time.monotonic() < ends_at:
+        for signal_number in (signal.SIGSTOP, signal.SIGCONT):
+            for pid in pids:
+                os.kill(pid, signal_number)
+            await asyncio.sleep(generator.expovariate(1 / MEAN_STALL_S))
+
+
+async def fetch_metric(directory: Path, name: str) -> list[int]:
+    """Return the value of `name` on each gateway."""
+    values = []
+    for path in sorted(directory.glob("control/gateway-*.json")):
+        port = json.loads(path.read_bytes())["overrides"]["admin.gateway_port"]
+        async with aiohttp.request("GET", f"http://127.0.0.1:{port}/metrics") as response:
+            match = re.search(rf"^{name} (\S+)", await response.text(), re.MULTILINE)
+        values.append(round(float(match[1])) if match else 0)
+    return values
+
+
+async def run_phases(deployment: Deployment, directory: Path, is_running: asyncio.Event) -> None:
+    await is_running.wait()
+    await asyncio.sleep(START_DELAY_S)
+    started_at = time.monotonic()
+    async with asyncio.TaskGroup() as tasks:
+        for node, pids in deployment.system.get_node_pids().items():
+            for phase in (each for each in PHASES if node.startswith(each.node_prefix)):
+                for start_s, end_s in phase.bursts_s:
+                    tasks.create_task(stall_processes(pids, start_s, end_s, f"{node} {start_s}"))
+        for phase in PHASES:
+            await asyncio.sleep(started_at + phase.end_s - time.monotonic())
+            redirect_counts = await fetch_metric(directory, "rollex_redirects_total")
+            worker_counts = await fetch_metric(directory, "rollex_connected_workers")
+            print(f"after {phase.name}: redirects {redirect_counts}, workers {worker_counts}")
+
+
+async def run_benchmark(directory: Path, worker_count: int) -> RunResult:
+    overrides = [
+        "faults=[]",
+        f"duration_s={PHASES[-1].end_s + 5}",
+        f"measure_from_s={PHASES[0].start_s}",
+        f"measure_until_s={PHASES[-1].end_s}",
+        f"fleet.worker_count={worker_count}",
+        f"fleet.account_count={worker_count // 2}",
+        f"learner.min_batch_samples={worker_count // 2}",
+        'environment.topology="single_host"',
+        "environment.ledger_rtt_ms=0",
+        f"environment.gateway_count={GATEWAY_COUNT}",
+        f"environment.verifier_slots={worker_count // 8}",
+        f"environment.weight_egress_mbit_s={4 * worker_count}",
+    ]
+    workload = load_workload(Path(__file__).with_name("workloads") / "registry.toml", overrides)
+    cores, is_running = sorted(os.sched_getaffinity(0)), asyncio.Event()
+    os.sched_setaffinity(0, cores[GATEWAY_CORE_COUNT:])
+
+    def handle_progress(progress: RunProgress) -> None:
+        if progress.phase == "running":
+            is_running.set()
+
+    async with deploy_locally(workload, directory) as deployment:
+        for node, pids in deployment.system.get_node_pids().items():
+            for pid in pids if node.startswith("gateway") else ():
+                os.sched_setaffinity(pid, cores[:GATEWAY_CORE_COUNT])
+        run = run_workload(workload, contextlib.nullcontext(deployment), handle_progress)
+        result, _ = await asyncio.gather(run, run_phases(deployment, directory, is_running))
+    return result
+
+
+def print_result(result: RunResult) -> None:
+    truth = result.observations.truth
+    for phase in PHASES:
+        latencies_ms = np.array(
+            [
+                1000 * (sample.acknowledged_at_s - sample.revealed_at_s)
+                for sample in truth.samples
+                if sample.acknowledged_at_s and sample.revealed_at_s
+                if phase.start_s <= sample.revealed_at_s < phase.end_s
+            ]
+        )
+        p50, p99 = np.percentile(latencies_ms, [50, 99])
+        slow_share = np.mean(latencies_ms > 100)
+        print(f"{phase.name}: p50 {p50:.0f} ms, p99 {p99:.0f} ms, {slow_share:.2%} over 100 ms")
+    print(
+        f"{len(result.report.violations)} violations, {len(truth.errors)} worker errors, "
+        f"{sum(machine.disconnection_count for machine in truth.machines)} disconnections, "
+        f"{sum(sample.refusal == 'lost' for sample in truth.samples)} lost leases, "
+        f"fleet's scheduling delay p99 {max(truth.scheduling_delays_p99_ms):.0f} ms"
+    )
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--worker-count", type=int, default=2000)
+    arguments = parser.parse_args()
+    with (
+        tempfile.TemporaryDirectory(dir="/var/tmp") as run_directory,
+        mock.patch.object(system, "create_local_cluster", create_tls_cluster),
+    ):
+        print_result(run_event_loop(run_benchmark(Path(run_directory), arguments.worker_count)))
