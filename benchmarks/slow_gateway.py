@@ -25,7 +25,9 @@ from rollex.bench.driver.deployment import Deployment, deploy_locally
 from rollex.bench.driver.run import START_DELAY_S, RunProgress, RunResult, run_workload
 from rollex.bench.faults import system
 from rollex.bench.workload.loading import load_workload
-from rollex.cluster.config import Config
+from rollex.cluster.config import CONFIG_FILE_NAME, Config, load_config
+from rollex.cluster.credentials import load_client_context
+from rollex.cluster.monitoring import load_admin_token
 from rollex.cluster.provisioning import create_local_cluster
 from rollex.cluster.runtime import run_event_loop
 
@@ -70,10 +72,16 @@ async def stall_processes(pids: list[int], start_s: float, end_s: float, seed: s
 
 async def fetch_metric(directory: Path, name: str) -> list[int]:
     """Return the value of `name` on each gateway."""
-    values = []
+    config = load_config(directory / CONFIG_FILE_NAME)
+    headers = {"Authorization": f"Bearer {load_admin_token(config)}"}
+    context, values = load_client_context(config), []
     for path in sorted(directory.glob("control/gateway-*.json")):
         port = json.loads(path.read_bytes())["overrides"]["admin.gateway_port"]
-        async with aiohttp.request("GET", f"http://127.0.0.1:{port}/metrics") as response:
+        url = f"https://127.0.0.1:{port}/metrics"
+        async with (
+            aiohttp.ClientSession(headers=headers, raise_for_status=True) as http,
+            http.get(url, ssl=context or True) as response,
+        ):
             match = re.search(rf"^{name} (\S+)", await response.text(), re.MULTILINE)
         values.append(round(float(match[1])) if match else 0)
     return values
@@ -106,6 +114,8 @@ async def run_benchmark(directory: Path, worker_count: int) -> RunResult:
         f"learner.min_batch_samples={worker_count // 2}",
         'environment.topology="single_host"',
         "environment.ledger_rtt_ms=0",
+        # Full deltas would saturate the cores of the fleet at each publication.
+        "model.changed_share=0.0002",
         f"environment.gateway_count={GATEWAY_COUNT}",
         f"environment.verifier_slots={worker_count // 8}",
         f"environment.weight_egress_mbit_s={4 * worker_count}",

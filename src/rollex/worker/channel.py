@@ -24,6 +24,8 @@ from rollex.worker.link import Connection
 CHECK_INTERVAL_S = 0.2
 PING_INTERVAL_S = 0.35
 OUTAGE_PING_INTERVAL_S = 1.0
+# The watchdog's period just after a ping. A stall of this process is measured to within it.
+_STALL_CHECK_INTERVAL_S = 0.05
 _DRAIN_POLL_INTERVAL_S = 0.01
 
 _encoder = msgspec.msgpack.Encoder()
@@ -73,6 +75,8 @@ class Channel:
         # The same for the last answered ping: the gateway has all that was sent before it.
         self._confirmed_at = -math.inf
         self._confirmed_bytes = 0
+        # How long this process has stalled since `_unanswered_ping`.
+        self._stall_s = 0.0
         self._silent_since: float | None = None
         self._outage_ended_at = -math.inf
         self._is_draining = False
@@ -130,7 +134,9 @@ class Channel:
     def _handle_pong(self, pong: Pong) -> None:
         if self._unanswered_ping is not None:
             unconfirmed_bytes = self._sent_bytes - self._confirmed_bytes
-            round_trip_s = time.monotonic() - self._unanswered_ping[0]
+            # Any time after `_timer_due_at` is a stall too.
+            received_at = min(time.monotonic(), self._timer_due_at)
+            round_trip_s = received_at - self._unanswered_ping[0] - self._stall_s
             self._requester.record_ping_time(round_trip_s, unconfirmed_bytes)
             self._confirmed_at, self._confirmed_bytes = self._unanswered_ping
             self._unanswered_ping = None
@@ -141,18 +147,22 @@ class Channel:
         self._requester.handle_pong(self)
 
     def _schedule_check(self) -> None:
-        self._timer_due_at = time.monotonic() + CHECK_INTERVAL_S
-        self._timer = asyncio.get_running_loop().call_later(CHECK_INTERVAL_S, self._check_gateway)
+        now = time.monotonic()
+        delay_s = _STALL_CHECK_INTERVAL_S if self._has_recent_ping(now) else CHECK_INTERVAL_S
+        self._timer_due_at = now + delay_s
+        self._timer = asyncio.get_running_loop().call_later(delay_s, self._check_gateway)
 
     def _check_gateway(self) -> None:
         now = time.monotonic()
         oldest_request_time = self._requester.find_oldest_request_time()
-        if oldest_request_time == math.inf:
+        if oldest_request_time == math.inf and not self._has_recent_ping(now):
             self._timer = self._silent_since = None
             return
+        # While this process was stalled, an answer may have reached its socket.
+        stall_s = max(0.0, now - self._timer_due_at)
+        self._stall_s = self._stall_s + stall_s if self._unanswered_ping else 0.0
         if self._silent_since is not None:
-            # While this process was stalled, an answer may have reached its socket.
-            self._silent_since += max(0.0, now - self._timer_due_at)
+            self._silent_since += stall_s
             unconfirmed_bytes = self._sent_bytes - self._confirmed_bytes
             self._requester.handle_silence(self, now - self._silent_since, unconfirmed_bytes)
         elif self._is_ping_due(now, oldest_request_time):
@@ -160,6 +170,9 @@ class Channel:
             self._pinged_at = self._silent_since = now
             self._unanswered_ping = self._unanswered_ping or (now, self._sent_bytes)
         self._schedule_check()
+
+    def _has_recent_ping(self, now: float) -> bool:
+        return now - self._pinged_at < PING_INTERVAL_S
 
     def _is_ping_due(self, now: float, oldest_request_time: float) -> bool:
         factor = self._requester.get_ping_factor()

@@ -32,8 +32,8 @@ async def cluster(monkeypatch):
         check_invariants(opened.state)
 
 
-async def stop_first_gateway(cluster, volunteer):
-    await volunteer.wait_for_running()
+async def stop_first_gateway(cluster, volunteer, lease_count=1):
+    await volunteer.wait_for_running(lease_count)
     url = volunteer.gateway_url
     await cluster.stop_gateway(url)
     await volunteer.wait_until(lambda: volunteer.gateway_url != url)
@@ -59,7 +59,7 @@ async def test_worker_returns_to_a_restarted_gateway_with_its_lease(cluster):
     assert not cluster.state.totals.lost_lease_counts
 
 
-async def test_worker_does_not_move_while_a_request_is_unanswered(cluster):
+async def test_unanswered_request_delays_a_move_and_is_repeated_after_it(cluster):
     volunteer = cluster.add_volunteer()
     url = await stop_first_gateway(cluster, volunteer)
     volunteer.link.filter_received = lambda each: None if isinstance(each, Acknowledged) else each
@@ -68,9 +68,31 @@ async def test_worker_does_not_move_while_a_request_is_unanswered(cluster):
     await cluster.start_gateway(url)
     await asyncio.sleep(5 * MOVE_DELAY_S)
     assert volunteer.gateway_url != url
-    volunteer.link.filter_received = lambda message: message
     await volunteer.wait_until(lambda: volunteer.gateway_url == url)
+    volunteer.link.filter_received = lambda message: message
+    await volunteer.wait_for_acknowledged(1)
     assert volunteer.acknowledged_ids == [1]
+
+
+async def test_worker_that_is_never_idle_moves_and_loses_no_lease(cluster, monkeypatch):
+    volunteer = cluster.add_volunteer(slot_count=8)
+    url = await stop_first_gateway(cluster, volunteer, lease_count=8)
+    stored_payloads, put_blobs = [], cluster.stores.put_blobs
+
+    async def put_blobs_slowly(blobs, **options):
+        await asyncio.sleep(0.2)
+        stored_payloads.extend(map(bytes, blobs))
+        return await put_blobs(blobs, **options)
+
+    monkeypatch.setattr(cluster.stores, "put_blobs", put_blobs_slowly)
+    volunteer.permit_batches(100_000)
+    await volunteer.wait_for_acknowledged(1)
+    await cluster.start_gateway(url)
+    await volunteer.wait_until(lambda: volunteer.gateway_url == url)
+    granted_ids = {lease.sample_id for (lease,) in volunteer.events["lease_granted"]}
+    await volunteer.wait_until(lambda: granted_ids <= set(volunteer.acknowledged_ids))
+    assert not cluster.state.totals.lost_lease_counts
+    assert len(stored_payloads) == len(set(stored_payloads))
 
 
 async def test_some_workers_move_to_a_gateway_that_their_invite_lacks(cluster):

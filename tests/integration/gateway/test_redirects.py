@@ -1,0 +1,138 @@
+"""Workers leave a gateway only if it is much slower than most, and return later."""
+
+import asyncio
+import math
+from functools import partial
+from types import SimpleNamespace
+
+import pytest
+
+from rollex.gateway import redirects
+from rollex.gateway.latency import MIN_LATENCY_COUNT, LatencyWindow
+from rollex.protocol.messages import REDIRECT_PARAMETER, Committed, Redirect
+from rollex.worker import handover
+from rollex.worker.link import WebSocketLink
+from tests.support.exchange import check_invariants
+from tests.support.volunteers import open_memory_cluster
+from tests.support.waiting import wait_until
+
+CHECK_INTERVAL_S = 0.2
+SLOW_WRITE_S = 0.4
+OBSERVATION_S = 4 * redirects.CONFIRMATION_COUNT * CHECK_INTERVAL_S
+
+
+@pytest.fixture
+def slow_urls():
+    """The gateways whose writes take `SLOW_WRITE_S`."""
+    return set()
+
+
+@pytest.fixture
+async def cluster(monkeypatch, slow_urls):
+    async def put_blobs(url, blobs, **options):
+        await asyncio.sleep(SLOW_WRITE_S if url in slow_urls else 0)
+        return await stores.put_blobs(blobs, **options)
+
+    monkeypatch.setattr(redirects, "CHECK_INTERVAL_S", CHECK_INTERVAL_S)
+    async with open_memory_cluster(gateway_count=2) as opened:
+        stores = opened.stores
+        for url in opened.urls:
+            await opened.stop_gateway(url)
+            opened.stores = SimpleNamespace(
+                get_blobs=stores.get_blobs, put_blobs=partial(put_blobs, url)
+            )
+            await opened.start_gateway(url, advertised_urls=opened.urls)
+        yield opened
+        check_invariants(opened.state)
+
+
+async def add_volunteer_at(cluster, url, *, slot_count=4, create_link=WebSocketLink):
+    """Return a worker whose random ranking begins with `url`."""
+    while True:
+        volunteer = cluster.add_volunteer(slot_count=slot_count, link=create_link())
+        await volunteer.wait_for_running(slot_count)
+        if volunteer.gateway_url == url:
+            return volunteer
+        await volunteer.kill()
+
+
+async def add_busy_volunteers(cluster, **options):
+    volunteers = [await add_volunteer_at(cluster, url, **options) for url in cluster.urls]
+    for volunteer in volunteers:
+        volunteer.permit_batches(100_000)
+    return volunteers
+
+
+async def test_worker_leaves_a_slow_gateway_and_returns(cluster, slow_urls, monkeypatch):
+    monkeypatch.setattr(handover, "MAX_MOVE_DELAY_S", 1.0)
+    volunteer, _ = await add_busy_volunteers(cluster)
+    slow_urls.add(cluster.urls[0])
+    await volunteer.wait_until(lambda: volunteer.gateway_url == cluster.urls[1])
+    slow_urls.clear()
+    await volunteer.wait_until(lambda: volunteer.gateway_url == cluster.urls[0])
+    assert not volunteer.events["disconnected"]
+    assert not cluster.state.totals.lost_lease_counts
+
+
+async def test_redirects_are_limited_and_begin_with_the_most_slots(cluster, slow_urls, monkeypatch):
+    monkeypatch.setattr(redirects, "REDIRECTS_PER_GATEWAY", 1)
+    volunteers = [await add_volunteer_at(cluster, cluster.urls[0], slot_count=n) for n in (1, 8)]
+    await add_busy_volunteers(cluster)
+    slow_urls.add(cluster.urls[0])
+    await wait_until(lambda: cluster.urls[1] in volunteers[1].link.attempted_urls)
+    assert volunteers[0].link.attempted_urls == cluster.urls[:1]
+
+
+async def test_no_worker_moves_while_all_gateways_are_slow(cluster, slow_urls):
+    volunteers = await add_busy_volunteers(cluster)
+    slow_urls.update(cluster.urls)
+    await asyncio.sleep(OBSERVATION_S)
+    assert [len(each.link.attempted_urls) for each in volunteers] == [1, 1]
+
+
+async def test_redirect_is_not_sent_to_a_worker_that_did_not_request_it(cluster, slow_urls):
+    def create_released_link():
+        link = WebSocketLink()
+        del link._query[REDIRECT_PARAMETER]
+        return link
+
+    released_volunteer, _ = await add_busy_volunteers(cluster, create_link=create_released_link)
+    volunteer = await add_volunteer_at(cluster, cluster.urls[0], slot_count=1)
+    slow_urls.add(cluster.urls[0])
+    await volunteer.wait_until(lambda: volunteer.gateway_url == cluster.urls[1])
+    assert released_volunteer.link.attempted_urls == cluster.urls[:1]
+
+
+async def test_worker_ignores_a_redirect_to_an_unknown_gateway(cluster):
+    volunteer = await add_volunteer_at(cluster, cluster.urls[0])
+    messages = [Redirect([cluster.urls[1] + "/unknown"])]
+    volunteer.link.filter_received = lambda each: (
+        messages.pop() if messages and isinstance(each, Committed) else each
+    )
+    await volunteer.submit_samples()
+    assert volunteer.link.attempted_urls == cluster.urls[:1]
+
+
+@pytest.mark.parametrize(
+    ("latency_s", "other_latencies_s", "expected_urls"),
+    [
+        (0.2, [0.05, 0.05, 0.2], ["b", "c"]),
+        (0.2, [0.05, 0.2, 0.2], []),
+        (0.2, [0.05, math.inf, math.nan], []),
+        (0.03, [0.005, 0.005, 0.005], []),
+        (2.0, [1.5, 1.5, 1.5], []),
+    ],
+)
+def test_half_of_the_gateways_must_be_faster_by_both_margins(
+    latency_s, other_latencies_s, expected_urls
+):
+    latencies_by_url = dict(zip("abcd", [latency_s, *other_latencies_s], strict=True))
+    assert redirects.select_faster_urls(latency_s, latencies_by_url) == expected_urls
+
+
+def test_one_stall_leaves_the_latency_window_before_it_is_confirmed():
+    window = LatencyWindow()
+    for _ in range(MIN_LATENCY_COUNT):
+        window.add_latency(1.0)
+    latencies_s = [window.end_interval() for _ in range(redirects.CONFIRMATION_COUNT)]
+    assert (latencies_s[0], latencies_s[-1]) == (1.0, None)
