@@ -20,6 +20,8 @@ from unittest import mock
 
 import aiohttp
 import numpy as np
+import psutil
+from numpy.typing import NDArray
 
 from rollex.bench.driver.deployment import Deployment, deploy_locally
 from rollex.bench.driver.run import START_DELAY_S, RunProgress, RunResult, run_workload
@@ -32,7 +34,10 @@ from rollex.cluster.provisioning import create_local_cluster
 from rollex.cluster.runtime import run_event_loop
 
 GATEWAY_COUNT = 4
-GATEWAY_CORE_COUNT = 3
+CORES_BY_ROLE = {"gateway": slice(0, 2), "ledger": slice(2, 4)}
+OTHER_CORES = slice(4, None)
+# For this long after a publication, the fleet's processes saturate `OTHER_CORES`.
+PUBLICATION_BURST_S = 6.0
 MEAN_STALL_S = 0.04
 
 
@@ -58,6 +63,13 @@ PHASES = [
 def create_tls_cluster(directory: Path, overrides: dict[str, Any]) -> Config:
     urls = [url.replace("http:", "https:") for url in overrides["gateway.urls"]]
     return create_local_cluster(directory, overrides | {"tls": True, "gateway.urls": urls})
+
+
+def pin_processes(pids: list[int], cores: list[int]) -> None:
+    for parent in map(psutil.Process, pids):
+        for process in [parent, *parent.children()]:
+            for thread in process.threads():
+                os.sched_setaffinity(thread.id, cores)
 
 
 async def stall_processes(pids: list[int], start_s: float, end_s: float, seed: str) -> None:
@@ -122,7 +134,7 @@ async def run_benchmark(directory: Path, worker_count: int) -> RunResult:
     ]
     workload = load_workload(Path(__file__).with_name("workloads") / "registry.toml", overrides)
     cores, is_running = sorted(os.sched_getaffinity(0)), asyncio.Event()
-    os.sched_setaffinity(0, cores[GATEWAY_CORE_COUNT:])
+    os.sched_setaffinity(0, cores[OTHER_CORES])
 
     def handle_progress(progress: RunProgress) -> None:
         if progress.phase == "running":
@@ -130,27 +142,31 @@ async def run_benchmark(directory: Path, worker_count: int) -> RunResult:
 
     async with deploy_locally(workload, directory) as deployment:
         for node, pids in deployment.system.get_node_pids().items():
-            for pid in pids if node.startswith("gateway") else ():
-                os.sched_setaffinity(pid, cores[:GATEWAY_CORE_COUNT])
+            pin_processes(pids, cores[CORES_BY_ROLE.get(node.partition("-")[0], OTHER_CORES)])
         run = run_workload(workload, contextlib.nullcontext(deployment), handle_progress)
         result, _ = await asyncio.gather(run, run_phases(deployment, directory, is_running))
     return result
 
 
+def describe_latencies(latencies_ms: NDArray[np.float64]) -> str:
+    p50, p99 = np.percentile(latencies_ms, [50, 99])
+    return f"p50 {p50:.0f} ms, p99 {p99:.0f} ms, {np.mean(latencies_ms > 100):.2%} over 100 ms"
+
+
 def print_result(result: RunResult) -> None:
     truth = result.observations.truth
+    times_s = [(s.revealed_at_s, s.acknowledged_at_s) for s in truth.samples if s.acknowledged_at_s]
+    starts_s, ends_s = np.array(times_s).T
+    latencies_ms = 1000 * (ends_s - starts_s)
+    ages_s = starts_s[:, None] - list(result.observations.publish_times_s.values())
+    is_in_burst = ((ages_s >= 0) & (ages_s < PUBLICATION_BURST_S)).any(axis=1)
     for phase in PHASES:
-        latencies_ms = np.array(
-            [
-                1000 * (sample.acknowledged_at_s - sample.revealed_at_s)
-                for sample in truth.samples
-                if sample.acknowledged_at_s and sample.revealed_at_s
-                if phase.start_s <= sample.revealed_at_s < phase.end_s
-            ]
+        is_in_phase = (phase.start_s <= starts_s) & (starts_s < phase.end_s)
+        print(
+            f"{phase.name}: {describe_latencies(latencies_ms[is_in_phase])}; between "
+            f"publications: {describe_latencies(latencies_ms[is_in_phase & ~is_in_burst])}"
         )
-        p50, p99 = np.percentile(latencies_ms, [50, 99])
-        slow_share = np.mean(latencies_ms > 100)
-        print(f"{phase.name}: p50 {p50:.0f} ms, p99 {p99:.0f} ms, {slow_share:.2%} over 100 ms")
+    print(*truth.errors, sep="\n", end="")
     print(
         f"{len(result.report.violations)} violations, {len(truth.errors)} worker errors, "
         f"{sum(machine.disconnection_count for machine in truth.machines)} disconnections, "
@@ -161,7 +177,7 @@ def print_result(result: RunResult) -> None:
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--worker-count", type=int, default=2000)
+    parser.add_argument("--worker-count", type=int, default=1200)
     arguments = parser.parse_args()
     with (
         tempfile.TemporaryDirectory(dir="/var/tmp") as run_directory,

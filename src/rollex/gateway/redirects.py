@@ -9,8 +9,10 @@ import asyncio
 import heapq
 import logging
 import math
+import random
 import ssl
 import time
+from collections import deque
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
@@ -20,22 +22,25 @@ from rollex.gateway import metrics
 from rollex.gateway.channel import Channel
 from rollex.gateway.latency import LatencyWindow
 from rollex.gateway.peers import open_gateway_probe
-from rollex.protocol.messages import MAX_LISTED_GATEWAYS, Redirect
+from rollex.protocol.messages import Redirect
 
 logger = logging.getLogger(__name__)
 
 LATENCY_PATH = "/v1/reveal-latency"
 
 CHECK_INTERVAL_S = 0.5
-# Another gateway is faster if this process's latency exceeds its latency by both margins.
-MIN_LATENCY_RATIO = 1.5
-MIN_LATENCY_EXCESS_S = 0.03
-# One stall stays in the `LatencyWindow` for two checks.
+# One stall stays in a `LatencyWindow` for two checks.
 CONFIRMATION_COUNT = 3
+# Another gateway is faster if, in that many checks, this process's lowest latency exceeds that
+# gateway's highest by both margins.
+MIN_LATENCY_RATIO = 1.3
+MIN_LATENCY_EXCESS_S = 0.025
 # Per check and faster gateway. At 4 ms each, that is 8% of a core for a process that receives them.
 REDIRECTS_PER_GATEWAY = 10
 # A worker ignores a redirect if it cannot connect, or if its download does not end in time.
 REPEAT_INTERVAL_S = 30.0
+_MAX_PROBED_URLS = 8
+_LAG_SAMPLES_PER_CHECK = 20
 
 
 @dataclass(slots=True)
@@ -48,15 +53,16 @@ class _Candidate:
 class Redirector:
     def __init__(
         self,
-        latencies: LatencyWindow,
+        reveal_latencies: LatencyWindow,
         gateway_urls: Sequence[str],
         ssl_context: ssl.SSLContext | None,
     ) -> None:
-        self._latencies = latencies
-        self._gateway_urls = gateway_urls[:MAX_LISTED_GATEWAYS]
+        self._reveal_latencies = reveal_latencies
+        self._loop_lags = LatencyWindow()
+        self._gateway_urls = random.sample(gateway_urls, min(len(gateway_urls), _MAX_PROBED_URLS))
         self._ssl_context = ssl_context
         self._candidates: dict[Channel, _Candidate] = {}
-        self._latency_s: float | None = None
+        self._latencies_s = deque([math.inf] * CONFIRMATION_COUNT, CONFIRMATION_COUNT)
 
     def add_worker(self, channel: Channel, slot_count: int) -> None:
         """Register a worker that can decode `Redirect`."""
@@ -66,27 +72,35 @@ class Redirector:
         self._candidates.pop(channel, None)
 
     async def handle_probe(self, _request: web.Request) -> web.Response:
-        """Answer with this process's latency in seconds, or infinity if it is unknown."""
-        return web.Response(text="inf" if self._latency_s is None else f"{self._latency_s:.3f}")
+        """Answer with the highest recent latency in seconds, or infinity if one is unknown."""
+        return web.Response(text=f"{max(self._latencies_s):.3f}")
 
     async def run(self) -> None:
-        urls, slow_check_count = self._gateway_urls, 0
+        urls, was_slow = self._gateway_urls, False
         async with open_gateway_probe(urls, LATENCY_PATH, self._ssl_context) as probe_gateways:
             while len(urls) > 1:
-                await asyncio.sleep(CHECK_INTERVAL_S)
-                latency_s = self._latency_s = self._latencies.end_interval()
-                faster_urls = []
-                if latency_s is not None and latency_s > MIN_LATENCY_EXCESS_S:
+                self._latencies_s.append(await self._measure_latency())
+                latency_s, faster_urls = min(self._latencies_s), []
+                if latency_s > MIN_LATENCY_EXCESS_S and math.inf not in self._latencies_s:
                     faster_urls = select_faster_urls(latency_s, await probe_gateways())
-                slow_check_count = slow_check_count + 1 if faster_urls else 0
-                if slow_check_count == CONFIRMATION_COUNT:
-                    logger.warning(
-                        "reveal latency p90 is %.3f s; redirecting workers to %s",
-                        latency_s,
-                        ", ".join(faster_urls),
-                    )
-                if slow_check_count >= CONFIRMATION_COUNT:
+                if faster_urls:
                     self._redirect_workers(faster_urls)
+                if faster_urls and not was_slow:
+                    logger.warning("latency is %.3f s; redirecting to %s", latency_s, faster_urls)
+                was_slow = bool(faster_urls)
+
+    async def _measure_latency(self) -> float:
+        """After `CHECK_INTERVAL_S`, return the p90 of reveals plus that of the event loop's lag.
+
+        The lag is the time that a reveal waits in its socket.
+        """
+        started_at = time.monotonic()
+        for index in range(1, _LAG_SAMPLES_PER_CHECK + 1):
+            due_at = started_at + CHECK_INTERVAL_S * index / _LAG_SAMPLES_PER_CHECK
+            if (delay_s := due_at - time.monotonic()) > 0:
+                await asyncio.sleep(delay_s)
+            self._loop_lags.add_latency(max(0.0, time.monotonic() - due_at))
+        return self._reveal_latencies.end_interval() + self._loop_lags.end_interval()
 
     def _redirect_workers(self, urls: list[str]) -> None:
         """Those with the most slots go first, since they move the most samples per handshake."""

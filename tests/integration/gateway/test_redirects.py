@@ -119,8 +119,8 @@ async def test_worker_ignores_a_redirect_to_an_unknown_gateway(cluster):
         (0.2, [0.05, 0.05, 0.2], ["b", "c"]),
         (0.2, [0.05, 0.2, 0.2], []),
         (0.2, [0.05, math.inf, math.nan], []),
-        (0.03, [0.005, 0.005, 0.005], []),
-        (2.0, [1.5, 1.5, 1.5], []),
+        (0.03, [0.01, 0.01, 0.01], []),
+        (2.0, [1.6, 1.6, 1.6], []),
     ],
 )
 def test_half_of_the_gateways_must_be_faster_by_both_margins(
@@ -135,4 +135,4 @@ def test_one_stall_leaves_the_latency_window_before_it_is_confirmed():
     for _ in range(MIN_LATENCY_COUNT):
         window.add_latency(1.0)
     latencies_s = [window.end_interval() for _ in range(redirects.CONFIRMATION_COUNT)]
-    assert (latencies_s[0], latencies_s[-1]) == (1.0, None)
+    assert (latencies_s[0], latencies_s[-1]) == (1.0, math.inf)
