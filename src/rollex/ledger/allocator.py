@@ -1,17 +1,20 @@
-"""Keeps freed buffers in the process, since a virtual machine maps new pages slowly."""
+"""Keeps freed memory in the process, since a virtual machine maps new pages slowly."""
 
 import ctypes
 
-# Above the size of a put and of a read's reply.
-MAX_HEAP_ALLOCATION_BYTES = 8 * 2**20
-MAX_FREE_HEAP_BYTES = 128 * 2**20
-
 _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
+_M_MMAP_MAX = -4
 
 
-def retain_freed_memory() -> None:
-    """Have glibc reuse the buffers of a burst. Other C libraries are left as they are."""
+def retain_freed_memory(max_free_bytes: int, max_allocation_bytes: int | None = None) -> None:
+    """Have glibc reuse up to `max_free_bytes`. Other C libraries are left as they are.
+
+    An allocation above `max_allocation_bytes` is still returned to the kernel when it is freed.
+    """
     if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
-        mallopt(_M_MMAP_THRESHOLD, MAX_HEAP_ALLOCATION_BYTES)
-        mallopt(_M_TRIM_THRESHOLD, MAX_FREE_HEAP_BYTES)
+        mallopt(_M_TRIM_THRESHOLD, max_free_bytes)
+        if max_allocation_bytes is None:
+            mallopt(_M_MMAP_MAX, 0)
+        else:
+            mallopt(_M_MMAP_THRESHOLD, max_allocation_bytes)

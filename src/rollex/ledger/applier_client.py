@@ -19,9 +19,6 @@ from rollex.subprocesses import FRAME_HEADER, encode_frame
 
 # Reading from the socket is paused while twice this much is buffered.
 _READ_BUFFER_BYTES = 4 * 2**20
-# By default glibc maps new pages whenever a large dict is rebuilt, and the faults cost more than
-# the rebuild.
-_ALLOCATOR_DEFAULTS = {"MALLOC_MMAP_MAX_": "0", "MALLOC_TRIM_THRESHOLD_": str(2**30)}
 
 _decoder: "msgspec.msgpack.Decoder[Report | str]" = msgspec.msgpack.Decoder(Report | str)
 
@@ -95,7 +92,6 @@ async def start_applier(node_index: int) -> AsyncIterator[ApplierClient]:
             [sys.executable, "-P", "-m", applier_process.__name__, *arguments],
             stdin=subprocess.DEVNULL,
             pass_fds=descriptors,
-            env={**_ALLOCATOR_DEFAULTS, **os.environ},
         )
     reader, writer = await asyncio.open_connection(sock=job_socket, limit=_READ_BUFFER_BYTES)
     with contextlib.closing(ApplierClient(process, reader, writer, pipe_socket)) as client:

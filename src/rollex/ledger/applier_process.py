@@ -20,6 +20,7 @@ from typing import NoReturn
 import msgspec
 
 from rollex.exchange.machine import Exchange
+from rollex.ledger.allocator import retain_freed_memory
 from rollex.ledger.applier import Applier, Job
 from rollex.ledger.blob_feed import BlobFeed
 from rollex.ledger.huge_pages import HugePageCollapser
@@ -77,6 +78,8 @@ def _run_process(node_index: int, job_descriptor: int, pipe_descriptor: int) -> 
     exit_with_parent(os.getppid())
     # The applier creates no reference cycles, and a collection would visit the whole state.
     gc.disable()
+    # Faulting in new pages for a large dict costs more than rebuilding it does.
+    retain_freed_memory(max_free_bytes=2**30)
     # No other thread holds a lock that a forked child needs.
     warnings.filterwarnings("ignore", ".*use of fork", DeprecationWarning)
     applier = Applier(BlobFeed(node_index, secrets.randbits(62)), time.perf_counter)

@@ -39,6 +39,9 @@ FEED_TIMEOUTS_S = (1.0, 8.0)
 REGISTRATION_TIMEOUT_S = 2.0
 REGISTRATION_CHECK_INTERVAL_S = 0.5
 CONCURRENT_REPAIR_COUNT = 3
+MAX_FREE_HEAP_BYTES = 128 * 2**20
+# Above the size of a put and of a read's reply.
+MAX_HEAP_ALLOCATION_BYTES = 8 * 2**20
 
 _logger = logging.getLogger(__name__)
 _update_decoder = msgspec.msgpack.Decoder(FeedUpdate)
@@ -72,7 +75,7 @@ async def run_store(options: StoreOptions, disk: Disk | None = None) -> None:
     with contextlib.closing(directory):
         store = _Store(options, directory)
         shorten_switch_interval()
-        retain_freed_memory()
+        retain_freed_memory(MAX_FREE_HEAP_BYTES, MAX_HEAP_ALLOCATION_BYTES)
         # Full collections then skip the modules and the inventory's sets of digests.
         gc.freeze()
         await store.run()
