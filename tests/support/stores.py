@@ -6,10 +6,9 @@ import errno
 import os
 import socket
 import threading
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from functools import partial
 from pathlib import Path
-from typing import Any
 from unittest import mock
 
 import msgspec
@@ -25,6 +24,7 @@ from rollex.protocol.blobs import Upload
 from rollex.protocol.commands import RegisterStore, decode_command
 from rollex.protocol.errors import RollexError
 from rollex.storage.disk import Disk
+from rollex.storage.page_cache import PageCacheReader
 from rollex.transport.frames import Buffer
 from rollex.transport.security import Security
 from rollex.transport.server import Request, RpcServer
@@ -48,15 +48,17 @@ def fail_reads(path: Path | None = None, offsets: range = range(2**62)) -> Itera
     """
     inode = path and path.stat().st_ino
     failed_offsets = []
+    read_range = os.pread
 
-    def read_or_fail(read: Callable[..., Any], descriptor: int, *arguments: Any) -> Any:
-        if arguments[1] in offsets and inode in (None, os.fstat(descriptor).st_ino):
-            failed_offsets.append(arguments[1])
+    def read_or_fail(descriptor: int, size: int, offset: int) -> bytes:
+        if offset in offsets and inode in (None, os.fstat(descriptor).st_ino):
+            failed_offsets.append(offset)
             raise OSError(errno.EIO, "Input/output error")
-        return read(descriptor, *arguments)
+        return read_range(descriptor, size, offset)
 
-    with mock.patch.multiple(
-        os, pread=partial(read_or_fail, os.pread), preadv=partial(read_or_fail, os.preadv)
+    with (
+        mock.patch.object(os, "pread", read_or_fail),
+        mock.patch.object(PageCacheReader, "read_range", return_value=None),
     ):
         yield failed_offsets
 

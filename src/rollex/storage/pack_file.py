@@ -22,6 +22,7 @@ from msgspec import Struct
 from rollex.protocol.errors import RollexError
 from rollex.storage.blob_batch import COUNT, ENTRY, Blob, encode_entries
 from rollex.storage.disk import Disk
+from rollex.storage.page_cache import PageCacheReader
 from rollex.transport.frames import Buffer
 
 PACK_FORMAT = 2
@@ -32,8 +33,6 @@ _CHECKSUM_BYTES = 16
 _PREFIX_BYTES = len(_MAGIC) + _CHECKSUM_BYTES
 _DISCARD_BUFFER_BYTES = 64 * 2**10
 _NAME_PATTERN = re.compile(r"(\d{12})-[0-9a-f]{32}\.pack(\d+)")
-# Only Linux can read on the condition that the data is in the page cache.
-_NO_WAIT_FLAG: int | None = getattr(os, "RWF_NOWAIT", None)
 
 
 class Location(Struct, gc=False):
@@ -45,21 +44,16 @@ class Location(Struct, gc=False):
 
     def read_blob(self, digest: bytes) -> Blob | None:
         """Return the blob, or None if it is corrupt. Blocks on the disk, and raises OSError."""
-        data = os.pread(self.pack.descriptor, self.size, self.offset)
+        return self._verify_blob(digest, os.pread(self.pack.descriptor, self.size, self.offset))
+
+    def read_cached_blob(self, digest: bytes, cache: PageCacheReader) -> Blob | None:
+        """Like `read_blob`, but return None rather than raise an error or wait for the disk."""
+        data = cache.read_range(self.pack.descriptor, self.size, self.offset)
+        return None if data is None else self._verify_blob(digest, data)
+
+    def _verify_blob(self, digest: bytes, data: bytes) -> Blob | None:
         blob = Blob(digest, self.checksum, self.flags, data)
         return blob if blob.is_intact() else None
-
-    def read_cached_blob(self, digest: bytes) -> Blob | None:
-        """Like `read_blob`, but return None rather than raise an error or wait for the disk."""
-        if _NO_WAIT_FLAG is None:
-            return None
-        data = bytearray(self.size)
-        try:
-            byte_count = os.preadv(self.pack.descriptor, [data], self.offset, _NO_WAIT_FLAG)
-        except OSError:
-            return None
-        blob = Blob(digest, self.checksum, self.flags, data)
-        return blob if byte_count == self.size and blob.is_intact() else None
 
 
 class Scan(Struct):

@@ -8,6 +8,7 @@ from msgspec import Struct
 from rollex.storage.blob_batch import Blob
 from rollex.storage.pack_directory import PackDirectory
 from rollex.storage.pack_file import Location
+from rollex.storage.page_cache import PageCacheReader
 
 # Bounds the size of a reply, and the time that one read holds the event loop.
 MAX_READ_BYTES = 512 * 2**10
@@ -39,6 +40,7 @@ class PackReader:
         self._directory = directory
         self._on_corrupt = on_corrupt
         self._is_needed = is_needed
+        self._cache = PageCacheReader(MAX_INLINE_BLOB_BYTES)
         self._admission_lock = asyncio.Lock()
 
     async def read_blobs(self, digests: Sequence[bytes], required_flags: int = 0) -> ReadResult:
@@ -57,8 +59,7 @@ class PackReader:
                 if self._may_be_unlisted(digest):
                     result.unreadable_digests.append(digest)
                 continue
-            is_small = location.size <= MAX_INLINE_BLOB_BYTES
-            blob = location.read_cached_blob(digest) if is_small else None
+            blob = location.read_cached_blob(digest, self._cache)
             if blob is None:
                 uncached.append((digest, location))
             else:
