@@ -18,6 +18,8 @@ _MAX_IDLE_CREDITS = 100.0
 _MAX_CREDITS = 10_000.0
 # A worker that leaves this much unread is disconnected.
 _MAX_UNSENT_BYTES = 1024 * 1024
+# After this, a closed connection's unsent bytes are dropped.
+_CLOSE_TIMEOUT_S = 1.0
 # Bounds the time for which one flush holds the event loop.
 _MAX_CHANNELS_PER_FLUSH = 256
 
@@ -140,10 +142,10 @@ class Channel:
             transport.abort()
             return
         transport.write(data)
-        if self.is_closed and transport.get_write_buffer_size():
-            transport.abort()
-        elif self.is_closed:
+        if self.is_closed:
             transport.close()
+            if transport.get_write_buffer_size():
+                asyncio.get_running_loop().call_later(_CLOSE_TIMEOUT_S, transport.abort)
 
     async def _receive_frame(self) -> WSMessage:
         if self._credits < 1:

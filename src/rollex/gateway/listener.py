@@ -11,27 +11,30 @@ import logging
 import select
 import socket
 import time
-from collections import deque
 from collections.abc import AsyncIterator, Callable
+from functools import partial
 from ssl import SSLContext
 
 from aiohttp import web
 
 from rollex.gateway import metrics
+from rollex.gateway.fair_queue import FairQueue, compute_source
+from rollex.gateway.tls import TlsConnection
 from rollex.protocol.errors import RollexError
 from rollex.transport.http import LISTEN_BACKLOG, open_app_runner
 
 logger = logging.getLogger(__name__)
 
-# An event loop that is never idle still admits one connection per interval.
+# Each iteration of the event loop serves every established connection that has data. So one
+# admission per this many iterations takes only the time that those leave, at any CPU speed.
+ITERATIONS_PER_TURN = 4
+# A saturated event loop, whose iterations are long, still admits one connection per interval.
 MAX_ADMISSION_INTERVAL_S = 0.02
+# Applies separately to the connections that have sent data and to those that have not.
 MAX_QUEUED_CONNECTIONS = 4096
-# A new connection's first bytes are processed within this many iterations of the event loop. The
-# loop is idle if they take less than `_MAX_IDLE_PROBE_S` in total.
-_ITERATIONS_PER_PROBE = 4
-_MAX_IDLE_PROBE_S = 0.0003
+SILENCE_TIMEOUT_S = 60.0
 # Bounds the admissions that follow a stall of the process.
-_MAX_ADMISSIONS_PER_PROBE = 8
+_MAX_ADMISSIONS_PER_TURN = 8
 _MAX_ACCEPTS_PER_ITERATION = 128
 _ACCEPT_RETRY_DELAY_S = 1.0
 # Only Linux has POLLRDHUP, which reports a peer's close that follows unread data.
@@ -64,29 +67,26 @@ async def serve_with_admission(
         except OSError as error:
             raise RollexError(f"cannot listen on {host}:{port}: {error}") from error
         assert runner.server is not None
-        queue = ConnectionQueue(listeners, runner.server, ssl_context)
+        create_protocol: Callable[[], asyncio.BaseProtocol] = runner.server
+        if ssl_context is not None:
+            create_protocol = partial(TlsConnection, ssl_context, runner.server)
+        queue = ConnectionQueue(listeners, create_protocol)
         stack.push_async_callback(queue.close)
         yield int(listeners[0].getsockname()[1])
 
 
 class ConnectionQueue:
-    """Accepts TCP connections at once, and starts the protocol on the newest one first.
-
-    The newest has the most time left before its client's timeout.
-    """
+    """Accepts TCP connections at once, queues those that send data, and paces their starts."""
 
     def __init__(
-        self,
-        listeners: list[socket.socket],
-        create_protocol: Callable[[], asyncio.BaseProtocol],
-        ssl_context: SSLContext | None,
+        self, listeners: list[socket.socket], create_protocol: Callable[[], asyncio.BaseProtocol]
     ) -> None:
         self._create_protocol = create_protocol
-        self._ssl_context = ssl_context
         self._loop = asyncio.get_running_loop()
-        # Oldest first.
-        self._sockets: deque[socket.socket] = deque()
-        self._has_sockets = asyncio.Event()
+        # Connections that have sent nothing, oldest first, with their timeouts.
+        self._silent: dict[socket.socket, asyncio.TimerHandle] = {}
+        self._queue: FairQueue[socket.socket] = FairQueue()
+        self._has_queued = asyncio.Event()
         coroutines = [self._admit_connections(), *map(self._accept_connections, listeners)]
         self._tasks = set(map(asyncio.create_task, coroutines))
 
@@ -94,16 +94,18 @@ class ConnectionQueue:
         for task in self._tasks:
             task.cancel()
         await asyncio.wait(self._tasks)
-        for connection in self._sockets:
-            connection.close()
+        for connection in list(self._silent):
+            self._drop_silent(connection)
+        while self._queue:
+            self._queue.pop_item().close()
 
     async def _accept_connections(self, listener: socket.socket) -> None:
         listener.setblocking(False)
         while True:
             try:
-                self._add_connection((await self._loop.sock_accept(listener))[0])
+                self._add_silent(*await self._loop.sock_accept(listener))
                 for _ in range(_MAX_ACCEPTS_PER_ITERATION):
-                    self._add_connection(listener.accept()[0])
+                    self._add_silent(*listener.accept())
                 await asyncio.sleep(0)
             except (BlockingIOError, ConnectionAbortedError):
                 pass
@@ -111,17 +113,33 @@ class ConnectionQueue:
                 logger.warning("cannot accept a connection: %s", error)
                 await asyncio.sleep(_ACCEPT_RETRY_DELAY_S)
 
-    def _add_connection(self, connection: socket.socket) -> None:
-        if len(self._sockets) >= MAX_QUEUED_CONNECTIONS:
-            _drop_connection(self._sockets.popleft())
-        self._sockets.append(connection)
-        self._has_sockets.set()
+    def _add_silent(self, connection: socket.socket, address: tuple[str, int]) -> None:
+        if len(self._silent) >= MAX_QUEUED_CONNECTIONS:
+            self._drop_silent(next(iter(self._silent)))
+        timer = self._loop.call_later(SILENCE_TIMEOUT_S, self._drop_silent, connection)
+        self._silent[connection] = timer
+        self._loop.add_reader(connection.fileno(), self._queue_connection, connection, address[0])
+
+    def _remove_silent(self, connection: socket.socket) -> None:
+        self._silent.pop(connection).cancel()
+        self._loop.remove_reader(connection.fileno())
+
+    def _drop_silent(self, connection: socket.socket) -> None:
+        self._remove_silent(connection)
+        _drop_connection(connection)
+
+    def _queue_connection(self, connection: socket.socket, host: str) -> None:
+        self._remove_silent(connection)
+        if len(self._queue) >= MAX_QUEUED_CONNECTIONS:
+            _drop_connection(self._queue.evict_item())
+        self._queue.add_item(compute_source(host), connection)
+        self._has_queued.set()
 
     async def _admit_connections(self) -> None:
-        while await self._has_sockets.wait():
-            remaining_count = await _wait_for_capacity()
-            while self._sockets and remaining_count:
-                connection = self._sockets.pop()
+        while await self._has_queued.wait():
+            remaining_count = await _wait_for_turn()
+            while self._queue and remaining_count:
+                connection = self._queue.pop_item()
                 if _is_closed_by_peer(connection):
                     _drop_connection(connection)
                     continue
@@ -129,27 +147,22 @@ class ConnectionQueue:
                 task = asyncio.create_task(self._start_protocol(connection))
                 self._tasks.add(task)
                 task.add_done_callback(self._tasks.discard)
-            if not self._sockets:
-                self._has_sockets.clear()
+            if not self._queue:
+                self._has_queued.clear()
 
     async def _start_protocol(self, connection: socket.socket) -> None:
-        # After a failed handshake, the event loop closes the socket.
+        # After a failure, the event loop closes the socket.
         with contextlib.suppress(OSError):
-            await self._loop.connect_accepted_socket(
-                self._create_protocol, connection, ssl=self._ssl_context
-            )
+            await self._loop.connect_accepted_socket(self._create_protocol, connection)
 
 
-async def _wait_for_capacity() -> int:
-    """Wait for an idle loop or `MAX_ADMISSION_INTERVAL_S`, and return how many to admit."""
-    started_at = now = time.monotonic()
-    while now - started_at < MAX_ADMISSION_INTERVAL_S:
-        for _ in range(_ITERATIONS_PER_PROBE):
-            await asyncio.sleep(0)
-        probed_at, now = now, time.monotonic()
-        if now - probed_at < _MAX_IDLE_PROBE_S:
-            return 1
-    return min(round((now - started_at) / MAX_ADMISSION_INTERVAL_S), _MAX_ADMISSIONS_PER_PROBE)
+async def _wait_for_turn() -> int:
+    """Let the event loop do its pending work, and return how many connections to admit."""
+    started_at = time.monotonic()
+    for _ in range(ITERATIONS_PER_TURN):
+        await asyncio.sleep(0)
+    due_count = round((time.monotonic() - started_at) / MAX_ADMISSION_INTERVAL_S)
+    return max(1, min(due_count, _MAX_ADMISSIONS_PER_TURN))
 
 
 def _is_closed_by_peer(connection: socket.socket) -> bool:

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import select
 import socket
+import sys
 import time
 
 import pytest
@@ -31,17 +33,21 @@ class RecordingServer:
 
         return RecordingProtocol()
 
-    def connect_clients(self, count):
+    def connect_clients(self, count, data=b"client hello", source_host="127.0.0.1"):
         """Connect without yielding to the event loop, so that all are queued together."""
-        address = self.socket.getsockname()
-        return [self._stack.enter_context(socket.create_connection(address)) for _ in range(count)]
+        clients = [self._stack.enter_context(socket.socket()) for _ in range(count)]
+        for client in clients:
+            client.bind((source_host, 0))
+            client.connect(self.socket.getsockname())
+            client.sendall(data)
+        return clients
 
 
 @pytest.fixture
 async def server():
     with contextlib.ExitStack() as stack:
         recording = RecordingServer(stack)
-        queue = listener.ConnectionQueue([recording.socket], recording.create_protocol, None)
+        queue = listener.ConnectionQueue([recording.socket], recording.create_protocol)
         yield recording
         await queue.close()
 
@@ -50,31 +56,81 @@ def list_ports(clients):
     return [client.getsockname()[1] for client in clients]
 
 
+def is_disconnected(client):
+    return bool(select.select([client], [], [], 0)[0])
+
+
+async def run_busy_loop(server, admission_count, iteration_s):
+    """Return the number of event loop iterations until `admission_count` connections start."""
+    iteration_count = 0
+    while len(server.admitted_ports) < admission_count:
+        time.sleep(iteration_s)
+        await asyncio.sleep(0)
+        iteration_count += 1
+    return iteration_count
+
+
 async def test_newest_connection_is_first_and_a_full_queue_drops_the_oldest(server, monkeypatch):
     monkeypatch.setattr(listener, "MAX_QUEUED_CONNECTIONS", 4)
     oldest, *others = server.connect_clients(5)
     await wait_until(lambda: len(server.admitted_ports) == 4)
     assert server.admitted_ports == list_ports(reversed(others))
-    assert oldest.recv(1) == b""
+    assert is_disconnected(oldest)
 
 
-@pytest.mark.skipif(not hasattr(listener.select, "POLLRDHUP"), reason="requires POLLRDHUP")
+@pytest.mark.skipif(not hasattr(select, "POLLRDHUP"), reason="requires POLLRDHUP")
 async def test_connection_whose_client_has_left_gets_no_handshake(server):
     waiting, departed = server.connect_clients(2)
-    departed.sendall(b"client hello")
     departed.close()
     await wait_until(lambda: server.admitted_ports)
     assert server.admitted_ports == list_ports([waiting])
 
 
-async def test_busy_event_loop_admits_at_the_minimum_rate_until_it_is_idle(server):
-    server.connect_clients(100)
-    started_at = time.monotonic()
-    while len(server.admitted_ports) < 10:
-        time.sleep(0.001)
-        await asyncio.sleep(0)
-    assert time.monotonic() - started_at > 5 * listener.MAX_ADMISSION_INTERVAL_S
-    await wait_until(lambda: len(server.admitted_ports) == 100)
+async def test_loop_that_is_never_idle_admits_one_connection_per_turn(server, monkeypatch):
+    monkeypatch.setattr(listener, "MAX_ADMISSION_INTERVAL_S", 1.0)
+    server.connect_clients(20)
+    iteration_count = await run_busy_loop(server, 20, iteration_s=0.0002)
+    assert 20 <= iteration_count / listener.ITERATIONS_PER_TURN < 25
+
+
+async def test_long_iterations_admit_several_connections_per_turn(server):
+    server.connect_clients(20)
+    iteration_count = await run_busy_loop(server, 20, listener.MAX_ADMISSION_INTERVAL_S)
+    assert iteration_count / listener.ITERATIONS_PER_TURN < 10
+
+
+async def test_silent_connection_is_admitted_only_after_it_sends_data(server):
+    [active] = server.connect_clients(1)
+    silent, *_ = server.connect_clients(20, data=b"")
+    await wait_until(lambda: server.admitted_ports)
+    silent.sendall(b"client hello")
+    await wait_until(lambda: len(server.admitted_ports) > 1)
+    assert server.admitted_ports == list_ports([active, silent])
+
+
+async def test_silent_connections_evict_only_each_other(server, monkeypatch):
+    monkeypatch.setattr(listener, "MAX_QUEUED_CONNECTIONS", 4)
+    active = server.connect_clients(4)
+    await run_busy_loop(server, 1, iteration_s=0)
+    silent = server.connect_clients(6, data=b"")
+    await wait_until(lambda: len(server.admitted_ports) == 4)
+    assert server.admitted_ports == list_ports(reversed(active))
+    assert list(map(is_disconnected, silent)) == [True] * 2 + [False] * 4
+
+
+async def test_silent_connection_times_out(server, monkeypatch):
+    monkeypatch.setattr(listener, "SILENCE_TIMEOUT_S", 0.01)
+    [silent] = server.connect_clients(1, data=b"")
+    await wait_until(lambda: is_disconnected(silent))
+    assert not server.admitted_ports
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="requires a second loopback address")
+async def test_address_with_many_connections_delays_another_by_one_admission(server):
+    [single] = server.connect_clients(1)
+    server.connect_clients(50, source_host="127.0.0.2")
+    await wait_until(lambda: len(server.admitted_ports) == 51)
+    assert single.getsockname()[1] in server.admitted_ports[:2]
 
 
 async def test_port_in_use_is_reported(server):

@@ -1,0 +1,171 @@
+"""The gateway's TLS transport on uvloop, against blocking clients in threads."""
+
+import asyncio
+import contextlib
+import os
+import socket
+import ssl
+import tracemalloc
+from functools import partial
+
+import pytest
+import uvloop
+
+from rollex.cluster.certificates import generate_authority, issue_certificate
+from rollex.cluster.credentials import Credential, load_certificate
+from rollex.gateway import tls
+from tests.support.waiting import wait_until
+
+LARGE_BYTE_COUNT = 32 * 2**20
+
+
+class EchoProtocol(asyncio.Protocol):
+    def __init__(self):
+        self.events = []
+
+    def connection_made(self, transport):
+        self.transport = transport
+
+    def data_received(self, data):
+        self.transport.write(data)
+
+    def pause_writing(self):
+        self.events.append("paused")
+
+    def resume_writing(self):
+        self.events.append("resumed")
+
+    def connection_lost(self, exc):
+        self.events.append("lost")
+
+
+class EchoServer:
+    def __init__(self, directory):
+        generate_authority(directory)
+        issue_certificate(directory, directory, ["127.0.0.1"])
+        self.context = load_certificate(
+            directory / Credential.CERTIFICATE, directory / Credential.KEY
+        )
+        self.client_context = ssl.create_default_context(
+            cafile=directory / Credential.CA_CERTIFICATE
+        )
+        self.protocols = []
+        self._stack = contextlib.ExitStack()
+
+    def run_scenario(self, scenario):
+        async def run_with_server():
+            factory = partial(tls.TlsConnection, self.context, self._create_protocol)
+            server = await asyncio.get_running_loop().create_server(factory, "127.0.0.1", 0)
+            self._address = server.sockets[0].getsockname()
+            with contextlib.closing(server), self._stack:
+                await scenario()
+            await wait_until(lambda: all("lost" in each.events for each in self.protocols))
+
+        uvloop.run(run_with_server())
+
+    def connect_tcp(self):
+        return self._stack.enter_context(socket.create_connection(self._address, timeout=30))
+
+    async def connect_tls(self):
+        client = await asyncio.to_thread(
+            self.client_context.wrap_socket,
+            self.connect_tcp(),
+            server_hostname="127.0.0.1",
+            suppress_ragged_eofs=False,
+        )
+        self._stack.enter_context(client).sendall(b"ping")
+        assert await read_bytes(client, 4) == b"ping"
+        return client, self.protocols[-1]
+
+    def _create_protocol(self):
+        self.protocols.append(EchoProtocol())
+        return self.protocols[-1]
+
+
+@pytest.fixture
+def server(tmp_path):
+    return EchoServer(tmp_path)
+
+
+async def read_bytes(client, byte_count=-1):
+    with client.makefile("rb") as stream:
+        return await asyncio.to_thread(stream.read, byte_count)
+
+
+@pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
+def test_data_of_any_size_is_intact(server, version):
+    async def exchange_data():
+        server.client_context.maximum_version = version
+        client, _ = await server.connect_tls()
+        for byte_count in (1, 16_362, 16_383, 16_384, 16_385, 32_768, 1_000_000):
+            data = os.urandom(byte_count)
+            await asyncio.to_thread(client.sendall, data)
+            assert await read_bytes(client, byte_count) == data
+
+    server.run_scenario(exchange_data)
+
+
+def test_slow_reader_pauses_the_writer_and_close_follows_the_buffered_data(server):
+    async def write_and_close():
+        client, protocol = await server.connect_tls()
+        protocol.transport.write(memoryview(bytes(LARGE_BYTE_COUNT)))
+        assert protocol.events == ["paused"]
+        assert protocol.transport.get_write_buffer_size() > 0
+        protocol.transport.close()
+        protocol.transport.write(b"ignored")
+        assert len(await read_bytes(client)) == LARGE_BYTE_COUNT
+        await wait_until(lambda: protocol.events == ["paused", "resumed", "lost"])
+
+    server.run_scenario(write_and_close)
+
+
+def test_close_notify_is_answered(server):
+    async def close_client():
+        client, protocol = await server.connect_tls()
+        await asyncio.to_thread(client.unwrap)
+        await wait_until(lambda: protocol.events == ["lost"])
+
+    server.run_scenario(close_client)
+
+
+def test_invalid_records_end_the_connection_without_a_log_entry(server, caplog):
+    async def send_invalid_records():
+        plain_client = server.connect_tcp()
+        plain_client.sendall(b"GET / HTTP/1.1\r\n\r\n")
+        await read_bytes(plain_client)
+        assert not server.protocols
+        client, protocol = await server.connect_tls()
+        os.write(client.fileno(), b"\x17\x03\x03\x00\x20" + bytes(32))
+        await wait_until(lambda: protocol.events == ["lost"])
+
+    server.run_scenario(send_invalid_records)
+    assert not caplog.records
+
+
+def test_timeout_ends_a_stalled_handshake_or_close_but_no_open_connection(server, monkeypatch):
+    async def stall_clients():
+        _, protocol = await server.connect_tls()
+        stalled_client = server.connect_tcp()
+        stalled_client.sendall(b"\x16")
+        assert await read_bytes(stalled_client) == b""
+        assert not protocol.transport.is_closing()
+        protocol.transport.write(bytes(LARGE_BYTE_COUNT))
+        protocol.transport.close()
+        await wait_until(lambda: "lost" in protocol.events)
+
+    monkeypatch.setattr(tls, "TLS_TIMEOUT_S", 1.0)
+    server.run_scenario(stall_clients)
+
+
+def test_connection_has_no_read_buffer_of_its_own(server):
+    async def measure_connections():
+        await server.connect_tls()
+        tracemalloc.start()
+        try:
+            for _ in range(20):
+                await server.connect_tls()
+            assert tracemalloc.get_traced_memory()[0] / 20 < 32 * 1024
+        finally:
+            tracemalloc.stop()
+
+    server.run_scenario(measure_connections)
