@@ -10,6 +10,7 @@ import gc
 import math
 import sys
 import time
+from collections.abc import Callable
 
 YOUNG_COLLECTION_INTERVAL_S = 0.1
 # Few cycles outlive a young collection, and a full one pauses a gateway for up to 0.2 ms per
@@ -29,11 +30,23 @@ def reduce_garbage_collection() -> None:
 
 
 class GarbageCollector:
-    """Without `has_full_collections`, a cycle that outlives a young collection is never freed."""
+    """Without `has_full_collections`, a cycle that outlives a young collection is never freed.
 
-    def __init__(self, *, has_full_collections: bool = True) -> None:
+    `estimate_live_blocks` returns the heap blocks that the process's present load needs. Growth
+    that it explains causes no full collection.
+    """
+
+    def __init__(
+        self,
+        estimate_live_blocks: Callable[[], int] = lambda: 0,
+        *,
+        has_full_collections: bool = True,
+    ) -> None:
+        self._estimate_live_blocks = estimate_live_blocks
         self._young_collection_count = 0
-        self._max_block_count = math.inf
+        # Both as of the last full collection.
+        self._block_count = math.inf
+        self._estimated_block_count = 0
         self._full_collection_due_at = -math.inf if has_full_collections else math.inf
 
     def start_timer(self) -> None:
@@ -46,8 +59,13 @@ class GarbageCollector:
         self._young_collection_count += 1
         if self._young_collection_count % _YOUNG_COLLECTIONS_PER_HEAP_CHECK == 0 and (
             time.monotonic() >= self._full_collection_due_at
-            or sys.getallocatedblocks() > self._max_block_count
+            or sys.getallocatedblocks() > self._compute_max_block_count()
         ):
             gc.collect()
             self._full_collection_due_at = time.monotonic() + MAX_FULL_COLLECTION_INTERVAL_S
-            self._max_block_count = MAX_HEAP_GROWTH * sys.getallocatedblocks()
+            self._block_count = sys.getallocatedblocks()
+            self._estimated_block_count = self._estimate_live_blocks()
+
+    def _compute_max_block_count(self) -> float:
+        added_count = max(0, self._estimate_live_blocks() - self._estimated_block_count)
+        return MAX_HEAP_GROWTH * (self._block_count + added_count)

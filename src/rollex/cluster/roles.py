@@ -37,6 +37,8 @@ RunnerFactory = Callable[[RunDescription], Awaitable["Runner"]]
 
 REPLICA_DIRECTORY_NAME = "replica"
 STORE_DIRECTORY_NAME = "store"
+# In a gateway: 190 for a plain session, and 270 with TLS and a connection for weights.
+HEAP_BLOCKS_PER_WORKER = 250
 
 
 async def check_quorum(clients: Clients) -> None:
@@ -49,11 +51,12 @@ def run_role(
     admin_port: int,
     serve: Callable[[Clients], Awaitable[None]],
     check_health: Callable[[Clients], Awaitable[None]] = check_quorum,
+    collector: GarbageCollector | None = None,
 ) -> None:
     """Run `serve` with logging, clients of the ledger and an admin port."""
 
     async def serve_with_admin_port() -> None:
-        GarbageCollector().start_timer()
+        (collector or GarbageCollector()).start_timer()
         async with (
             open_clients(config) as clients,
             serve_admin_port(config, admin_port, partial(check_health, clients)),
@@ -125,6 +128,7 @@ def run_store_process(config: Config, disk: Disk | None = None) -> None:
 def run_gateway_process(config: Config, process_index: int = 0) -> None:
     from nacl.signing import SigningKey
 
+    from rollex.gateway.metrics import count_connected_workers
     from rollex.gateway.server import GatewayOptions, run_gateway
     from rollex.gateway.weights import Relay, WeightServiceOptions
     from rollex.weights.pacing import BYTES_PER_MBIT
@@ -153,7 +157,9 @@ def run_gateway_process(config: Config, process_index: int = 0) -> None:
     async def serve(clients: Clients) -> None:
         await run_gateway(options, clients.ledger, clients.blobs)
 
-    run_role(config, "gateway", config.admin.gateway_port + process_index, serve)
+    admin_port = config.admin.gateway_port + process_index
+    collector = GarbageCollector(lambda: HEAP_BLOCKS_PER_WORKER * count_connected_workers())
+    run_role(config, "gateway", admin_port, serve, collector=collector)
 
 
 def run_verifier_process(config: Config, create_runner: RunnerFactory | None = None) -> None:

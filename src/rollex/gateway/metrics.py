@@ -12,3 +12,8 @@ DROPPED_CONNECTIONS = Counter(
     "Connections closed before their handshake, because the client had left or the queue was full",
 )
 REDIRECTS = Counter("rollex_redirects", "Workers that were asked to move to a faster gateway")
+
+
+def count_connected_workers() -> int:
+    [metric] = CONNECTED_WORKERS.collect()
+    return int(metric.samples[0].value)

@@ -52,6 +52,22 @@ def test_old_cycles_are_freed_when_the_heap_grows(
     assert garbage() is None
 
 
+def test_only_growth_beyond_the_estimated_live_blocks_causes_a_full_collection(
+    collector: GarbageCollector, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    block_count, live_block_count = 1000, 0
+    monkeypatch.setattr(sys, "getallocatedblocks", lambda: block_count)
+    collector = GarbageCollector(lambda: live_block_count)
+    run_timer_ticks(collector)
+    garbage = create_old_garbage(collector)
+    block_count, live_block_count = 10_000, 9000
+    run_timer_ticks(collector)
+    assert garbage() is not None
+    live_block_count = 0
+    run_timer_ticks(collector)
+    assert garbage() is None
+
+
 def test_old_cycles_are_eventually_freed_without_growth(
     collector: GarbageCollector, monkeypatch: pytest.MonkeyPatch
 ) -> None:
