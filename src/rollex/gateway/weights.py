@@ -200,6 +200,9 @@ class WeightService:
         for distribution in member.distributions:
             distribution.release_receiver(member)
             distribution.remove_holder(member)
+        # Distributions keep `member` in their statistics, and must not keep its connection.
+        member.send = lambda _: None
+        member.distributions.clear()
 
     def handle_request(self, member: Member, request: SwarmRequest) -> None:
         """Act on a worker's message; one that does not apply to the current state is ignored."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import weakref
 from collections.abc import AsyncIterator
 from functools import partial
 
@@ -125,3 +126,15 @@ async def test_delta_that_takes_the_fleet_several_steps_is_a_bulk_file(
     for worker in workers:
         priorities = [plan.routes[0].priority for plan in worker.plans[-2:]]
         assert priorities == [Priority.BULK, Priority.NEWEST]
+
+
+async def test_removed_worker_does_not_keep_its_connection(swarm: Swarm) -> None:
+    connection: asyncio.Queue[SwarmNotice] = asyncio.Queue()
+    member = swarm.service.add_worker(LOOPBACK, connection.put_nowait)
+    index_digest = swarm.chain.manifest.artifacts[0].file.index_digest
+    swarm.service.handle_request(member, PlanRequest(index_digest))
+    await connection.get()
+    swarm.service.remove_worker(member)
+    reference = weakref.ref(connection)
+    del connection
+    assert reference() is None
