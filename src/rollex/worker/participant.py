@@ -188,6 +188,9 @@ class Participant:
         self._observer.on_sample_finished(submission)
         self._submitter.add_submission(submission)
 
+    async def wait_until_gateway_needed(self) -> None:
+        await self._scheduler.needs_gateway.wait()
+
     def _handle_completion(self) -> None:
         self._scheduler.request_update()
         if not self._submitter.entries:

@@ -79,6 +79,8 @@ class Scheduler:
         self.demander = Demander()
         # Set once the worker is stopping and no lease is left.
         self.drained = asyncio.Event()
+        # Clear while no lease is missing and no sample is unacknowledged.
+        self.needs_gateway = asyncio.Event()
 
     def list_sample_ids(self) -> list[int]:
         return [each.lease.sample_id for each in self._slots.list_assignments()]
@@ -197,6 +199,10 @@ class Scheduler:
         count = 0 if hold else self._count_missing_leases(now)
         is_withdrawal = hold in _WITHDRAWING_HOLDS
         self.demander.set_demand(self._constraints.version, count, is_withdrawal=is_withdrawal)
+        if hold or count or self._submitter.entries:
+            self.needs_gateway.set()
+        else:
+            self.needs_gateway.clear()
         reason = hold or (self._wait_reason if self._slots.free_slot_count else None)
         if reason is not self._reported_reason:
             self._reported_reason = reason

@@ -11,6 +11,7 @@ from nacl.signing import SigningKey
 
 from rollex.protocol.errors import Reason, UnavailableError
 from rollex.protocol.invites import InviteCode
+from rollex.protocol.limits import HEARTBEAT_INTERVAL_S
 from rollex.protocol.messages import (
     GatewayList,
     Goodbye,
@@ -66,6 +67,7 @@ class Session:
         self._participant: Participant | None = None
         self._channel: Channel | None = None
         self._hello_sent_at = math.inf
+        self._granted_at = -math.inf
         self._round_trip_s = 0.0
         self._is_ledger_reachable = True
         self._outage_backoff = Backoff(FIRST_OUTAGE_MOVE_DELAY_S, MAX_OUTAGE_MOVE_DELAY_S)
@@ -153,6 +155,20 @@ class Session:
         detail = "the gateway does not answer" if is_timeout else str(error)
         self._observer.on_disconnected(gateway_url, detail, delay_s)
         await asyncio.sleep(delay_s)
+        if not self._handover.has_handshake:
+            await self._wait_for_next_request()
+
+    async def _wait_for_next_request(self) -> None:
+        """Wait until a sample, a demand or a heartbeat is due.
+
+        A dead gateway's workers thus reconnect over one heartbeat interval, the urgent ones first
+        (journal/gateway-recovery.md).
+        """
+        heartbeat_delay_s = self._granted_at + HEARTBEAT_INTERVAL_S - time.monotonic()
+        if self._participant is not None and heartbeat_delay_s > 0:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(heartbeat_delay_s):
+                    await self._participant.wait_until_gateway_needed()
 
     async def _use_gateway(self, handshake: Handshake) -> None:
         challenged_at, self._round_trip_s = time.monotonic(), handshake.round_trip_s
@@ -197,6 +213,7 @@ class Session:
         while True:
             message = await channel.receive()
             if isinstance(message, Grant):
+                self._granted_at = time.monotonic()
                 self._gateways.record_success()
                 channel.end_outage()
                 self._report_reachability(True)

@@ -6,7 +6,7 @@ import pytest
 
 from rollex.gateway.channel import Channel
 from rollex.protocol.messages import Commit, Committed, Ping, Pong, Reveal
-from rollex.worker import gateways
+from rollex.worker import gateways, session
 from tests.support.volunteers import open_memory_cluster
 
 
@@ -66,3 +66,23 @@ async def test_payload_is_uploaded_once_while_its_write_is_slow(cluster, monkeyp
     is_writable.set()
     await volunteer.wait_for_acknowledged(1)
     assert len(volunteer.link.list_sent(Reveal)) == 1
+
+
+async def test_busy_worker_reconnects_only_when_it_has_a_sample(cluster, monkeypatch):
+    monkeypatch.setattr(session, "HEARTBEAT_INTERVAL_S", 1000)
+    volunteer = cluster.add_volunteer()
+    await volunteer.wait_for_running()
+    await cluster.stop_gateway(volunteer.gateway_url)
+    await asyncio.sleep(0.5)
+    assert volunteer.events["disconnected"]
+    assert len(volunteer.link.attempted_urls) == 1
+    await volunteer.submit_samples()
+
+
+async def test_busy_worker_reconnects_when_its_heartbeat_is_due(cluster, monkeypatch):
+    monkeypatch.setattr(session, "HEARTBEAT_INTERVAL_S", 1)
+    volunteer = cluster.add_volunteer()
+    running_ids = await volunteer.wait_for_running()
+    await cluster.stop_gateway(volunteer.gateway_url)
+    await volunteer.wait_until(lambda: len(volunteer.events["connected"]) == 2)
+    assert await volunteer.wait_for_running() == running_ids
