@@ -3,7 +3,7 @@
 import math
 import statistics
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from rollex.protocol.swarm import MAX_REROUTES_PER_STRIPE, MAX_STREAMS_PER_PEER, Priority, Route
 from rollex.weights.index import FileIndex
@@ -82,11 +82,14 @@ class Distribution:
         if receiver in self._parents:
             return
         parents: list[Node] = []
+        failures = self._count_excess_failures()
+        costs = self._compute_costs(self._list_senders(receiver), failures)
         for stripe_index in range(self.stripe_count):
             # The first stripe to finish sets the others' pace, so no peer may send them all.
             excluded = [parent for parent in parents[-1:] if not parent.is_root]
-            parents.append(self._choose_parent(receiver, stripe_index, excluded))
+            parents.append(self._choose_parent(receiver, stripe_index, costs, excluded))
             self._add_stream(parents[-1], stripe_index)
+            costs |= self._compute_costs(parents[-1:], failures)
         self._parents[receiver] = parents
         self._assigned_counts.update(parents)
         if receiver.bytes_per_s > 0:
@@ -111,7 +114,8 @@ class Distribution:
         if len(failed) > MAX_REROUTES_PER_STRIPE:
             parents[stripe_index] = self._roots[0]
         else:
-            parents[stripe_index] = self._choose_parent(receiver, stripe_index, failed)
+            costs = self._compute_costs(self._list_senders(receiver), self._count_excess_failures())
+            parents[stripe_index] = self._choose_parent(receiver, stripe_index, costs, failed)
         self._add_stream(parents[stripe_index], stripe_index)
         return self._get_route(receiver, stripe_index, priority)
 
@@ -186,23 +190,28 @@ class Distribution:
             }
         )
 
-    def _choose_parent(self, receiver: Node, stripe_index: int, excluded: Sequence[Node]) -> Node:
-        failure_counts = self._count_excess_failures()
+    def _compute_costs(self, nodes: Iterable[Node], failures: Counter[Node]) -> dict[Node, float]:
+        """Return each sender's streams per unit of rate, if it gets one more."""
+        get_load, get_failures = self._loads.get, failures.get
+        return {
+            node: (get_load(node, 0) + 1 + _FAILURE_WEIGHT * get_failures(node, 0))
+            / node.bytes_per_s
+            for node in nodes
+        }
 
-        def compute_load(node: Node) -> float:
-            stream_count = self._loads[node] + 1 + _FAILURE_WEIGHT * failure_counts.get(node, 0)
-            return stream_count / node.bytes_per_s
+    def _list_senders(self, receiver: Node) -> Sequence[Node]:
+        return [*self._roots, *self._holders] if receiver.uses_peers else self._roots
 
-        candidates = list(self._roots)
-        if receiver.uses_peers:
-            stripes = (None, stripe_index)
-            candidates += [node for node, stripe in self._holders.items() if stripe in stripes]
+    def _choose_parent(
+        self, receiver: Node, stripe_index: int, costs: dict[Node, float], excluded: Sequence[Node]
+    ) -> Node:
         return next(
             node
-            for node in sorted(candidates, key=compute_load)
+            for node in sorted(costs, key=costs.__getitem__)
             if node is self._roots[0]
             or not (
-                node in excluded
+                self._holders.get(node) not in (None, stripe_index)
+                or node in excluded
                 or (not node.is_root and self._loads[node] >= MAX_STREAMS_PER_PEER)
                 or self._depends_on(node, receiver, stripe_index)
             )
