@@ -53,9 +53,20 @@ class LedgerConfig(_Table, frozen=True):
                 raise ValueError(f"address {address!r} is listed twice")
 
 
+def _parse_url(key: str, url: str) -> tuple[str, str]:
+    """Return the scheme and the host of an HTTP or HTTPS URL."""
+    parts = urlsplit(url)
+    if parts.scheme not in ("http", "https") or not parts.hostname or parts.port == 0:
+        raise ValueError(f"{key} has {url!r}, which is not https://HOST[:PORT]")
+    return parts.scheme, parts.hostname
+
+
 class RelayConfig(_Table, frozen=True):
     url: str
     egress_mbit_s: _Rate
+
+    def __post_init__(self) -> None:
+        _parse_url("url", self.url)
 
 
 class GatewayConfig(_Table, frozen=True):
@@ -80,10 +91,8 @@ class GatewayConfig(_Table, frozen=True):
         if (self.certificate_file is None) != (self.key_file is None):
             raise ValueError("certificate_file and key_file must be set together")
         for url in self.urls:
-            parts = urlsplit(url)
-            if parts.scheme not in ("http", "https") or not parts.hostname or parts.port == 0:
-                raise ValueError(f"urls has {url!r}, which is not https://HOST[:PORT]")
-            if parts.scheme == "http" and not is_loopback(parts.hostname):
+            scheme, host = _parse_url("urls", url)
+            if scheme == "http" and not is_loopback(host):
                 raise ValueError(f"urls has {url!r}; off loopback the scheme must be https")
 
 

@@ -87,6 +87,7 @@ def test_byte_order_mark_crlf_and_blank_lines_change_nothing(path):
         ({"listen_host": "0.0.0.0"}, "tls must be true"),
         ({"gateway.urls": ["http://example.org"]}, "off loopback the scheme must be https"),
         ({"gateway.urls": ["example.org"]}, "is not https://HOST"),
+        ({"gateway.relays": [{"url": "relay:7490", "egress_mbit_s": 1}]}, "is not https://HOST"),
         ({"gateway.key_file": "key.pem"}, "must be set together"),
         ({"data_directory": 3}, "data_directory = 3"),
         ({"format": 2}, "format = 2"),
