@@ -41,6 +41,9 @@ HEDGE_LATENCY_FACTOR = 4
 MIN_HEDGE_DELAY_S = 0.02
 MAX_HEDGE_DELAY_S = 0.5
 MAX_RETRY_DELAY_S = 0.25
+# Only all three stores can say that a blob is absent. A caller whose blobs may be deleted during
+# its read therefore tests this often whether it still needs them.
+STALLED_READ_INTERVAL_S = 1.0
 
 T = TypeVar("T")
 

@@ -1,9 +1,10 @@
-"""Reads sample records, whether they are in the ledger's memory or in an archive page."""
+"""Reads sample records, from the ledger's memory or an archive page, and their payloads."""
 
+import asyncio
 from collections.abc import AsyncIterator, Sequence
 
 from rollex.ledger.archiver import decode_page
-from rollex.ledger.blob_client import BlobClient
+from rollex.ledger.blob_client import STALLED_READ_INTERVAL_S, BlobClient
 from rollex.ledger.client import LedgerClient
 from rollex.protocol.errors import CorruptDataError
 from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
@@ -40,6 +41,28 @@ async def iterate_samples(ledger: LedgerClient, blobs: BlobClient) -> AsyncItera
     for start in range(0, len(sample_ids), MAX_SAMPLES_PER_COMMAND):
         batch_ids = sample_ids[start : start + MAX_SAMPLES_PER_COMMAND]
         yield [sample for sample in await read_samples(ledger, blobs, batch_ids) if sample]
+
+
+async def read_live_payloads(
+    ledger: LedgerClient, blobs: BlobClient, samples: Sequence[Sample]
+) -> list[bytes | None]:
+    """Return each payload, or None if it is lost or its sample ended while the read was stalled.
+
+    A ban or an expiry deletes payloads. With a store down, a read of one would never return.
+    """
+    digests = {sample.sample_id: sample.payload_digest for sample in samples}
+    reading = asyncio.create_task(blobs.get_blobs([*digests.values()]))
+    try:
+        while not (await asyncio.wait([reading], timeout=STALLED_READ_INTERVAL_S))[0]:
+            records = await read_samples(ledger, blobs, [*digests])
+            live_ids = [each.sample_id for each in records if each and not each.state.is_terminal]
+            if len(live_ids) < len(digests) and reading.cancel():
+                digests = {sample_id: digests[sample_id] for sample_id in live_ids}
+                reading = asyncio.create_task(blobs.get_blobs([*digests.values()]))
+    finally:
+        reading.cancel()
+    payloads = dict(zip(digests, reading.result(), strict=True))
+    return [payloads.get(sample.sample_id) for sample in samples]
 
 
 async def _fetch_page(blobs: BlobClient, digest: bytes) -> list[Sample]:

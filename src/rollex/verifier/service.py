@@ -18,20 +18,20 @@ from rollex.execution.interface import Runner
 from rollex.ledger.blob_client import BlobClient
 from rollex.ledger.client import LedgerClient
 from rollex.ledger.run_watcher import watch_run
+from rollex.ledger.samples import read_live_payloads
 from rollex.protocol.commands import Outcome, ReportVerdicts, TakeChecks, Verdict
-from rollex.protocol.errors import Reason, RefusedError, RollexError
+from rollex.protocol.errors import RollexError
 from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND, SAMPLES_PER_SHORT_COMMAND
-from rollex.protocol.manifests import Manifest
 from rollex.protocol.queries import RunView
 from rollex.protocol.records import RunDescription
 from rollex.protocol.run import Problem, decode_problems
 from rollex.protocol.samples import Sample
 from rollex.transport.batcher import Batcher
+from rollex.verifier.self_test import MachineFaultError, SelfTest
 from rollex.verifier.verdicts import create_verdict, reexecute_samples, rescore_samples
+from rollex.verifier.weights import VerifierWeights
 from rollex.weights.files import fetch_file
 from rollex.weights.sources import BlobSource
-from rollex.weights.storage import DiskStorage, MemoryStorage
-from rollex.weights.store import WeightStore
 
 logger = logging.getLogger(__name__)
 
@@ -65,29 +65,17 @@ async def run_verifier(
         view = await anext(views)
         runner = await create_runner(view.run.description)
         try:
-            await _run_self_test(runner, view.run.description)
+            self_test = SelfTest(runner, view.run.description.fingerprint)
+            await self_test.check_fingerprint()
             source = BlobSource(partial(blobs.get_blobs, is_bulk=True))
             problems = decode_problems(await fetch_file(source, view.run.problems))
-            directory = options.cache_directory
-            weights = WeightStore(
-                source,
-                MemoryStorage() if directory is None else DiskStorage(directory),
-                retained_version_count=view.settings.max_lag + 2,
-            )
+            weights = VerifierWeights(blobs, view, options.cache_directory)
             await weights.load()
-            await _Verifier(ledger, blobs, runner, problems, weights, view.manifest).run(views)
+            await _Verifier(ledger, blobs, runner, problems, weights, self_test).run(views)
+        except* MachineFaultError as group:
+            raise group.exceptions[0] from None
         finally:
             await runner.close()
-
-
-async def _run_self_test(runner: Runner, run: RunDescription) -> None:
-    fingerprint = await runner.compute_fingerprint()
-    if fingerprint != run.fingerprint:
-        raise RefusedError(
-            Reason.SELF_TEST_FAILED,
-            f"this machine computes fingerprint {fingerprint.hex()}, not {run.fingerprint.hex()}; "
-            "as a verifier it would ban honest workers",
-        )
 
 
 class _Verifier:
@@ -97,16 +85,15 @@ class _Verifier:
         blobs: BlobClient,
         runner: Runner,
         problems: list[Problem],
-        weights: WeightStore,
-        manifest: Manifest,
+        weights: VerifierWeights,
+        self_test: SelfTest,
     ) -> None:
         self._ledger = ledger
         self._blobs = blobs
         self._runner = runner
         self._problems = problems
         self._weights = weights
-        self._manifest = manifest
-        self._manifest_changed = asyncio.Condition()
+        self._self_test = self_test
         self._verifier_id = secrets.randbits(63)
         # First come, first served. Audits are taken only for free slots, so a rescore waits
         # for no more than one slot to finish.
@@ -123,9 +110,7 @@ class _Verifier:
                 tasks.create_task(self._verdicts.run())
             tasks.create_task(self._take_checks(tasks))
             async for view in views:
-                async with self._manifest_changed:
-                    self._manifest = view.manifest
-                    self._manifest_changed.notify_all()
+                await self._weights.update_manifest(view.manifest)
 
     async def _take_checks(self, tasks: asyncio.TaskGroup) -> None:
         capacity = self._runner.slot_count * self._runner.batch_size
@@ -152,7 +137,7 @@ class _Verifier:
         self, tasks: asyncio.TaskGroup, samples: list[Sample], is_audit: bool
     ) -> None:
         # No timeout: an unreachable store must delay a sample, not reject it.
-        payloads = await self._blobs.get_blobs([sample.payload_digest for sample in samples])
+        payloads = await read_live_payloads(self._ledger, self._blobs, samples)
         calls: dict[int | None, list[tuple[Sample, bytes]]] = collections.defaultdict(list)
         for sample, payload in zip(samples, payloads, strict=True):
             if payload is None:
@@ -175,6 +160,8 @@ class _Verifier:
                     )
             else:
                 verdicts = await self._reexecute(version, samples, payloads)
+        except MachineFaultError:
+            raise
         except RollexError as error:
             is_audit = version is not None
             verdicts = [create_verdict(s, is_audit, Outcome.ERROR, str(error)) for s in samples]
@@ -184,10 +171,13 @@ class _Verifier:
     async def _reexecute(
         self, version: int, samples: list[Sample], payloads: list[bytes]
     ) -> list[Verdict]:
-        async with self._manifest_changed:
-            await self._manifest_changed.wait_for(lambda: self._manifest.version >= version)
-        async with self._weights.use_version(self._manifest, version) as weights, self._slots:
-            return await reexecute_samples(self._runner, weights, self._problems, samples, payloads)
+        async with self._weights.use_version(version) as weights, self._slots:
+            verdicts = await reexecute_samples(
+                self._runner, weights, self._problems, samples, payloads
+            )
+            if any(verdict.outcome is not Outcome.PASS for verdict in verdicts):
+                await self._self_test.check_machine(weights)
+        return verdicts
 
     def _finish_check(self, verdict: Verdict) -> None:
         self._open_counts[verdict.is_audit] -= 1

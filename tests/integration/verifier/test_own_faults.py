@@ -1,0 +1,127 @@
+"""A verifier whose own machine fails, or whose reads cannot end because a store is down."""
+
+import asyncio
+from functools import partial
+
+import pytest
+from msgspec.structs import replace
+
+from rollex.execution.inline import InlineRunner
+from rollex.policies.interface import Agreement, Comparison
+from rollex.protocol.commands import AddBan
+from rollex.protocol.errors import RefusedError
+from rollex.protocol.queries import GetRun
+from rollex.protocol.samples import SampleState
+from rollex.protocol.settings import VerificationSettings
+from rollex.verifier.self_test import MachineFaultError
+from rollex.verifier.service import VerifierOptions, run_verifier
+from rollex.verifier.weights import VerifierWeights
+from tests.support.volunteers import cancel_task, create_inline_runner, open_memory_cluster
+from tests.support.waiting import wait_until
+
+
+class MismatchingRunner(InlineRunner):
+    """Finds a mismatch in every sample, after `cause_fault(runner, weights_path)`."""
+
+    def __init__(self, *arguments, cause_fault):
+        super().__init__(*arguments)
+        self.wrong_fingerprint = None
+        self._cause_fault = cause_fault
+
+    async def compute_fingerprint(self):
+        return self.wrong_fingerprint or await super().compute_fingerprint()
+
+    async def verify_payloads(self, weights, jobs, _payloads):
+        self._cause_fault(self, weights.path)
+        return [Comparison(Agreement.MISMATCH)] * len(jobs)
+
+
+def zero_page(_runner, path):
+    with path.open("r+b") as file:
+        file.seek(4096)
+        file.write(bytes(4096))
+
+
+def delete_file(_runner, path):
+    path.unlink()
+
+
+def change_fingerprint(runner, _path):
+    runner.wrong_fingerprint = bytes(32)
+
+
+async def audit_one_sample(cluster, directory, cause_fault):
+    await cluster.add_volunteer().submit_samples()
+    create_runner = partial(
+        create_inline_runner, runner_type=MismatchingRunner, cause_fault=cause_fault
+    )
+    await run_verifier(VerifierOptions(directory), cluster.ledger, cluster.stores, create_runner)
+
+
+def stop_one_store(stores):
+    """Without the third store's answer, a read of a deleted blob is repeated for ever."""
+    get_blobs = stores.get_blobs
+
+    async def get_existing_blobs(digests, **options):
+        if None in (blobs := await get_blobs(digests, **options)):
+            await asyncio.Event().wait()
+        return blobs
+
+    stores.get_blobs = get_existing_blobs
+
+
+@pytest.mark.parametrize(
+    ("cause_fault", "message"),
+    [(zero_page, "their hash"), (delete_file, "No such file"), (change_fingerprint, "fingerprint")],
+)
+async def test_faulty_verifier_exits_without_a_verdict(tmp_path, cause_fault, message):
+    async with open_memory_cluster(verification=VerificationSettings()) as cluster:
+        with pytest.raises(MachineFaultError, match=message):
+            await asyncio.wait_for(audit_one_sample(cluster, tmp_path, cause_fault), 30)
+
+        await cluster.ledger.advance_time(6)
+        cluster.start_verifier()
+        await wait_until(lambda: cluster.state.state_counts[SampleState.VERIFIED] == 1)
+        assert not cluster.state.bans
+
+
+async def test_intact_verifier_reports_a_mismatch(tmp_path):
+    async with open_memory_cluster(verification=VerificationSettings()) as cluster:
+        task = asyncio.create_task(audit_one_sample(cluster, tmp_path, lambda *_: None))
+        await wait_until(lambda: cluster.state.bans)
+        assert not task.done()
+        await cancel_task(task)
+
+
+async def test_deleted_payload_does_not_block_other_checks_while_a_store_is_down():
+    async with open_memory_cluster() as cluster:
+        for _ in range(2):
+            await cluster.add_volunteer().submit_samples()
+        excluded, other = [sample for sample in cluster.state.samples if sample.payload_digest]
+        stop_one_store(cluster.stores)
+        del cluster.stores.blobs[excluded.payload_digest]
+        cluster.start_verifier()
+        await wait_until(lambda: not cluster.state.rescore_queue)
+
+        await cluster.ledger.submit(AddBan(excluded.worker_id, "test"))
+        await wait_until(lambda: other.reward is not None)
+        assert excluded.state is SampleState.EXCLUDED
+
+
+async def test_download_ends_when_its_file_is_pruned_while_a_store_is_down():
+    async with open_memory_cluster() as cluster:
+        view = await cluster.ledger.query(GetRun())
+        stop_one_store(cluster.stores)
+        weights = VerifierWeights(cluster.stores, view, None)
+        [artifact] = view.manifest.artifacts
+        del cluster.stores.blobs[artifact.file.index_digest]
+
+        async def use_version():
+            async with weights.use_version(0):
+                pass
+
+        task = asyncio.create_task(use_version())
+        assert not (await asyncio.wait([task], timeout=0.1))[0]
+        await weights.update_manifest(replace(view.manifest, artifacts=[]))
+        with pytest.raises(RefusedError, match="no longer kept"):
+            await asyncio.wait_for(task, 30)
