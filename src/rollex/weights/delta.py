@@ -5,7 +5,9 @@ elements and the integer differences of their bit patterns, each entropy-coded b
 are independent, so both directions run on several cores in bounded memory.
 """
 
+import contextlib
 import struct
+import threading
 from collections.abc import Iterator
 from typing import Annotated, Any, Literal, NamedTuple
 
@@ -25,6 +27,9 @@ _LENGTH = struct.Struct("<I")
 # This gap byte skips 255 elements without changing one. Gaps between random positions are
 # memoryless, so splitting long ones costs no entropy.
 _GAP_ESCAPE = 255
+# With fewer bytes of gaps, a block's NumPy calls are shorter than a handover of the GIL, so its
+# changes are applied by one thread at a time (journal/weight-deltas.md).
+_MIN_PARALLEL_GAP_BYTES = 64 * 1024
 # The streams have no repeats to find, and spurious matches cost more than Huffman-coded
 # literals, so the match finder is as weak as zstd allows. It still finds runs.
 _ZSTD_PARAMETERS = zstandard.ZstdCompressionParameters(
@@ -91,11 +96,15 @@ class Delta:
 
     def apply(self, base: Buffer, target: Buffer) -> None:
         """Fill `target`, a writable buffer of `target_size` bytes."""
+        sparse_lock = threading.Lock()
 
         def apply_block(item: tuple[int, _Block]) -> None:
             offset, block = item
+            is_sparse = len(block.gaps) < _MIN_PARALLEL_GAP_BYTES
             try:
-                _decode_block(base, block, target, offset)
+                elements = _copy_block(base, block, target, offset)
+                with sparse_lock if is_sparse else contextlib.nullcontext():
+                    _add_differences(block, elements)
             except (zstandard.ZstdError, ValueError, IndexError, OverflowError) as error:
                 raise CorruptDataError(f"delta block at {offset} is invalid: {error}") from error
 
@@ -153,12 +162,16 @@ def _encode_block(base: Buffer, target: Buffer, span: _Span) -> bytes:
     return _LENGTH.pack(len(encoded)) + encoded
 
 
-def _decode_block(base: Buffer, block: _Block, target: Buffer, offset: int) -> None:
+def _copy_block(base: Buffer, block: _Block, target: Buffer, offset: int) -> NDArray[Any]:
     width = block.element_width
     if block.size % width:
         raise ValueError(f"size {block.size} is not a multiple of element_width {width}")
     elements = _view_elements(target, offset, block.size, width)
     elements[:] = _view_elements(base, block.base_offset, block.size, width)
+    return elements
+
+
+def _add_differences(block: _Block, elements: NDArray[Any]) -> None:
     decompressor = zstandard.ZstdDecompressor(format=zstandard.FORMAT_ZSTD1_MAGICLESS)
 
     def decompress(stream: memoryview) -> NDArray[np.uint8]:
@@ -166,7 +179,7 @@ def _decode_block(base: Buffer, block: _Block, target: Buffer, offset: int) -> N
         return np.frombuffer(decompressor.stream_reader(stream).read(len(elements)), np.uint8)
 
     positions = _decode_gaps(decompress(block.gaps))
-    planes = np.zeros((len(positions), width), np.uint8)
+    planes = np.zeros((len(positions), block.element_width), np.uint8)
     for plane_index, stream in enumerate(block.difference_planes):
         planes[:, plane_index] = decompress(stream)
     zigzag = planes.view(elements.dtype).ravel()
