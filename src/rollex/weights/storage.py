@@ -8,7 +8,6 @@ import mmap
 import os
 import re
 import shutil
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Protocol
 
@@ -17,7 +16,7 @@ from rollex.protocol.manifests import Artifact, Weights
 from rollex.weights.delta import Delta
 from rollex.weights.download import DiskDownload, Download, map_file
 from rollex.weights.index import FileIndex
-from rollex.weights.parallel import MAX_INLINE_BYTES, Buffer, compute_weights_hash
+from rollex.weights.parallel import Buffer, compute_weights_hash
 
 logger = logging.getLogger(__name__)
 
@@ -40,9 +39,6 @@ class Storage(Protocol):
     def install_snapshot(self, artifact: Artifact, download: Download) -> Weights: ...
 
     def apply_delta(self, artifact: Artifact, base: Weights, delta: Delta) -> Weights: ...
-
-    def preallocate(self, size: int) -> None:
-        """Prepare, in the background, the file of the next `apply_delta`; 0 frees it."""
 
     def delete_version(self, weights: Weights) -> None: ...
 
@@ -72,9 +68,6 @@ class MemoryStorage:
         _check_hash(artifact, buffer)
         return Weights(artifact.version, artifact.weights_hash, bytes(buffer))
 
-    def preallocate(self, size: int) -> None:
-        """Memory is allocated on demand."""
-
     def delete_version(self, weights: Weights) -> None:
         """Dropping the last reference frees the memory."""
 
@@ -92,8 +85,6 @@ class DiskStorage:
     def __init__(self, directory: Path) -> None:
         directory.mkdir(parents=True, exist_ok=True)
         self._directory = directory
-        self._next_path = directory / f"rollex-{64 * '0'}.tmp"
-        self._executor = ThreadPoolExecutor(1, "rollex-preallocate")
 
     async def load_versions(self) -> list[Weights]:
         return await asyncio.to_thread(self._scan_versions)
@@ -140,7 +131,7 @@ class DiskStorage:
         return Weights(artifact.version, artifact.weights_hash, map_file(path), path)
 
     def apply_delta(self, artifact: Artifact, base: Weights, delta: Delta) -> Weights:
-        temporary_path = self._executor.submit(lambda: self._next_path).result()
+        temporary_path = self._directory / f"rollex-{artifact.weights_hash.hex()}.tmp"
         try:
             # Allocating the pages is most of the cost, and only a mapping does that in parallel.
             mapping = _create_mapping(temporary_path, delta.target_size)
@@ -151,11 +142,6 @@ class DiskStorage:
         finally:
             _delete_file(temporary_path)
         return Weights(artifact.version, artifact.weights_hash, map_file(path), path)
-
-    def preallocate(self, size: int) -> None:
-        self._executor.submit(_delete_file, self._next_path)
-        if size > MAX_INLINE_BYTES:
-            self._executor.submit(_populate_file, self._next_path, size)
 
     def delete_version(self, weights: Weights) -> None:
         path = weights.path
@@ -180,7 +166,7 @@ def _create_mapping(path: Path, size: int) -> mmap.mmap:
     """Reserve the space first, because a write through a mapping raises SIGBUS on a full disk."""
     if (free_bytes := shutil.disk_usage(path.parent).free) < size:
         raise OSError(errno.ENOSPC, f"{size} bytes are needed and {free_bytes} free", str(path))
-    with path.open("a+b") as file:
+    with path.open("w+b") as file:
         if hasattr(os, "posix_fallocate"):
             os.posix_fallocate(file.fileno(), 0, size)
         file.truncate(size)
@@ -189,12 +175,6 @@ def _create_mapping(path: Path, size: int) -> mmap.mmap:
     with contextlib.suppress(AttributeError, OSError):
         mapping.madvise(mmap.MADV_HUGEPAGE)
     return mapping
-
-
-def _populate_file(path: Path, size: int) -> None:
-    """Reading allocates the pages without making them dirty."""
-    with _create_mapping(path, size) as mapping:
-        compute_weights_hash(mapping)
 
 
 def _check_hash(artifact: Artifact, buffer: Buffer) -> None:

@@ -62,10 +62,6 @@ class WeightStore:
         if weights.version in self._versions:
             self._delete_version(weights.version)
         self._versions[weights.version] = weights
-        size = len(weights.buffer)
-        # The second `size` leaves room for the download, which may be a snapshot.
-        has_room = self._max_bytes is None or self._count_used_bytes() + 2 * size <= self._max_bytes
-        self._storage.preallocate(size if has_room else 0)
 
     def get_newest(self, max_version: int) -> Weights | None:
         versions = [version for version in self._versions if version <= max_version]
