@@ -9,8 +9,9 @@ import numpy as np
 import pytest
 
 from rollex.exchange.audits import start_probation_audits
+from rollex.learner import client
 from rollex.learner.client import LearnerClient
-from rollex.protocol.commands import ClaimSamples, SealBatch
+from rollex.protocol.commands import AddBan, ClaimSamples, SealBatch
 from rollex.protocol.errors import UnavailableError
 from rollex.protocol.limits import SAMPLES_PER_SHORT_COMMAND
 from rollex.protocol.payloads import FinishReason, Generation, Payload, encode_payload
@@ -182,6 +183,28 @@ async def test_cancelled_part_that_reaches_the_ledger_late_reserves_nothing():
     await learner.claim_samples(8)
     add_samples(harness, 8)
     assert await ledger.submit(ledger.claims[0]) == []
+
+
+async def test_ban_during_a_read_does_not_block_the_claim_while_a_store_is_down(monkeypatch):
+    monkeypatch.setattr(client, "_READ_CHECK_INTERVAL_S", 0.01)
+    harness, ledger, learner = create_learner(group_size=1)
+    add_samples(harness, 3)
+    add_samples(harness, 5)
+    read_counts = []
+
+    async def get_blobs(_stores, digests):
+        """Every read is slow, and one of a deleted blob waits for the third store."""
+        read_counts.append(len(digests))
+        await asyncio.sleep(0.05)
+        if len(digests) == 8:
+            await ledger.submit(AddBan(0, "test"))
+            await asyncio.Future()
+        return [PAYLOAD] * len(digests)
+
+    monkeypatch.setattr(ConstantStores, "get_blobs", get_blobs)
+    claim = await asyncio.wait_for(learner.claim_samples(8), 5)
+    assert (read_counts, claim.unreadable_sample_ids) == ([8, 5], [])
+    assert len((await learner.seal_batch(claim)).samples) == 5
 
 
 async def test_sample_that_is_reexecuted_between_two_parts_is_listed_once():
