@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import secrets
+import time
 from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import Any
@@ -12,7 +13,7 @@ from rollex.learner.batches import ExternalCheckpoint, TrainerState
 from rollex.ledger.blob_client import BlobClient
 from rollex.ledger.client import LedgerClient
 from rollex.policies import load_policy
-from rollex.protocol.blobs import Upload, compute_digest
+from rollex.protocol.blobs import BULK_RECEIPT_LIFETIME_MS, Upload, compute_digest
 from rollex.protocol.commands import (
     AddSnapshot,
     Command,
@@ -97,16 +98,22 @@ class Publisher:
     async def _submit_with_uploads(
         self, build_command: Callable[[], Awaitable[Command[Any]]]
     ) -> None:
-        """Submit a command, and upload again if a store restarted before it committed."""
+        """Submit a command, and upload again if its receipts ended before it committed."""
         backoff = Backoff()
         while True:
+            started_at = time.monotonic()
             try:
                 await self._ledger.submit(await build_command())
                 return
             except RefusedError as error:
                 if error.reason is not Reason.INVALID_RECEIPT:
                     raise
-                logger.info("uploading again: %s", error)
+                logger.warning(
+                    "repeating an upload that took %.0f s; its receipts last %.0f s: %s",
+                    time.monotonic() - started_at,
+                    BULK_RECEIPT_LIFETIME_MS / 1000,
+                    error,
+                )
                 await backoff.sleep()
 
     async def _store_version(
