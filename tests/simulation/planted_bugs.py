@@ -91,6 +91,11 @@ PLANTED_BUGS = {
         "self._hold_blobs(digests, expires_at_ms)",
         "self._hold_blobs(digests, 0)",
     ),
+    "forget_a_receipt_after_a_read_error": PlantedBug(
+        Inventory.record_corruption,
+        "record.is_verified = False",
+        "record.is_verified, record.expires_at_ms = False, 0",
+    ),
     "rejoin_before_blob_repair": PlantedBug(Applier.run_job, " and self._feed.is_repaired", ""),
     "rejoin_while_the_peers_commit": PlantedBug(
         Recovery.handle_probe_reply, "reply.commit_age_ms", "state.now_ms"

@@ -10,7 +10,7 @@ from rollex.protocol.commands import RegisterStore
 from rollex.protocol.errors import RefusedError
 from tests.simulation.disk import SimulatedDisk
 from tests.simulation.ledger_client import LedgerClient
-from tests.simulation.world import CLIENT, NODE_INDEXES, Mailbox, Process
+from tests.simulation.world import CLIENT, NODE_INDEXES, Mailbox, Process, require
 
 if TYPE_CHECKING:
     from tests.simulation.cluster import Cluster
@@ -43,6 +43,7 @@ class SimulatedStore:
         self._cluster = cluster
         self._world = cluster.world
         self._disk = disk
+        self._receipt_expiries_ms: dict[bytes, int] = {}
         self._is_registering = self._is_repairing = False
         self._world.start_process(self._follow_feed())
 
@@ -59,6 +60,7 @@ class SimulatedStore:
         if self.is_alive:
             self._disk.image.blobs.update(dict.fromkeys(digests))
             receipt = self.inventory.issue_receipt(digests, is_bulk=is_bulk)
+            self._receipt_expiries_ms.update(dict.fromkeys(digests, receipt.expires_at_ms))
             self._world.send(self.node_index, CLIENT, mailbox.post, receipt)
 
     def _read_clock(self) -> float:
@@ -84,6 +86,8 @@ class SimulatedStore:
                         if not self.is_alive:
                             return
                     self._delete_blobs(inventory.collect_garbage())
+            if self._disk.image.blobs and not world.is_healed and world.draw_chance(0.1):
+                self._fail_read()
             if inventory.needs_registration and not self._is_registering:
                 self._is_registering = True
                 world.start_process(self._register())
@@ -92,8 +96,19 @@ class SimulatedStore:
                 world.start_process(self._repair_blobs(digests))
             yield world.draw_duration(_POLL_INTERVAL)
 
+    def _fail_read(self) -> None:
+        """Report a transient read error of a recent blob. The copy stays intact."""
+        digest = self._world.random.choice(list(self._disk.image.blobs)[-8:])
+        self.inventory.record_corruption(digest, self._read_clock())
+        self._world.counters["blob read failed"] += 1
+
     def _delete_blobs(self, digests: list[bytes]) -> None:
+        time_ms = self._cluster.oracle.reference.time_ms
         for digest in digests:
+            require(
+                self._receipt_expiries_ms.get(digest, -1) < time_ms,
+                "a store deleted a blob whose receipt has not expired",
+            )
             if digest in self._disk.image.blobs:
                 del self._disk.image.blobs[digest]
                 self._world.counters["blob collected"] += 1

@@ -15,6 +15,7 @@ RARE_PATHS = {
     "batch replayed after a restart",
     "batch sealed in parts",
     "blob collected",
+    "blob read failed",
     "blob repaired",
     "crash during recovery",
     "disk trusted",
