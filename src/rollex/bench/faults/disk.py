@@ -32,12 +32,16 @@ class FaultyDisk(Disk):
         self._fsync_ms = fsync_ms
         self._capacity_bytes = capacity_bytes
         self._used_bytes = 0
+        # By descriptor. An fstat for each write would make its thread wait for the GIL once more.
+        self._file_sizes: dict[int, int] = {}
         self._usage_expires_at = 0.0
 
     def open_file(self, path: Path) -> int:
         if self._conditions.is_disk_full and not path.exists():
             raise _create_error(errno.ENOSPC)
-        return super().open_file(path)
+        descriptor = super().open_file(path)
+        self._file_sizes[descriptor] = os.fstat(descriptor).st_size
+        return descriptor
 
     def write_parts_at(self, descriptor: int, parts: Sequence[Buffer], offset: int) -> None:
         if self._conditions.is_disk_full:
@@ -48,6 +52,7 @@ class FaultyDisk(Disk):
     def truncate_file(self, descriptor: int, size: int) -> None:
         self._allocate_space(descriptor, size)
         super().truncate_file(descriptor, size)
+        self._file_sizes[descriptor] = size
 
     def sync_file(self, descriptor: int) -> None:
         ends_at = self._begin_sync()
@@ -73,11 +78,12 @@ class FaultyDisk(Disk):
     def _allocate_space(self, descriptor: int, size: int) -> None:
         if self._capacity_bytes is None:
             return
-        added_bytes = size - os.fstat(descriptor).st_size
+        added_bytes = size - self._file_sizes[descriptor]
         if added_bytes > 0:
             if self._measure_usage() + added_bytes > self._capacity_bytes:
                 raise _create_error(errno.ENOSPC)
             self._used_bytes += added_bytes
+            self._file_sizes[descriptor] = size
 
     def _measure_usage(self) -> int:
         started_at = time.monotonic()
