@@ -24,7 +24,7 @@ from rollex.protocol.commands import RegisterStore
 from rollex.protocol.errors import Reason, RefusedError, UnavailableError
 from rollex.storage.blob_batch import BULK_FLAG, COUNT, decode_batch, encode_batch
 from rollex.storage.call_thread import shorten_switch_interval
-from rollex.storage.disk import Disk
+from rollex.storage.disk import Disk, SynchronousDisk
 from rollex.storage.pack_directory import PackDirectory
 from rollex.storage.pack_reader import PackReader
 from rollex.storage.pack_writer import PackWriter
@@ -70,7 +70,9 @@ class StoreOptions:
 
 async def run_store(options: StoreOptions, disk: Disk | None = None) -> None:
     """Run the store until cancelled. No other process may use `options.directory`."""
-    open_directory = partial(asyncio.to_thread, PackDirectory, disk or Disk(), options.directory)
+    open_directory = partial(
+        asyncio.to_thread, PackDirectory, disk or SynchronousDisk(), options.directory
+    )
     directory: PackDirectory = await retry_disk_call(open_directory, f"open {options.directory}")
     with contextlib.closing(directory):
         store = _Store(options, directory)

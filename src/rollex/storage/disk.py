@@ -19,9 +19,11 @@ _MAX_PARTS_PER_WRITE = 1024
 class Disk:
     """The local file system."""
 
+    _OPEN_FLAGS = os.O_RDWR | os.O_CREAT | os.O_CLOEXEC
+
     def open_file(self, path: Path) -> int:
         """Open `path` for reading and writing, creating it if needed; return its descriptor."""
-        return os.open(path, os.O_RDWR | os.O_CREAT | os.O_CLOEXEC, 0o600)
+        return os.open(path, self._OPEN_FLAGS, 0o600)
 
     def close_file(self, descriptor: int) -> None:
         os.close(descriptor)
@@ -70,6 +72,10 @@ class Disk:
     def write_at(self, descriptor: int, data: Buffer, offset: int) -> None:
         self.write_parts_at(descriptor, [data], offset)
 
+    def write_durably(self, descriptor: int, parts: Sequence[Buffer], offset: int) -> None:
+        self.write_parts_at(descriptor, parts, offset)
+        self.sync_file(descriptor)
+
     def create_directory(self, path: Path) -> None:
         """Durably create `path` and its missing parents."""
         if not path.is_dir():
@@ -89,3 +95,15 @@ class Disk:
             self.close_file(descriptor)
         self.rename_file(temporary_path, path)
         self.sync_directory(path.parent)
+
+
+class SynchronousDisk(Disk):
+    """Makes every write durable in one system call, after which a thread needs the GIL only once.
+
+    It is for files whose writes must all be durable (journal/blob-store-commits.md).
+    """
+
+    _OPEN_FLAGS = Disk._OPEN_FLAGS | os.O_DSYNC
+
+    def write_durably(self, descriptor: int, parts: Sequence[Buffer], offset: int) -> None:
+        self.write_parts_at(descriptor, parts, offset)

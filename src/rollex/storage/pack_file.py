@@ -164,8 +164,7 @@ class Pack:
 
     def _write_durably(self, parts: Sequence[Buffer], offset: int) -> None:
         try:
-            self._disk.write_parts_at(self.descriptor, parts, offset)
-            self._disk.sync_file(self.descriptor)
+            self._disk.write_durably(self.descriptor, parts, offset)
         except OSError:
             # The page cache may hold bytes that the disk does not. A restart must not find them.
             with contextlib.suppress(OSError):

@@ -1,6 +1,8 @@
+import fcntl
 import os
 import tempfile
 from pathlib import Path
+from unittest import mock
 
 import pytest
 from hypothesis import given, settings
@@ -9,7 +11,7 @@ from hypothesis import strategies as st
 from rollex.protocol.blobs import compute_digest
 from rollex.protocol.errors import Reason, RefusedError, RollexError
 from rollex.storage.blob_batch import Blob, create_blob, decode_batch, encode_batch
-from rollex.storage.disk import Disk
+from rollex.storage.disk import Disk, SynchronousDisk
 from rollex.storage.pack_directory import PackDirectory
 from rollex.storage.pack_file import BLOCK_BYTES, Pack, create_pack_name
 from rollex.storage.pack_reader import PackReader
@@ -96,6 +98,17 @@ async def test_unreadable_duplicate_of_a_torn_copy_is_found_by_a_rescan(tmp_path
     assert (await reader.read_blobs([blob.digest])).blobs == [blob]
     assert (directory.scan_errors, pack.user_count) == ({}, 0)
     directory.close()
+
+
+@pytest.mark.parametrize("disk", [Disk(), SynchronousDisk()])
+def test_record_is_synced_by_exactly_one_mechanism(disk: Disk, tmp_path: Path) -> None:
+    pack = Pack(disk, tmp_path / create_pack_name(0))
+    with mock.patch.object(disk, "sync_file") as sync_file:
+        pack.append_record([hash_blob(b"data")])
+    has_sync_flag = bool(fcntl.fcntl(pack.descriptor, fcntl.F_GETFL) & os.O_DSYNC)
+    os.close(pack.descriptor)
+    assert has_sync_flag == isinstance(disk, SynchronousDisk) != sync_file.called
+    assert read_intact_blobs(tmp_path) == {b"data"}
 
 
 def test_record_whose_fsync_failed_is_not_found_after_a_restart(tmp_path: Path) -> None:
