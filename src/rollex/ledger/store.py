@@ -162,7 +162,7 @@ class _Store:
                 if answered_count == 0 and not result.blobs:
                     detail = f"the disk failed to read {len(unreadable)} blobs"
                     raise RefusedError(Reason.UNAVAILABLE, detail)
-            await request.reply_in_slices(COUNT.pack(answered_count), *encode_batch(result.blobs))
+            request.reply(COUNT.pack(answered_count), *encode_batch(result.blobs))
         _READ_BYTES.inc(sum(len(blob.data) for blob in result.blobs))
 
     async def _follow_feed(self) -> None:

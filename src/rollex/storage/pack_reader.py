@@ -9,7 +9,6 @@ from rollex.storage.blob_batch import Blob
 from rollex.storage.pack_directory import PackDirectory
 from rollex.storage.pack_file import Location
 from rollex.storage.page_cache import PageCacheReader
-from rollex.storage.time_slices import TimeSlices
 
 # Bounds the size of a reply, and the time that one read holds the event loop.
 MAX_READ_BYTES = 512 * 2**10
@@ -42,13 +41,14 @@ class PackReader:
         self._on_corrupt = on_corrupt
         self._is_needed = is_needed
         self._cache = PageCacheReader(MAX_INLINE_BLOB_BYTES)
-        self._slices = TimeSlices()
+        self._admission_lock = asyncio.Lock()
 
     async def read_blobs(self, digests: Sequence[bytes], required_flags: int = 0) -> ReadResult:
         """Read a prefix of `digests`: at least one, and about MAX_READ_BYTES at most."""
         # Cached reads do not suspend. Admitting them one at a time lets the event loop serve
         # puts between any two, however many have arrived together.
-        await self._slices.wait_for_slice()
+        async with self._admission_lock:
+            await asyncio.sleep(0)
         result = ReadResult(0)
         uncached: list[tuple[bytes, Location]] = []
         byte_count = 0

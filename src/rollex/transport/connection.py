@@ -71,14 +71,14 @@ class Connection(asyncio.BufferedProtocol, ABC):
     def write_buffers(self, buffers: list[Buffer]) -> None:
         if self.transport.is_closing():
             return
-        if self.uses_tls and sum(map(len, buffers)) <= MAX_JOINED_BYTES:
+        if self._uses_tls and sum(map(len, buffers)) <= MAX_JOINED_BYTES:
             self.transport.write(b"".join(buffers))
         else:
             self.transport.writelines(buffers)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
-        self.uses_tls = transport.get_extra_info("sslcontext") is not None
+        self._uses_tls = transport.get_extra_info("sslcontext") is not None
         loop = asyncio.get_running_loop()
         self._handshake_timer = loop.call_later(HANDSHAKE_TIMEOUT_S, self.transport.abort)
         self.write_frame(FrameKind.HELLO, WIRE_VERSION, parts=[self._nonce])

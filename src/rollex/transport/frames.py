@@ -47,20 +47,6 @@ def encode_frame(kind: int, method: int, request_id: int, parts: Sequence[Buffer
     return [_HEADER.pack(body_size, kind, method, request_id), *parts]
 
 
-def split_buffers(buffers: Sequence[Buffer], slice_bytes: int) -> Iterator[list[Buffer]]:
-    """Yield views of `buffers` in groups of `slice_bytes`. The last group may be smaller."""
-    group: list[Buffer] = []
-    free_bytes = slice_bytes
-    for buffer in buffers:
-        view = memoryview(buffer)
-        while len(view) > free_bytes:
-            yield [*group, view[:free_bytes]]
-            group, view, free_bytes = [], view[free_bytes:], slice_bytes
-        group.append(view)
-        free_bytes -= len(view)
-    yield group
-
-
 def encode_refusal(error: RefusedError) -> bytes:
     return msgspec.msgpack.encode((error.reason, error.detail))
 

@@ -11,9 +11,8 @@ import msgspec
 from rollex.protocol.errors import Reason, RefusedError, RollexError
 from rollex.transport.addresses import format_address, parse_address
 from rollex.transport.connection import HANDSHAKE_TIMEOUT_S, Connection
-from rollex.transport.frames import Buffer, Frame, FrameKind, encode_frame, encode_refusal, split_buffers
+from rollex.transport.frames import Buffer, Frame, FrameKind, encode_refusal
 from rollex.transport.security import Security
-from rollex.transport.step_gate import GATE
 
 MAX_REQUESTS_PER_CONNECTION = 65_536
 # A client that leaves this many reply bytes unread is not read from until it catches up. With TLS
@@ -21,8 +20,6 @@ MAX_REQUESTS_PER_CONNECTION = 65_536
 MAX_UNSENT_REPLY_BYTES = 2 * 2**20
 # One read can hold hundreds of requests, so pausing reads alone does not bound their replies.
 MAX_CONCURRENT_LARGE_REPLIES = 8
-# Encrypting this much holds the event loop for about 0.2 ms.
-TLS_SLICE_BYTES = 128 * 2**10
 LISTEN_BACKLOG = 1024
 
 _logger = logging.getLogger(__name__)
@@ -46,16 +43,6 @@ class Request:
             self._send_answer(FrameKind.REPLY, parts)
         except RefusedError as error:
             self.refuse(error)
-
-    async def reply_in_slices(self, *parts: Buffer) -> None:
-        """Like `reply`, but with TLS the event loop serves other requests between slices."""
-        if not self.connection.uses_tls:
-            self.reply(*parts)
-        elif self._request_id is not None:
-            buffers = encode_frame(FrameKind.REPLY, 0, self._request_id, parts)
-            self._request_id = None
-            await self.connection.write_in_slices(buffers)
-            self.connection.open_request_count -= 1
 
     def refuse(self, error: RefusedError) -> None:
         self._send_answer(FrameKind.REFUSAL, [encode_refusal(error)])
@@ -86,9 +73,6 @@ class ServerConnection(Connection):
         self._is_writable = asyncio.Event()
         self._is_writable.set()
         self._large_reply_slots = asyncio.Semaphore(MAX_CONCURRENT_LARGE_REPLIES)
-        self._sliced_frame_lock = asyncio.Lock()
-        # While a frame is partly written, other frames wait here.
-        self._deferred_buffers: list[Buffer] | None = None
 
     @contextlib.asynccontextmanager
     async def reserve_large_reply(self) -> AsyncIterator[None]:
@@ -96,24 +80,6 @@ class ServerConnection(Connection):
         async with self._large_reply_slots:
             await self._is_writable.wait()
             yield
-
-    async def write_in_slices(self, buffers: list[Buffer]) -> None:
-        """Write one frame. It may be cancelled only when the connection ends."""
-        async with self._sliced_frame_lock:
-            self._deferred_buffers = deferred_buffers = []
-            for buffer_slice in split_buffers(buffers, TLS_SLICE_BYTES):
-                if TLS_SLICE_BYTES < 2**24:
-                    await self._server.step_gate.wait_for_step()
-                super().write_buffers(buffer_slice)
-            self._deferred_buffers = None
-            if deferred_buffers:
-                self.write_buffers(deferred_buffers)
-
-    def write_buffers(self, buffers: list[Buffer]) -> None:
-        if self._deferred_buffers is None:
-            super().write_buffers(buffers)
-        else:
-            self._deferred_buffers += buffers
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
@@ -203,7 +169,6 @@ class RpcServer:
         self.handlers = handlers
         self.on_disconnect = on_disconnect
         self.connections: set[ServerConnection] = set()
-        self.step_gate = GATE
         self._listener: asyncio.Server | None = None
 
     async def listen(self, address: str) -> str:
