@@ -32,6 +32,11 @@ class _Server:
         match request:
             case calls.ComputeFingerprint():
                 yield engine.policy.compute_fingerprint()
+            case calls.GenerateTokens(reference, jobs) | calls.VerifyPayloads(reference, jobs) if (
+                reference.path is not None and not Path(reference.path).exists()
+            ):
+                # After a crash the parent would bisect the jobs, with a new process at each step.
+                yield from [Failure(f"the weights file {reference.path} is missing")] * len(jobs)
             case calls.GenerateTokens(reference, jobs):
                 for result in engine.generate_tokens(self._open_weights(reference), jobs):
                     if isinstance(result, Failure):

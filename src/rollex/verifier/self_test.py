@@ -3,13 +3,11 @@
 import asyncio
 import time
 from functools import partial
-from pathlib import Path
 
 from rollex.execution.interface import Runner
 from rollex.plugins import PluginError
 from rollex.protocol.errors import Reason, RefusedError, RollexError
 from rollex.protocol.manifests import Weights
-from rollex.weights.download import map_file
 from rollex.weights.parallel import compute_weights_hash, run_by_size
 
 
@@ -22,8 +20,9 @@ class SelfTest:
         self._runner = runner
         self._expected_fingerprint = expected_fingerprint
         self._hash_lock = asyncio.Lock()
-        # The file that was last found intact, and when that test began.
-        self._intact_path: Path | None = None
+        # The `Weights` object that was last found intact, and when that test began. A reference
+        # would keep the disk space of a deleted version.
+        self._intact_id: int | None = None
         self._hashed_at = 0.0
 
     async def check_fingerprint(self) -> None:
@@ -41,17 +40,18 @@ class SelfTest:
             # The runner gives this to the process that it used last, which ran the audit.
             await self.check_fingerprint()
             if weights.path is not None:
-                await self._check_file(weights.path, weights.weights_hash)
+                weights.path.open("rb").close()
+                await self._check_hash(weights)
         except (RefusedError, PluginError, OSError) as error:
             raise MachineFaultError(f"the verifier's self-test failed: {error}") from error
 
-    async def _check_file(self, path: Path, expected_hash: bytes) -> None:
+    async def _check_hash(self, weights: Weights) -> None:
         called_at = time.monotonic()
         async with self._hash_lock:
-            if self._intact_path == path and self._hashed_at > called_at:
+            if self._intact_id == id(weights) and self._hashed_at > called_at:
                 return
-            started_at, buffer = time.monotonic(), map_file(path)
-            file_hash = await run_by_size(len(buffer), partial(compute_weights_hash, buffer))
-            if file_hash != expected_hash:
-                raise MachineFaultError(f"the cached weights {path} no longer match their hash")
-            self._intact_path, self._hashed_at = path, started_at
+            started_at, buffer = time.monotonic(), weights.buffer
+            actual_hash = await run_by_size(len(buffer), partial(compute_weights_hash, buffer))
+            if actual_hash != weights.weights_hash:
+                raise MachineFaultError(f"the weights in {weights.path} no longer match their hash")
+            self._intact_id, self._hashed_at = id(weights), started_at

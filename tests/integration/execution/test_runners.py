@@ -142,6 +142,15 @@ async def test_child_has_the_requested_weights_and_one_blas_thread(start_runner,
         assert echo.detail.endswith(f"weights {weights.buffer!r}, threads [1]")
 
 
+async def test_missing_weights_file_fails_the_jobs_without_a_restart(start_runner, tmp_path):
+    runner = await start_runner()
+    children = list_children()
+    weights = Weights(1, bytes(32), b"mapped", tmp_path / "deleted")
+    failures = await runner.generate_payloads(weights, create_jobs("a", "b"))
+    assert ["is missing" in failure.detail for failure in failures] == [True, True]
+    assert list_children() == children
+
+
 async def test_missing_plugin_is_named(start_runner):
     with pytest.raises(PluginError, match=r"'absent'.*not installed"):
         await start_runner(PluginSpec("absent"), slot_count=2)
