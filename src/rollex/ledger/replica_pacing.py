@@ -13,7 +13,7 @@ from dataclasses import dataclass
 # window grows with the square root of the command's wait: at first quickly, so that a saturated
 # applier does not idle during a commit, and then slowly, so that reveals stay ahead in an overload.
 MIN_WINDOW_MS = 2.0
-WINDOW_GROWTH_MS = 6.0
+WINDOW_GROWTH_MS = 3.0
 # The window covers a commit of this duration. A slower one widens it by twice the excess: the next
 # entries wait for the current commit and then for their own.
 USUAL_COMMIT_MS = 10.0
