@@ -1,10 +1,9 @@
 """A percentile of recent latencies."""
 
-import math
 from collections import deque
 
-# With fewer latencies, the percentile would be their maximum.
-MIN_LATENCY_COUNT = 10
+# Per interval, so that the window has enough latencies for its percentile.
+MIN_LATENCY_COUNT = 5
 _MAX_LATENCIES_PER_INTERVAL = 4096
 _QUANTILE = 0.9
 
@@ -19,11 +18,11 @@ class LatencyWindow:
     def add_latency(self, latency_s: float) -> None:
         self._current_s.append(latency_s)
 
-    def end_interval(self) -> float:
-        """Return the p90 of both intervals, or infinity below `MIN_LATENCY_COUNT` latencies."""
+    def end_interval(self) -> float | None:
+        """Return the p90 of both intervals. Below `MIN_LATENCY_COUNT`, the interval continues."""
+        if len(self._current_s) < MIN_LATENCY_COUNT:
+            return None
         latencies_s = sorted([*self._previous_s, *self._current_s])
         self._previous_s = list(self._current_s)
         self._current_s.clear()
-        if len(latencies_s) < MIN_LATENCY_COUNT:
-            return math.inf
         return latencies_s[int(_QUANTILE * (len(latencies_s) - 1))]

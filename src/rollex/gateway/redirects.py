@@ -22,6 +22,7 @@ from rollex.gateway import metrics
 from rollex.gateway.channel import Channel
 from rollex.gateway.latency import LatencyWindow
 from rollex.gateway.peers import open_gateway_probe
+from rollex.gateway.weights import Member
 from rollex.protocol.messages import Redirect
 
 logger = logging.getLogger(__name__)
@@ -37,8 +38,8 @@ MIN_LATENCY_RATIO = 1.3
 MIN_LATENCY_EXCESS_S = 0.025
 # Per check and faster gateway. At 4 ms each, that is 8% of a core for a process that receives them.
 REDIRECTS_PER_GATEWAY = 10
-# A worker ignores a redirect if it cannot connect, or if its download does not end in time.
-REPEAT_INTERVAL_S = 30.0
+# From a worker's connection or last redirect, so that two gateways cannot pass it back and forth.
+MIN_REDIRECT_INTERVAL_S = 30.0
 _MAX_PROBED_URLS = 8
 _LAG_SAMPLES_PER_CHECK = 20
 
@@ -46,8 +47,15 @@ _LAG_SAMPLES_PER_CHECK = 20
 @dataclass(slots=True)
 class _Candidate:
     channel: Channel
-    slot_count: int
-    redirected_at: float = -math.inf
+    member: Member
+    eligible_at: float
+
+    def get_sort_key(self) -> tuple[bool, int]:
+        """Workers with the most slots go first, since they move the most samples per handshake.
+
+        Those that serve weights go last, or the others would download from this slow process.
+        """
+        return self.member.bytes_per_s > 0, -self.member.slot_count
 
 
 class Redirector:
@@ -64,15 +72,16 @@ class Redirector:
         self._candidates: dict[Channel, _Candidate] = {}
         self._latencies_s = deque([math.inf] * CONFIRMATION_COUNT, CONFIRMATION_COUNT)
 
-    def add_worker(self, channel: Channel, slot_count: int) -> None:
+    def add_worker(self, channel: Channel, member: Member) -> None:
         """Register a worker that can decode `Redirect`."""
-        self._candidates[channel] = _Candidate(channel, slot_count)
+        eligible_at = time.monotonic() + MIN_REDIRECT_INTERVAL_S
+        self._candidates[channel] = _Candidate(channel, member, eligible_at)
 
     def remove_worker(self, channel: Channel) -> None:
         self._candidates.pop(channel, None)
 
     async def handle_probe(self, _request: web.Request) -> web.Response:
-        """Answer with the highest recent latency in seconds, or infinity if one is unknown."""
+        """Answer with the highest recent latency in seconds, or infinity after a start."""
         return web.Response(text=f"{max(self._latencies_s):.3f}")
 
     async def run(self) -> None:
@@ -81,7 +90,7 @@ class Redirector:
             while len(urls) > 1:
                 self._latencies_s.append(await self._measure_latency())
                 latency_s, faster_urls = min(self._latencies_s), []
-                if latency_s > MIN_LATENCY_EXCESS_S and math.inf not in self._latencies_s:
+                if latency_s > MIN_LATENCY_EXCESS_S and self._can_redirect():
                     faster_urls = select_faster_urls(latency_s, await probe_gateways())
                 if faster_urls:
                     self._redirect_workers(faster_urls)
@@ -90,26 +99,33 @@ class Redirector:
                 was_slow = bool(faster_urls)
 
     async def _measure_latency(self) -> float:
-        """After `CHECK_INTERVAL_S`, return the p90 of reveals plus that of the event loop's lag.
+        """Return the p90 of reveals plus that of the loop's lag, for which they wait in sockets."""
+        reveal_s = lag_s = None
+        while reveal_s is None or lag_s is None:
+            await self._sample_loop_lag()
+            reveal_s, lag_s = self._reveal_latencies.end_interval(), self._loop_lags.end_interval()
+        return reveal_s + lag_s
 
-        The lag is the time that a reveal waits in its socket.
-        """
+    async def _sample_loop_lag(self) -> None:
+        """Take evenly spaced samples for `CHECK_INTERVAL_S`, so a stall counts by its length."""
         started_at = time.monotonic()
         for index in range(1, _LAG_SAMPLES_PER_CHECK + 1):
             due_at = started_at + CHECK_INTERVAL_S * index / _LAG_SAMPLES_PER_CHECK
             if (delay_s := due_at - time.monotonic()) > 0:
                 await asyncio.sleep(delay_s)
             self._loop_lags.add_latency(max(0.0, time.monotonic() - due_at))
-        return self._reveal_latencies.end_interval() + self._loop_lags.end_interval()
+
+    def _can_redirect(self) -> bool:
+        """Not while a version is announced: that load is uneven, and ends within seconds."""
+        is_announcing = any(each.member.is_held for each in self._candidates.values())
+        return not is_announcing and math.inf not in self._latencies_s
 
     def _redirect_workers(self, urls: list[str]) -> None:
-        """Those with the most slots go first, since they move the most samples per handshake."""
         now = time.monotonic()
-        cutoff = now - REPEAT_INTERVAL_S
-        candidates = (each for each in self._candidates.values() if each.redirected_at < cutoff)
+        candidates = (each for each in self._candidates.values() if each.eligible_at <= now)
         max_count = REDIRECTS_PER_GATEWAY * len(urls)
-        for candidate in heapq.nlargest(max_count, candidates, key=lambda each: each.slot_count):
-            candidate.redirected_at = now
+        for candidate in heapq.nsmallest(max_count, candidates, key=_Candidate.get_sort_key):
+            candidate.eligible_at = now + MIN_REDIRECT_INTERVAL_S
             candidate.channel.send_message(Redirect(urls))
             metrics.REDIRECTS.inc()
 

@@ -198,7 +198,7 @@ class _Gateway:
             )
             self._attached[channel] = member
             if REDIRECT_PARAMETER in request.query:
-                self._redirector.add_worker(channel, hello.slot_count)
+                self._redirector.add_worker(channel, member)
             with metrics.CONNECTED_WORKERS.track_inprogress():
                 await serve_worker(context, channel, hello, welcome.worker_id, member)
         finally:

@@ -8,6 +8,7 @@ A redirect leaves a gateway that reports itself as slow (journal/slow-gateway.md
 import asyncio
 import contextlib
 import math
+import random
 import time
 from collections.abc import Collection
 from itertools import filterfalse
@@ -21,6 +22,8 @@ from rollex.worker.handshake import Handshake
 
 FIRST_MOVE_DELAY_S = 30.0
 MAX_MOVE_DELAY_S = 240.0
+# A gateway is often slow for minutes, and the workers that return need new download connections.
+RETURN_DELAY_RANGE_S = (120.0, 480.0)
 # The delays keep growing across connections, unless the last attempt is older than this.
 _BACKOFF_RESET_S = 600.0
 _DOWNLOAD_TIMEOUT_S = 10.0
@@ -43,6 +46,7 @@ class Handover:
         self._client = client
         self._backoff = Backoff(FIRST_MOVE_DELAY_S, MAX_MOVE_DELAY_S)
         self._attempted_at = -math.inf
+        self._rebalancing_blocked_until = -math.inf
         self._rebalancing: asyncio.Task[None] | None = None
         self._redirect: asyncio.Task[None] | None = None
         self._failover: asyncio.Task[None] | None = None
@@ -62,6 +66,8 @@ class Handover:
     def start_redirect(self, channel: Channel, urls: Collection[str]) -> None:
         """End `channel` once a known gateway among `urls` has answered."""
         if self._redirect is None or self._redirect.done():
+            delay_s = random.uniform(*RETURN_DELAY_RANGE_S)
+            self._rebalancing_blocked_until = time.monotonic() + delay_s
             known_urls = [url for url in self._gateways.list_next_urls() if url in urls]
             move = self._try_gateways(channel, known_urls, is_voluntary=True)
             self._redirect = asyncio.create_task(move)
@@ -94,6 +100,7 @@ class Handover:
             await handshake.connection.close()
 
     async def _move_to_preferred_gateway(self, channel: Channel) -> None:
+        await asyncio.sleep(max(0.0, self._rebalancing_blocked_until - time.monotonic()))
         if time.monotonic() - self._attempted_at > _BACKOFF_RESET_S:
             self._backoff.reset()
         while not self.has_handshake:

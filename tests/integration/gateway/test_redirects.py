@@ -17,8 +17,9 @@ from tests.support.volunteers import open_memory_cluster
 from tests.support.waiting import wait_until
 
 CHECK_INTERVAL_S = 0.2
-SLOW_WRITE_S = 0.4
-OBSERVATION_S = 4 * redirects.CONFIRMATION_COUNT * CHECK_INTERVAL_S
+# Longer than a `LatencyWindow`, so most checks see no reveal finish.
+SLOW_WRITE_S = 0.7
+OBSERVATION_S = 3 * redirects.CONFIRMATION_COUNT * SLOW_WRITE_S
 
 
 @pytest.fixture
@@ -34,6 +35,7 @@ async def cluster(monkeypatch, slow_urls):
         return await stores.put_blobs(blobs, **options)
 
     monkeypatch.setattr(redirects, "CHECK_INTERVAL_S", CHECK_INTERVAL_S)
+    monkeypatch.setattr(redirects, "MIN_REDIRECT_INTERVAL_S", 1.0)
     async with open_memory_cluster(gateway_count=2) as opened:
         stores = opened.stores
         for url in opened.urls:
@@ -46,7 +48,9 @@ async def cluster(monkeypatch, slow_urls):
         check_invariants(opened.state)
 
 
-async def add_volunteer_at(cluster, url, *, slot_count=4, create_link=WebSocketLink):
+async def add_volunteer_at(
+    cluster, url, *, slot_count=MIN_LATENCY_COUNT, create_link=WebSocketLink
+):
     """Return a worker whose random ranking begins with `url`."""
     while True:
         volunteer = cluster.add_volunteer(slot_count=slot_count, link=create_link())
@@ -64,11 +68,14 @@ async def add_busy_volunteers(cluster, **options):
 
 
 async def test_worker_leaves_a_slow_gateway_and_returns(cluster, slow_urls, monkeypatch):
-    monkeypatch.setattr(handover, "MAX_MOVE_DELAY_S", 1.0)
+    monkeypatch.setattr(handover, "MAX_MOVE_DELAY_S", 0.1)
+    monkeypatch.setattr(handover, "RETURN_DELAY_RANGE_S", (4.0, 4.0))
     volunteer, _ = await add_busy_volunteers(cluster)
     slow_urls.add(cluster.urls[0])
     await volunteer.wait_until(lambda: volunteer.gateway_url == cluster.urls[1])
     slow_urls.clear()
+    await asyncio.sleep(1)
+    assert volunteer.link.attempted_urls == cluster.urls
     await volunteer.wait_until(lambda: volunteer.gateway_url == cluster.urls[0])
     assert not volunteer.events["disconnected"]
     assert not cluster.state.totals.lost_lease_counts
@@ -81,6 +88,15 @@ async def test_redirects_are_limited_and_begin_with_the_most_slots(cluster, slow
     slow_urls.add(cluster.urls[0])
     await wait_until(lambda: cluster.urls[1] in volunteers[1].link.attempted_urls)
     assert volunteers[0].link.attempted_urls == cluster.urls[:1]
+
+
+async def test_new_connection_is_not_redirected(cluster, slow_urls, monkeypatch):
+    volunteer, _ = await add_busy_volunteers(cluster)
+    monkeypatch.setattr(redirects, "MIN_REDIRECT_INTERVAL_S", 60.0)
+    new_volunteer = await add_volunteer_at(cluster, cluster.urls[0])
+    slow_urls.add(cluster.urls[0])
+    await volunteer.wait_until(lambda: volunteer.gateway_url == cluster.urls[1])
+    assert new_volunteer.link.attempted_urls == cluster.urls[:1]
 
 
 async def test_no_worker_moves_while_all_gateways_are_slow(cluster, slow_urls):
@@ -132,7 +148,10 @@ def test_half_of_the_gateways_must_be_faster_by_both_margins(
 
 def test_one_stall_leaves_the_latency_window_before_it_is_confirmed():
     window = LatencyWindow()
-    for _ in range(MIN_LATENCY_COUNT):
-        window.add_latency(1.0)
-    latencies_s = [window.end_interval() for _ in range(redirects.CONFIRMATION_COUNT)]
-    assert (latencies_s[0], latencies_s[-1]) == (1.0, math.inf)
+    percentiles_s = []
+    for latency_s in [1.0] + [0.01] * (redirects.CONFIRMATION_COUNT - 1):
+        for _ in range(MIN_LATENCY_COUNT):
+            assert window.end_interval() is None
+            window.add_latency(latency_s)
+        percentiles_s.append(window.end_interval())
+    assert (percentiles_s[0], percentiles_s[-1]) == (1.0, 0.01)
