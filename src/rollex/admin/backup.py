@@ -10,6 +10,7 @@ from pathlib import Path
 
 from rollex.admin.backup_file import BackupWriter
 from rollex.admin.output_files import write_atomically
+from rollex.admin.samples import create_file_source
 from rollex.cluster.clients import Clients
 from rollex.cluster.config import Config
 from rollex.cluster.roles import build_replica_options, check_quorum
@@ -17,6 +18,7 @@ from rollex.consensus.durability import DurableState
 from rollex.exchange.backups import reduce_to_backup
 from rollex.exchange.machine import Exchange
 from rollex.exchange.state import State
+from rollex.exchange.versions import get_run
 from rollex.ledger.blob_client import BlobClient
 from rollex.protocol.commands import decode_command
 from rollex.protocol.errors import RefusedError, RollexError, UnavailableError
@@ -54,13 +56,14 @@ async def _attempt_backup(config: Config, clients: Clients, path: Path) -> State
     last_index = min(node.commit_index, node.durable_index)
     exchange = _replay_log(*_copy_replica_state(config, node_index), last_index)
     reduce_to_backup(exchange.state)
+    public_digests = await _list_public_digests(clients, exchange.state)
     with write_atomically(path) as partial_path:
         # The state holds the secret of the audit draw.
         partial_path.touch(mode=0o600)
         with tarfile.open(partial_path, "w") as archive:
             writer = BackupWriter(archive, exchange.encode_snapshot())
             for digests in _group_digests(exchange.state):
-                await _copy_blobs(clients.blobs, digests, writer)
+                await _copy_blobs(clients.blobs, digests, public_digests, writer)
     return exchange.state
 
 
@@ -106,18 +109,21 @@ def _group_digests(state: State) -> Iterator[list[bytes]]:
     yield digests
 
 
-async def _copy_blobs(blobs: BlobClient, digests: list[bytes], writer: BackupWriter) -> None:
-    # Only the stores know which blobs are public, so those are asked for first.
-    for is_public in (True, False):
-        found = await blobs.get_blobs(
-            digests, is_bulk=True, public_only=is_public, timeout_s=READ_TIMEOUT_S
-        )
-        missing_digests = []
-        for digest, data in zip(digests, found, strict=True):
-            if data is None:
-                missing_digests.append(digest)
-            else:
-                writer.add_blob(digest, data, is_public=is_public)
-        digests = missing_digests
-    if digests:
-        raise _SourceChangedError(f"no store holds blob {digests[0].hex()}")
+async def _list_public_digests(clients: Clients, state: State) -> set[bytes]:
+    """Return the blobs that workers download: the weights and the public problems."""
+    index_digest = get_run(state).description.problems.index_digest
+    index = await create_file_source(clients).fetch_index(index_digest)
+    digests = {index_digest, *index.list_digests(range(index.chunk_count))}
+    for pinned in (*state.artifacts, *state.evidence_artifacts.values()):
+        digests.update(digest for digest, _ in pinned.blobs)
+    return digests
+
+
+async def _copy_blobs(
+    blobs: BlobClient, digests: list[bytes], public_digests: set[bytes], writer: BackupWriter
+) -> None:
+    found = await blobs.get_blobs(digests, is_bulk=True, timeout_s=READ_TIMEOUT_S)
+    for digest, data in zip(digests, found, strict=True):
+        if data is None:
+            raise _SourceChangedError(f"no store holds blob {digest.hex()}")
+        writer.add_blob(digest, data, is_public=digest in public_digests)

@@ -99,8 +99,7 @@ class SampleReporter:
         self, samples: Sequence[Sample], workers: Sequence[WorkerSummary] = ()
     ) -> list[SampleReport]:
         """`workers`, the ledger's list from ID 0 on, saves a query for each worker that it has."""
-        digests = [sample.payload_digest for sample in samples]
-        payloads = await self._clients.blobs.get_blobs(digests, timeout_s=ADMIN_TIMEOUT_S)
+        payloads = await self._read_payloads([sample.payload_digest for sample in samples])
         reports = []
         for sample, payload in zip(samples, payloads, strict=True):
             if sample.worker_id < len(workers):
@@ -112,6 +111,15 @@ class SampleReporter:
                 self._add_payload(report, payload)
             reports.append(report)
         return reports
+
+    async def _read_payloads(self, digests: list[bytes]) -> list[bytes | None]:
+        """A live payload is on two stores, so one that two repaired stores lack is deleted."""
+        blobs = self._clients.blobs
+        nodes = await self._clients.ledger.get_node_statuses()
+        unready_indexes = [i for i, node in enumerate(nodes) if not node or node.waiting_reason]
+        if len(unready_indexes) == 1:
+            blobs = blobs.exclude_store(unready_indexes[0])
+        return await blobs.get_blobs(digests, timeout_s=ADMIN_TIMEOUT_S)
 
     def _build_report(self, sample: Sample, worker: WorkerSummary) -> SampleReport:
         return SampleReport(

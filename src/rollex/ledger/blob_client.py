@@ -1,11 +1,12 @@
 """The client of the three blob stores: writes to all, reads from any."""
 
 import asyncio
+import copy
 import logging
 import random
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from functools import partial
-from typing import TypeVar
+from typing import Self, TypeVar
 
 import msgspec
 
@@ -120,6 +121,15 @@ class BlobClient:
         readers = asyncio.gather(*[read_batches() for _ in range(reader_count)])
         await self._wait_for_result(readers, timeout_s)
         return [found.get(digest) for digest in digests]
+
+    def exclude_store(self, node_index: int) -> Self:
+        """Return a client with the same connections whose reads ask only the other stores."""
+        client = copy.copy(self)
+        client._readers = {
+            is_bulk: stores[:node_index] + stores[node_index + 1 :]
+            for is_bulk, stores in self._readers.items()
+        }
+        return client
 
     def close(self) -> None:
         for stores in (*self._writers.values(), *self._readers.values()):

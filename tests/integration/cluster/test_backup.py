@@ -1,10 +1,15 @@
+import asyncio
 import shutil
+import tarfile
+
+import msgspec
 
 from rollex.cluster.config import LEDGER_NODE_COUNT
 from rollex.protocol.queries import GetRun
 from tests.support.cluster import (
     BATCH_SAMPLE_COUNT,
     find_worker_id,
+    open_cluster,
     run_rollex,
     run_rollex_json,
     start_worker,
@@ -54,3 +59,36 @@ async def test_a_restore_continues_with_the_same_workers_credit_and_evidence(clu
     assert credit == {"mallory": 0, "ana": 6 * BATCH_SAMPLE_COUNT}
     result = await run_rollex("ban", "verify", await find_worker_id(cluster, "mallory"), *flags)
     assert "Reproduced" in result.stdout
+
+
+async def test_backup_and_export_work_with_one_ledger_node_down(tmp_path):
+    values = {
+        "verifier.process_count": 1,
+        "run.keep_references_private": True,
+        "run.retention.payload_limit_mb": 0.003,
+    }
+    async with open_cluster(tmp_path, **values) as cluster:
+        flags, backup = ["--config", cluster.directory], tmp_path / "backup.tar"
+        await start_worker(cluster, "laptop", "ana")
+        await train_steps(cluster.config_path, 3)
+        await run_rollex("export", tmp_path / "before.jsonl", *flags)
+        rows = msgspec.json.Decoder().decode_lines((tmp_path / "before.jsonl").read_bytes())
+        payload_digests = [bytes.fromhex(row["payload_digest"]) for row in rows]
+        async with asyncio.timeout(60):
+            while None not in await cluster.blobs.get_blobs(payload_digests):
+                await asyncio.sleep(0.5)
+        await cluster.stop_process("ledger-2")
+
+        await run_rollex("export", tmp_path / "after.jsonl", *flags)
+        await run_rollex("backup", "create", backup, "--index=0", *flags)
+
+        rows = msgspec.json.Decoder().decode_lines((tmp_path / "after.jsonl").read_bytes())
+        assert len(rows) == len(payload_digests)
+        assert {row["token_ids"] is None for row in rows} == {False, True}
+        cluster.start_process("ledger-2")
+        with tarfile.open(backup) as archive:
+            members = [name.split("/") for name in archive.getnames() if "/" in name]
+        digests = [bytes.fromhex(digest) for _, digest in members]
+        public_blobs = await cluster.blobs.get_blobs(digests, public_only=True, timeout_s=60)
+        expected = ["private" if data is None else "public" for data in public_blobs]
+        assert [visibility for visibility, _ in members] == expected
