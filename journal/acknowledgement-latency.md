@@ -93,7 +93,48 @@ spare node, after every pause of a leader. I reverted it.
 | The leader pauses between the chunks of a snapshot that it copies | Not separated. The slow seconds that prompted it turned out to be the archiver's | Yes |
 | Each applier pinned to a core | 81% busy to 78%; command p99 31 ms against 32 | No |
 
+## From 0.3.0 to 0.4.0
+
+0.3.0 still missed the limit, with 52 to 54 ms. I had blamed the applier, but a new trace put only a quarter of the time there.
+The rest was spread over seven queues. The same code at 15,000 samples a second gave a p99 of 36 ms and, twelve minutes later, 76 ms.
+So the tracer now switched variants every 0.7 s; the earlier 4 s was too close to the 4.4 s between publications. Each row is one run, and
+only its own figures are comparable. They are the worker's p50, p90 and p99 in ms, at about 15,000 a second.
+
+| Change | Without | With | Kept |
+|---|---|---|---|
+| The log overwrites zeros (the gateway's latency; 4 s turns) | 24, 35, 47 | 20, 30, 42 | Yes |
+| 4 ms between small writes, not 15 | 19, 29, 39 | 19, 26, 34 | Yes, while writes are large |
+| Signatures are checked in slices of 0.2 ms | 29, 44, 57 | 28, 41, 53 | Yes |
+| A window factor of 3, not 6, at 16,500 a second | 33, 48, 64 | 31, 45, 56 | Yes |
+| Other results are delivered in such slices too | 28, 41, 53 | 29, 41, 56 | No |
+| Commits in their own commands of 16, several in flight | 19, 26, 34 | 19, 27, 34 | No |
+| A scheduler slice of 0.2 ms for replicas and stores | 28, 42, 64 | 27, 40, 54 | No |
+| The same threads at nice -10 | 35, 53, 77 | 35, 50, 66 | No |
+| The same threads at real-time priority | 35, 53, 77 | 34, 58, 142 | No |
+
+- **Zeros.** [replica-cpu.md](replica-cpu.md) had rejected them for a gain of 0.2 ms, measured beside a third of this disk load. Beside
+  750 MB/s an append's fsync takes 1.4, 3.6 and 7.1 ms, and an overwrite's 0.6, 1.9 and 4.2. A command waits for two of them, and the
+  pacer's window follows. The log's 5 MB/s are now written twice. Released readers stop at the zeros as at a torn frame.
+- **Small writes.** Replies to commits come in batches, so reveals do too. A burst was written at once, but its last payloads waited for the whole
+  interval: the wait's p90 was 3 ms and its p99 15. The shorter interval adds 9% to the writes here, and none where they average
+  under eight payloads, as in `beacon` and `registry`.
+- **Signatures.** At 78 µs each they are 29% of a gateway's time, and a burst of commits delayed the replies that reveals waited for.
+  Skipping the check, which bounds the gain, gave 25, 37 and 49 against 28, 42 and 64.
+- **The window.** In a saturated run the smaller factor gave 19,061 samples a second against 19,476.
+- **Wrong guess:** that smaller bursts would shorten every stage. With 11 payloads per write instead of 29, a write took as long, because a store
+  merges whatever arrives during its fsync. The extra commands took 9 points of the applier's time.
+- **Scheduling.** A replica's log thread spends 28% of its time runnable but not running, on a machine that is a third idle.
+  Real-time priority halved the median commit, and starved other processes. The short slice gains 0.5 ms per commit, but needs Linux 6.12 and a
+  raw system call, and a negative nice value needs a privilege.
+
+**Not built: acknowledging at the commit, before the applier.** The Raft process could do that for a sample whose task has never had another
+lease, if no ban, release or publication is unapplied. But it would repeat the state machine's rules where a mistake loses an
+acknowledged sample. And a real fleet reissues more than 1% of its tasks, so its p99 would still be the applier's.
+
 ## What is left
+
+A write to the stores takes 7.4 ms at the median and 20 ms at the p99. In its slowest 5%, 15 of 19 ms are a store's own write and the one before
+it. Each takes 32 µs per payload, because all three stores write the same burst to one disk at the same moment.
 
 In the 22 slowest quarter seconds of a run, either processes of every kind stalled together for 15 to 50 ms, or the applier
 ran at as little as half its usual speed. Neither coincides with publications. Both look like the host's scheduling, which I
