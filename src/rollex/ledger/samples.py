@@ -49,6 +49,7 @@ async def read_live_payloads(
     """Return each payload, or None if it is lost or its sample ended while the read was stalled.
 
     A ban or an expiry deletes payloads. With a store down, a read of one would never return.
+    An audit that outlives its sample gets None too, and the ledger assigns it again.
     """
     digests = {sample.sample_id: sample.payload_digest for sample in samples}
     reading = asyncio.create_task(blobs.get_blobs([*digests.values()]))
