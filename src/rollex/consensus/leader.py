@@ -114,6 +114,9 @@ class Leader:
 
         self._start_transfer(min(self._followers.values(), key=rank_follower))
 
+    def transfer_to_node(self, node_index: int) -> None:
+        self._start_transfer(self._followers[node_index])
+
     def _start_transfer(self, successor: Progress) -> None:
         self._transfer = (successor, self._state.now_ms + self._state.config.election_timeout_ms)
         self._is_transfer_sent = False

@@ -33,6 +33,7 @@ from rollex.ledger.replica_protocol import (
 )
 from rollex.ledger.replica_snapshots import Snapshots
 from rollex.ledger.replica_status import describe_role, describe_waiting_reason
+from rollex.ledger.slow_leader import monitor_leader_speed
 from rollex.protocol.commands import decode_command
 from rollex.protocol.errors import Reason, RefusedError, RollexError
 from rollex.protocol.queries import decode_query
@@ -151,6 +152,9 @@ class _Replica:
                 self._tasks.create_task(self._receive_reports())
                 self._tasks.create_task(self._run_timers())
                 self._tasks.create_task(self._run_effects())
+                self._tasks.create_task(
+                    monitor_leader_speed(self._node, self._peers, self._build_status)
+                )
         except* RollexError as group:
             raise group.exceptions[0] from None
         finally:
@@ -271,6 +275,7 @@ class _Replica:
             snapshot_bytes=self._snapshots.snapshot_bytes,
             process_id=os.getpid(),
             uptime_s=time.monotonic() - self._started_at,
+            apply_time_s=self._core.jobs.apply_time_s,
         )
 
     def _publish_status(self) -> None:

@@ -34,6 +34,7 @@ class JobQueue:
 
     def __init__(self, state: State) -> None:
         self.applied_index = 0
+        self.apply_time_s = 0.0
         # The index that the state has after the jobs that were taken so far.
         self.sent_index = 0
         self._state = state
@@ -114,6 +115,7 @@ class JobQueue:
         self._unreported_bytes -= pending.entry_bytes
         self._progress_at_ms = self._state.now_ms
         self.applied_index = pending.previous_index
+        self.apply_time_s += sum(report.entry_durations_s)
         self._unreported_query_count -= len(pending.job.queries)
         for count, (responder, result) in enumerate(
             zip(pending.responders, report.results, strict=True)

@@ -1,14 +1,16 @@
 """Carries Raft messages, one way, and snapshots between replicas: one connection per direction."""
 
+import asyncio
 import contextlib
 import functools
 from collections.abc import Callable, Sequence
+from typing import TypeVar
 
 import msgspec
 
 from rollex.consensus.config import Config
 from rollex.consensus.messages import Message
-from rollex.ledger.replica_protocol import Method, SnapshotOffer
+from rollex.ledger.replica_protocol import Method, NodeStatus, SnapshotOffer
 from rollex.protocol.decoding import decode_message
 from rollex.protocol.errors import Reason, RefusedError, UnavailableError
 from rollex.transport.client import RpcClient
@@ -19,8 +21,11 @@ from rollex.transport.server import Request, ServerConnection
 SILENCE_TIMEOUT_S = 3.0
 CALL_TIMEOUT_S = 2.0
 
+T = TypeVar("T")
+
 _decoder: "msgspec.msgpack.Decoder[Message]" = msgspec.msgpack.Decoder(Message)
 _offer_decoder = msgspec.msgpack.Decoder(SnapshotOffer)
+_status_decoder = msgspec.msgpack.Decoder(NodeStatus)
 
 
 def decode_peer_message(data: bytes | memoryview) -> Message:
@@ -63,13 +68,10 @@ class Peers:
                 client.send_message(Method.GET_NODE_STATUS)
 
     async def list_snapshot_offers(self) -> list[SnapshotOffer]:
-        """Leave out the peers that do not answer."""
-        offers = []
-        for client in self._clients.values():
-            with contextlib.suppress(RefusedError, UnavailableError):
-                reply = await client.call(Method.GET_SNAPSHOT_OFFER, timeout_s=CALL_TIMEOUT_S)
-                offers.append(decode_message(_offer_decoder, reply))
-        return offers
+        return await self._call_peers(Method.GET_SNAPSHOT_OFFER, _offer_decoder, CALL_TIMEOUT_S)
+
+    async def list_statuses(self, timeout_s: float) -> list[NodeStatus]:
+        return await self._call_peers(Method.GET_NODE_STATUS, _status_decoder, timeout_s)
 
     async def fetch_snapshot_chunk(self, offer: SnapshotOffer, chunk_index: int) -> bytes:
         client, request = self._clients[offer.node_index], (offer, chunk_index)
@@ -91,3 +93,17 @@ class Peers:
     def close(self) -> None:
         for client in self._clients.values():
             client.close()
+
+    async def _call_peers(
+        self, method: Method, decoder: "msgspec.msgpack.Decoder[T]", timeout_s: float
+    ) -> list[T]:
+        """Leave out the peers that do not answer."""
+        replies = []
+
+        async def call_peer(client: RpcClient) -> None:
+            with contextlib.suppress(RefusedError, UnavailableError):
+                reply = await client.call(method, timeout_s=timeout_s)
+                replies.append(decode_message(decoder, reply))
+
+        await asyncio.gather(*map(call_peer, self._clients.values()))
+        return replies

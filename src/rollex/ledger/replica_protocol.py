@@ -65,3 +65,5 @@ class NodeStatus(Struct, frozen=True):
     snapshot_bytes: int
     process_id: int
     uptime_s: float
+    # The applier's total time in entries since the process started. 0.3.0 does not report it.
+    apply_time_s: float = 0.0

@@ -12,6 +12,7 @@ import pytest
 from rollex.ledger import applier_process, replica_snapshots
 from rollex.ledger.applier import Job
 from rollex.ledger.applier_client import read_snapshot_chunks, start_applier
+from rollex.ledger.replica_core import ReplicaCore
 from rollex.protocol.errors import RollexError
 from rollex.subprocesses import FRAME_HEADER
 from tests.support.replicas import TIMEOUT_S
@@ -60,6 +61,22 @@ async def test_leader_with_a_paused_applier_transfers_leadership(ledger):
     assert status.waiting_reason.startswith("its state machine does not answer")
     applier.resume()
     await ledger.list_nodes()
+
+
+async def test_leader_with_a_slow_applier_transfers_leadership(ledger, monkeypatch):
+    leader, *_ = await ledger.list_nodes()
+    handle_report = ReplicaCore.handle_report
+
+    def add_entry_time(core, report):
+        if core.node.state.node_index == leader:
+            report.entry_durations_s = [1.0] * len(report.entry_durations_s)
+        return handle_report(core, report)
+
+    monkeypatch.setattr(ReplicaCore, "handle_report", add_entry_time)
+    await ledger.write_invites(10)
+    await ledger.wait_for_status(leader, lambda status: status.leader_index not in (None, leader))
+    await ledger.write_invites(10)
+    await ledger.check_invites()
 
 
 async def test_leadership_reaches_the_only_node_whose_applier_runs(ledger):

@@ -1,0 +1,107 @@
+"""Transfers leadership from a busy leader to a follower whose machine is clearly faster.
+
+Every node applies the same entries, so the time per entry compares their machines, whatever slows
+them. Only the leader's applier delays replies (journal/slow-leader.md).
+"""
+
+import asyncio
+import logging
+from collections import deque
+from collections.abc import Callable, Sequence
+
+from rollex.consensus.node import Node
+from rollex.ledger.replica_peers import Peers
+from rollex.ledger.replica_protocol import NodeStatus
+
+SAMPLE_INTERVAL_S = 0.25
+# An applier that is less busy than this has no queue worth a transfer's pause.
+MIN_BUSY_SHARE = 0.6
+MIN_SPEED_RATIO = 1.35
+# Both must hold in this many consecutive intervals, so that one stall causes no transfer.
+MIN_INTERVAL_COUNT = 3
+# Each change of leader within this time doubles that count, which bounds the rate of transfers.
+BACKOFF_WINDOW_S = 60.0
+
+_logger = logging.getLogger(__name__)
+
+
+class SlowLeaderDetector:
+    """Compares each node's status with its previous one. It has no I/O and reads no clock."""
+
+    def __init__(self) -> None:
+        self._previous_statuses: dict[int, NodeStatus] = {}
+        # By node index, the consecutive intervals in which that follower qualified.
+        self._interval_counts: dict[int, int] = {}
+        self._leader_index: int | None = None
+        self._leader_change_times_s: deque[float] = deque()
+
+    def choose_successor(self, own: NodeStatus, peers: Sequence[NodeStatus]) -> int | None:
+        """Call it once per interval, in every role. Return a node index if a transfer is due."""
+        self._record_leader(own)
+        entry_times_s = self._list_faster_followers(own, peers)
+        self._previous_statuses = {status.node_index: status for status in (own, *peers)}
+        counts = {index: self._interval_counts.get(index, 0) + 1 for index in entry_times_s}
+        self._interval_counts = counts
+        required_count = MIN_INTERVAL_COUNT << len(self._leader_change_times_s)
+        candidates = [index for index, count in counts.items() if count >= required_count]
+        if not candidates:
+            return None
+        # A transfer that fails also pauses commands, so it counts as a change from now on.
+        self._leader_change_times_s.append(own.uptime_s)
+        self._leader_index = None
+        counts.clear()
+        return min(candidates, key=entry_times_s.__getitem__)
+
+    def _record_leader(self, own: NodeStatus) -> None:
+        times_s = self._leader_change_times_s
+        if own.leader_index is not None:
+            if self._leader_index not in (None, own.leader_index):
+                times_s.append(own.uptime_s)
+            self._leader_index = own.leader_index
+        while times_s and times_s[0] < own.uptime_s - BACKOFF_WINDOW_S:
+            times_s.popleft()
+
+    def _list_faster_followers(
+        self, own: NodeStatus, peers: Sequence[NodeStatus]
+    ) -> dict[int, float]:
+        """Return, by node index, the time per entry of each follower that qualifies."""
+        previous = self._previous_statuses.get(own.node_index)
+        own_time_s = self._measure_entry_time_s(own)
+        if own.role != "leader" or previous is None or own_time_s is None:
+            return {}
+        busy_s = own.apply_time_s - previous.apply_time_s
+        if busy_s < MIN_BUSY_SHARE * (own.uptime_s - previous.uptime_s):
+            return {}
+        return {
+            peer.node_index: time_s
+            for peer in peers
+            if (peer.role, peer.term, peer.waiting_reason) == ("follower", own.term, None)
+            and peer.applied_index >= previous.applied_index
+            and (time_s := self._measure_entry_time_s(peer)) is not None
+            and MIN_SPEED_RATIO * time_s <= own_time_s
+        }
+
+    def _measure_entry_time_s(self, status: NodeStatus) -> float | None:
+        """Return None if the node applied nothing, has restarted, or reports no `apply_time_s`."""
+        previous = self._previous_statuses.get(status.node_index, status)
+        entry_count = status.applied_index - previous.applied_index
+        duration_s = status.apply_time_s - previous.apply_time_s
+        return duration_s / entry_count if entry_count > 0 and duration_s > 0 else None
+
+
+async def monitor_leader_speed(
+    node: Node, peers: Peers, build_status: Callable[[], NodeStatus]
+) -> None:
+    """Run until cancelled, in every role."""
+    detector = SlowLeaderDetector()
+    while True:
+        await asyncio.sleep(SAMPLE_INTERVAL_S)
+        statuses = await peers.list_statuses(SAMPLE_INTERVAL_S) if node.leader else []
+        successor_index = detector.choose_successor(build_status(), statuses)
+        if successor_index is not None and node.leader is not None:
+            _logger.warning(
+                "transferring leadership to node %d, which applies entries over %g times as fast",
+                successor_index,
+                MIN_SPEED_RATIO,
+            )
+            node.leader.transfer_to_node(successor_index)
