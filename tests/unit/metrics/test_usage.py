@@ -2,12 +2,15 @@ import asyncio
 import contextlib
 import os
 import subprocess
+import time
+from types import SimpleNamespace
 
 import psutil
 import pytest
 
 from rollex.bench.driver.usage import SAMPLE_INTERVAL_S, UsageMonitor
 from rollex.bench.workload.machines import Interval
+from tests.support.waiting import wait_until
 
 
 async def test_the_page_tables_of_an_executed_child_are_not_read(
@@ -28,3 +31,14 @@ async def test_the_page_tables_of_an_executed_child_are_not_read(
     await child.communicate(b"end")
     assert monitor.usages["node"].peak_rss_mb > 0
     assert child.pid not in read_process_ids
+
+
+async def test_steal_is_averaged_over_the_window(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(psutil, "cpu_times", lambda: SimpleNamespace(steal=2 * time.monotonic()))
+    monitor = UsageMonitor(lambda: {"node": []}, {})
+    start_s = time.monotonic() + SAMPLE_INTERVAL_S
+    task = asyncio.create_task(monitor.run(Interval(start_s, start_s + SAMPLE_INTERVAL_S / 2)))
+    await wait_until(lambda: monitor.usages["node"].mean_steal_cores > 1.9)
+    await asyncio.sleep(2 * SAMPLE_INTERVAL_S)
+    task.cancel()
+    assert monitor.usages["node"].mean_steal_cores < 2.1

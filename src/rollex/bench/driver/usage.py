@@ -31,18 +31,20 @@ class UsageMonitor:
         self._counters: dict[int, tuple[float, int]] = {}
 
     async def run(self, window: Interval) -> None:
-        """Sample until cancelled. `window`, on the monotonic clock, bounds `mean_cores`."""
-        previous_at = None
+        """Sample until cancelled. `window`, on the monotonic clock, bounds the means."""
+        previous_at, previous_steal_s = None, 0.0
         while True:
-            now = time.monotonic()
+            now, steal_s = time.monotonic(), psutil.cpu_times().steal
             for name, process_ids in self._list_groups().items():
                 cpu_s = await asyncio.to_thread(self._sample_group, name, process_ids)
                 if previous_at is not None:
-                    usage, cores = self.usages[name], cpu_s / (now - previous_at)
-                    usage.peak_cores = max(usage.peak_cores, cores)
-                    overlap_s = window.compute_overlap(previous_at, now)
-                    usage.mean_cores += cores * overlap_s / (window.end_s - window.start_s)
-            previous_at = now
+                    usage, elapsed_s = self.usages[name], now - previous_at
+                    usage.peak_cores = max(usage.peak_cores, cpu_s / elapsed_s)
+                    overlap_share = window.compute_overlap(previous_at, now) / elapsed_s
+                    weight = overlap_share / (window.end_s - window.start_s)
+                    usage.mean_cores += cpu_s * weight
+                    usage.mean_steal_cores += (steal_s - previous_steal_s) * weight
+            previous_at, previous_steal_s = now, steal_s
             await asyncio.sleep(SAMPLE_INTERVAL_S)
 
     def _sample_group(self, name: str, process_ids: Sequence[int]) -> float:

@@ -88,10 +88,12 @@ def _build_adversary_table(report: Report) -> Table:
 
 
 def _build_node_table(report: Report) -> Table:
-    table = _create_table("node", "mean cores", "peak cores", "RSS MB", "disk MB", "written MB")
+    table = _create_table(
+        "node", "mean cores", "peak cores", "steal cores", "RSS MB", "disk MB", "written MB"
+    )
     for name, usage in sorted(report.nodes.items()):
         sizes_mb = (usage.peak_rss_mb, usage.peak_disk_mb, usage.written_mb)
-        cores = (f"{usage.mean_cores:.2f}", f"{usage.peak_cores:.2f}")
+        cores = map("{:.2f}".format, (usage.mean_cores, usage.peak_cores, usage.mean_steal_cores))
         table.add_row(name, *cores, *(f"{size_mb:,.0f}" for size_mb in sizes_mb))
     return table
 

@@ -38,10 +38,12 @@ class CriterionResult(Struct):
 
 
 class NodeUsage(Struct):
-    """The processes of one node, summed. `mean_cores` covers the measuring window."""
+    """The processes of one node, summed. The means cover the measuring window."""
 
     mean_cores: float = 0.0
     peak_cores: float = 0.0
+    # Of the whole virtual machine: cores that were runnable while its host ran other work.
+    mean_steal_cores: float = 0.0
     peak_rss_mb: float = 0.0
     peak_disk_mb: float = 0.0
     written_mb: float = 0.0
