@@ -6,7 +6,7 @@ them. Only the leader's applier delays replies (journal/slow-leader.md).
 
 import asyncio
 import logging
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Sequence
 
 from rollex.consensus.node import Node
@@ -15,11 +15,12 @@ from rollex.ledger.replica_protocol import NodeStatus
 
 SAMPLE_INTERVAL_S = 0.25
 # An applier that is less busy than this has no queue worth a transfer's pause.
-MIN_BUSY_SHARE = 0.6
-MIN_SPEED_RATIO = 1.35
-# Both must hold in this many consecutive intervals, so that one stall causes no transfer.
-MIN_INTERVAL_COUNT = 3
-# Each change of leader within this time doubles that count, which bounds the rate of transfers.
+MIN_BUSY_SHARE = 0.5
+# On equal machines a leader is slower too, since it encodes results and gets smaller jobs.
+MIN_SPEED_RATIO = 1.4
+# A follower's score rises by one in each interval in which both hold, and otherwise falls by one.
+MIN_SCORE = 4
+# Each change of leader within this time doubles `MIN_SCORE`, which bounds the rate of transfers.
 BACKOFF_WINDOW_S = 60.0
 
 _logger = logging.getLogger(__name__)
@@ -30,8 +31,7 @@ class SlowLeaderDetector:
 
     def __init__(self) -> None:
         self._previous_statuses: dict[int, NodeStatus] = {}
-        # By node index, the consecutive intervals in which that follower qualified.
-        self._interval_counts: dict[int, int] = {}
+        self._scores: Counter[int] = Counter()
         self._leader_index: int | None = None
         self._leader_change_times_s: deque[float] = deque()
 
@@ -40,16 +40,17 @@ class SlowLeaderDetector:
         self._record_leader(own)
         entry_times_s = self._list_faster_followers(own, peers)
         self._previous_statuses = {status.node_index: status for status in (own, *peers)}
-        counts = {index: self._interval_counts.get(index, 0) + 1 for index in entry_times_s}
-        self._interval_counts = counts
-        required_count = MIN_INTERVAL_COUNT << len(self._leader_change_times_s)
-        candidates = [index for index, count in counts.items() if count >= required_count]
+        scores = self._scores
+        for index in {*scores, *entry_times_s}:
+            scores[index] = max(0, scores[index] + (1 if index in entry_times_s else -1))
+        required_score = MIN_SCORE << len(self._leader_change_times_s)
+        candidates = [index for index in entry_times_s if scores[index] >= required_score]
         if not candidates:
             return None
         # A transfer that fails also pauses commands, so it counts as a change from now on.
         self._leader_change_times_s.append(own.uptime_s)
         self._leader_index = None
-        counts.clear()
+        scores.clear()
         return min(candidates, key=entry_times_s.__getitem__)
 
     def _record_leader(self, own: NodeStatus) -> None:
