@@ -4,6 +4,7 @@ import asyncio
 import copy
 import logging
 import random
+import time
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from functools import partial
 from typing import Self, TypeVar
@@ -159,12 +160,8 @@ class BlobClient:
                 if stores:
                     reading = self._read_store(stores.pop(0), digests, required_flags, found)
                     running.add(asyncio.create_task(reading))
-                # An abandoned read is still answered. The delay follows the next store's own
-                # latency, or hedges would add to its backlog without limit.
-                delay_s = _compute_hedge_delay(stores[0].estimate_latency()) if stores else None
-                done, running = await asyncio.wait(
-                    running, timeout=delay_s, return_when=asyncio.FIRST_COMPLETED
-                )
+                done = await _wait_until_hedge(running, stores[0] if stores else None)
+                running -= done
                 unanswered_count -= sum(task.result() for task in done)
                 digests = [digest for digest in digests if digest not in found]
         finally:
@@ -285,6 +282,27 @@ def _find_stale_receipts(
 
 def _compute_hedge_delay(latency_s: float) -> float:
     return min(max(HEDGE_LATENCY_FACTOR * latency_s, MIN_HEDGE_DELAY_S), MAX_HEDGE_DELAY_S)
+
+
+async def _wait_until_hedge(
+    reads: set[asyncio.Task[bool]], next_store: StoreConnection | None
+) -> set[asyncio.Task[bool]]:
+    """Return the first `reads` that end, or none once a hedge to `next_store` is due.
+
+    An abandoned read is still answered. So the delay follows the current latency of `next_store`,
+    without an upper limit, or hedges would sustain an overload of all stores.
+    """
+    started_at = time.monotonic()
+    while True:
+        timeout_s = None
+        if next_store is not None:
+            delay_s = max(HEDGE_LATENCY_FACTOR * next_store.estimate_latency(), MIN_HEDGE_DELAY_S)
+            timeout_s = min(started_at + delay_s - time.monotonic(), MAX_HEDGE_DELAY_S)
+            if timeout_s <= 0:
+                return set()
+        done, _ = await asyncio.wait(reads, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
+        if done:
+            return done
 
 
 def _rank_stores(stores: list[StoreConnection]) -> list[StoreConnection]:

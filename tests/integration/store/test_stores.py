@@ -288,3 +288,23 @@ async def test_one_fast_store_does_not_cause_hedges_to_the_others(
         assert await cluster.client.get_blobs(digests) == blobs
 
     assert sum(reader is not readers[0] for reader in readers) < 1.75 * read_count
+
+
+async def test_reads_are_not_hedged_while_every_store_is_equally_slow(
+    cluster: StoreCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    blobs = create_blobs(40)
+    digests = await store_everywhere(cluster, blobs)
+    read_blobs, read_digests = PackReader.read_blobs, []
+
+    async def read_slowly(reader, requested_digests, required_flags=0):
+        read_digests.extend(requested_digests)
+        await asyncio.sleep(0.8 * MAX_HEDGE_DELAY_S)
+        return await read_blobs(reader, requested_digests, required_flags)
+
+    monkeypatch.setattr(PackReader, "read_blobs", read_slowly)
+    monkeypatch.setattr(store_connection, "MIN_REPLY_TIMEOUT_S", 60)
+    results = await asyncio.gather(*(cluster.client.get_blobs([digest]) for digest in digests))
+
+    assert results == [[blob] for blob in blobs]
+    assert len(read_digests) == len(digests)
