@@ -40,6 +40,7 @@ from rollex.protocol.queries import decode_query
 from rollex.storage.call_thread import shorten_switch_interval
 from rollex.storage.disk import Disk
 from rollex.storage.replica_storage import ReplicaStorage
+from rollex.transport.addresses import parse_address
 from rollex.transport.security import Security
 from rollex.transport.server import Handler, Request, RpcServer
 
@@ -72,6 +73,10 @@ class ReplicaOptions:
                 f"expected {NODE_COUNT} replica_addresses and a node_index below that; got "
                 f"{len(self.replica_addresses)} addresses and node_index {self.node_index}"
             )
+
+    @property
+    def has_several_hosts(self) -> bool:
+        return len({parse_address(address)[0] for address in self.replica_addresses}) > 1
 
     @property
     def marker_path(self) -> Path:
@@ -152,9 +157,9 @@ class _Replica:
                 self._tasks.create_task(self._receive_reports())
                 self._tasks.create_task(self._run_timers())
                 self._tasks.create_task(self._run_effects())
-                self._tasks.create_task(
-                    monitor_leader_speed(self._node, self._peers, self._build_status)
-                )
+                if self._options.has_several_hosts:
+                    monitor = monitor_leader_speed(self._node, self._peers, self._build_status)
+                    self._tasks.create_task(monitor)
         except* RollexError as group:
             raise group.exceptions[0] from None
         finally:

@@ -12,6 +12,7 @@ import pytest
 from rollex.ledger import applier_process, replica_snapshots
 from rollex.ledger.applier import Job
 from rollex.ledger.applier_client import read_snapshot_chunks, start_applier
+from rollex.ledger.replica import ReplicaOptions
 from rollex.ledger.replica_core import ReplicaCore
 from rollex.protocol.errors import RollexError
 from rollex.subprocesses import FRAME_HEADER
@@ -64,6 +65,9 @@ async def test_leader_with_a_paused_applier_transfers_leadership(ledger):
 
 
 async def test_leader_with_a_slow_applier_transfers_leadership(ledger, monkeypatch):
+    await ledger.stop(*await ledger.list_nodes())
+    monkeypatch.setattr(ReplicaOptions, "has_several_hosts", True)
+    ledger.start(*NODE_INDEXES)
     leader, *_ = await ledger.list_nodes()
     handle_report = ReplicaCore.handle_report
 

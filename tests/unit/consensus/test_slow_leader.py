@@ -1,4 +1,4 @@
-"""When a leader gives way to a follower that applies the log faster."""
+"""When a leader transfers leadership to a follower that applies the log faster."""
 
 import pytest
 
