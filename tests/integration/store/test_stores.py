@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from rollex.ledger import store_connection, store_maintenance
+from rollex.ledger.blob_client import MAX_HEDGE_DELAY_S
 from rollex.ledger.store_connection import StoreConnection
 from rollex.protocol.blobs import SAMPLE_RECEIPT_LIFETIME_MS, compute_digest
 from rollex.protocol.errors import Reason, RefusedError, UnavailableError
