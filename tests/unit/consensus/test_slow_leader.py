@@ -98,6 +98,7 @@ def test_follower_that_is_behind_or_reports_no_time_is_not_chosen(name, change):
 def test_transfers_that_do_not_help_become_rare_until_the_backoff_ends(do_transfers_succeed):
     cluster = Cluster()
     cluster.do_transfers_succeed = do_transfers_succeed
-    assert 0 < len(cluster.run_intervals(overload_leader, 1200)) <= 1200 / 12
+    assert cluster.run_intervals(overload_leader, 2 * BACKOFF_WINDOW_S)
+    assert len(cluster.run_intervals(overload_leader, 1200)) <= 1200 / 15
     cluster.run_intervals(lambda _: (0.5, 0.5, 0.5), BACKOFF_WINDOW_S + 1)
     assert cluster.run_intervals(overload_leader, 1.5)
