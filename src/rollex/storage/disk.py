@@ -100,7 +100,7 @@ class Disk:
 class SynchronousDisk(Disk):
     """Makes every write durable in one system call, after which a thread needs the GIL only once.
 
-    It is for files whose writes must all be durable (journal/blob-store-commits.md).
+    It is for files whose writes must all be durable (journal/blob-store-stages.md).
     """
 
     _OPEN_FLAGS = Disk._OPEN_FLAGS | os.O_DSYNC

@@ -1,0 +1,100 @@
+# Where a put's time goes
+
+**Problem.** At 15,000 samples a second a put took 7 to 8 ms at the median, although an fsync took 1.5. With 40,000 workers the stores'
+event loops were 60 to 90% busy.
+
+## Method
+
+A tracer timed each put's stages at the client and at the store that answered second. All processes switched between variants every 1.3 s, so
+the variants of one run meet the same host. Compare figures within a run only.
+
+| Shape | Setup |
+|---|---|
+| Saturate | `rollex bench saturate --rate-per-s 15000` on 32 cores, 30 s |
+| Registry | `benchmarks.blob_store --tls --fsync-ms 1` on 8 cores: 4,650 samples in about 1,500 puts a second, with one store down |
+
+## Stages
+
+| Saturate; p50, p99 in ms | Until the store has it | Waits for a commit | Write and sync | Until the store replies | Until the gateway sees that |
+|---|---|---|---|---|---|
+| Write, then `fdatasync` | 0.9, 3.6 | 1.0, 5.7 | 0.8, 3.1 and 1.6, 6.2 | 0.8, 3.2 | 0.3, 5.9 |
+| One synchronous write | 0.9, 3.5 | 0.8, 4.8 | 1.9, 7.9 | 0.7, 2.9 | 0.4, 6.6 |
+
+A commit takes about 0.5 ms plus 1.9 ms per MB, with three stores and three logs on one disk. Commits and the wait for them are 60% of
+the slowest 3% of puts. No background work explains those commits:
+
+| Running at the same time | Share of all commits | Of the slowest 2% |
+|---|---|---|
+| A pack is recycled | 13% | 21% |
+| An archive page is written | 7% | 16% |
+| A replica writes over 500 KB; deletes a file | 4%; 2% | 10%; 7% |
+| Zero fill, compaction | None | None |
+
+## One system call for a commit
+
+After each system call the lane's thread must take the interpreter lock back from a busy event loop. An earlier test
+without an event loop had found 0.1 ms for this change, and so missed it.
+
+| Saturate, three runs, ms | Put, mean | p99 |
+|---|---|---|
+| Write, then `fdatasync` | 7.1, 7.4, 10.2 | 16.9, 17.3, 27.7 |
+| One synchronous write | 6.3, 6.7, 8.9 | 15.8, 16.4, 24.3 |
+
+The runs used `RWF_DSYNC`, which can be switched. The store uses the portable `O_DSYNC`. In one power loss of a virtual machine, five lanes with zero-filled,
+sparse, reused and appended packs lost none of 44,324 confirmed blobs. A control without the flag lost all 13,124.
+
+The workloads' modelled disk keeps two calls, because its minimum time applies to the sync alone. So they gain nothing from this.
+That disk no longer calls `fstat` for each write, which I did not measure separately.
+
+## Loading the next pack's page cache
+
+At the registry's rate one load held a core for 70 ms at the median and up to 220 ms. Put p99 in ms while the stores grow, three runs:
+
+| Preparation | First | Second | Third | Cores per store |
+|---|---|---|---|---|
+| One read (0.3.0) | 42 | 49 | 30 | 1.11 to 1.20 |
+| None (chosen below 128 MiB/s) | 23 | 40 | 20 | 1.01 to 1.05 |
+| Zeros | 23 | | | 1.23 |
+| Reads of 512 KiB, which read-ahead enlarges to 8 MiB | 25 | | | 1.22 |
+| Reads of 256 KiB backwards | | 52 | 36 | 1.17 to 1.27 |
+| The same with `sched_yield` | 12 | 36 | 24 | 1.14 to 1.25 |
+| `MADV_POPULATE_READ` of 2 MiB | | 48 | 28 | 1.21 to 1.25 |
+
+Without the load the median is 0.3 to 0.9 ms higher while a store grows. Backward reads with `sched_yield` have as good a tail, but leave small
+folios: every later overwrite of 640 KB then costs 590 µs of CPU time instead of 310.
+
+## Cached reads on every Python
+
+conda-forge's builds lack `os.RWF_NOWAIT`, so each read went to a thread, and saturate reached 9,000 samples a second instead of 18,800.
+The store now calls the C library's `preadv2`. macOS, and file systems that refuse the flag, still use the threads.
+
+## Tried without enough gain
+
+Put p50 and p99 in ms; semicolons separate runs.
+
+| Variant | Shape | With | Without |
+|---|---|---|---|
+| Two sample lanes, so that a put need not wait for a commit | Saturate | 8.4, 17.8 | 6.7, 16.9 |
+| | Registry | 4.2, 18.1 | 3.7, 11.9 |
+| The thread is woken once per loop iteration | Saturate | 6.9, 19.3 | 6.5, 22.3 |
+| Feed and garbage in steps of 96 | Saturate | 6.8, 18.0 | 6.7, 16.9 |
+| Replies of 128 KiB | Saturate | 6.0, 16.3; 6.3, 18.5 | 6.5, 22.3; 6.4, 17.0 |
+| A thread switch interval of 20 µs | Registry | 2.8, 6.1 | 2.8, 7.1 |
+| Reads of 8 blobs, not 26 | Registry | 3.3, 11.3; 2.6, 5.0; 2.7, 7.6 | 3.7, 11.9; 2.8, 7.1; 3.1, 8.2 |
+| Replies encrypted in slices of 128 KiB (d97e4a1) | Registry | 2.8, 7.3 | 3.1, 8.2 |
+| No reads at all | Registry | 3.2, 7.9 | 3.7, 11.9 |
+
+Smaller reads gain about 0.3 ms, but triple the readers' calls and leave them a third of the bytes in flight. `O_DIRECT` took 450 µs
+instead of 590 for 640 KB on an idle disk, and would send every read to the disk.
+
+**Wrong guess:** that a busy store starves reads, since it admits one in two loop iterations. I gave reads as much time as the
+other work (d97e4a1), and confined each store to two thirds of one core. Reading 256 blobs then took 24 ms instead of 32, and a put 20 ms instead of 15
+on average. The readers kept up in both cases.
+
+That run also shows more reserve than the loop's busy share suggests: the same load took 0.44 cores of the loop instead of 0.55, and 0.66 of the process instead of 0.86.
+
+## What is left
+
+**The fixed cost of a put did not fall.** In the registry's shape the loop's time is 40% interpreter, 29% kernel, 15% OpenSSL and 8% copying and allocation,
+and no Python function stands out. Reads are a third of it with one store down. A second process for them is the only large gain that I see. It needs its own port, or
+a way to tell readers apart before the TLS handshake, and I did not build it.
