@@ -36,6 +36,7 @@ from rollex.learner.claims import Claimer
 from rollex.learner.publishing import Publisher, load_problems
 from rollex.ledger.blob_client import BlobClient
 from rollex.ledger.client import LedgerClient
+from rollex.ledger.samples import read_live_payloads
 from rollex.protocol.blobs import compute_digest
 from rollex.protocol.commands import ClaimSamples, OpenSession, SealBatch
 from rollex.protocol.errors import CorruptDataError, Reason, RefusedError, RollexError
@@ -58,7 +59,6 @@ logger = logging.getLogger(__name__)
 Screen = Callable[[list[TrainingSample]], Iterable[int]]
 
 _CLAIM_POLL_S = 5.0
-_READ_CHECK_INTERVAL_S = 2.0
 # The ledger reserves no sample under this index.
 _EMPTY_CLAIM_INDEX = -1
 
@@ -195,7 +195,8 @@ class LearnerClient:
         for index in range(self._seal_counts[self.step]):
             async with self._check_epoch_on_error():
                 sealed = await self._ledger.query(GetBatch(self.step, index))
-                samples = await self._read_samples(sealed.samples)
+                payloads = await self._blobs.get_blobs([s.payload_digest for s in sealed.samples])
+                samples = self._decode_samples(sealed.samples, payloads)
                 if len(samples) < len(sealed.samples):
                     raise CorruptDataError(
                         f"no store holds a payload of batch {index}, step {self.step}"
@@ -224,7 +225,13 @@ class LearnerClient:
                 wait_s=wait_s,
                 allow_partial=allow_partial,
             )
-            records, samples = await self._read_claim(parts, records)
+            payloads = await read_live_payloads(self._ledger, self._blobs, records)
+            samples = self._decode_samples(records, payloads)
+            if len(samples) < len(records):
+                # A ban or an expiry since the claim frees the payload, which is not a loss.
+                records = await self._claimer.list_claimed_records(self.epoch, parts)
+                claimed_ids = {record.sample_id for record in records}
+                samples = [sample for sample in samples if sample.record.sample_id in claimed_ids]
         _WAIT_SECONDS.inc(time.monotonic() - started_at)
         read_ids = {sample.record.sample_id for sample in samples}
         unreadable_ids = [r.sample_id for r in records if r.sample_id not in read_ids]
@@ -323,35 +330,10 @@ class LearnerClient:
             )
         return weights
 
-    async def _read_claim(
-        self, parts: list[int], records: list[Sample]
-    ) -> tuple[list[Sample], list[TrainingSample]]:
-        """Return the records that `parts` still reserve, and those of them that are readable.
-
-        A ban or an expiry since the claim deletes the payload, which is not a loss. Reading it
-        would wait for all three stores, so a slow read restarts if the claim has shrunk.
-        """
-        reading = asyncio.create_task(self._read_samples(records))
-        try:
-            while True:
-                done, _ = await asyncio.wait([reading], timeout=_READ_CHECK_INTERVAL_S)
-                if done and len(reading.result()) == len(records):
-                    return records, reading.result()
-                claimed = await self._claimer.list_claimed_records(self.epoch, parts)
-                if done:
-                    sample_ids = {record.sample_id for record in claimed}
-                    return claimed, [
-                        s for s in reading.result() if s.record.sample_id in sample_ids
-                    ]
-                if len(claimed) < len(records):
-                    reading.cancel()
-                    records, reading = claimed, asyncio.create_task(self._read_samples(claimed))
-        finally:
-            reading.cancel()
-
-    async def _read_samples(self, records: list[Sample]) -> list[TrainingSample]:
-        """Return the samples whose payloads the stores hold, each checked against its digest."""
-        payloads = await self._blobs.get_blobs([record.payload_digest for record in records])
+    def _decode_samples(
+        self, records: list[Sample], payloads: list[bytes | None]
+    ) -> list[TrainingSample]:
+        """Return the samples that have a payload."""
         return [
             TrainingSample(
                 record,
