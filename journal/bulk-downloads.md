@@ -125,6 +125,46 @@ That imbalance remains: lending peers between processes was not built.
 - The order uses slot counts, not measured speed, which a newcomer does not have.
 - Serving workers and those of release 0.1 never wait.
 
+## Waiting while the senders are idle
+
+The queue only estimated the senders' work, so it held workers back from idle uplinks. An honest
+volunteer met that as the fifth or later to join one gateway process at a time, if the joiners' own
+links were the limit: the launch of a small run. One volunteer could also keep the estimate full with
+requests that it never downloaded.
+
+The gateway now measures its own egress. Streams are assigned in proportion to the senders' rates, so
+that egress is a sample of all uplinks, and no claim can raise it. Below 80%, it admits 1, 2, 4, …
+further workers every 2 s. Trusting progress reports instead would have needed a new message, and
+they can be false.
+
+Real downloads over loopback, scaled 1:12.5 from a 3 GB snapshot, 1 Gbit/s of egress and 100 Mbit/s
+for each worker. Three runs of each, side by side, which agreed within 2 s:
+
+| Seconds | Before | After |
+|---|---|---|
+| Ten workers join; the last six wait | 41, 65, 89, 113, 122, 122 | 3, 5, 5, 45, 47, 49 |
+| The last one has the snapshot | 362 | 290 |
+| The first four have it | 245 | 245 to 246 |
+| One joins beside connections that request and never download; it waits | 121 | 3 |
+
+The three that still wait 45 s probably do so because socket buffers, which are not scaled, kept the
+egress busy.
+
+With and without the rule, alternately, seeds 1 to 3, on one 8-core virtual machine per workload. Seed
+2 of `fleet-events` and all runs of `training-events` were void, with driver delays of 52 to 88 ms.
+No run starved or missed a criterion.
+
+| | Without | With |
+|---|---|---|
+| `fleet-events`: token efficiency | 0.823, 0.835, 0.846 | 0.828, 0.851, 0.847 |
+| waiting for weights | 0.093, 0.074, 0.081 | 0.091, 0.074, 0.079 |
+| `training-events`: token efficiency | 0.924, 0.927, 0.928 | 0.917, 0.925, 0.923 |
+| delivery p99, s | 43, 41, 46 | 50, 45, 56 |
+
+So where senders are the limit, it gains nothing and may cost half a point. A likely cause is that a
+finished stripe counts as load on the gateway until its whole file has arrived, so the gateway can be
+idle while peers are not. Waits of up to 120 s remain when the egress is really full.
+
 ## Colluding peers
 
 Two peers that both trickled could hold a cold join for an hour, since no stripe finished to set the

@@ -143,14 +143,15 @@ class WeightService:
         # Bulk files yield on every uplink, so they do not count in the choice for other files.
         self._delta_loads: collections.Counter[Node] = collections.Counter()
         self._bulk_loads: collections.Counter[Node] = collections.Counter()
-        self._admission = AdmissionQueue()
+        self._pacer = Pacer(options.egress_bytes_per_s)
+        self._admission = AdmissionQueue(self._pacer, egress.bytes_per_s)
         self._probe_transport = HttpTransport()
         self._probe_slots = asyncio.Semaphore(MAX_CONCURRENT_PROBES)
         self._tasks: set[asyncio.Task[None]] = set()
 
     def create_routes(self) -> list[web.RouteDef]:
-        pacer = Pacer(self._options.egress_bytes_per_s)
-        return ChunkServer(self._cache, pacer.send_bytes, MAX_STREAMS_PER_PROCESS).create_routes()
+        server = ChunkServer(self._cache, self._pacer.send_bytes, MAX_STREAMS_PER_PROCESS)
+        return server.create_routes()
 
     def announce_manifest(self, manifest: Manifest) -> None:
         """Note the listed files and, for a new version, send plans to the workers one behind."""

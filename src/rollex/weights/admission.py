@@ -9,6 +9,7 @@ import asyncio
 import time
 
 from rollex.weights.distribution import Distribution
+from rollex.weights.pacing import Pacer
 
 # Downloads start until the senders have this much work ahead of them.
 MAX_BACKLOG_S = 4.0
@@ -19,12 +20,44 @@ MAX_WAIT_S = 120.0
 # Transfers that did not wait add to the backlog only up to this.
 _MAX_RESERVED_S = 20.0
 _POLL_INTERVAL_S = 0.1
+# Below this share of the gateway's egress, downloads start whatever the estimated backlog is.
+MIN_UTILIZATION = 0.8
+# Longer than a receiver needs to open its streams.
+UTILIZATION_INTERVAL_S = 2.0
+
+
+class _SlowStart:
+    """Admits 1, 2, 4, ... receivers in consecutive intervals in which the gateway is underused.
+
+    Senders get streams in proportion to their rates, so the gateway's utilization is a sample of
+    theirs. Unlike the backlog, it is measured: a request that is never downloaded cannot raise it.
+    """
+
+    def __init__(self, pacer: Pacer, egress_bytes_per_s: float) -> None:
+        self._pacer = pacer
+        self._egress_bytes_per_s = egress_bytes_per_s
+        self.start_interval(0)
+
+    def start_interval(self, admitted_count: int) -> None:
+        self._admitted_count = admitted_count
+        self._started_at, self._start_bytes = time.monotonic(), self._pacer.sent_bytes
+
+    def take_admissions(self) -> int:
+        """Return how many receivers may start now."""
+        elapsed_s = time.monotonic() - self._started_at
+        if elapsed_s < UTILIZATION_INTERVAL_S:
+            return 0
+        bytes_per_s = (self._pacer.sent_bytes - self._start_bytes) / elapsed_s
+        is_underused = bytes_per_s < MIN_UTILIZATION * self._egress_bytes_per_s
+        self.start_interval(max(1, 2 * self._admitted_count) if is_underused else 0)
+        return self._admitted_count
 
 
 class AdmissionQueue:
     """A leaky bucket of uplink time. It never waits for a receiver to finish."""
 
-    def __init__(self) -> None:
+    def __init__(self, pacer: Pacer, egress_bytes_per_s: float) -> None:
+        self._slow_start = _SlowStart(pacer, egress_bytes_per_s)
         # When the senders will have served all that was admitted.
         self._idle_at = 0.0
         # The bytes per slot and the file of each waiting receiver, in order of arrival.
@@ -45,6 +78,8 @@ class AdmissionQueue:
     ) -> None:
         """Return when a receiver may start. Fewer bytes for each of its slots go first."""
         turn: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        if not self._waiters:
+            self._slow_start.start_interval(0)
         self._waiters[turn] = distribution.index.size / slot_count, distribution
         self._schedule_poll()
         try:
@@ -68,8 +103,11 @@ class AdmissionQueue:
     def _grant_turns(self) -> None:
         self._timer = None
         ranked = sorted(self._waiters.items(), key=lambda item: item[1][0])
+        extra_count = self._slow_start.take_admissions()
         for starting_count, (turn, (_, distribution)) in enumerate(ranked):
-            if not self._admit_receiver(distribution, starting_count):
+            if starting_count < extra_count:
+                self.reserve_time(distribution.estimate_transfer_s())
+            elif not self._admit_receiver(distribution, starting_count):
                 break
             del self._waiters[turn]
             turn.set_result(None)

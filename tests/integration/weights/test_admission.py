@@ -23,6 +23,7 @@ EGRESS_BYTES_PER_S = 2e5
 async def swarm(monkeypatch: pytest.MonkeyPatch) -> AsyncIterator[Swarm]:
     monkeypatch.setattr(admission, "MIN_RECEIVER_COUNT", 1)
     monkeypatch.setattr(admission, "MAX_BACKLOG_S", 0.01)
+    monkeypatch.setattr(admission, "UTILIZATION_INTERVAL_S", math.inf)
     chain = VersionChain()
     await chain.publish_versions()
     options = WeightServiceOptions(egress_bytes_per_s=EGRESS_BYTES_PER_S)
@@ -50,6 +51,32 @@ async def test_receivers_that_never_finish_do_not_block_the_queue(swarm: Swarm) 
     *_, last = [request_snapshot(swarm) for _ in range(3)]
     await wait_until(lambda: len(last) == 2)
     assert list(map(type, last)) == [PlanDeferred, DownloadPlan]
+
+
+async def test_requests_that_are_never_downloaded_delay_a_worker_only_briefly(
+    swarm: Swarm, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(admission, "UTILIZATION_INTERVAL_S", 0.1)
+    # The estimated backlog is 100 s.
+    for _ in range(200):
+        request_snapshot(swarm)
+    swarm.add_worker()
+    async with asyncio.timeout(10):
+        await swarm.wait_for_newest()
+
+
+async def test_worker_waits_until_the_egress_is_underused(
+    swarm: Swarm, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(admission, "UTILIZATION_INTERVAL_S", 0.15)
+    monkeypatch.setattr(admission, "MIN_UTILIZATION", 0.01)
+    monkeypatch.setattr(admission, "MAX_BACKLOG_S", -math.inf)
+    first = swarm.add_worker()
+    await wait_until(lambda: first.plans)
+    request_snapshot(swarm, can_wait=False)
+    second = swarm.add_worker()
+    await wait_until(lambda: second.plans)
+    assert first.installed
 
 
 async def test_worker_that_cannot_wait_is_never_deferred(swarm: Swarm) -> None:
