@@ -75,6 +75,54 @@ had no election and an acknowledgement p99 of 81 and 36 ms (maximum 476 and 399)
 to 3.1 s, and once 5.7 s, for the first version. The 3,000 load generators hold only each version's
 hash; one real worker and the verifier follow the full model.
 
+## Meeting the 2 s
+
+The time was put down to new pages alone. Filling them beforehand still left 0.9 to 1.5 s, which
+showed a second cause. On an idle 8-core virtual machine, for 3 GB:
+
+| Part | Seconds |
+|---|---|
+| Copying the base to pages that exist | 0.10 |
+| Copying it to a new file | 0.43, or 1.79 if the guest has not used that memory lately |
+| Copying and adding the differences, 1 thread | 0.49 |
+| The same, 8 threads | 0.93, with 26,000 context switches |
+| The same, 8 threads of which one adds at a time | 0.65, with 2,300 |
+| The hash | 0.09 |
+
+**The GIL.** A block with 1% changed takes a dozen NumPy calls of tens of microseconds, and each
+hands the GIL over. Such blocks now take a lock, and only their copies run in parallel. At 4% the lock
+makes little difference, and at 30% it doubles the time, so dense blocks do not take it.
+
+**New pages.** Three trials each, 8 s apart, without the lock:
+
+| Design | Seconds |
+|---|---|
+| A new file | 2.41, 2.29, 2.20 |
+| The same without huge pages | 2.40, 3.05, 2.93 |
+| `MADV_POPULATE_WRITE` from 8 threads first | 2.99, 2.56, 2.36 |
+| Deleting the oldest version first | 2.40, 2.23, 1.89 |
+| Overwriting the oldest version | 1.54, 1.55, 1.29 |
+| A file that was allocated and read during the step (chosen) | 1.90, 1.70, 1.26 |
+
+Overwriting is unsafe, as above, and cannot help the first two versions. Preallocation does not save
+the work: it moves it to the step, when no version waits for it.
+
+`rollex bench delta --repeats 5`, alternately, three runs each; the first row was run with both of
+the others:
+
+| | First apply | Second | The other three |
+|---|---|---|---|
+| Before | 2.70 to 2.93 | 3.18 to 3.48 | 1.42 to 2.05 |
+| The lock | 2.55 to 2.83 | 3.23 to 3.29 | 1.15 to 1.84 |
+| The lock and preallocation | 0.84 to 1.04 | 1.37 to 1.86 | 0.80 to 1.24 |
+
+On 8 cores of a 32-core machine, the lock alone took the median of 15 applies from 1.10 to 1.06 s,
+which is within the noise.
+
+The disk's counter shows the same 30 GB written per run, since the preallocated pages stay clean. The
+cost is one more copy of the model on disk and in the page cache between versions, where it used to
+exist only during an apply. The file stays until the next start if the process exits.
+
 ## A mapped base can change
 
 A trainer that rewrites one path for every version changes the base under its mapping. The delta

@@ -16,7 +16,7 @@ def run_delta(
     repeats: Annotated[int, typer.Option(min=1, help="Versions to publish and apply.")] = 3,
     directory: Annotated[
         Path | None,
-        typer.Option(exists=True, file_okay=False, help="Needs room for five copies of the model."),
+        typer.Option(exists=True, file_okay=False, help="Needs room for six copies of the model."),
     ] = None,
     as_json: JsonOption = False,
 ) -> None:

@@ -7,7 +7,10 @@ import logging
 import mmap
 import os
 import re
+import secrets
 import shutil
+import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Protocol
 
@@ -24,6 +27,8 @@ logger = logging.getLogger(__name__)
 _VERSION_NAME = re.compile(r"rollex-(\d+)-([0-9a-f]{64})\.safetensors")
 _DOWNLOAD_NAME = re.compile(r"rollex-([0-9a-f]{64})\.download")
 _TEMPORARY_NAME = re.compile(r"rollex-[0-9a-f]{64}\.tmp")
+# The pages of a smaller version take under 0.1 s (journal/weight-deltas.md).
+MIN_PREALLOCATED_BYTES = 128 * 2**20
 
 
 class Storage(Protocol):
@@ -39,6 +44,9 @@ class Storage(Protocol):
     def install_snapshot(self, artifact: Artifact, download: Download) -> Weights: ...
 
     def apply_delta(self, artifact: Artifact, base: Weights, delta: Delta) -> Weights: ...
+
+    def preallocate_version(self, size: int) -> None:
+        """Allocate `size` bytes for the next `apply_delta`, in the background; 0 frees them."""
 
     def delete_version(self, weights: Weights) -> None: ...
 
@@ -68,6 +76,9 @@ class MemoryStorage:
         _check_hash(artifact, buffer)
         return Weights(artifact.version, artifact.weights_hash, bytes(buffer))
 
+    def preallocate_version(self, size: int) -> None:
+        """Memory is allocated on demand."""
+
     def delete_version(self, weights: Weights) -> None:
         """Dropping the last reference frees the memory."""
 
@@ -85,6 +96,9 @@ class DiskStorage:
     def __init__(self, directory: Path) -> None:
         directory.mkdir(parents=True, exist_ok=True)
         self._directory = directory
+        self._preallocated_path = directory / f"rollex-{64 * '0'}.tmp"
+        # Orders all operations on that file.
+        self._executor = ThreadPoolExecutor(1, "rollex-preallocation")
 
     async def load_versions(self) -> list[Weights]:
         return await asyncio.to_thread(self._scan_versions)
@@ -131,8 +145,11 @@ class DiskStorage:
         return Weights(artifact.version, artifact.weights_hash, map_file(path), path)
 
     def apply_delta(self, artifact: Artifact, base: Weights, delta: Delta) -> Weights:
-        temporary_path = self._directory / f"rollex-{artifact.weights_hash.hex()}.tmp"
+        # The name is random, since the thread of a cancelled call may still be writing.
+        temporary_path = self._directory / f"rollex-{secrets.token_hex(32)}.tmp"
         try:
+            with contextlib.suppress(FileNotFoundError):
+                self._executor.submit(self._preallocated_path.replace, temporary_path).result()
             # Allocating the pages is most of the cost, and only a mapping does that in parallel.
             mapping = _create_mapping(temporary_path, delta.target_size)
             delta.apply(base.buffer, mapping)
@@ -142,6 +159,9 @@ class DiskStorage:
         finally:
             _delete_file(temporary_path)
         return Weights(artifact.version, artifact.weights_hash, map_file(path), path)
+
+    def preallocate_version(self, size: int) -> None:
+        self._executor.submit(_allocate_pages, self._preallocated_path, size)
 
     def delete_version(self, weights: Weights) -> None:
         path = weights.path
@@ -166,7 +186,8 @@ def _create_mapping(path: Path, size: int) -> mmap.mmap:
     """Reserve the space first, because a write through a mapping raises SIGBUS on a full disk."""
     if (free_bytes := shutil.disk_usage(path.parent).free) < size:
         raise OSError(errno.ENOSPC, f"{size} bytes are needed and {free_bytes} free", str(path))
-    with path.open("w+b") as file:
+    path.touch()
+    with path.open("r+b") as file:
         if hasattr(os, "posix_fallocate"):
             os.posix_fallocate(file.fileno(), 0, size)
         file.truncate(size)
@@ -175,6 +196,17 @@ def _create_mapping(path: Path, size: int) -> mmap.mmap:
     with contextlib.suppress(AttributeError, OSError):
         mapping.madvise(mmap.MADV_HUGEPAGE)
     return mapping
+
+
+def _allocate_pages(path: Path, size: int) -> None:
+    """An error is ignored, since `apply_delta` allocates whatever is missing."""
+    if size == 0 or shutil.disk_usage(path.parent).free < 2 * size:
+        _delete_file(path)
+    # Other systems may write the zeros to the disk.
+    elif sys.platform == "linux" and size >= MIN_PREALLOCATED_BYTES:
+        with _create_mapping(path, size) as mapping:
+            # This reads every page on several cores, and leaves them clean.
+            compute_weights_hash(mapping)
 
 
 def _check_hash(artifact: Artifact, buffer: Buffer) -> None:

@@ -49,6 +49,7 @@ class WeightStore:
         # By index digest, oldest first. `_download_sizes` also has those of an earlier process.
         self._downloads: dict[bytes, Download] = {}
         self._download_sizes: dict[bytes, int] = {}
+        self._preallocated_bytes = 0
         self._install_lock = asyncio.Lock()
 
     async def load(self) -> None:
@@ -62,6 +63,8 @@ class WeightStore:
         if weights.version in self._versions:
             self._delete_version(weights.version)
         self._versions[weights.version] = weights
+        size = len(weights.buffer)
+        self._preallocate_version(size if self._has_room(size) else 0)
 
     def get_newest(self, max_version: int) -> Weights | None:
         versions = [version for version in self._versions if version <= max_version]
@@ -169,6 +172,8 @@ class WeightStore:
         if download is None:
             index = await self._source.fetch_index(index_digest)
             self._download_sizes.pop(index_digest, None)
+            if not self._has_room(index.size + self._preallocated_bytes):
+                self._preallocate_version(0)
             self._make_room(index.size, index_digest)
             download = await self._storage.open_download(index_digest, index)
             self._downloads[index_digest] = download
@@ -176,20 +181,25 @@ class WeightStore:
         await self._source.complete_download(download)
         return download
 
+    def _preallocate_version(self, size: int) -> None:
+        self._preallocated_bytes = size
+        self._storage.preallocate_version(size)
+
+    def _has_room(self, byte_count: int) -> bool:
+        return self._max_bytes is None or self._count_used_bytes() + byte_count <= self._max_bytes
+
     def _make_room(self, byte_count: int, kept_download: bytes) -> None:
-        if self._max_bytes is None:
-            return
         downloads = [digest for digest in self._download_sizes if digest != kept_download]
         versions = sorted(self._versions.keys() - self._pin_counts.keys())
-        while (used_bytes := self._count_used_bytes()) + byte_count > self._max_bytes:
+        while not self._has_room(byte_count):
             if downloads:
                 self._delete_download(downloads.pop(0))
             elif versions:
                 self._delete_version(versions.pop(0))
             else:
                 raise CacheFullError(
-                    f"the weight cache is capped at {self._max_bytes} bytes, but {used_bytes} "
-                    f"are in use and the next file needs {byte_count}"
+                    f"the weight cache is capped at {self._max_bytes} bytes, but "
+                    f"{self._count_used_bytes()} are in use and the next file needs {byte_count}"
                 )
 
     def _count_used_bytes(self) -> int:

@@ -7,11 +7,12 @@ import pytest
 
 from rollex.protocol.errors import CorruptDataError, RefusedError, UnavailableError
 from rollex.protocol.manifests import Weights
-from rollex.weights import sources
+from rollex.weights import sources, storage
 from rollex.weights.routes import find_cheapest_route
 from rollex.weights.sources import BlobSource
 from rollex.weights.storage import DiskStorage, MemoryStorage
 from rollex.weights.store import CacheFullError, WeightStore
+from tests.support.waiting import wait_until
 from tests.support.weights import VersionChain
 
 
@@ -86,6 +87,31 @@ async def test_cache_stays_under_its_cap_and_deletes_only_its_own_files(
         await read_version(store, chain, version)
         assert sum(path.stat().st_size for path in tmp_path.iterdir()) <= 250_000
     assert all(path.exists() for path in foreign)
+
+
+async def test_next_version_is_written_to_a_preallocated_file(
+    chain: VersionChain, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(storage, "MIN_PREALLOCATED_BYTES", 1)
+    store = WeightStore(chain.source, DiskStorage(tmp_path))
+    await read_version(store, chain, 0)
+    await wait_until(lambda: list(tmp_path.glob("*.tmp")))
+    with next(tmp_path.glob("*.tmp")).open("rb") as preallocated:
+        await read_version(store, chain, 1)
+        assert preallocated.read() == chain.versions[1].buffer
+
+
+async def test_preallocated_file_is_deleted_if_a_download_needs_its_space(
+    chain: VersionChain, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(storage, "MIN_PREALLOCATED_BYTES", 1)
+    max_bytes = 2 * len(chain.versions[0].buffer)
+    store = WeightStore(chain.source, DiskStorage(tmp_path), max_bytes=max_bytes)
+    store.add_version(chain.versions[0])
+    await wait_until(lambda: list(tmp_path.glob("*.tmp")))
+    with pytest.raises(CacheFullError):
+        await read_version(store, chain, 1)
+    await wait_until(lambda: not list(tmp_path.glob("*.tmp")))
 
 
 async def test_cap_below_two_versions_is_reported(chain: VersionChain) -> None:
