@@ -12,6 +12,10 @@ class PluginError(RollexError):
     """A plug-in is not installed, cannot be imported, or refuses its options."""
 
 
+class PluginProcessError(PluginError):
+    """A plug-in's process did not start, as when memory is exhausted. A retry may succeed."""
+
+
 def load_entry_point(group: str, name: str) -> Any:
     """Import what an installed package has registered. No other code can be named."""
     installed = entry_points(group=group)

@@ -2,7 +2,7 @@
 
 from enum import IntEnum
 
-from rollex.plugins import PluginError
+from rollex.plugins import PluginError, PluginProcessError
 from rollex.protocol.errors import ConfigError, Reason, RefusedError, RollexError
 
 
@@ -24,7 +24,7 @@ _EXIT_CODES_BY_REASON = {
 
 
 def get_exit_code(error: RollexError) -> ExitCode:
-    if isinstance(error, ConfigError | PluginError):
+    if isinstance(error, ConfigError | PluginError) and not isinstance(error, PluginProcessError):
         return ExitCode.INVALID_CONFIGURATION
     if isinstance(error, RefusedError):
         return _EXIT_CODES_BY_REASON.get(error.reason, ExitCode.FAILURE)

@@ -13,7 +13,7 @@ import psutil
 
 from rollex.execution import calls
 from rollex.execution.interface import Failure
-from rollex.plugins import PluginError
+from rollex.plugins import PluginError, PluginProcessError
 from rollex.protocol.manifests import Weights
 from rollex.subprocesses import FRAME_HEADER, encode_frame
 
@@ -74,12 +74,12 @@ class ChildProcess:
                 env={**_ALLOCATOR_DEFAULTS, **os.environ, **thread_limits},
             )
         except OSError as error:
-            raise PluginError(f"cannot start a child process: {error}") from error
+            raise PluginProcessError(f"cannot start a child process: {error}") from error
         self.send_request(self._setup, reply_count=1)
         try:
             result = await self.read_reply(_capabilities_decoder, STARTUP_TIMEOUT_S)
         except ChildError as error:
-            raise PluginError(f"the plug-ins did not load: {error}") from error
+            raise PluginProcessError(f"the plug-ins did not load: {error}") from error
         if isinstance(result, Failure):
             await self.kill()
             raise PluginError(result.detail)

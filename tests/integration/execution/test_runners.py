@@ -6,6 +6,7 @@ import sys
 import psutil
 import pytest
 
+from rollex.cluster.exit_codes import ExitCode, get_exit_code
 from rollex.environments import load_environment
 from rollex.environments.interface import Score
 from rollex.execution.inline import InlineRunner
@@ -71,12 +72,19 @@ async def test_both_runners_give_the_same_results(start_runner):
     assert isinstance(malformed, Failure)
 
 
+async def refuse_process(*_arguments, **_options):
+    raise OSError("Cannot allocate memory")
+
+
+async def test_supervisor_may_retry_a_start_that_the_system_refuses(start_runner, monkeypatch):
+    monkeypatch.setattr(asyncio, "create_subprocess_exec", refuse_process)
+    with pytest.raises(PluginError) as raised:
+        await start_runner()
+    assert get_exit_code(raised.value) is ExitCode.FAILURE
+
+
 async def test_slot_survives_a_restart_that_the_system_refuses(start_runner, monkeypatch):
     pool = await start_runner()
-
-    async def refuse_process(*_arguments, **_options):
-        raise OSError("Cannot allocate memory")
-
     with monkeypatch.context() as patch:
         patch.setattr(asyncio, "create_subprocess_exec", refuse_process)
         await pool.generate_payloads(WEIGHTS, create_jobs("generate crash"))
