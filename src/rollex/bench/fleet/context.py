@@ -16,7 +16,7 @@ from rollex.bench.fleet.network import SharedEgress
 from rollex.bench.fleet.storage import InterningStorage
 from rollex.bench.history.files import Recorder
 from rollex.bench.metrics.truth import FleetTruth, SampleTruth
-from rollex.bench.roles.conditions import SharedStructure
+from rollex.bench.roles.conditions import SharedStructure, define_double_fields
 from rollex.bench.roles.model import build_initial_weights
 from rollex.bench.workload.machines import Machine
 from rollex.bench.workload.sample_model import SampleModel, build_run_settings
@@ -61,6 +61,7 @@ class Shard(Struct):
     peer_ports: dict[int, int] = {}
 
 
+@define_double_fields
 class ShardStatus(SharedStructure):
     """The coordinator sets `started_at`, time 0 on the monotonic clock, once `is_ready` is set."""
 
@@ -68,8 +69,6 @@ class ShardStatus(SharedStructure):
     started_at: float
     connected_count: float
     acknowledged_count: float
-
-    _fields_ = tuple((name, ctypes.c_double) for name in __annotations__)
 
 
 class TaskTable:

@@ -4,10 +4,11 @@ They live in a file, so they also apply to a process that starts or restarts dur
 """
 
 import ctypes
+import inspect
 import mmap
 import os
 from pathlib import Path
-from typing import Self
+from typing import Self, TypeVar
 
 
 class SharedStructure(ctypes.Structure):
@@ -21,6 +22,16 @@ class SharedStructure(ctypes.Structure):
             return cls.from_buffer(mmap.mmap(file.fileno(), ctypes.sizeof(cls)))
 
 
+_Structure = TypeVar("_Structure", bound=SharedStructure)
+
+
+def define_double_fields(cls: type[_Structure]) -> type[_Structure]:
+    """Make each annotated name of `cls` a field of type double."""
+    cls._fields_ = [(name, ctypes.c_double) for name in inspect.get_annotations(cls)]
+    return cls
+
+
+@define_double_fields
 class NodeConditions(SharedStructure):
     # The least time per fsync, if it exceeds the workload's.
     fsync_ms: float
@@ -36,14 +47,11 @@ class NodeConditions(SharedStructure):
     armed_trigger: float
     is_at_trigger: float
 
-    _fields_ = tuple((name, ctypes.c_double) for name in __annotations__)
 
-
+@define_double_fields
 class LinkConditions(SharedStructure):
     """The link from a node that dials to a node that listens. Overlapping faults add up."""
 
     request_block_count: float
     reply_block_count: float
     reply_drop_probability: float
-
-    _fields_ = tuple((name, ctypes.c_double) for name in __annotations__)
