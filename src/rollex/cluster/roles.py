@@ -3,6 +3,7 @@
 A role's modules are imported inside its function, so that no process loads another's libraries.
 """
 
+import logging
 from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import TYPE_CHECKING
@@ -33,6 +34,8 @@ if TYPE_CHECKING:
     from rollex.execution.interface import Runner
     from rollex.ledger.replica import ReplicaOptions
 
+logger = logging.getLogger(__name__)
+
 RunnerFactory = Callable[[RunDescription], Awaitable["Runner"]]
 
 REPLICA_DIRECTORY_NAME = "replica"
@@ -43,6 +46,13 @@ HEAP_BLOCKS_PER_WORKER = 250
 
 async def check_quorum(clients: Clients) -> None:
     await clients.ledger.query(ReadSamples([]), timeout_s=HEALTH_TIMEOUT_S)
+
+
+async def log_missing_quorum(clients: Clients) -> None:
+    try:
+        await check_quorum(clients)
+    except UnavailableError as error:
+        logger.info("waiting for a quorum: %s", error)
 
 
 def run_role(
@@ -174,6 +184,7 @@ def run_verifier_process(config: Config, create_runner: RunnerFactory | None = N
         return await ProcessRunner.start(run.policy, run.environment, run.sampling, pool_options)
 
     async def serve(clients: Clients) -> None:
+        await log_missing_quorum(clients)
         await run_verifier(options, clients.ledger, clients.blobs, create_runner or start_processes)
 
     with lock_directory(directory):
@@ -185,6 +196,7 @@ def run_learner_process(config: Config) -> None:
     from rollex.learner.loop import run_learner
 
     async def serve(clients: Clients) -> None:
+        await log_missing_quorum(clients)
         client = LearnerClient(config.run, clients.ledger, clients.blobs)
         try:
             await run_learner(client, config.learner)

@@ -16,7 +16,7 @@ from rollex.protocol.messages import (
     decode_gateway_message,
 )
 from rollex.protocol.signing import sign_challenge
-from rollex.worker import handover
+from rollex.worker import handover, session
 from tests.support.exchange import check_invariants
 from tests.support.volunteers import INVITE_TOKEN, open_memory_cluster
 from tests.support.waiting import wait_until
@@ -27,6 +27,7 @@ MOVE_DELAY_S = 0.1
 @pytest.fixture
 async def cluster(monkeypatch):
     monkeypatch.setattr(handover, "MAX_MOVE_DELAY_S", MOVE_DELAY_S)
+    monkeypatch.setattr(session, "HEARTBEAT_INTERVAL_S", MOVE_DELAY_S)
     async with open_memory_cluster(gateway_count=2) as opened:
         yield opened
         check_invariants(opened.state)
