@@ -2,6 +2,7 @@
 
 import ipaddress
 from collections import deque
+from itertools import chain
 from typing import Generic, TypeVar
 
 T = TypeVar("T")
@@ -30,6 +31,8 @@ class FairQueue(Generic[T]):
         # items are oldest first. Only a served source can have no items.
         self._unserved: dict[str, deque[T]] = {}
         self._served: dict[str, deque[T]] = {}
+        # Updated only by `add_item`, so it is approximate, but eviction needs no scan.
+        self._largest: deque[T] = deque()
         self._item_count = 0
 
     def __len__(self) -> int:
@@ -41,6 +44,7 @@ class FairQueue(Generic[T]):
             items = self._unserved.pop(source, None) or deque()
             self._unserved[source] = items
         items.append(item)
+        self._largest = max(self._largest, items, key=len)
         self._item_count += 1
 
     def pop_item(self) -> T:
@@ -53,10 +57,12 @@ class FairQueue(Generic[T]):
         return items.pop()
 
     def evict_item(self) -> T:
-        """Remove the oldest item of the source that has the most."""
-        items = max((*self._unserved.values(), *self._served.values()), key=len)
-        # On a tie `max` returns the first, so only the oldest unserved source can become empty.
-        if len(items) == 1 and self._unserved:
-            del self._unserved[next(iter(self._unserved))]
+        """Remove the oldest item of the largest source or, if that has only one, of the oldest."""
+        items = self._largest
+        if len(items) <= 1:
+            entries = chain(self._unserved.items(), self._served.items())
+            source, items = next(entry for entry in entries if entry[1])
+            if len(items) == 1:
+                self._unserved.pop(source, None)
         self._item_count -= 1
         return items.popleft()

@@ -58,6 +58,9 @@ class TlsConnection(asyncio.Protocol, asyncio.Transport):
             self._flush_records()
             self.abort()
 
+    def eof_received(self) -> None:
+        self.close()
+
     def connection_lost(self, exc: Exception | None) -> None:
         self._timer.cancel()
         protocol, self._protocol = self._protocol, None

@@ -157,6 +157,17 @@ def test_timeout_ends_a_stalled_handshake_or_close_but_no_open_connection(server
     server.run_scenario(stall_clients)
 
 
+def test_timeout_ends_a_half_closed_connection_with_unsent_data(server, monkeypatch):
+    async def shut_down_client():
+        client, protocol = await server.connect_tls()
+        monkeypatch.setattr(tls, "TLS_TIMEOUT_S", 0.01)
+        protocol.transport.write(bytes(LARGE_BYTE_COUNT))
+        client.shutdown(socket.SHUT_WR)
+        await wait_until(lambda: "lost" in protocol.events)
+
+    server.run_scenario(shut_down_client)
+
+
 def test_connection_has_no_read_buffer_of_its_own(server):
     async def measure_connections():
         await server.connect_tls()
