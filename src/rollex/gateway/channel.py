@@ -3,6 +3,7 @@
 import asyncio
 import struct
 import time
+from typing import Any
 
 import msgspec
 from aiohttp import WSMessage, WSMsgType, web
@@ -59,10 +60,19 @@ def encode_frame_header(frame_type: WSMsgType, byte_count: int) -> bytes:
     return struct.pack("!BBQ", first_byte, 127, byte_count)
 
 
+class _AcyclicWebSocket(web.WebSocketResponse):
+    async def close(self, **options: Any) -> bool:
+        """aiohttp stores a failed close's error, whose traceback refers to this connection."""
+        was_open = await super().close(**options)
+        if (error := self.exception()) is not None:
+            error.__traceback__ = None
+        return was_open
+
+
 class Channel:
     def __init__(self, request: web.Request, writer: FrameWriter) -> None:
         # With `autoping`, control frames would escape the rate limit and fill the write buffer.
-        self.socket = web.WebSocketResponse(
+        self.socket = _AcyclicWebSocket(
             autoping=False, compress=False, max_msg_size=2 * MAX_MESSAGE_BYTES
         )
         self.last_received_at = time.monotonic()
