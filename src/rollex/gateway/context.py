@@ -29,6 +29,8 @@ class GatewayContext:
     tasks: asyncio.TaskGroup
     run: RunDescription
     signed_run: SignedDocument
+    # The encoded `Announcement` of the newest manifest.
+    announcement: bytes = b""
     deferred_calls: DeferredCalls = field(default_factory=DeferredCalls)
 
 

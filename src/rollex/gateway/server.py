@@ -95,10 +95,6 @@ class _Gateway:
         )
         self._weights = WeightService(get_chunks, options.weights)
         self._context: GatewayContext | None = None
-        # The encoded `Announcement`s of the newest manifest and of the one before it.
-        self._announcement = self._previous_announcement = b""
-        # Workers that reconnected while the newest is being announced; otherwise None.
-        self._reconnected: set[Channel] | None = None
         # Each oldest first.
         self._unauthenticated: dict[Channel, None] = {}
         self._attached: dict[Channel, Member] = {}
@@ -136,7 +132,7 @@ class _Gateway:
 
     async def _announce_manifest(self, view: RunView, tasks: asyncio.TaskGroup) -> None:
         key, run = self._options.signing_key, view.run.description
-        self._context = self._context or GatewayContext(
+        context = self._context = self._context or GatewayContext(
             self._ledger,
             self._blobs,
             self._intake,
@@ -147,29 +143,13 @@ class _Gateway:
             sign_document(key, run),
         )
         announcement = Announcement(sign_document(key, view.manifest))
-        self._previous_announcement = self._announcement
-        self._announcement = msgspec.msgpack.encode(announcement)
-        self._reconnected = set()
+        context.announcement = msgspec.msgpack.encode(announcement)
         workers = sorted(self._attached.items(), key=lambda item: item[1].get_start_order())
         self._weights.hold_plans(self._attached.values())
         self._weights.announce_manifest(view.manifest)
         async for channel, member in self._announcer.pace_workers(view.manifest.version, workers):
             self._weights.release_plan(member)
-            channel.send_frame(self._announcement)
-        tasks.create_task(self._announce_late(view.manifest.version, list(self._reconnected)))
-        self._reconnected = None
-
-    async def _announce_late(self, version: int, channels: list[Channel]) -> None:
-        async for channel in self._announcer.pace_workers(version, channels):
-            channel.send_frame(self._announcement)
-
-    def _send_first_announcement(self, channel: Channel, hello: Hello) -> None:
-        """Workers that have leases wait their turn, or their downloads would delay a failover."""
-        if self._reconnected is not None and hello.held_sample_ids:
-            self._reconnected.add(channel)
-            channel.send_frame(self._previous_announcement)
-        else:
-            channel.send_frame(self._announcement)
+            channel.send_frame(context.announcement)
 
     async def _handle_connection(self, request: web.Request) -> web.WebSocketResponse:
         channel = Channel(request, self._frame_writer)
@@ -213,7 +193,6 @@ class _Gateway:
             gateway_urls = self._options.gateway_urls
             if GATEWAY_LIST_PARAMETER in request.query and len(gateway_urls) > 1:
                 channel.send_message(GatewayList(list(gateway_urls[:MAX_LISTED_GATEWAYS])))
-            self._send_first_announcement(channel, hello)
             member = self._weights.add_worker(
                 request.remote, channel.send_message, hello.slot_count
             )
@@ -226,8 +205,6 @@ class _Gateway:
             self._redirector.remove_worker(channel)
             if channel in self._attached:
                 self._weights.remove_worker(self._attached.pop(channel))
-            if self._reconnected:
-                self._reconnected.discard(channel)
             channels.remove(channel)
             if not channels:
                 del self._channels_by_key[hello.public_key]

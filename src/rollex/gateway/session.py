@@ -93,6 +93,7 @@ async def serve_worker(
     submissions = SubmissionHandler(
         context, channel, worker_id, VerifyKey(hello.public_key), demands.retry_if_throttled
     )
+    channel.send_frame(context.announcement)
     try:
         while (message := await channel.receive_message()) is not None:
             match message:
