@@ -184,9 +184,9 @@ class DiskStorage:
 
 def _create_mapping(path: Path, size: int) -> mmap.mmap:
     """Reserve the space first, because a write through a mapping raises SIGBUS on a full disk."""
-    if (free_bytes := shutil.disk_usage(path.parent).free) < size:
-        raise OSError(errno.ENOSPC, f"{size} bytes are needed and {free_bytes} free", str(path))
     path.touch()
+    if (free_bytes := shutil.disk_usage(path.parent).free) + path.stat().st_size < size:
+        raise OSError(errno.ENOSPC, f"{size} bytes are needed and {free_bytes} free", str(path))
     with path.open("r+b") as file:
         if hasattr(os, "posix_fallocate"):
             os.posix_fallocate(file.fileno(), 0, size)

@@ -89,7 +89,7 @@ async def test_cache_stays_under_its_cap_and_deletes_only_its_own_files(
     assert all(path.exists() for path in foreign)
 
 
-async def test_next_version_is_written_to_a_preallocated_file(
+async def test_next_version_is_written_to_a_preallocated_file_even_on_a_full_disk(
     chain: VersionChain, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr(storage, "MIN_PREALLOCATED_BYTES", 1)
@@ -97,6 +97,9 @@ async def test_next_version_is_written_to_a_preallocated_file(
     await read_version(store, chain, 0)
     await wait_until(lambda: list(tmp_path.glob("*.tmp")))
     with next(tmp_path.glob("*.tmp")).open("rb") as preallocated:
+        await wait_until(lambda: Path(preallocated.name).stat().st_size)
+        usage = shutil.disk_usage(tmp_path)._replace(free=0)
+        monkeypatch.setattr(shutil, "disk_usage", lambda path: usage)
         await read_version(store, chain, 1)
         assert preallocated.read() == chain.versions[1].buffer
 
