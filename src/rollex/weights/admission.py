@@ -24,6 +24,10 @@ _POLL_INTERVAL_S = 0.1
 MIN_UTILIZATION = 0.8
 # Longer than a receiver needs to open its streams.
 UTILIZATION_INTERVAL_S = 2.0
+# Above this utilization, admissions double only while the rate grows by `_MIN_GROWTH_FACTOR`,
+# since the real link may be slower than the egress that is configured or assumed.
+_IDLE_UTILIZATION = 0.02
+_MIN_GROWTH_FACTOR = 1.1
 
 
 class _SlowStart:
@@ -36,6 +40,7 @@ class _SlowStart:
     def __init__(self, pacer: Pacer, egress_bytes_per_s: float) -> None:
         self._pacer = pacer
         self._egress_bytes_per_s = egress_bytes_per_s
+        self._bytes_per_s = 0.0
         self.start_interval(0)
 
     def start_interval(self, admitted_count: int) -> None:
@@ -48,8 +53,16 @@ class _SlowStart:
         if elapsed_s < UTILIZATION_INTERVAL_S:
             return 0
         bytes_per_s = (self._pacer.sent_bytes - self._start_bytes) / elapsed_s
-        is_underused = bytes_per_s < MIN_UTILIZATION * self._egress_bytes_per_s
-        self.start_interval(max(1, 2 * self._admitted_count) if is_underused else 0)
+        utilization = bytes_per_s / self._egress_bytes_per_s
+        if utilization >= MIN_UTILIZATION:
+            self.start_interval(0)
+        elif (
+            utilization < _IDLE_UTILIZATION or bytes_per_s > _MIN_GROWTH_FACTOR * self._bytes_per_s
+        ):
+            self.start_interval(max(1, 2 * self._admitted_count))
+        else:
+            self.start_interval(1)
+        self._bytes_per_s = bytes_per_s
         return self._admitted_count
 
 
