@@ -2,7 +2,6 @@
 
 import asyncio
 import contextvars
-import ctypes
 import ssl
 from collections.abc import Coroutine, Sequence
 from pathlib import Path
