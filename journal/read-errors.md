@@ -14,6 +14,12 @@ ledger then accepted the second receipt, and all three stores said that they lac
 
 The simulator could not have found it: it never called `record_corruption`. It now does, and finds this bug when it is planted again.
 
+## A short read counted as corruption
+
+Linux reports a read error only if no byte was read. A bad sector after a blob's first page gives a short read, which failed the checksum. The store
+then dropped the blob and said that it lacked it, as 0.2.0 had. The tests had missed this because they failed whole reads. A short read is now
+continued until the end of the file or the error.
+
 ## Starting with unreadable records
 
 The digests are in the records, so a store cannot know which blobs an unreadable block hides.

@@ -42,8 +42,9 @@ def listen_silently(port: int = 0) -> Iterator[str]:
 
 @contextlib.contextmanager
 def fail_reads(path: Path | None = None, offsets: range = range(2**62)) -> Iterator[list[int]]:
-    """Fail each read that starts at one of `offsets` in `path`, or in any file, with EIO.
+    """Make `offsets` unreadable in `path`, or in every file.
 
+    As on Linux, a read that starts before them is short, and one that starts there fails with EIO.
     Yields the list of the failed reads' offsets.
     """
     inode = path and path.stat().st_ino
@@ -51,9 +52,12 @@ def fail_reads(path: Path | None = None, offsets: range = range(2**62)) -> Itera
     read_range = os.pread
 
     def read_or_fail(descriptor: int, size: int, offset: int) -> bytes:
-        if offset in offsets and inode in (None, os.fstat(descriptor).st_ino):
-            failed_offsets.append(offset)
-            raise OSError(errno.EIO, "Input/output error")
+        if inode in (None, os.fstat(descriptor).st_ino):
+            if offset in offsets:
+                failed_offsets.append(offset)
+                raise OSError(errno.EIO, "Input/output error")
+            if offset < offsets.start:
+                size = min(size, offsets.start - offset)
         return read_range(descriptor, size, offset)
 
     with (

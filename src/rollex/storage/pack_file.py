@@ -44,7 +44,7 @@ class Location(Struct, gc=False):
 
     def read_blob(self, digest: bytes) -> Blob | None:
         """Return the blob, or None if it is corrupt. Blocks on the disk, and raises OSError."""
-        return self._verify_blob(digest, os.pread(self.pack.descriptor, self.size, self.offset))
+        return self._verify_blob(digest, self.pack.read_range(self.size, self.offset))
 
     def read_cached_blob(self, digest: bytes, cache: PageCacheReader) -> Blob | None:
         """Like `read_blob`, but return None rather than raise an error or wait for the disk."""
@@ -137,6 +137,16 @@ class Pack:
         with contextlib.suppress(OSError):
             os.preadv(self.descriptor, buffers, offset)
 
+    def read_range(self, size: int, offset: int) -> bytes:
+        """Return fewer than `size` bytes only at the end of the file."""
+        data = b""
+        # A read that reaches a bad sector is only short. The next one raises the error.
+        while len(data) < size and (
+            part := os.pread(self.descriptor, size - len(data), offset + len(data))
+        ):
+            data += part
+        return data
+
     def scan_records(self) -> Scan:
         """List the blobs of every record with intact entries. The blobs are not verified."""
         scan = Scan()
@@ -173,13 +183,13 @@ class Pack:
             raise
 
     def _read_entries(self, offset: int) -> bytes | None:
-        header = os.pread(self.descriptor, _PREFIX_BYTES + COUNT.size, offset)
+        header = self.read_range(_PREFIX_BYTES + COUNT.size, offset)
         if len(header) < _PREFIX_BYTES + COUNT.size or not header.startswith(_MAGIC):
             return None
         size = COUNT.size + COUNT.unpack_from(header, _PREFIX_BYTES)[0] * ENTRY.size
         if offset + size > self.file_bytes:
             return None
-        entries = os.pread(self.descriptor, size, offset + _PREFIX_BYTES)
+        entries = self.read_range(size, offset + _PREFIX_BYTES)
         is_intact = self._compute_checksum(entries) == header[len(_MAGIC) : _PREFIX_BYTES]
         return entries if is_intact else None
 

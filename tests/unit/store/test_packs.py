@@ -83,6 +83,19 @@ def test_scan_of_an_unreadable_file_makes_few_reads(tmp_path: Path) -> None:
     assert len(failed_offsets) == 10
 
 
+@pytest.mark.parametrize(("blob_count", "size"), [(1, 3 * BLOCK_BYTES), (300, 16)])
+async def test_read_error_inside_a_blob_or_the_entries_is_not_taken_for_corruption(
+    tmp_path: Path, blob_count: int, size: int
+) -> None:
+    blobs = [os.urandom(size) for _ in range(blob_count)]
+    digests = [compute_digest(blobs[0])]
+    with fail_reads(write_pack(tmp_path, 0, blobs), range(BLOCK_BYTES, 2 * BLOCK_BYTES)):
+        directory = PackDirectory(Disk(), tmp_path)
+        result = await PackReader(directory, lambda *_: None, lambda _: True).read_blobs(digests)
+    directory.close()
+    assert result.unreadable_digests == digests
+
+
 async def test_unreadable_duplicate_of_a_torn_copy_is_found_by_a_rescan(tmp_path: Path) -> None:
     blob = hash_blob(os.urandom(10_000))
     os.truncate(write_pack(tmp_path, 0, [bytes(blob.data)]), 5000)
