@@ -55,3 +55,12 @@ Verifiers ban an overclaim that they reproduce twice. That is wrong for code: a 
 `random` can pass on an honest worker and fail twice on a verifier. The environment therefore
 declares itself not deterministic. A false score still gains nothing, because training uses the
 verifier's, and a pasted solution is caught by re-executing the generation.
+
+## The filter depends on Python's build
+
+**Mistake, in 0.1.0 to 0.3.0.** I took the allowed system calls from one interpreter. conda-forge's is built against an
+older glibc and uses `stat`, not `newfstatat`. So every import from a file failed there, and any correct program with one scored 0, without
+a message. The self-test passed because it imported nothing. Running the test suite on that build showed it.
+
+The filter now allows both calls, and the self-test imports common modules. With the old filter that build now fails to
+start instead of giving wrong rewards.

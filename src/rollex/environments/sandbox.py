@@ -22,6 +22,8 @@ from rollex.protocol.errors import RollexError
 # Exit codes of the harness. They differ from those of bubblewrap and of a failing interpreter.
 _SCORES = {64: Score(1.0), 65: Score(0.0)}
 _SELF_TEST_TIMEOUT_S = 60.0
+# The system calls of an import depend on the interpreter's build. A refused one would score 0.
+_SELF_TEST_PROGRAM = "import dataclasses, fractions, heapq, math, random, typing\nanswer = 42"
 _LIBRARY_DIRECTORIES = ("/lib", "/lib64", "/usr/lib", "/usr/lib64")
 _ISOLATION_FLAGS = (
     *("--unshare-all", "--unshare-user", "--uid", "65534", "--gid", "65534", "--cap-drop", "ALL"),
@@ -51,7 +53,7 @@ class Sandbox:
             raise SandboxError("code problems need Linux and bubblewrap, and bwrap is not on PATH")
         self._command = _build_command(bubblewrap, limits.memory_mb)
         self._timeout_s = _SELF_TEST_TIMEOUT_S
-        if not self.run_tests("answer = 42", "assert answer == 42", ["answer"]).value:
+        if not self.run_tests(_SELF_TEST_PROGRAM, "assert answer == 42", ["answer"]).value:
             raise SandboxError("a correct program failed the sandbox's self-test")
         self._timeout_s = limits.timeout_s
 

@@ -30,7 +30,7 @@ _ALLOWED_SYSTEM_CALLS = """
     read write close lseek openat fstat newfstatat statx getdents64 getcwd readlink readlinkat
     pread64 munmap mremap mprotect madvise brk futex getrandom getpid gettid sysinfo uname
     rt_sigaction rt_sigprocmask rt_sigreturn clock_gettime clock_nanosleep gettimeofday
-    restart_syscall exit exit_group
+    stat lstat restart_syscall exit exit_group
 """
 _SECCOMP_ALLOW, _SECCOMP_ERRNO = 0x7FFF_0000, 0x0005_0000
 _SECCOMP_MASKED_EQUAL = 7

@@ -90,6 +90,8 @@ def test_shared_memory_cannot_be_mapped(sandbox):
     "statement", ["os.fork()", "os.pipe()", "os.memfd_create('memory')", "os.kill(os.getpid(), 0)"]
 )
 def test_no_process_signal_or_kernel_buffer_can_be_created(sandbox, statement):
+    if "memfd_create" in statement and not hasattr(os, "memfd_create"):
+        pytest.skip("this build of Python has no os.memfd_create")
     check_refusal(sandbox, statement, "PermissionError")
 
 
