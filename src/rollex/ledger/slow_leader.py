@@ -9,6 +9,7 @@ import logging
 from collections import Counter, deque
 from collections.abc import Callable, Sequence
 
+from rollex.consensus.config import Config
 from rollex.consensus.node import Node
 from rollex.ledger.replica_peers import Peers
 from rollex.ledger.replica_protocol import NodeStatus
@@ -21,7 +22,9 @@ MIN_SPEED_RATIO = 1.4
 # A follower's score rises by one in each interval in which both hold, and otherwise falls by one.
 MIN_SCORE = 4
 # Each change of leader within this time doubles `MIN_SCORE`, which bounds the rate of transfers.
-BACKOFF_WINDOW_S = 60.0
+BACKOFF_WINDOW_S = 300.0
+# A successor whose fsyncs lag by more would transfer leadership back, in `Leader.check_disk`.
+MAX_FSYNC_LAG_S = Config.slow_disk_lag_ms / 1000
 
 _logger = logging.getLogger(__name__)
 
@@ -70,14 +73,17 @@ class SlowLeaderDetector:
         own_time_s = self._measure_entry_time_s(own)
         if own.role != "leader" or previous is None or own_time_s is None:
             return {}
-        busy_s = own.apply_time_s - previous.apply_time_s
-        if busy_s < MIN_BUSY_SHARE * (own.uptime_s - previous.uptime_s):
+        entries_per_s = (own.applied_index - previous.applied_index) / (
+            own.uptime_s - previous.uptime_s
+        )
+        if entries_per_s * own_time_s < MIN_BUSY_SHARE:
             return {}
         return {
             peer.node_index: time_s
             for peer in peers
             if (peer.role, peer.term, peer.waiting_reason) == ("follower", own.term, None)
             and peer.applied_index >= previous.applied_index
+            and peer.last_index - peer.durable_index <= MAX_FSYNC_LAG_S * entries_per_s
             and (time_s := self._measure_entry_time_s(peer)) is not None
             and MIN_SPEED_RATIO * time_s <= own_time_s
         }

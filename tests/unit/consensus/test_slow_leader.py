@@ -85,6 +85,7 @@ def test_brief_stalls_cause_no_transfer():
         ("term", lambda term: term - 1),
         ("waiting_reason", lambda _: "its blob store does not answer"),
         ("applied_index", lambda index: index - 2 * ENTRIES_PER_INTERVAL),
+        ("last_index", lambda _: ENTRIES_PER_INTERVAL // 2),
         ("apply_time_s", lambda _: 0.0),
     ],
 )
@@ -99,6 +100,6 @@ def test_transfers_that_do_not_help_become_rare_until_the_backoff_ends(do_transf
     cluster = Cluster()
     cluster.do_transfers_succeed = do_transfers_succeed
     assert cluster.run_intervals(overload_leader, 2 * BACKOFF_WINDOW_S)
-    assert len(cluster.run_intervals(overload_leader, 1200)) <= 1200 / 15
+    assert len(cluster.run_intervals(overload_leader, 3600)) <= 3600 / 45
     cluster.run_intervals(lambda _: (0.5, 0.5, 0.5), BACKOFF_WINDOW_S + 1)
     assert cluster.run_intervals(overload_leader, 1.5)
