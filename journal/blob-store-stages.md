@@ -48,20 +48,22 @@ That disk no longer calls `fstat` for each write, which I did not measure separa
 
 ## Loading the next pack's page cache
 
-At the registry's rate one load held a core for 70 ms at the median and up to 220 ms. Put p99 in ms while the stores grow, three runs:
+At the registry's rate one load held a core for 70 ms at the median and up to 220 ms. Put p99 in ms while the stores grow, in two runs of the
+registry's shape and two with three stores, 330 puts a second and no TLS:
 
-| Preparation | First | Second | Third | Cores per store |
-|---|---|---|---|---|
-| One read (0.3.0) | 42 | 49 | 30 | 1.11 to 1.20 |
-| None (chosen below 128 MiB/s) | 23 | 40 | 20 | 1.01 to 1.05 |
-| Zeros | 23 | | | 1.23 |
-| Reads of 512 KiB, which read-ahead enlarges to 8 MiB | 25 | | | 1.22 |
-| Reads of 256 KiB backwards | | 52 | 36 | 1.17 to 1.27 |
-| The same with `sched_yield` | 12 | 36 | 24 | 1.14 to 1.25 |
-| `MADV_POPULATE_READ` of 2 MiB | | 48 | 28 | 1.21 to 1.25 |
+| Preparation | Registry | Without TLS |
+|---|---|---|
+| One read (0.3.0) | 40, 30 | 10, 22 |
+| None (494ace9) | 10, 15 | 9, 18 |
+| Reads of 256 KiB backwards, with `sched_yield` | 17, 11 | 9, 15 |
+| Zeros (chosen below 128 MiB/s) | 13, 11 | 8, 11 |
 
-Without the load the median is 0.3 to 0.9 ms higher while a store grows. Backward reads with `sched_yield` have as good a tail, but leave small
-folios: every later overwrite of 640 KB then costs 590 µs of CPU time instead of 310.
+Zeros double a growing store's writes, and cost about 0.05 cores more than the read. Without any preparation the median is 0.2 to 1.1 ms higher. Backward
+reads leave small folios: every later overwrite of 640 KB then costs 590 µs of CPU time instead of 310.
+
+**Mistake:** I first chose no preparation, from runs that switched every 1.3 s. A pack is prepared up to 0.8 s before it is full, so each variant
+was partly timed on its predecessor's packs. Three runs that alternated with 0.3.0 exposed it: p99 15, 11 and 11 ms against 9, 7 and 6. The runs above switch every 4.1 s and omit
+the first 1.1 s. Forward reads of 512 KiB and `MADV_POPULATE_READ` were only in the flawed runs, and were not the best there.
 
 ## Cached reads on every Python
 
@@ -85,7 +87,7 @@ Put p50 and p99 in ms; semicolons separate runs.
 | No reads at all | Registry | 3.2, 7.9 | 3.7, 11.9 |
 
 Smaller reads gain about 0.3 ms, but triple the readers' calls and leave them a third of the bytes in flight. `O_DIRECT` took 450 µs
-instead of 590 for 640 KB on an idle disk, and would send every read to the disk.
+instead of 590 for 640 KB on an idle disk, and would send every read to the disk. Huge pages for the heap saved 4 and 5% of the loop's time, with two stores side by side.
 
 **Wrong guess:** that a busy store starves reads, since it admits one in two loop iterations. I gave reads as much time as the
 other work (d97e4a1), and confined each store to two thirds of one core. Reading 256 blobs then took 24 ms instead of 32, and a put 20 ms instead of 15
