@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import random
 import secrets
 import time
 from collections.abc import Awaitable, Callable
@@ -159,12 +160,13 @@ class Session:
             await self._wait_for_next_request()
 
     async def _wait_for_next_request(self) -> None:
-        """Wait until a sample, a demand or a heartbeat is due.
+        """Wait until a sample, a demand or a heartbeat is due. That may be one interval late.
 
-        A dead gateway's workers thus reconnect over one heartbeat interval, the urgent ones first
+        A dead gateway's workers thus reconnect gradually, the urgent ones first
         (journal/gateway-recovery.md).
         """
-        heartbeat_delay_s = self._granted_at + HEARTBEAT_INTERVAL_S - time.monotonic()
+        max_silence_s = random.uniform(1, 2) * HEARTBEAT_INTERVAL_S
+        heartbeat_delay_s = self._granted_at + max_silence_s - time.monotonic()
         if self._participant is not None and heartbeat_delay_s > 0:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(heartbeat_delay_s):
