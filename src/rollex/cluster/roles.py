@@ -167,9 +167,14 @@ def run_gateway_process(config: Config, process_index: int = 0) -> None:
     async def serve(clients: Clients) -> None:
         await run_gateway(options, clients.ledger, clients.blobs)
 
+    async def check_health(clients: Clients) -> None:
+        if REGISTRY.get_sample_value("rollex_gateway_isolated"):
+            raise UnavailableError("only other gateways reach the ledger or two blob stores")
+        await check_quorum(clients)
+
     admin_port = config.admin.gateway_port + process_index
     collector = GarbageCollector(lambda: HEAP_BLOCKS_PER_WORKER * count_connected_workers())
-    run_role(config, "gateway", admin_port, serve, collector=collector)
+    run_role(config, "gateway", admin_port, serve, check_health, collector=collector)
 
 
 def run_verifier_process(config: Config, create_runner: RunnerFactory | None = None) -> None:

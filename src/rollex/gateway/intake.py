@@ -1,7 +1,6 @@
 """The gateway's path to the ledger: payloads go to the stores, then operations to the log."""
 
 import asyncio
-import math
 import time
 from collections.abc import Callable, Iterator
 from functools import partial
@@ -9,6 +8,7 @@ from typing import TypeAlias
 
 from prometheus_client import Histogram
 
+from rollex.gateway.calls import CallTracker
 from rollex.gateway.latency import LatencyWindow
 from rollex.ledger.blob_client import BlobClient
 from rollex.ledger.client import LedgerClient
@@ -61,7 +61,6 @@ _STAGE_SECONDS = Histogram(
     ["stage"],
     buckets=(0.002, 0.005, 0.01, 0.015, 0.02, 0.03, 0.05, 0.075, 0.1, 0.25, 0.5, 1, 2.5),
 )
-_STORE_SECONDS, _LEDGER_SECONDS = map(_STAGE_SECONDS.labels, ("store", "ledger"))
 
 
 class IntakeQueue:
@@ -86,27 +85,18 @@ class IntakeQueue:
         self._max_write_interval_s = interval_s
         self._mean_payload_count = 0.0
         self._payload_bytes = 0
-        # When each unanswered command was submitted.
-        self._submitted_at: list[float] = []
         self._is_submitting_in_order = False
-        self._answered_at = -math.inf
+        self.ledger_calls = CallTracker(_STAGE_SECONDS.labels("ledger"))
+        self.store_calls = CallTracker(_STAGE_SECONDS.labels("store"))
         self.reveal_latencies = LatencyWindow()
 
     @property
     def is_ledger_reachable(self) -> bool:
-        return self.get_stall_s() < _UNREACHABLE_AFTER_S
+        return self.ledger_calls.get_stall_s() < _UNREACHABLE_AFTER_S
 
     @property
     def is_shedding_leases(self) -> bool:
         return self._get_load() >= _SHEDDING_SHARE
-
-    def get_stall_s(self) -> float:
-        """Return how long the oldest command in progress has been unanswered."""
-        now = time.monotonic()
-        return now - min(self._submitted_at, default=now)
-
-    def get_answer_age_s(self) -> float:
-        return time.monotonic() - self._answered_at
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -144,12 +134,11 @@ class IntakeQueue:
 
     async def _store_payloads(self, reveals: list[_PendingReveal]) -> None:
         self._update_write_interval(len(reveals))
-        started_at = time.monotonic()
-        upload = await self._blobs.put_blobs(
+        write = self._blobs.put_blobs(
             [payload for _, payload, _, _ in reveals],
             digests=[operation.payload_digest for operation, _, _, _ in reveals],
         )
-        _STORE_SECONDS.observe(time.monotonic() - started_at)
+        upload = await self.store_calls.track_call(write)
         is_separate = len(self._operations) > _MAX_SHARED_OPERATIONS or self._is_submitting_in_order
         batcher = self._stored_reveals if is_separate else self._operations
         for reveal in reveals:
@@ -174,11 +163,8 @@ class IntakeQueue:
         self._is_submitting_in_order = False
 
     async def _submit_operations(self, batch: list[_PendingOperation]) -> None:
-        self._submitted_at.append(started_at := time.monotonic())
-        results = await self._ledger.submit(Intake([operation for operation, _ in batch]))
-        self._submitted_at.remove(started_at)
-        self._answered_at = time.monotonic()
-        _LEDGER_SECONDS.observe(self._answered_at - started_at)
+        call = self._ledger.submit(Intake([operation for operation, _ in batch]))
+        results = await self.ledger_calls.track_call(call)
         for (_, on_result), result in zip(batch, results, strict=True):
             on_result(result)
 

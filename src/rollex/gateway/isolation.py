@@ -1,30 +1,34 @@
 """Tells a gateway that is cut off from the ledger from an outage of the ledger itself.
 
 In an outage, workers should stay connected: moving them all only causes a storm of handshakes.
-But if another gateway does reach the ledger, they should move there at once.
+But if another gateway does reach the ledger, they should move there at once. The same holds for
+the blob stores, of which a write needs two.
 """
 
 import asyncio
 import logging
 import ssl
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 
 from aiohttp import web
 
+from rollex.gateway import metrics
 from rollex.gateway.intake import IntakeQueue
-from rollex.gateway.peers import open_gateway_probe
+from rollex.gateway.peers import ProbeGateways, open_gateway_probe
 from rollex.ledger.client import LedgerClient
 
 logger = logging.getLogger(__name__)
 
-REACHABILITY_PATH = "/v1/ledger-reachability"
+_LEDGER_PATH = "/v1/ledger-reachability"
+_STORES_PATH = "/v1/store-reachability"
 
 _POLL_INTERVAL_S = 0.2
 # Longer than an election, including the time that it takes to notice a silent leader.
 _STALL_S = 1.4
 _LEADER_TIMEOUT_S = 0.3
 # When an outage ends, another gateway may be answered a moment before this one.
-_CONFIRMATION_COUNT = 2
+_LEDGER_CONFIRMATION_COUNT = 2
+_STORES_CONFIRMATION_COUNT = 6
 
 
 class IsolationMonitor:
@@ -39,33 +43,66 @@ class IsolationMonitor:
         self._intake = intake
         self._gateway_urls = gateway_urls
         self._ssl_context = ssl_context
-        self._confirmation_count = 0
+        # The probe paths of the services that only other gateways reach.
+        self._isolated_paths: set[str] = set()
 
     @property
     def is_isolated(self) -> bool:
-        return self._confirmation_count >= _CONFIRMATION_COUNT
+        return bool(self._isolated_paths)
 
-    async def handle_probe(self, _request: web.Request) -> web.Response:
-        """Answer with the seconds since the ledger last answered this process."""
-        return web.Response(text=f"{self._intake.get_answer_age_s():.3f}")
+    def create_routes(self) -> list[web.RouteDef]:
+        return [
+            web.get(_LEDGER_PATH, self._handle_ledger_probe),
+            web.get(_STORES_PATH, self._handle_stores_probe),
+        ]
 
     async def run(self, on_isolation: Callable[[], None]) -> None:
-        probe = open_gateway_probe(self._gateway_urls, REACHABILITY_PATH, self._ssl_context)
-        async with probe as probe_gateways:
+        async with asyncio.TaskGroup() as tasks:
+            for arguments in (
+                (_LEDGER_PATH, self._is_cut_from_ledger, _LEDGER_CONFIRMATION_COUNT),
+                (_STORES_PATH, self._is_cut_from_stores, _STORES_CONFIRMATION_COUNT),
+            ):
+                tasks.create_task(self._monitor_service(*arguments, on_isolation))
+
+    async def _monitor_service(
+        self,
+        path: str,
+        is_cut_off: Callable[[ProbeGateways], Awaitable[bool]],
+        required_count: int,
+        on_isolation: Callable[[], None],
+    ) -> None:
+        confirmation_count = 0
+        async with open_gateway_probe(self._gateway_urls, path, self._ssl_context) as probe:
             while True:
                 await asyncio.sleep(_POLL_INTERVAL_S)
-                if self._intake.get_stall_s() < _STALL_S:
-                    self._confirmation_count = 0
-                    continue
-                was_isolated = self.is_isolated
-                has_leader, ages_s = await asyncio.gather(self._probe_leader(), probe_gateways())
-                # Whether the ledger has answered any gateway since this one stalled.
-                is_any_served = any(age_s < _STALL_S / 2 for age_s in ages_s.values())
-                is_confirmed = is_any_served and not has_leader
-                self._confirmation_count = self._confirmation_count + 1 if is_confirmed else 0
-                if self.is_isolated and not was_isolated:
-                    logger.warning("only other gateways reach the ledger; sending workers to them")
+                confirmation_count = confirmation_count + 1 if await is_cut_off(probe) else 0
+                if confirmation_count == 0:
+                    self._isolated_paths.discard(path)
+                elif confirmation_count == required_count:
+                    logger.warning("only other gateways pass %s; sending workers to them", path)
+                    self._isolated_paths.add(path)
                     on_isolation()
+                metrics.ISOLATED.set(self.is_isolated)
+
+    async def _handle_ledger_probe(self, _request: web.Request) -> web.Response:
+        """Answer with the seconds since the ledger last answered this process."""
+        return web.Response(text=f"{self._intake.ledger_calls.get_answer_age_s():.3f}")
+
+    async def _handle_stores_probe(self, _request: web.Request) -> web.Response:
+        """Overloaded stores answer often but late, so a write in progress counts by its age."""
+        calls = self._intake.store_calls
+        return web.Response(text=f"{max(calls.get_answer_age_s(), calls.get_stall_s()):.3f}")
+
+    async def _is_cut_from_ledger(self, probe: ProbeGateways) -> bool:
+        if self._intake.ledger_calls.get_stall_s() < _STALL_S:
+            return False
+        has_leader, is_served = await asyncio.gather(self._probe_leader(), _is_any_served(probe))
+        return is_served and not has_leader
+
+    async def _is_cut_from_stores(self, probe: ProbeGateways) -> bool:
+        calls = self._intake.store_calls
+        is_stalled = min(calls.get_stall_s(), calls.get_answer_age_s()) >= _STALL_S
+        return is_stalled and await _is_any_served(probe)
 
     async def _probe_leader(self) -> bool:
         """A leader that answers is only overloaded, and moving workers would add to its load."""
@@ -75,3 +112,8 @@ class IsolationMonitor:
         except TimeoutError:
             return False
         return any(status is not None and status.role == "leader" for status in statuses)
+
+
+async def _is_any_served(probe: ProbeGateways) -> bool:
+    """Return whether any gateway has been answered since this one stalled."""
+    return any(age_s < _STALL_S / 2 for age_s in (await probe()).values())

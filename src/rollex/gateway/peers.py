@@ -8,6 +8,8 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 
 import aiohttp
 
+ProbeGateways = Callable[[], Awaitable[dict[str, float]]]
+
 _PROBE_TIMEOUT_S = 0.5
 _MAX_REPLY_BYTES = 32
 
@@ -15,7 +17,7 @@ _MAX_REPLY_BYTES = 32
 @contextlib.asynccontextmanager
 async def open_gateway_probe(
     gateway_urls: Sequence[str], path: str, ssl_context: ssl.SSLContext | None
-) -> AsyncIterator[Callable[[], Awaitable[dict[str, float]]]]:
+) -> AsyncIterator[ProbeGateways]:
     """Yield a function that returns the seconds at `path` by gateway URL; infinity on failure."""
 
     async def fetch_seconds(gateway_url: str) -> float:

@@ -40,6 +40,8 @@ MIN_LATENCY_EXCESS_S = 0.025
 REDIRECTS_PER_GATEWAY = 10
 # From a worker's connection or last redirect, so that two gateways cannot pass it back and forth.
 MIN_REDIRECT_INTERVAL_S = 30.0
+# A process that finishes no reveals may be stalled, so its last latency expires.
+MAX_LATENCY_AGE_S = 2.0
 _MAX_PROBED_URLS = 8
 _LAG_SAMPLES_PER_CHECK = 20
 
@@ -71,6 +73,7 @@ class Redirector:
         self._ssl_context = ssl_context
         self._candidates: dict[Channel, _Candidate] = {}
         self._latencies_s = deque([math.inf] * CONFIRMATION_COUNT, CONFIRMATION_COUNT)
+        self._measured_at = -math.inf
 
     def add_worker(self, channel: Channel, member: Member) -> None:
         """Register a worker that can decode `Redirect`."""
@@ -81,14 +84,16 @@ class Redirector:
         self._candidates.pop(channel, None)
 
     async def handle_probe(self, _request: web.Request) -> web.Response:
-        """Answer with the highest recent latency in seconds, or infinity after a start."""
-        return web.Response(text=f"{max(self._latencies_s):.3f}")
+        """Answer with the highest recent latency in seconds, or infinity if there is none."""
+        is_recent = time.monotonic() - self._measured_at < MAX_LATENCY_AGE_S
+        return web.Response(text=f"{max(self._latencies_s) if is_recent else math.inf:.3f}")
 
     async def run(self) -> None:
         urls, was_slow = self._gateway_urls, False
         async with open_gateway_probe(urls, LATENCY_PATH, self._ssl_context) as probe_gateways:
             while len(urls) > 1:
                 self._latencies_s.append(await self._measure_latency())
+                self._measured_at = time.monotonic()
                 latency_s, faster_urls = min(self._latencies_s), []
                 if latency_s > MIN_LATENCY_EXCESS_S and self._can_redirect():
                     faster_urls = select_faster_urls(latency_s, await probe_gateways())

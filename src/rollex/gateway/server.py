@@ -20,7 +20,7 @@ from rollex.gateway.channel import Channel, FrameWriter
 from rollex.gateway.context import GatewayContext, send_refusal
 from rollex.gateway.demands import WaitingLists
 from rollex.gateway.intake import IntakeQueue
-from rollex.gateway.isolation import REACHABILITY_PATH, IsolationMonitor
+from rollex.gateway.isolation import IsolationMonitor
 from rollex.gateway.listener import serve_with_admission
 from rollex.gateway.redirects import LATENCY_PATH, Redirector
 from rollex.gateway.session import attach_worker, authenticate_worker, serve_worker
@@ -104,7 +104,7 @@ class _Gateway:
         app = web.Application()
         app.router.add_get(SESSION_PATH, self._handle_connection)
         app.router.add_get(r"/v{version:\d+}/session", _refuse_protocol_version)
-        app.router.add_get(REACHABILITY_PATH, self._isolation.handle_probe)
+        app.add_routes(self._isolation.create_routes())
         app.router.add_get(LATENCY_PATH, self._redirector.handle_probe)
         app.add_routes(self._weights.create_routes())
         options = self._options

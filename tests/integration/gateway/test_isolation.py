@@ -8,7 +8,7 @@ import pytest
 from aiohttp import web
 
 from rollex.gateway.intake import IntakeQueue
-from rollex.gateway.isolation import REACHABILITY_PATH, IsolationMonitor
+from rollex.gateway.isolation import IsolationMonitor
 from rollex.protocol.operations import DetachSession
 from rollex.transport.http import serve_http
 from tests.support.waiting import wait_until
@@ -40,7 +40,7 @@ async def run_gateway(gateway_urls, on_isolation):
         intake.submit_operation(DetachSession(0, 1), submit_next)
 
     app = web.Application()
-    app.router.add_get(REACHABILITY_PATH, monitor.handle_probe)
+    app.add_routes(monitor.create_routes())
     async with serve_http(app, "127.0.0.1", 0) as port:
         gateway_urls.append(f"http://127.0.0.1:{port}")
         submit_next()
@@ -57,12 +57,12 @@ async def test_only_an_isolated_gateway_sends_its_workers_away():
         run_gateway(urls, lambda: isolated_names.append("first")) as (ledger, intake, monitor),
         run_gateway(urls, lambda: isolated_names.append("second")) as (other_ledger, _, _),
     ):
-        await wait_until(lambda: intake.get_stall_s() > 2.5)
+        await wait_until(lambda: intake.ledger_calls.get_stall_s() > 2.5)
         assert isolated_names == []
 
         ledger.is_overloaded = True
         other_ledger.is_reachable.set()
-        await wait_until(lambda: intake.get_stall_s() > 4.5)
+        await wait_until(lambda: intake.ledger_calls.get_stall_s() > 4.5)
         assert isolated_names == []
 
         ledger.is_overloaded = False

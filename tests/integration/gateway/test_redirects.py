@@ -5,6 +5,7 @@ import math
 from functools import partial
 from types import SimpleNamespace
 
+import aiohttp
 import pytest
 
 from rollex.gateway import redirects
@@ -29,8 +30,15 @@ def slow_urls():
 
 
 @pytest.fixture
-async def cluster(monkeypatch, slow_urls):
+def stalled_urls():
+    """The gateways whose writes do not finish."""
+    return set()
+
+
+@pytest.fixture
+async def cluster(monkeypatch, slow_urls, stalled_urls):
     async def put_blobs(url, blobs, **options):
+        await wait_until(lambda: url not in stalled_urls)
         await asyncio.sleep(SLOW_WRITE_S if url in slow_urls else 0)
         return await stores.put_blobs(blobs, **options)
 
@@ -104,6 +112,27 @@ async def test_no_worker_moves_while_all_gateways_are_slow(cluster, slow_urls):
     slow_urls.update(cluster.urls)
     await asyncio.sleep(OBSERVATION_S)
     assert [len(each.link.attempted_urls) for each in volunteers] == [1, 1]
+
+
+async def test_gateway_is_isolated_only_if_it_alone_cannot_write(
+    cluster, stalled_urls, monkeypatch
+):
+    monkeypatch.setattr(handover, "MAX_MOVE_DELAY_S", 0.1)
+    volunteer, other_volunteer = await add_busy_volunteers(cluster)
+    await asyncio.sleep(2 * redirects.CONFIRMATION_COUNT * CHECK_INTERVAL_S)
+    stalled_urls.update(cluster.urls)
+    await asyncio.sleep(2 * redirects.MAX_LATENCY_AGE_S)
+    async with aiohttp.request("GET", cluster.urls[0] + redirects.LATENCY_PATH) as response:
+        assert await response.text() == "inf"
+    assert not volunteer.events["disconnected"]
+
+    stalled_urls.remove(cluster.urls[1])
+    await volunteer.submit_samples()
+    assert volunteer.events["disconnected"]
+
+    stalled_urls.clear()
+    await volunteer.wait_until(lambda: volunteer.gateway_url == cluster.urls[0])
+    assert not other_volunteer.events["disconnected"]
 
 
 async def test_redirect_is_not_sent_to_a_worker_that_did_not_request_it(cluster, slow_urls):

@@ -51,7 +51,7 @@ async def test_only_reveals_overtake_an_unanswered_command():
             is_reveal_answered.set()
             await results.get()
             assert ledger.calls.empty()
-            assert intake.get_stall_s() >= QUIET_PERIOD_S / 2
+            assert intake.ledger_calls.get_stall_s() >= QUIET_PERIOD_S / 2
 
             is_first_answered.set()
             operations, _ = await ledger.calls.get()
