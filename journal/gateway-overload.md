@@ -69,7 +69,8 @@ after an overload, its workers need up to 7 s to leave instead of 1 s.
 
 A review showed that one 0.5 s stall of the worker itself set the factor to 8, after which a dead connection was kept for 25 s
 and its leases were lost. One pong now at most doubles the factor, and the connection is kept for at most 12 s after the
-failover begins. The tables in this entry predate that. One such stall still doubles the next failover, from 1 s to 2 s.
+failover begins. The tables in this entry predate that. One such stall still doubled the next failover, from 1 s to 2 s,
+until the worker measured its own stalls with a 50 ms timer after each ping and subtracted them.
 
 ### Leaving a connection that still works
 

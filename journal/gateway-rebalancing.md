@@ -18,7 +18,8 @@ I built only the third. It needs no load figures, and cannot oscillate, because 
 ranking is a salted hash of the URL, so a new gateway takes an equal share from each other one. Gateways send their list
 of URLs only to workers that ask for it, since a released worker disconnects on an unknown message.
 
-The worker opens the new connection first, and switches when it has no request or download in progress. Its `hello`
+The worker opens the new connection first, and switches between downloads. At first it also waited until it had no
+request in flight, so a busy worker never moved. It now stops sending and waits only for the outstanding replies. Its `hello`
 lists its leases, as after any reconnection. Attempts start after 15 to 30 s and back off to 240 s, and the backoff
 outlives a connection, so a gateway that keeps failing attracts ever fewer.
 
@@ -40,4 +41,5 @@ overload.
 
 - Shares are equal, whatever a gateway's capacity.
 - Nothing rebalances the processes or machines behind one URL.
-- Workers of 0.2.0 do not move, nor does one that always has a request in flight.
+- Workers of 0.2.0 do not move.
+- A grant that crosses the switch is lost, and `hello` reopens its tasks.

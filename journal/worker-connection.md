@@ -52,3 +52,9 @@ time, whose attachments added to the queue. The median acknowledgement took up t
 the fleet was offline after 110 s. A gateway now also asks the ledger nodes for their status, and keeps
 its workers if a leader answers within 0.3 s. The next run, with the leader still at 100% (and with
 fewer TLS handshakes per version), had 29 reconnections in 130 s.
+
+## CPU time per sample
+
+One 15 s profile of a load process of `rollex bench saturate`, on an 8-core virtual machine, was flat: 21% in the event
+loop and its reads, 14% in WebSocket writes, 10% in hashing and signing, and 7% in the watchdog. I changed nothing, since
+a volunteer spends about 250 µs on a sample that takes seconds to generate.
