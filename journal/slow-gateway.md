@@ -67,6 +67,16 @@ over 100 ms on six machines, always in the same order. Three ran each variant fi
 The first machine, which was saturated even when undisturbed, gained nothing overall. No run had a violation, a
 disconnection or a lost lease. A process here has 300 workers and drains in 5 s; `registry`'s needs 13 s.
 
+### With 40,000 workers
+
+On aa86852, a 365 s run with both of the workload's faults opened under 10 sessions a second, except after the gateway's
+death. A gateway with 15% steal shed about a fifth of its samples.
+
+The gain at this scale is not established. Under a 40% CPU load for 10 s, a gateway with redirects went from 740 to 420
+samples a second, with 5.1% and then 2.7% of its acknowledgements over 100 ms. One without had 33% and 10%, but also 21%
+steal against 8%. A 50% load that began during a publication, when nothing is redirected, still gave that gateway a p99
+of 650 to 800 ms.
+
 ## A gateway that cannot write
 
 A gateway that reached the leader but only one store answered pings and heartbeats, and so kept its workers for ever.
