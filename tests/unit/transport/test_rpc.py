@@ -2,6 +2,7 @@ import asyncio
 import contextlib
 import os
 import ssl
+import sys
 from collections.abc import AsyncIterator, Mapping
 from dataclasses import replace
 from pathlib import Path
@@ -66,6 +67,9 @@ async def test_concurrent_calls_get_their_own_replies(tmp_path: Path, uses_tls: 
 
 @pytest.mark.parametrize("uses_tls", [False, True])
 async def test_reserved_replies_bound_the_write_buffer(tmp_path: Path, uses_tls: bool) -> None:
+    version = sys.version_info
+    if not uses_tls and ((3, 12) <= version < (3, 12, 9) or (3, 13) <= version < (3, 13, 2)):
+        pytest.skip("this asyncio's `writelines` never pauses a protocol; servers run on uvloop")
     security = create_tls_security(tmp_path / "keys") if uses_tls else SECURITY
     body, buffer_sizes = os.urandom(MAX_UNSENT_REPLY_BYTES // 4), []
 
