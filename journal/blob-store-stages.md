@@ -62,13 +62,16 @@ Zeros double a growing store's writes, and cost about 0.05 cores more than the r
 reads leave small folios: every later overwrite of 640 KB then costs 590 µs of CPU time instead of 310.
 
 **Mistake:** I first chose no preparation, from runs that switched every 1.3 s. A pack is prepared up to 0.8 s before it is full, so each variant
-was partly timed on its predecessor's packs. Three runs that alternated with 0.3.0 exposed it: p99 15, 11 and 11 ms against 9, 7 and 6. The runs above switch every 4.1 s and omit
+was partly timed on its predecessor's packs. The runs above switch every 4.1 s and omit
 the first 1.1 s. Forward reads of 512 KiB and `MADV_POPULATE_READ` were only in the flawed runs, and were not the best there.
 
 ## Cached reads on every Python
 
 conda-forge's builds lack `os.RWF_NOWAIT`, so each read went to a thread, and saturate reached 9,000 samples a second instead of 18,800.
 The store now calls the C library's `preadv2`. macOS, and file systems that refuse the flag, still use the threads.
+
+**Mistake:** since that call never blocks, I first let it keep the interpreter lock, to save wake-ups. The lane's thread then waited through each
+burst of reads. In six runs that alternated with 0.3.0 the put p99 was 3 to 6 ms higher. Switched within one run, it was 11.5 ms with the lock kept and 7.4 without.
 
 ## Tried without enough gain
 

@@ -7,8 +7,8 @@ import ctypes
 
 _RWF_NOWAIT = 8
 
-# The call never blocks, so it keeps the interpreter lock: each release could wake another thread.
-_preadv2 = getattr(ctypes.PyDLL(None), "preadv2", None)
+# The call must release the GIL, or a burst of reads would stall the threads that commit puts.
+_preadv2 = getattr(ctypes.CDLL(None), "preadv2", None)
 if _preadv2 is not None:
     _preadv2.argtypes = [ctypes.c_int, ctypes.c_void_p, ctypes.c_int, ctypes.c_long, ctypes.c_int]
     _preadv2.restype = ctypes.c_ssize_t
