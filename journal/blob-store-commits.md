@@ -57,7 +57,7 @@ per 80 MiB/s. Put p99 in ms of `benchmarks.blob_store` at the registry's load, o
 | Zeros up to 128 MiB/s, not 32 | | 9 | 9 |
 
 So at this rate the load may still be worse than none, and zeros look better, although they double the writes of a growing store.
-I have not tried that limit with 40,000 workers. [blob-store-stages.md](blob-store-stages.md) later chose it.
+I have not tried that limit with 40,000 workers. [blob-store-stages.md](blob-store-stages.md) later removed the load at this rate instead.
 
 **The target of 15 ms at the p99 was missed.** A gateway saw 16 to 23 ms in the 10 s windows of one run at 13,500 samples a second on a
 quiet host. In runs with slower fsyncs it saw 20 to 39 ms at 12,000, and 31 to 111 ms at 13,500.

@@ -51,17 +51,17 @@ That disk no longer calls `fstat` for each write, which I did not measure separa
 At the registry's rate one load held a core for 70 ms at the median and up to 220 ms. Put p99 in ms while the stores grow, in two runs of the
 registry's shape and two with three stores, 330 puts a second and no TLS:
 
-| Preparation | Registry | Without TLS |
-|---|---|---|
-| One read (0.3.0) | 40, 30 | 10, 22 |
-| None (494ace9) | 10, 15 | 9, 18 |
-| Reads of 256 KiB backwards, with `sched_yield` | 17, 11 | 9, 15 |
-| Zeros (chosen below 128 MiB/s) | 13, 11 | 8, 11 |
+| Preparation | Registry | Without TLS | Registry, disk limited to 125 MiB/s per store |
+|---|---|---|---|
+| One read (0.3.0) | 40, 30 | 10, 22 | 15 |
+| None (chosen from 32 to 128 MiB/s) | 10, 15 | 9, 18 | 12 |
+| Reads of 256 KiB backwards, with `sched_yield` | 17, 11 | 9, 15 | |
+| Zeros (3f639ea) | 13, 11 | 8, 11 | 87 |
 
-Zeros double a growing store's writes, and cost about 0.05 cores more than the read. Without any preparation the median is 0.2 to 1.1 ms higher. Backward
+Zeros are best on a fast disk, but double a growing store's writes; a review asked for the last column. Without preparation the median is 0.2 to 1.1 ms higher. Backward
 reads leave small folios: every later overwrite of 640 KB then costs 590 µs of CPU time instead of 310.
 
-**Mistake:** I first chose no preparation, from runs that switched every 1.3 s. A pack is prepared up to 0.8 s before it is full, so each variant
+**Mistake:** my first runs switched every 1.3 s. A pack is prepared up to 0.8 s before it is full, so each variant
 was partly timed on its predecessor's packs. The runs above switch every 4.1 s and omit
 the first 1.1 s. Forward reads of 512 KiB and `MADV_POPULATE_READ` were only in the flawed runs, and were not the best there.
 

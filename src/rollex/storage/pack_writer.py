@@ -29,10 +29,11 @@ WRITE_RETRY_DELAY_S = 0.1
 PREPARATION_START_SHARE = 0.125
 # The next pack is filled with zeros in steps, so that a commit waits behind one step at most.
 ZERO_FILL_BYTES = 2**20
-# In a faster lane, writing every byte twice delays commits more than loading the cache does.
-MAX_ZERO_FILL_BYTES_PER_S = 128 * 2**20
+# In a faster lane, writing every byte twice costs more than the metadata does.
+MAX_ZERO_FILL_BYTES_PER_S = 32 * 2**20
 # A virtual machine may map unused memory at only 250 MB/s a thread. A load may not be preempted,
-# so a lane uses no more threads than its rate needs.
+# so a lane uses no more threads than its rate needs, and none while its own thread keeps up.
+MIN_CACHE_LOAD_BYTES_PER_S = 128 * 2**20
 CACHE_LOAD_BYTES_PER_THREAD_S = 80 * 2**20
 MAX_CACHE_LOAD_THREAD_COUNT = 4
 
@@ -58,9 +59,9 @@ class _Write(Struct):
 class PackWriter:
     """Writes whatever was queued during the previous fsync as one record.
 
-    With `prepares_packs`, the next pack and its page cache are allocated ahead of their use. A slow
-    lane also fills it with zeros. An fsync then changes no metadata, which halves its time and CPU
-    cost (journal/blob-store-latency.md, journal/blob-store-commits.md).
+    With `prepares_packs`, the next pack is opened ahead of its use. A fast lane also allocates its
+    page cache. A slow lane fills it with zeros: an fsync then changes no metadata, which halves its
+    time and CPU cost (journal/blob-store-latency.md, journal/blob-store-commits.md).
     """
 
     def __init__(
@@ -213,7 +214,8 @@ class PackWriter:
                 await thread.start_call(partial(pack.append_zeros, byte_count))
             if (hole_offset := pack.file_bytes) < PACK_BYTES:
                 await thread.start_call(partial(pack.append_hole, PACK_BYTES - hole_offset))
-                _start_cache_load(pack, hole_offset, bytes_per_s)
+                if bytes_per_s >= MIN_CACHE_LOAD_BYTES_PER_S:
+                    _start_cache_load(pack, hole_offset, bytes_per_s)
         except OSError:
             # A lasting error recurs, and is reported, when the next pack is needed.
             if pack is not None:

@@ -73,6 +73,7 @@ async def test_fast_lane_loads_the_cache_of_the_next_pack_without_writing_zeros(
     tmp_path: Path,
 ) -> None:
     monkeypatch.setattr(pack_writer, "MAX_ZERO_FILL_BYTES_PER_S", 1)
+    monkeypatch.setattr(pack_writer, "MIN_CACHE_LOAD_BYTES_PER_S", 1)
     monkeypatch.setattr(pack_writer, "CACHE_LOAD_BYTES_PER_THREAD_S", bytes_per_thread_s)
     monkeypatch.delattr(Pack, "append_zeros")
     with mock.patch.object(Pack, "load_cache", autospec=True, side_effect=Pack.load_cache) as load:
@@ -86,6 +87,18 @@ async def test_fast_lane_loads_the_cache_of_the_next_pack_without_writing_zeros(
         lane.disk.failing_operation = "truncate" if index >= 150 else None
         assert await lane.write_blob(data) is None
     assert read_intact_blobs(tmp_path) == {b"first", *blobs}
+
+
+async def test_lane_of_medium_rate_does_not_load_the_cache(
+    lane: Lane, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(pack_writer, "MAX_ZERO_FILL_BYTES_PER_S", 1)
+    monkeypatch.setattr(pack_writer, "MIN_CACHE_LOAD_BYTES_PER_S", math.inf)
+    with mock.patch.object(pack_writer, "_start_cache_load") as start_cache_load:
+        for _ in range(3):
+            assert await lane.write_blob(os.urandom(PACK_BYTES // 2)) is None
+    assert lane.list_file_sizes()[1] == PACK_BYTES
+    assert not start_cache_load.called
 
 
 async def test_commits_continue_while_the_event_loop_is_blocked(
