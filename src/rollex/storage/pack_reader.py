@@ -1,6 +1,7 @@
 """Verified reads of indexed blobs."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable, Sequence
 
 from msgspec import Struct
@@ -14,6 +15,9 @@ from rollex.storage.page_cache import PageCacheReader
 MAX_READ_BYTES = 512 * 2**10
 # A cached blob up to this size is read on the event loop, which costs less than a thread switch.
 MAX_INLINE_BLOB_BYTES = 128 * 2**10
+# A read starts after this long without admission. Otherwise puts that lengthen the event loop's
+# iterations would starve the learner (journal/registry.md).
+ADMISSION_TIMEOUT_S = 0.1
 
 
 class ReadResult(Struct):
@@ -47,8 +51,9 @@ class PackReader:
         """Read a prefix of `digests`: at least one, and about MAX_READ_BYTES at most."""
         # Cached reads do not suspend. Admitting them one at a time lets the event loop serve
         # puts between any two, however many have arrived together.
-        async with self._admission_lock:
-            await asyncio.sleep(0)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(ADMISSION_TIMEOUT_S), self._admission_lock:
+                await asyncio.sleep(0)
         result = ReadResult(0)
         uncached: list[tuple[bytes, Location]] = []
         byte_count = 0

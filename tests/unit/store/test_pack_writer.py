@@ -4,6 +4,7 @@ import errno
 import math
 import os
 import threading
+import time
 from collections.abc import AsyncIterator
 from pathlib import Path
 from unittest import mock
@@ -11,7 +12,7 @@ from unittest import mock
 import pytest
 
 from rollex.protocol.errors import RefusedError
-from rollex.storage import pack_writer
+from rollex.storage import pack_reader, pack_writer
 from rollex.storage.call_thread import CallThread
 from rollex.storage.pack_directory import PackDirectory
 from rollex.storage.pack_file import BLOCK_BYTES, Pack
@@ -199,7 +200,10 @@ async def test_no_record_follows_zeros_whose_fsync_failed(
     assert read_intact_blobs(tmp_path) == {b"first", *blobs}
 
 
-async def test_event_loop_runs_between_reads_that_arrive_together(lane: Lane) -> None:
+async def test_event_loop_runs_between_reads_that_arrive_together(
+    lane: Lane, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(pack_reader, "ADMISSION_TIMEOUT_S", 60)
     reader = PackReader(lane.directory, lambda *_: None, lambda _: True)
     reads = [asyncio.create_task(reader.read_blobs([bytes(32)])) for _ in range(5)]
     done_counts = {0}
@@ -207,6 +211,17 @@ async def test_event_loop_runs_between_reads_that_arrive_together(lane: Lane) ->
         await asyncio.sleep(0)
         done_counts.add(sum(read.done() for read in reads))
     assert done_counts == set(range(len(reads) + 1))
+
+
+async def test_slow_loop_iterations_do_not_starve_reads(lane: Lane) -> None:
+    reader = PackReader(lane.directory, lambda *_: None, lambda _: True)
+    reads = asyncio.gather(*(reader.read_blobs([bytes(32)]) for _ in range(100)))
+    iteration_count = 0
+    while not reads.done():
+        asyncio.get_running_loop().call_soon(time.sleep, pack_reader.ADMISSION_TIMEOUT_S / 5)
+        await asyncio.sleep(0)
+        iteration_count += 1
+    assert iteration_count < 20
 
 
 async def test_call_thread_reports_errors_and_finishes_cancelled_calls() -> None:
