@@ -94,7 +94,8 @@ instead of 590 for 640 KB on an idle disk, and would send every read to the disk
 
 **Wrong guess:** that a busy store starves reads, since it admits one in two loop iterations. I gave reads as much time as the
 other work (d97e4a1), and confined each store to two thirds of one core. Reading 256 blobs then took 24 ms instead of 32, and a put 20 ms instead of 15
-on average. The readers kept up in both cases.
+on average. The readers kept up in both cases. On slow machines under the registry's load they did not, so a read's wait is now bounded
+([registry.md](registry.md#slow-stores-starved-the-learner)).
 
 That run also shows more reserve than the loop's busy share suggests: the same load took 0.44 cores of the loop instead of 0.55, and 0.66 of the process instead of 0.86.
 

@@ -312,6 +312,71 @@ carried the whole load with 0.2.0.
 With admission of connections and slower pings alone (4da3814), two gateways still fell from 4,270 to 1,990 samples a second, with
 41,573 disconnections. [gateway-overload.md](gateway-overload.md) has the changes.
 
+## After 0.3.0
+
+Instead of waiting for a host to slow a machine, I loaded one machine at a time with a real-time process. The leader's machine
+mattered most ([slow-leader.md](slow-leader.md)). Real steal hurts a gateway more than that load does: one with 36% had a p99 of 245 ms,
+against 185 ms under a load of 50%. [slow-gateway.md](slow-gateway.md) has the remedy. These are all the traced runs before the final source.
+
+| run | seconds; loaded machines | new in this run | ack p50, p99 (ms) | remarks |
+|---|---|---|---|---|
+| 1 | 200; ledger, gateway | 0.3.0 | 55, 147 | |
+| 2 | 200; ledger, gateway | other machines | 49, 161 | |
+| 3 | 200; ledger | the first rule for transfers; two slow ledger machines | 55, 180 | intake fell to 274 a second |
+| 4 | 180; ledger, gateway | the second rule; redirects | 51, 185 | intake fell to 855 a second; up to 12,000 handshakes per publication |
+| 5 | 180; the same | no hedges between equally slow stores | 48, 156 | full intake, but the learner lagged |
+| 6 | 180; the same | serving workers are redirected last; eight concurrent claims | 52, 154 | the same |
+| 7 | 365; none, both faults | faster ledger machines | 40, 91 | |
+| 8 | 140; none | the slow machines; admission of reads alternated | 62, 116 | |
+| 9 | 270; leader, gateways | faster machines; transfers alternated | 41, 116 | |
+| 10 | 140; none | the slow machines; a timeout for admission alternated | 58, 144 | one gateway had 30% of steal |
+
+### Where the time goes
+
+| stage, p50, p99 (ms) | run 1, without load | run 7 |
+|---|---|---|
+| The fleet process, the network and the gateway's socket | 4, 12 | 5, 32 |
+| Waiting for the gateway's next write | 8, 17 | 8, 17 |
+| The write to two stores | 8, 26 | 10, 31 |
+| The command | 30, 71 | 15, 43 |
+| of which waiting for the previous fsync | 3, 20 | 1, 8 |
+| of which the commit | 9, 28 | 5, 15 |
+| of which the applier | 6, 36 | 2, 20 |
+
+The machines differ, and run 1's leader had 20% of steal. In run 7 the median was 34 ms before the leader's death, and 50 to 60 ms while the
+slowest machine led and every write needed its store.
+
+The first row is now a third of the slowest acknowledgements' time. At a publication the simulated workers' downloads keep their processes over half
+busy, and on a machine with steal they stall for up to 200 ms. Their profile is flat: 31% in the download's task, 14% in the peer's server,
+7% in garbage collection. The kernel's receive timestamps would exclude that delay, but would change what the metric measures. I added fleet machines instead.
+
+### Slow stores starved the learner
+
+In runs 3 and 4 the learner read 2,000 samples a second, the disks filled, and admission stopped for 40 s. There were two causes.
+
+**Hedges.** Their delay was capped at 0.5 s. Beyond that latency every read went to all three stores, which sent up to 340 MB/s instead
+of 185, and the tunnel dropped packets. The delay now has no cap, and follows the next store's latency while it runs.
+
+| same ledger machines and load | verifier's fetches per second | its reads: p50, p90 | lowest intake in 10 s |
+|---|---|---|---|
+| run 4 | up to 890 | 252, 3,578 ms | 855 a second |
+| run 5 | up to 400 | 51, 290 ms | 4,525 a second |
+
+**Admission.** A store admitted one read in two iterations of its event loop, and puts lengthen those. I first gave the benchmark's learner
+eight concurrent claims instead of four. It consumed 4% more, so that is reverted; run 7 still had it. Runs 8 and 10 then changed the stores every 5 s:
+
+| run | admission | learner's claims per second, of 18 needed | its reads: p50, p99 (ms) | ack p50, p99 (ms) |
+|---|---|---|---|---|
+| 8 | one read at a time | 8 | 196, 2,039 | 57, 115 |
+| 8 | four | 11 | 158, 1,357 | 63, 113 |
+| 8 | twelve | 15 | 97, 293 | 67, 118 |
+| 10 | one, with no timeout | 10 | 106, 1,923 | 52, 108 |
+| 10 | one, or after 50 ms | 15 | 110, 597 | 59, 122 |
+| 10 | one, or after 20 ms | 14 | 101, 524 | 64, 166 |
+
+Reads and puts compete for one core, so this is a trade-off. A timeout costs nothing on a store that keeps up. I chose 100 ms, which I did not
+measure by itself: with eight reads per connection it guarantees the learner about its rate on three stores.
+
 ## What is left
 
 - The passing runs have a margin of 20 ms, and one machine that loses over a quarter of its time to its host takes more than that. That happened in five of
