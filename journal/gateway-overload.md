@@ -153,3 +153,4 @@ before it admits the other 1,500 workers.
 - Workers of 0.2.0 still ping at the full rate, and still close a silent connection first.
 - Recovery from a gateway's death in `beacon-faults` took 0.1, 1.3 and 2.9 s on three seeds, against at most 0.5 s for any fault in three
   of 0.2.0's four runs. The limit is 3 s. I suspect admission: on a shared machine the loop may rarely pass the 0.3 ms test for being idle.
+  That was a small part of it; [gateway-recovery.md](gateway-recovery.md) has the cause and the present rules.

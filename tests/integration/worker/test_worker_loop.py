@@ -380,5 +380,6 @@ async def test_new_run_ends_the_worker(cluster):
     change_description(cluster, volunteer, run_id=bytes(16))
     await cluster.stop_gateway(cluster.urls[0])
     await cluster.start_gateway(cluster.urls[0])
+    volunteer.permit_batches()
     with pytest.raises(RunChangedError):
         await volunteer.task
