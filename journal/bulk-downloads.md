@@ -137,33 +137,35 @@ that egress is a sample of all uplinks, and no claim can raise it. Below 80%, it
 further workers every 2 s. Trusting progress reports instead would have needed a new message, and
 they can be false.
 
+The first rule (f46c6e9) doubled in every such interval. A saturated link that is slower than the
+assumed 1 Gbit/s would then have looked idle, and emptied the queue in 20 s. The final rule doubles only
+while the rate grows or is near zero.
+
 Real downloads over loopback, scaled 1:12.5 from a 3 GB snapshot, 1 Gbit/s of egress and 100 Mbit/s
-for each worker. Three runs of each, side by side, which agreed within 2 s:
+for each worker. Three runs of each; the first two columns ran side by side, and the third afterwards.
 
-| Seconds | Before | After |
-|---|---|---|
-| Ten workers join; the last six wait | 41, 65, 89, 113, 122, 122 | 3, 5, 5, 45, 47, 49 |
-| The last one has the snapshot | 362 | 290 |
-| The first four have it | 245 | 245 to 246 |
-| One joins beside connections that request and never download; it waits | 121 | 3 |
+| Seconds | Before | First rule | Final rule |
+|---|---|---|---|
+| Ten workers join; the longest wait | 121 to 122 | 48 to 49 | 49, 50, 72 |
+| The last one has the snapshot | 362 to 363 | 290 | 290, 290, 313 |
+| The first four have it | 244 to 245 | 245 to 246 | 245 to 246 |
+| One joins beside connections that request and never download; it waits | 121 | 3 | 2 |
 
-The three that still wait 45 s probably do so because socket buffers, which are not scaled, kept the
-egress busy.
+The waits that remain are probably due to socket buffers, which are not scaled and keep the egress busy
+for the first 40 s.
 
-With and without the rule, alternately, seeds 1 to 3, on one 8-core virtual machine per workload. Seed
-2 of `fleet-events` and all runs of `training-events` were void, with driver delays of 52 to 88 ms.
-No run starved or missed a criterion.
+Token efficiency where senders are the limit: alternately, seeds 1 to 3, on 8-core virtual machines.
+Only the runs marked * were valid; the others had a driver delay of 52 to 88 ms. None missed a criterion.
 
 | | Without | With |
 |---|---|---|
-| `fleet-events`: token efficiency | 0.823, 0.835, 0.846 | 0.828, 0.851, 0.847 |
-| waiting for weights | 0.093, 0.074, 0.081 | 0.091, 0.074, 0.079 |
-| `training-events`: token efficiency | 0.924, 0.927, 0.928 | 0.917, 0.925, 0.923 |
-| delivery p99, s | 43, 41, 46 | 50, 45, 56 |
+| First rule, `fleet-events` | 0.823*, 0.835, 0.846* | 0.828*, 0.851, 0.847* |
+| First rule, `training-events` | 0.924, 0.927, 0.928 | 0.917, 0.925, 0.923; 0.915 with the file's seed |
+| its delivery p99, s | 43, 41, 46 | 50, 45, 56; 53 |
+| Final rule, `training-events` | 0.917, 0.924, 0.931* | 0.919, 0.928, 0.929* |
+| its delivery p99, s | 46, 53, 42 | 50, 40, 46 |
 
-So where senders are the limit, it gains nothing and may cost half a point. A likely cause is that a
-finished stripe counts as load on the gateway until its whole file has arrived, so the gateway can be
-idle while peers are not. Waits of up to 120 s remain when the egress is really full.
+Waits of up to 120 s remain when the egress is really full.
 
 ## Colluding peers
 

@@ -116,6 +116,7 @@ the others:
 | The lock | 2.55 to 2.83 | 3.23 to 3.29 | 1.15 to 1.84 |
 | The lock and preallocation | 0.84 to 1.04 | 1.37 to 1.86 | 0.80 to 1.24 |
 
+Eight deltas in a row, which leave no time to preallocate, took 13.7 to 14.3 s against 15.6 to 16.1.
 On 8 cores of a 32-core machine, the lock alone took the median of 15 applies from 1.10 to 1.06 s,
 which is within the noise.
 
