@@ -92,12 +92,25 @@ Put p50 and p99 in ms; semicolons separate runs.
 Smaller reads gain about 0.3 ms, but triple the readers' calls and leave them a third of the bytes in flight. `O_DIRECT` took 450 µs
 instead of 590 for 640 KB on an idle disk, and would send every read to the disk. Huge pages for the heap saved 4 and 5% of the loop's time, with two stores side by side.
 
-**Wrong guess:** that a busy store starves reads, since it admits one in two loop iterations. I gave reads as much time as the
+I suspected that a busy store starves reads, since it admits one in two loop iterations. I gave reads as much time as the
 other work (d97e4a1), and confined each store to two thirds of one core. Reading 256 blobs then took 24 ms instead of 32, and a put 20 ms instead of 15
-on average. The readers kept up in both cases. On slow machines under the registry's load they did not, so a read's wait is now bounded
+on average. The readers kept up in both cases, so I dropped the idea. **That was a mistake:** with 40,000 workers on slow machines reads did
+starve, and [registry.md](registry.md) has the fix. On slow machines under the registry's load they did not, so a read's wait is now bounded
 ([registry.md](registry.md#slow-stores-starved-the-learner)).
 
 That run also shows more reserve than the loop's busy share suggests: the same load took 0.44 cores of the loop instead of 0.55, and 0.66 of the process instead of 0.86.
+
+## All changes together
+
+`benchmarks.blob_store --fsync-ms 1`, with three stores, in three pairs of runs. The flags are those of the last two rows in [the documentation](../docs/blob-store.md#performance).
+
+| Put p99, ms | 0.3.0 | Now |
+|---|---|---|
+| Without TLS, mostly reused packs | 7.9, 10.4, 6.0 | 6.6, 7.7, 7.1 |
+| With TLS, growing stores | 23, 30, 10 | 8.8, 6.8, 9.3 |
+| The same, p99.9 | 44, 58, 39 | 13, 9, 13 |
+
+The median and the event loop's CPU time did not change.
 
 ## What is left
 
