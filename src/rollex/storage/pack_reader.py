@@ -16,7 +16,8 @@ MAX_READ_BYTES = 512 * 2**10
 # A cached blob up to this size is read on the event loop, which costs less than a thread switch.
 MAX_INLINE_BLOB_BYTES = 128 * 2**10
 # A read starts after this long without admission. Otherwise puts that lengthen the event loop's
-# iterations would starve the learner (journal/registry.md).
+# iterations would starve the learner (journal/registry.md). It does not apply to the gateways'
+# reads, which have `required_flags`, since hundreds of those would start together.
 ADMISSION_TIMEOUT_S = 0.1
 
 
@@ -51,8 +52,9 @@ class PackReader:
         """Read a prefix of `digests`: at least one, and about MAX_READ_BYTES at most."""
         # Cached reads do not suspend. Admitting them one at a time lets the event loop serve
         # puts between any two, however many have arrived together.
+        timeout_s = None if required_flags else ADMISSION_TIMEOUT_S
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(ADMISSION_TIMEOUT_S), self._admission_lock:
+            async with asyncio.timeout(timeout_s), self._admission_lock:
                 await asyncio.sleep(0)
         result = ReadResult(0)
         uncached: list[tuple[bytes, Location]] = []

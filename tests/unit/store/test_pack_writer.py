@@ -13,6 +13,7 @@ import pytest
 
 from rollex.protocol.errors import RefusedError
 from rollex.storage import pack_reader, pack_writer
+from rollex.storage.blob_batch import PUBLIC_FLAG
 from rollex.storage.call_thread import CallThread
 from rollex.storage.pack_directory import PackDirectory
 from rollex.storage.pack_file import BLOCK_BYTES, Pack
@@ -213,15 +214,18 @@ async def test_event_loop_runs_between_reads_that_arrive_together(
     assert done_counts == set(range(len(reads) + 1))
 
 
-async def test_slow_loop_iterations_do_not_starve_reads(lane: Lane) -> None:
+@pytest.mark.parametrize("required_flags", [0, PUBLIC_FLAG])
+async def test_slow_loop_iterations_delay_only_public_reads(
+    lane: Lane, required_flags: int
+) -> None:
     reader = PackReader(lane.directory, lambda *_: None, lambda _: True)
-    reads = asyncio.gather(*(reader.read_blobs([bytes(32)]) for _ in range(100)))
+    reads = asyncio.gather(*(reader.read_blobs([bytes(32)], required_flags) for _ in range(20)))
     iteration_count = 0
     while not reads.done():
         asyncio.get_running_loop().call_soon(time.sleep, pack_reader.ADMISSION_TIMEOUT_S / 5)
         await asyncio.sleep(0)
         iteration_count += 1
-    assert iteration_count < 20
+    assert (iteration_count >= 20) == bool(required_flags)
 
 
 async def test_call_thread_reports_errors_and_finishes_cancelled_calls() -> None:
