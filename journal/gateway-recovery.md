@@ -86,4 +86,13 @@ were void. Half of the new runs predate the random wait.
 | Acknowledgement p99 (s) | 1.7 to 4.7 | 2.5 to 4.0, and twice 12 |
 | Weight streams reported as failed | 1,275 to 2,516 | 1,731 to 7,319 |
 
-So throughput does not collapse, but the last two rows are worse.
+So throughput does not collapse, but the last two rows are worse, and I did not find why. Giving one of the two gateways the
+old test for idleness, or uvloop's TLS, made no difference between them (two runs each). The new runs also had that hour's other
+changes, among them redirects, so I alternated the two sets on two machines:
+
+| Added to 0.3.0 | Samples a second | Acknowledgement p99 (s) | Failed streams |
+|---|---|---|---|
+| This entry's changes and the TLS transport | 311, 302, 265, 237 | 2.1, 2.0, 4.0, 6.4 | 3,200, 2,017, 3,470, 2,898 |
+| Only the others (229efea) | 289, 252, 261, 234 | 1.5, 6.9, 4.3, 10.9 | 5,813, 3,688, 2,884, 5,798 |
+
+Another job ran for 15 s during the first pair. The machines' drift is as large as the differences.
