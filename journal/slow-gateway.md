@@ -42,6 +42,9 @@ But those workers also serve most of the weights. The slow gateway then served t
 connections, and every return changed the plans again. With 40,000 workers a publication opened 5,000 to 12,000
 connections instead of about 600, which made healthy gateways redirect too.
 
+With two saturated gateways, 229efea also carried 289, 252, 261 and 234 samples a second, against 311, 302, 265 and 237
+for a tree without redirects or draining, which differed in other ways too.
+
 One simulated worker raised an exception in one run of the first variant. The benchmark did not yet print it, and none
 of the later runs had one.
 
