@@ -1,12 +1,13 @@
 # When the verifier is the faulty machine
 
-**Problem.** Verifiers are trusted, and the fault tests only killed, paused or slowed them. A review reproduced three
+**Problem.** Verifiers are trusted, and the fault tests only killed, paused or slowed them. A review reproduced four
 other faults of 0.3.0 on a local cluster with two verifiers.
 
 | Fault | Effect |
 |---|---|
 | One 4 KiB page of a verifier's cached weights reads as zeros | Both honest workers were banned within 10 s, and 768 samples excluded |
 | That file is deleted | Every audit crashed a child process. 266 samples were verified in 10 s instead of 16,112, and the health check passed |
+| One verifier's scorer fails on everything | It took its own retries, and 7%, 58% and 44% of the samples were rejected in three runs |
 | A ledger node is down, and a ban deletes a payload that is being read | The read never returned. Reproduced in the learner; the verifier had the same call |
 
 ## A wrong machine
@@ -22,8 +23,11 @@ Exiting reuses what a crash already needs: the ledger assigns the checks again, 
 hash is wrong. Passing audits cost nothing more. Audits that fail together share one hash, so a flood of forgeries costs
 at most continuous hashing.
 
-It does not cover a transient fault, or a scorer that fails on one machine only. I considered slowing a verifier whose
-checks all end in errors. But a volunteer who can make the scorer raise could then slow every verifier.
+For the scorer I considered slowing a verifier whose checks all end in errors. But a volunteer who can make the scorer
+raise could then slow every verifier. Instead, after an error it scores again the first payloads of four workers. Only if all of those fail
+too is the machine at fault. One that has had only errors since its start takes about one rescore a second, until one succeeds.
+
+None of this covers a transient fault, or a scorer that gives wrong scores without an error.
 
 ## Reads with a store down
 

@@ -1,4 +1,4 @@
-"""Tests of the verifier's own machine, whose faults would otherwise ban honest workers."""
+"""Tests of the verifier's own machine, whose faults would ban honest workers or reject samples."""
 
 import asyncio
 import time
@@ -6,9 +6,16 @@ from functools import partial
 
 from rollex.execution.interface import Runner
 from rollex.plugins import PluginError
+from rollex.protocol.commands import Outcome, Verdict
 from rollex.protocol.errors import Reason, RefusedError, RollexError
 from rollex.protocol.manifests import Weights
+from rollex.protocol.run import Problem
+from rollex.protocol.samples import Sample
+from rollex.verifier.verdicts import rescore_samples
 from rollex.weights.parallel import compute_weights_hash, run_by_size
+
+# Several, so that one payload whose scoring fails at random cannot stop the verifier.
+REFERENCE_PAYLOAD_COUNT = 4
 
 
 class MachineFaultError(RollexError):
@@ -16,9 +23,15 @@ class MachineFaultError(RollexError):
 
 
 class SelfTest:
-    def __init__(self, runner: Runner, expected_fingerprint: bytes) -> None:
+    def __init__(
+        self, runner: Runner, problems: list[Problem], expected_fingerprint: bytes
+    ) -> None:
+        self.has_only_scoring_errors = False
         self._runner = runner
+        self._problems = problems
         self._expected_fingerprint = expected_fingerprint
+        # The first payload that was scored for each of the first workers.
+        self._references: dict[int, tuple[Sample, bytes]] = {}
         self._hash_lock = asyncio.Lock()
         # The `Weights` object that was last found intact, and when that test began. A reference
         # would keep the disk space of a deleted version.
@@ -34,7 +47,7 @@ class SelfTest:
                 f"{self._expected_fingerprint.hex()}; as a verifier it would ban honest workers",
             )
 
-    async def check_machine(self, weights: Weights) -> None:
+    async def check_policy(self, weights: Weights) -> None:
         """Raise `MachineFaultError` unless an audit that has just used `weights` is reliable."""
         try:
             # The runner gives this to the process that it used last, which ran the audit.
@@ -44,6 +57,23 @@ class SelfTest:
                 await self._check_hash(weights)
         except (RefusedError, PluginError, OSError) as error:
             raise MachineFaultError(f"the verifier's self-test failed: {error}") from error
+
+    async def check_scorer(
+        self, samples: list[Sample], payloads: list[bytes], verdicts: list[Verdict]
+    ) -> None:
+        """Raise `MachineFaultError` if `verdicts` has an error that every reference now has too."""
+        references = self._references
+        for sample, payload, verdict in zip(samples, payloads, verdicts, strict=True):
+            if len(references) < REFERENCE_PAYLOAD_COUNT and verdict.outcome is not Outcome.ERROR:
+                references.setdefault(sample.worker_id, (sample, payload))
+        self.has_only_scoring_errors = not references
+        if not references or all(verdict.outcome is not Outcome.ERROR for verdict in verdicts):
+            return
+        for sample, payload in list(references.values()):
+            [verdict] = await rescore_samples(self._runner, self._problems, [sample], [payload])
+            if verdict.outcome is not Outcome.ERROR:
+                return
+        raise MachineFaultError(f"the scorer fails on payloads that it scored: {verdict.detail}")
 
     async def _check_hash(self, weights: Weights) -> None:
         called_at = time.monotonic()

@@ -44,6 +44,8 @@ _IDLE_POLL_S = 1.0
 _BUSY_POLL_S = 0.1
 # Rescores are short, so each unit of capacity queues several.
 _RESCORES_PER_CAPACITY = 32
+# A verifier whose scorer has never worked leaves its retries to others: three reject a sample.
+_TAKES_PER_TRIAL_RESCORE = 2
 # Reports are small, so with one at a time the ledger's latency would bound the rate of verdicts.
 _MAX_CONCURRENT_REPORTS = MAX_SAMPLES_PER_COMMAND // SAMPLES_PER_SHORT_COMMAND
 
@@ -65,10 +67,10 @@ async def run_verifier(
         view = await anext(views)
         runner = await create_runner(view.run.description)
         try:
-            self_test = SelfTest(runner, view.run.description.fingerprint)
-            await self_test.check_fingerprint()
             source = BlobSource(partial(blobs.get_blobs, is_bulk=True))
             problems = decode_problems(await fetch_file(source, view.run.problems))
+            self_test = SelfTest(runner, problems, view.run.description.fingerprint)
+            await self_test.check_fingerprint()
             weights = VerifierWeights(blobs, view, options.cache_directory)
             await weights.load()
             await _Verifier(ledger, blobs, runner, problems, weights, self_test).run(views)
@@ -114,13 +116,16 @@ class _Verifier:
 
     async def _take_checks(self, tasks: asyncio.TaskGroup) -> None:
         capacity = self._runner.slot_count * self._runner.batch_size
-        rescore_limit = min(_RESCORES_PER_CAPACITY * capacity, 2 * MAX_SAMPLES_PER_COMMAND)
+        max_rescore_count = min(_RESCORES_PER_CAPACITY * capacity, 2 * MAX_SAMPLES_PER_COMMAND)
         for sequence in count():
+            rescore_count = max_rescore_count - self._open_counts[False]
+            if self._self_test.has_only_scoring_errors:
+                rescore_count = int(sequence % _TAKES_PER_TRIAL_RESCORE == 0)
             command = TakeChecks(
                 self._verifier_id,
                 sequence,
                 capacity,
-                min(rescore_limit - self._open_counts[False], MAX_SAMPLES_PER_COMMAND),
+                min(rescore_count, MAX_SAMPLES_PER_COMMAND),
                 min(capacity - self._open_counts[True], MAX_SAMPLES_PER_COMMAND),
             )
             # While checks are open, the counts in the command soon become too low.
@@ -154,10 +159,7 @@ class _Verifier:
         samples, payloads = [item[0] for item in items], [item[1] for item in items]
         try:
             if version is None:
-                async with self._slots:
-                    verdicts = await rescore_samples(
-                        self._runner, self._problems, samples, payloads
-                    )
+                verdicts = await self._rescore(samples, payloads)
             else:
                 verdicts = await self._reexecute(version, samples, payloads)
         except MachineFaultError:
@@ -168,6 +170,12 @@ class _Verifier:
         for verdict in verdicts:
             self._finish_check(verdict)
 
+    async def _rescore(self, samples: list[Sample], payloads: list[bytes]) -> list[Verdict]:
+        async with self._slots:
+            verdicts = await rescore_samples(self._runner, self._problems, samples, payloads)
+            await self._self_test.check_scorer(samples, payloads, verdicts)
+        return verdicts
+
     async def _reexecute(
         self, version: int, samples: list[Sample], payloads: list[bytes]
     ) -> list[Verdict]:
@@ -176,7 +184,7 @@ class _Verifier:
                 self._runner, weights, self._problems, samples, payloads
             )
             if any(verdict.outcome is not Outcome.PASS for verdict in verdicts):
-                await self._self_test.check_machine(weights)
+                await self._self_test.check_policy(weights)
         return verdicts
 
     def _finish_check(self, verdict: Verdict) -> None:

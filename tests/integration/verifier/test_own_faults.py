@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from rollex.execution.inline import InlineRunner
+from rollex.execution.interface import Failure
 from rollex.policies.interface import Agreement, Comparison
 from rollex.protocol.commands import AddBan
 from rollex.protocol.errors import RefusedError
@@ -36,6 +37,17 @@ class MismatchingRunner(InlineRunner):
         return [Comparison(Agreement.MISMATCH)] * len(jobs)
 
 
+class FailingScorer(InlineRunner):
+    def __init__(self, *arguments, failing_ids):
+        super().__init__(*arguments)
+        self._failing_ids = failing_ids
+
+    async def score_payloads(self, jobs, payloads):
+        if jobs[0].sample_id in self._failing_ids:
+            return [Failure("planted failure")] * len(jobs)
+        return await super().score_payloads(jobs, payloads)
+
+
 def zero_page(_runner, path):
     with path.open("r+b") as file:
         file.seek(4096)
@@ -56,6 +68,14 @@ async def audit_one_sample(cluster, directory, cause_fault):
         create_inline_runner, runner_type=MismatchingRunner, cause_fault=cause_fault
     )
     await run_verifier(VerifierOptions(directory), cluster.ledger, cluster.stores, create_runner)
+
+
+def start_failing_scorer(cluster, failing_ids):
+    create_runner = partial(
+        create_inline_runner, runner_type=FailingScorer, failing_ids=failing_ids
+    )
+    verifier = run_verifier(VerifierOptions(), cluster.ledger, cluster.stores, create_runner)
+    return asyncio.create_task(verifier)
 
 
 def stop_one_store(stores):
@@ -90,6 +110,37 @@ async def test_intact_verifier_reports_a_mismatch(tmp_path):
         task = asyncio.create_task(audit_one_sample(cluster, tmp_path, lambda *_: None))
         await wait_until(lambda: cluster.state.bans)
         assert not task.done()
+        await cancel_task(task)
+
+
+@pytest.mark.parametrize("is_scorer_broken", [False, True])
+async def test_scoring_error_rejects_a_sample_only_if_the_scorer_works(is_scorer_broken):
+    async with open_memory_cluster() as cluster:
+        failing_ids, counts = set(), cluster.state.state_counts
+        task, volunteer = start_failing_scorer(cluster, failing_ids), cluster.add_volunteer()
+        await volunteer.submit_samples()
+        await wait_until(lambda: counts[SampleState.VERIFIED] == 1)
+
+        failing_ids.update(await volunteer.wait_for_running())
+        if is_scorer_broken:
+            failing_ids.update(volunteer.acknowledged_ids)
+        await volunteer.submit_samples()
+        await wait_until(lambda: task.done() or counts[SampleState.REJECTED])
+        assert counts[SampleState.REJECTED] == (not is_scorer_broken)
+        assert (task.done() and isinstance(task.exception(), MachineFaultError)) == is_scorer_broken
+        await cancel_task(task)
+
+
+async def test_scorer_that_never_worked_leaves_its_retries_to_another_verifier():
+    async with open_memory_cluster() as cluster:
+        await cluster.add_volunteer(slot_count=20).submit_samples(20)
+        task, state = start_failing_scorer(cluster, range(1000)), cluster.state
+        await wait_until(lambda: state.totals.score_status_counts.get("error", 0) >= 22)
+        # Without the limit, every sample would have its third error within this time.
+        await asyncio.sleep(0.5)
+        cluster.start_verifier()
+        await wait_until(lambda: not state.state_counts[SampleState.ACKNOWLEDGED])
+        assert state.state_counts[SampleState.VERIFIED] == 20
         await cancel_task(task)
 
 
