@@ -30,11 +30,16 @@ _DOWNLOAD_TIMEOUT_S = 10.0
 _DOWNLOAD_POLL_INTERVAL_S = 0.1
 # Requests that are still unanswered after this long are repeated on the new connection.
 DRAIN_TIMEOUT_S = 2.0
+# Rebalancing waits while a request is older, since repeating it would add to an overload.
+MAX_REBALANCING_REQUEST_AGE_S = 0.5
 
 
 class Client(Protocol):
     async def connect_gateway(self, gateway_url: str) -> Handshake:
         """Raise `RollexError` or `TimeoutError` if the gateway cannot serve."""
+
+    def find_oldest_request_time(self) -> float:
+        """Return when the oldest unanswered request was sent; infinity if there is none."""
 
     def can_move(self) -> bool:
         """False during a download, which a move would abort."""
@@ -106,8 +111,10 @@ class Handover:
         while not self.has_handshake:
             await self._backoff.sleep()
             self._attempted_at = time.monotonic()
-            urls = self._gateways.list_preferred_urls()
-            await self._try_gateways(channel, urls, is_voluntary=True)
+            request_age_s = time.monotonic() - self._client.find_oldest_request_time()
+            if request_age_s < MAX_REBALANCING_REQUEST_AGE_S:
+                urls = self._gateways.list_preferred_urls()
+                await self._try_gateways(channel, urls, is_voluntary=True)
 
     async def _try_gateways(self, channel: Channel, urls: list[str], *, is_voluntary: bool) -> None:
         connect = self._connect_between_downloads if is_voluntary else self._client.connect_gateway

@@ -96,6 +96,17 @@ async def test_worker_that_is_never_idle_moves_and_loses_no_lease(cluster, monke
     assert len(stored_payloads) == len(set(stored_payloads))
 
 
+async def test_worker_does_not_rebalance_while_a_request_is_late(cluster):
+    volunteer = cluster.add_volunteer()
+    url = await stop_first_gateway(cluster, volunteer)
+    cluster.ledger.has_quorum.clear()
+    volunteer.permit_batches()
+    await asyncio.sleep(3 * handover.MAX_REBALANCING_REQUEST_AGE_S)
+    volunteer.link.attempted_urls.clear()
+    await asyncio.sleep(5 * MOVE_DELAY_S)
+    assert url not in volunteer.link.attempted_urls
+
+
 async def test_some_workers_move_to_a_gateway_that_their_invite_lacks(cluster):
     await advertise_all_gateways(cluster)
     invite = msgspec.structs.replace(cluster.invite, gateway_urls=cluster.urls[:1])
