@@ -25,7 +25,7 @@ at most continuous hashing.
 
 For the scorer I considered slowing a verifier whose checks all end in errors. But a volunteer who can make the scorer
 raise could then slow every verifier. Instead, after an error it scores again the first payloads of four workers. Only if all of those fail
-too is the machine at fault. One that has had only errors since its start takes about one rescore a second, until one succeeds.
+too is the machine at fault. One that has had only errors since its start takes one to ten rescores a second, until one succeeds.
 
 None of this covers a transient fault, or a scorer that gives wrong scores without an error.
 
