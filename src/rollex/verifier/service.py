@@ -120,7 +120,8 @@ class _Verifier:
         for sequence in count():
             rescore_count = max_rescore_count - self._open_counts[False]
             if self._self_test.has_only_scoring_errors:
-                rescore_count = min(rescore_count, int(sequence % _TAKES_PER_TRIAL_RESCORE == 0))
+                is_due = sequence % _TAKES_PER_TRIAL_RESCORE == 0
+                rescore_count = int(is_due and not self._open_counts[False])
             command = TakeChecks(
                 self._verifier_id,
                 sequence,
