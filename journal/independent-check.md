@@ -4,8 +4,8 @@ The project's own checker was written beside the system, and could share its bli
 promises were listed again from the brief and from `docs/`, and checked with a separate client,
 fault injector and checker that use nothing from `rollex.bench`. That code is not in this repository.
 
-The sections up to "Not checked here" are about 0.1.0. [The check of 0.2.0](#the-check-of-020) and
-[the third check](#the-third-check) follow them.
+The sections up to "Not checked here" are about 0.1.0. [The check of 0.2.0](#the-check-of-020),
+[the third check](#the-third-check) and [the check of 0.4.0](#the-check-of-040) follow them.
 
 ## Method
 
@@ -348,3 +348,92 @@ not a leader at its limit. A read error that ends without a restart, or that occ
 bytes of downloaded weights, peers, relays, volunteer checkers, the built-in learner, `disk_limit_mb`,
 `rollex ledger replace`, lifted bans and the documented timings. Workers changed gateways, but their balance
 was not measured, and no gateway announced an older version after a reconnection.
+
+## The check of 0.4.0
+
+This release overwrites zeros in the log, writes packs with `O_DSYNC`, starts a store despite read errors,
+redirects workers and transfers leadership. The third check's harness was reviewed and extended from 10 to 17
+scenarios, not written again. Three clusters share an 8-core AMD EPYC virtual machine, but the saturation
+scenario runs alone.
+
+| Promise | New fault | Predicate |
+|---|---|---|
+| 0.3.0 can be upgraded one machine at a time | Eight hosts in random order, under load. Each mixture of ledger nodes gets an old and a new leader, a rebuilt disk of the other release, and a power loss | P1 to P5. Workers of all four releases get acknowledgements afterwards |
+| A torn write loses nothing | After a power loss, a random subset of the dropped 512-byte sectors is written back | P1 |
+| A read error is not a missing blob | 2%, 20% or all of the packs' sectors fail, as a store starts or while it runs, and the other copy's disk is lost | P1a. With healthy peers, the store is repaired while its sectors stay bad |
+| A receipt holds until it expires | Reads fail between a second put and the first receipt's expiry | The blob is readable under the second receipt |
+| A corrupt second copy does not hide the first | Also with the other disk lost | P1a |
+| A failed fsync confirms nothing | Only the logs' or only the packs' fsyncs fail on two nodes | P5a |
+| Redirects and transfers are safe | A gateway, leader or applier with a throttled process, link or disk, then kills and power losses | P1 to P5. Only a worker that asked is redirected, and only to a gateway |
+| A claim can be cancelled | Also seals and publications; their commands may arrive late | No sample is reserved after a step's last seal |
+| One node can stay down | Bans and expiries under paused readers; an export; a backup | Training continues, the export equals the lineage, and the backup restores |
+
+### Counts for 0.4.0
+
+These are all the full passes. No predicate was violated in any of them.
+
+| | bfd3695, seed 103 | c26a6ef, seed 104 | 5a16e8a, seed 106 | b2eef1f, seed 108 |
+|---|---|---|---|---|
+| Scenarios | 15 | 16 | 16 | 17 |
+| Faults, including the operator's bans | 505 | 520 | 524 | 537 |
+| Acknowledged samples | 1,167,799 | 1,303,921 | 1,327,339 | 1,442,308 |
+| Most acknowledgements in one second | 7,098 | 6,047 | 6,033 | 5,757 |
+| First reveals without a quorum | 4,650 | 4,612 | 4,555 | 5,820 |
+| First reveals of a stale version | 5,502 | 6,191 | 5,827 | 6,672 |
+| Learners; fenced | 78; 22 | 85; 23 | 96; 32 | 88; 20 |
+| Bans | 528 | 550 | 572 | 616 |
+| Cancelled claims | 1,655 | 1,591 | 1,853 | 2,125 |
+| Redirects; transfers from a slow leader | 1,851; not built | 191; 4 | 223; 3 | 215; 3 |
+| Logs; packs torn by a power loss | 2; 10 | 11; 10 | 11; 5 | 8; 6 |
+| Results compared with the released code's | 60,038 | 46,941 | 45,077 | 66,540 |
+
+Every sample that was acknowledged before the final read was read back, which is over 99.9% of them.
+
+Three runs failed while the scenarios were written. One waited for a store with bad sectors on code that could
+not yet start it. Two were errors in the harness: a wrong argument, and a cancelled seal that was sent late
+without being recorded.
+
+### What the check missed
+
+It found no bug in this release. It passed on code with these bugs, which were found in other ways:
+
+| Bug | Why it passed | Now |
+|---|---|---|
+| A read error made a store forget a receipt (26626b0) | No unpinned blob was read | Caught as a planted bug |
+| A short read at a bad sector counted as corruption (fb67523) | The injector failed the whole read, whereas Linux returns the bytes before the error | Caught as a planted bug |
+| With one node down, a ban stopped the learner (72566a0) | Every node returned within seconds | 0.3.0 publishes no version for 69 s, and fails |
+| With one node down, a backup failed (75e2aab) | Backups were taken with all nodes up | Tested, but not on the old code |
+| A verifier with damaged weights banned honest workers (0ec6835) | No fault damages them, and the synthetic policy uses only their hash | Still not tested |
+
+One condition was too weak. Any inconclusive verdict justified `rejected`, including "no payload", which is how a
+verifier reports a lost payload. That verdict no longer counts.
+
+### Can the check of 0.4.0 fail?
+
+It catches all 58 violations that are planted in a clean history, and 22 planted bugs: the third check's twelve
+and these ten.
+
+| Bug | Reported as |
+|---|---|
+| A blob that a read error hides is absent; a short read is corruption; the later of two copies wins | P1a, each |
+| A failed log fsync is ignored; a failed pack write is ignored | P5a, each |
+| The log is not fsynced | A process's exit in both runs, and P1a in one |
+| A receipt is forgotten; a cancelled claim is forgotten; every worker is redirected; a commit's signature is ignored | Their own predicates |
+
+Three survived a run, and each was caught once a fault had been added for it:
+
+| Survivor | Likely cause | Added fault |
+|---|---|---|
+| The ignored log fsync | The packs' writes failed too, which stopped acknowledgements | Each fails alone |
+| The short read | A store that started with the bad sectors treated every absent blob as unreadable | Bad sectors under a running store |
+| The status that clears early | The repair ended before the store was read | A repair on a slow disk |
+
+A planted bug in the export only made the command fail, and is not counted.
+
+### Not checked for 0.4.0
+
+Separate machines, network delay and loss other than by a rate limit or a partition, clock jumps, and more than
+about 7,000 samples a second. Bad sectors in logs and snapshots. The verifier's self-tests, conda's Python, peers,
+relays, bulk downloads, volunteer checkers, the built-in learner, `disk_limit_mb`, `rollex ledger replace`, lifted
+bans, a downgrade to 0.3.0, fair admission and the documented timings. Whether a redirect or a transfer lowers
+latency was not measured, and no gateway announced an older version after a reconnection.
