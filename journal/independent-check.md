@@ -372,20 +372,20 @@ scenario runs alone.
 
 These are all the full passes. No predicate was violated in any of them.
 
-| | bfd3695, seed 103 | c26a6ef, seed 104 | 5a16e8a, seed 106 | b2eef1f, seed 108 |
-|---|---|---|---|---|
-| Scenarios | 15 | 16 | 16 | 17 |
-| Faults, including the operator's bans | 505 | 520 | 524 | 537 |
-| Acknowledged samples | 1,167,799 | 1,303,921 | 1,327,339 | 1,442,308 |
-| Most acknowledgements in one second | 7,098 | 6,047 | 6,033 | 5,757 |
-| First reveals without a quorum | 4,650 | 4,612 | 4,555 | 5,820 |
-| First reveals of a stale version | 5,502 | 6,191 | 5,827 | 6,672 |
-| Learners; fenced | 78; 22 | 85; 23 | 96; 32 | 88; 20 |
-| Bans | 528 | 550 | 572 | 616 |
-| Cancelled claims | 1,655 | 1,591 | 1,853 | 2,125 |
-| Redirects; transfers from a slow leader | 1,851; not built | 191; 4 | 223; 3 | 215; 3 |
-| Logs; packs torn by a power loss | 2; 10 | 11; 10 | 11; 5 | 8; 6 |
-| Results compared with the released code's | 60,038 | 46,941 | 45,077 | 66,540 |
+| | bfd3695, seed 103 | c26a6ef, seed 104 | 5a16e8a, seed 106 | b2eef1f, seed 108 | b2eef1f, seed 109 |
+|---|---|---|---|---|---|
+| Scenarios | 15 | 16 | 16 | 17 | 17 |
+| Faults, including the operator's bans | 505 | 520 | 524 | 537 | 539 |
+| Acknowledged samples | 1,167,799 | 1,303,921 | 1,327,339 | 1,442,308 | 1,372,598 |
+| Most acknowledgements in one second | 7,098 | 6,047 | 6,033 | 5,757 | 5,552 |
+| First reveals without a quorum | 4,650 | 4,612 | 4,555 | 5,820 | 6,204 |
+| First reveals of a stale version | 5,502 | 6,191 | 5,827 | 6,672 | 6,186 |
+| Learners; fenced | 78; 22 | 85; 23 | 96; 32 | 88; 20 | 90; 28 |
+| Bans | 528 | 550 | 572 | 616 | 591 |
+| Cancelled claims | 1,655 | 1,591 | 1,853 | 2,125 | 1,824 |
+| Redirects; transfers from a slow leader | 1,851; not built | 191; 4 | 223; 3 | 215; 3 | 205; 3 |
+| Logs; packs torn by a power loss | 2; 10 | 11; 10 | 11; 5 | 8; 6 | 11; 6 |
+| Results compared with the released code's | 60,038 | 46,941 | 45,077 | 66,540 | 40,377 |
 
 Every sample that was acknowledged before the final read was read back, which is over 99.9% of them.
 
@@ -395,7 +395,7 @@ without being recorded.
 
 ### What the check missed
 
-It found no bug in this release. It passed on code with these bugs, which were found in other ways:
+It found no bug in this release. It or the third check passed on code with these bugs, which were found in other ways:
 
 | Bug | Why it passed | Now |
 |---|---|---|
