@@ -96,3 +96,17 @@ changes, among them redirects, so I alternated the two sets on two machines:
 | Only the others (229efea) | 289, 252, 261, 234 | 1.5, 6.9, 4.3, 10.9 | 5,813, 3,688, 2,884, 5,798 |
 
 Another job ran for 15 s during the first pair. The machines' drift is as large as the differences.
+
+Rebalancing then stopped while a request is overdue (slow-gateway.md). Eight alternating pairs of that source on two other
+machines had no long tail. All runs were again void for the fleet's scheduling delay, and none broke a promise.
+
+| | 0.3.0 | b2eef1f |
+|---|---|---|
+| Samples a second | 284, 279, 282, 298; 292, 303, 286, 286 | 323, 289, 307, 325; 308, 292, 283, 308 |
+| Acknowledgement p99 (s) | 2.4, 4.3, 2.7, 1.8; 3.2, 4.2, 3.0, 4.1 | 1.3, 1.9, 2.5, 0.9; 2.1, 2.2, 2.3, 1.5 |
+| Acknowledgement p50 (ms) | 429 to 677 | 191 to 708 |
+| Disconnections | 1,469 to 1,591 | 1,474 to 1,531 |
+| Failed streams | 1,208 to 4,426 | 1,296 to 4,028 |
+| Capacity lost to lost leases | 0.19 to 0.63%, mean 0.42% | 0.39 to 0.84%, mean 0.59% |
+
+The last row is presumably the cost of reconnecting later to a gateway that cannot admit everyone.

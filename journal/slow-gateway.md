@@ -98,6 +98,7 @@ With `network-faults`' fleet and one gateway cut off from both followers for 20 
 - One long pause can count in three checks, as lag and then as reveals, and redirect a few workers.
 - With two saturated gateways, one of them killed for 20 s, the p99 was 3.6, 11.8 and 12.2 s against 0.3.0's 4.7, 3.6 and
   2.0 s, at 282, 280 and 268 samples a second against 287, 295 and 289. I suspect busy workers that rebalanced and repeated
-  their reveals. Rebalancing now skips an attempt while a request is 0.5 s old; I did not measure that.
+  their reveals. Rebalancing now skips an attempt while a request is 0.5 s old. With that (b2eef1f), eight alternating pairs
+  on other machines gave 0.9 to 2.5 s against 1.8 to 4.3 s (gateway-recovery.md). That change was not measured alone.
 - A probe reaches one process of each machine.
 - Workers of 0.3.0 and earlier stay on a slow gateway.
