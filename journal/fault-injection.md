@@ -78,3 +78,16 @@ Six 30-minute random-fault runs had no violation in 1,563 faults and 2,095,649 a
 power loss on three 2-core machines had none in 72,025. Thirty minutes of saturation on 8 cores caused no
 election. With 3,000 workers on 8 cores, which voids the run, a leader's death took 0.18 s at the median and
 1.17 s at worst.
+
+## Long runs of 0.4.0
+
+All on b2eef1f, on 8-core virtual machines.
+
+| Run | Result |
+|---|---|
+| Simulator, seeds 100,000 to 139,999 | None failed |
+| Random faults, seed 21 | Passed: 234 faults, 394,484 acknowledged samples, all read back |
+| Random faults, seed 22 | **Did not finish.** The driver crashed after 12 minutes, when the machine's 14 GB of free space were used up |
+
+In the last run old copies of the disks took 6 GB, and the undo journals' directories 6 GB, which includes their hard links to live files. Its partial history has no
+violation in 112 faults and 158,709 acknowledgements. No sample was read back, so it does not test durability. There was no time to repeat it.
