@@ -1,8 +1,8 @@
 # 40,000 workers on separate machines
 
 With 0.2.0, `registry` passed one of four full runs, with an acknowledgement p99 of 99, 103, 147 and 140 ms against 100.
-0.3.0 passed two of three, with 73, 79 and 129 ms. The miss was on the latest code.
-The sections up to [After 0.2.0](#after-020) describe that work, and [Full runs of 0.3.0](#full-runs-of-030) has the present figures.
+0.3.0 passed two of three, with 73, 79 and 129 ms. So did 0.4.0, with 97, 70 and 102 ms.
+The sections follow the releases, and [Full runs of 0.4.0](#full-runs-of-040) has the present figures.
 
 All runs used 8-core AMD EPYC virtual machines with TLS: three ledger nodes, six gateways, a verifier, a learner and 25
 to 27 for the fleet. Their network is tunnelled, which takes about a core on a ledger node. They share their hosts, and
@@ -377,12 +377,71 @@ eight concurrent claims instead of four. It consumed 4% more, so that is reverte
 Reads and puts compete for one core, so this is a trade-off. A timeout costs nothing on a store that keeps up. I chose 100 ms, which I did not
 measure by itself: with eight reads per connection it guarantees the learner about its rate on three stores.
 
+## Full runs of 0.4.0
+
+These are all the runs of the unchanged workload on the final source, b2eef1f, with default settings, the checker on and the tracer off. They
+used new machines. A traced run of 100 s, on machines in arbitrary order, ranked them; its ledger had 12 to 21% of steal, and its p50 and p99 were 57 and 100 ms.
+Before each full run I gave the ledger and the gateways the machines with the least recent steal, preferring fast ones, and left out three to six of the worst of 45. I did not
+alternate the runs with 0.3.0.
+
+| metric | run 1 | run 2 | run 3 | criterion |
+|---|---|---|---|---|
+| verdict | passed | passed | **failed** | |
+| ack p99 (ms) | 96.5 | 69.6 | **102.0** | 100 |
+| ack p50, p90 (ms) | 46, 67 | 37, 51 | 46, 67 | |
+| goodput (million an hour) | 16.47 | 16.48 | 15.76 | 15.5 |
+| token efficiency | 0.978 | 0.979 | 0.935 | 0.90 |
+| yield | 0.996 | 0.996 | 0.996 | 0.96 |
+| forged share | 0.00027 | 0.00025 | 0.00024 | 0.002 |
+| violations, honest bans, starved steps | 0 | 0 | 0 | 0 |
+| recovery: leader, gateway (s) | 0, 0 | 0, 0 | 0, 0 | 5 |
+| fleet machines; worst process's p99 delay (ms) | 31; 12 | 30; 11 | 28; 24 | 50 |
+| worst steal in the window: ledger, gateway | 25%, 13% | 7%, 22% | 15%, 26% | |
+| transfers from a slow leader | 1 | 1 | 1 | |
+| from the empty node's start until its log is current (s) | 13 | 16 | 11 | |
+| until its store has every trainable payload, and it votes (s) | 57 | 48 | 66 | |
+| until its store has every blob (s) | 97 | 88 | 106 | |
+
+The choice of machines is a weak control: two of run 1's ledger machines went from under 4% of steal to 24 and 25%. Nine tenths of its slowest
+acknowledgements came while the third node was away or being repaired, when every write and commit needed one of them.
+
+Run 3 missed only the p99, and over four fifths of its slowest acknowledgements also came during the rebuild. One fleet machine had 43% of steal. Its workers' p99
+was 163 ms, and that of each other machine 95 to 102 ms, so the servers had no margin either. Intake then fell to about 3,000 a second twice between 300 and 350 s,
+because the disks were near their limit, which cost 4.2% of the capacity. Samples were older than usual when they were trained on, so I infer that the learner fell
+behind while two stores served all reads. The admission timeout of 100 ms may be too long for that case.
+
+| machine, all runs | mean cores | peak cores | peak RSS | peak disk | written to the device |
+|---|---|---|---|---|---|
+| ledger nodes | 1.9 to 2.6 | 3.9 | 2.1 GB | 6.6 GB | 42 to 46 GB |
+| gateways, five processes each | 1.4 to 2.3 | 5.0 | 1.2 GB | | |
+| verifier | 1.3 to 1.5 | 2.1 | 0.5 GB | | |
+| learner | 0.4 to 0.5 | 0.8 | 0.2 GB | | |
+| fleet | 1.0 to 1.8 | 7.9 | 2.3 GB | | |
+
+## Gateway machines with 0.4.0
+
+Acknowledged samples a second between 30 s and 100 s, of about 4,660 offered. Each row is one run without a fault until then. The latencies of
+the short runs are from 25 to 82 s, which includes the first publication and its handshakes.
+
+| gateways | source | samples/s | mean cores each | peak RSS | ack p50, p99 | disconnections |
+|---|---|---|---|---|---|---|
+| 6 | b2eef1f | 4,670 | as above | | | |
+| 4 | b2eef1f | 4,660 | 2.7 to 2.9 | 1.6 GB | 42, 153 ms | 0 |
+| 2 | b2eef1f | 4,630 | 4.0 | 2.6 GB | 49, 394 ms | 214 |
+| 1 | b2eef1f | 2,110, and 1,250 in the last 10 s | 5.4 | 4.2 GB | 12, 40 s | 5,804 |
+| 1, the same machine | 0.3.0, traced | 2,020, and 660 in the last 10 s | 4.9 | 6.8 GB | 16, 32 s | 712 |
+| 1, a faster machine | b2eef1f | 2,580, and 1,980 in the last 10 s | 5.3 | 4.9 GB | 9, 39 s | 10,659 |
+
+I took the single gateway's rate for a regression from 3,860, until 0.3.0 did no better on that machine. Both runs retransmitted 470,000 TCP
+segments in 72 s, so its tunnel was overloaded too. In the traced one, weight downloads timed out, and workers then asked for up to 4,500 new sources and 1,400 plans a second.
+0.4.0 had eight times as many disconnections, which I have not explained. I tried the second machine after seeing the first result.
+
 ## What is left
 
-- The passing runs have a margin of 20 ms, and one machine that loses over a quarter of its time to its host takes more than that. That happened in five of
-  the eleven traced runs. Workers do not leave a gateway that is slow but answers.
-- The stores' event loops are 70 to 80% busy, and the leader's applier 60 to 70%. A rebuild leaves them little reserve.
-- A gateway's peak memory rose from 2.3 to 3.3 GB, and in the traced runs each process still touched 0.8 MB of new pages a second. Full
-  collections free almost nothing. I suspect that each TLS connection's 256 KiB buffer gradually becomes resident, which would be
-  bounded, but I have not confirmed that, nor run for longer than 540 s.
-- The emptied store stalls once for 0.3 to 0.5 s while it lists its repairs.
+- While one ledger node is away, nothing routes around a slow one. Run 1 passed that case by 3.5 ms, and run 3 missed it by 2 ms. Repair competes with the learner's reads
+  and with puts on both remaining stores.
+- A single gateway that cannot carry the load can still decline instead of levelling off. I have not separated the tunnel's part in that from the
+  repeated downloads'.
+- With four gateways, some acknowledgements took over 1 s during the first two publications. A gateway does not redirect workers while it announces a
+  version, and the announcements' pace ignores CPU time that is lost to the host. I did not trace that run.
+- A store's reads and puts share one event loop, which is 70 to 85% busy on the slower machines. With two of those in the ledger, the p99 was over 100 ms without any fault.
