@@ -127,6 +127,19 @@ only its own figures are comparable. They are the worker's p50, p90 and p99 in m
   Real-time priority halved the median commit, and starved other processes. The short slice gains 0.5 ms per commit, but needs Linux 6.12 and a
   raw system call, and a negative nice value needs a privilege.
 
+All of 0.4.0, with the stores' changes, at 80% of each run's own saturated rate. The first two rows alternated:
+
+| Code, machine | Saturated, samples/s | p50 (ms) | p99 (ms) |
+|---|---|---|---|
+| 0.3.0, one with priority on its host | 15,257, 16,503, 15,688 | 28, 38, 30 | 82, 85, 63 |
+| 0.4.0, the same | 16,480, 16,217, 15,925 | 22, 23, 20 | 56, 44, 39 |
+| 0.4.0, the machine of the tables above, in a slow hour | 14,890 | 25, 35, 25 | 50.3, 92, 52 |
+
+So the p99 is nearly halved, but the limit held in only two of six runs.
+
+One `beacon-faults` run of that hour also missed its 50 ms, with 52. I had run `beacon` beside it to save time. Of its 1,584 slow acknowledgements, 1,211 fell in nine
+seconds, and the other cluster, which had no fault, had 610 in the same seconds. One run of that seed alone then gave 38 ms.
+
 **Not built: acknowledging at the commit, before the applier.** The Raft process could do that for a sample whose task has never had another
 lease, if no ban, release or publication is unapplied. But it would repeat the state machine's rules where a mistake loses an
 acknowledged sample. And a real fleet reissues more than 1% of its tasks, so its p99 would still be the applier's.

@@ -1,7 +1,7 @@
 # Intake throughput
 
 **Goal.** 11,000 samples a second for five minutes, twice NATS, 70% of the disk's roofline, and an
-acknowledgement p99 under 50 ms at 80% load. The roofline is still missed.
+acknowledgement p99 under 50 ms at 80% load. The first two are met. The roofline is missed, and the p99 is met only on a quiet host.
 The sections up to [After the split](#after-the-split) describe the replica as one process.
 
 Figures are from `rollex bench saturate` on an otherwise idle 32-core AMD EPYC virtual machine with
