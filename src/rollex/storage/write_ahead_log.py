@@ -83,8 +83,7 @@ class WriteAheadLog:
             data = encode_frame(msgspec.msgpack.encode(self._header)) + data
         end_offset = self._offset + len(data)
         zeros = bytes(ZERO_FILL_BYTES if end_offset > self._file_bytes else 0)
-        self._disk.write_parts_at(self._descriptor, [data, zeros], self._offset)
-        self._disk.sync_file(self._descriptor)
+        self._disk.write_durably(self._descriptor, [data, zeros], self._offset)
         if self._offset == 0:
             self._disk.sync_directory(self._directory)
         self._offset = end_offset
@@ -144,8 +143,7 @@ class WriteAheadLog:
         path, offset, data = self._unsynced_frame
         descriptor = self._disk.open_file(path)
         try:
-            self._disk.write_at(descriptor, data, offset)
-            self._disk.sync_file(descriptor)
+            self._disk.write_durably(descriptor, [data], offset)
         finally:
             self._disk.close_file(descriptor)
         self._unsynced_frame = None
