@@ -4,7 +4,9 @@ from collections.abc import Sequence
 from enum import StrEnum
 from typing import Protocol, runtime_checkable
 
+import numpy as np
 from msgspec import Struct
+from numpy.typing import NDArray
 
 from rollex.protocol.errors import ConfigError
 from rollex.protocol.manifests import Weights
@@ -117,6 +119,14 @@ class ValidatingPolicy(Protocol):
 
     def check_weights(self, weights: Weights) -> None:
         """Raise `RollexError` unless workers can load `weights`. It runs before a publication."""
+
+
+@runtime_checkable
+class GumbelPolicy(Protocol):
+    """For a policy that picks the token with the largest log-probability plus seeded noise."""
+
+    def draw_token_noise(self, seed: int, token_ids: NDArray[np.int64]) -> NDArray[np.float64]:
+        """Return the noise, in nats, of `token_ids` [step, column]. The seeded screen needs it."""
 
 
 @runtime_checkable

@@ -58,9 +58,16 @@ _DEFAULT_TOLERANCE = Tolerance()
 
 def draw_noise(seed: int, position: int, vocabulary_size: int) -> NDArray[np.float64]:
     """Return Gumbel noise. Unlike a library's generator, a hash cannot change between releases."""
-    stream = blake3(struct.pack("<QQ", seed % 2**64, position)).digest(4 * vocabulary_size)
-    noise: NDArray[np.float64] = -np.log(-np.log((np.frombuffer(stream, "<u4") + 0.5) / 2**32))
-    return noise
+    return _decode_noise(_create_hasher(seed, position).digest(4 * vocabulary_size))
+
+
+def draw_token_noise(seed: int, token_ids: NDArray[np.int64]) -> NDArray[np.float64]:
+    """Return the elements of `draw_noise` for `token_ids` [position, column], and no others."""
+    words = []
+    for position, row in enumerate(token_ids.tolist()):
+        hasher = _create_hasher(seed, position)
+        words += [hasher.digest(4, seek=4 * token_id) for token_id in row]
+    return _decode_noise(b"".join(words)).reshape(token_ids.shape)
 
 
 def choose_token(request: GenerationRequest, position: int, logits: Logits) -> tuple[int, float]:
@@ -142,6 +149,15 @@ def find_impossibility(
     if generation.finish_reason != expected:
         return f"finish_reason is {generation.finish_reason}; expected {expected}"
     return None
+
+
+def _create_hasher(seed: int, position: int) -> blake3:
+    return blake3(struct.pack("<QQ", seed % 2**64, position))
+
+
+def _decode_noise(stream: bytes) -> NDArray[np.float64]:
+    noise: NDArray[np.float64] = -np.log(-np.log((np.frombuffer(stream, "<u4") + 0.5) / 2**32))
+    return noise
 
 
 def _find_best_token(

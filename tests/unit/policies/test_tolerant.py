@@ -122,3 +122,9 @@ def test_sampling_with_another_top_p_is_a_mismatch(used_top_p):
         GenerationRequest("", 7, SamplingParameters(top_p=top_p)) for top_p in (used_top_p, 0.6)
     )
     assert classify_generation(sample_steps(LOGITS, used), LOGITS, leased) is Agreement.MISMATCH
+
+
+def test_noise_of_selected_tokens_equals_that_of_the_whole_vocabulary():
+    token_ids = np.array([[0, 15, 16, 151_935], [99_999, 3, 3, 17]])
+    expected = [tolerant.draw_noise(-5, step, 151_936)[row] for step, row in enumerate(token_ids)]
+    assert np.array_equal(tolerant.draw_token_noise(-5, token_ids), expected)

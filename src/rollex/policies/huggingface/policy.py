@@ -21,6 +21,7 @@ from rollex.policies.tolerant import (
     Logits,
     Tolerance,
     draw_noise,
+    draw_token_noise,
     find_impossibility,
     has_stop_string,
     measure_errors,
@@ -37,6 +38,7 @@ class HuggingFacePolicy:
 
     batch_size = 12
     sampling_options = ("top_p", "stop")
+    draw_token_noise = staticmethod(draw_token_noise)
 
     def __init__(
         self,

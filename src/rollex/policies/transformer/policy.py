@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 from blake3 import blake3
+from numpy.typing import NDArray
 
 from rollex.policies.exact import compare_exactly
 from rollex.policies.interface import Comparison, Decoder, GenerationRequest, Replay
@@ -85,6 +86,23 @@ class TransformerPolicy:
     def check_weights(self, weights: Weights) -> None:
         decode_tensors(weights.buffer[:])
 
+    def compute_logits(
+        self,
+        weights: Weights,
+        requests: Sequence[GenerationRequest],
+        generations: Sequence[Generation],
+    ) -> list[NDArray[np.float64]]:
+        """Return each generation's logits [step, token] in nats, which are 0 beyond its limit."""
+        batch = SequenceBatch(requests, [generation.token_ids for generation in generations])
+        logits = _compute_step_logits(self._get_network(weights), batch) / UNITS_PER_NAT
+        lengths = [len(generation.token_ids) for generation in generations]
+        logits = np.pad(logits, [(0, 0), (0, max(0, max(lengths) - batch.step_count)), (0, 0)])
+        return [logits[row, :length] for row, length in enumerate(lengths)]
+
+    def draw_token_noise(self, seed: int, token_ids: IndexArray) -> NDArray[np.float64]:
+        [noise] = draw_noise([seed], len(token_ids)) / UNITS_PER_NAT
+        return np.take_along_axis(noise, token_ids, axis=1)
+
     def compute_distributions(
         self,
         weights: Weights,
@@ -156,11 +174,15 @@ class _Replay:
 
 
 def _force_batch(network: IntegerNetwork, batch: SequenceBatch) -> IndexArray:
+    return apply_temperature(_compute_step_logits(network, batch), batch.temperatures)
+
+
+def _compute_step_logits(network: IntegerNetwork, batch: SequenceBatch) -> FloatArray:
     """Return the logits [batch, step, token] that follow each prefix of the completions."""
     inputs = batch.get_inputs()
     chunks = np.split(inputs, range(_MAX_FORCED_ROWS, len(inputs), _MAX_FORCED_ROWS))
     outputs = [network.compute_logits(chunk, AttentionCache(len(chunk))) for chunk in chunks]
-    return apply_temperature(batch.select_steps(np.concatenate(outputs)), batch.temperatures)
+    return batch.select_steps(np.concatenate(outputs))
 
 
 def _build_generations(batch: SequenceBatch, logits: IndexArray) -> list[Generation]:
