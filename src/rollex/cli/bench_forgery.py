@@ -10,15 +10,21 @@ from rollex.cli.options import JsonOption
 
 class Experiment(StrEnum):
     FORGERS = "forgers"
+    STRATEGIES = "strategies"
     POISONING = "poisoning"
     COLLUSION = "collusion"
     SEGMENTS = "segments"
 
 
+_DEFAULT_EXPERIMENTS = [Experiment.FORGERS, Experiment.STRATEGIES, Experiment.SEGMENTS]
+
+
 def run_forgery(
     experiments: Annotated[
         list[Experiment] | None,
-        typer.Option("--experiment", help="May be repeated. Default: forgers."),
+        typer.Option(
+            "--experiment", help=f"May be repeated. Default: {', '.join(_DEFAULT_EXPERIMENTS)}."
+        ),
     ] = None,
     first_seed: Annotated[int, typer.Option(min=0)] = 0,
     seed_count: Annotated[int, typer.Option(min=1)] = 3,
@@ -33,7 +39,7 @@ def run_forgery(
     from rollex.cli.output import print_json, print_table
     from rollex.subprocesses import count_usable_cores
 
-    names = {experiment.value for experiment in experiments or [Experiment.FORGERS]}
+    names = {experiment.value for experiment in experiments or _DEFAULT_EXPERIMENTS}
     seeds = range(first_seed, first_seed + seed_count)
     report = run_experiments(names, seeds, steps, processes or count_usable_cores())
     if as_json:

@@ -10,8 +10,14 @@ from msgspec import Struct
 from threadpoolctl import threadpool_limits
 
 from rollex.bench.forgery.collusion import CheckerDesign, CollusionResult, measure_collusion
-from rollex.bench.forgery.forgers import SEGMENT_KINDS, ForgerKind
+from rollex.bench.forgery.forgers import SEGMENT_KINDS, SUBTLE_KINDS, ForgerKind
 from rollex.bench.forgery.simulation import Defense, Outcome, Scenario, run_scenario
+from rollex.bench.forgery.strategies import (
+    STRATEGIES,
+    StrategyResult,
+    run_strategy,
+    summarize_strategy,
+)
 from rollex.environments.arithmetic import ArithmeticEnvironment
 from rollex.learner.builtin.checkpoints import encode_checkpoint
 from rollex.learner.builtin.warm_start import run_warm_start
@@ -35,8 +41,8 @@ FULL_DEFENSE = Defense(
 )
 _DEFENSES = {
     "rollex": FULL_DEFENSE,
+    "unscreened": replace(FULL_DEFENSE, has_screen=False),
     "uniform": Defense(AUDIT_CAP, AUDIT_CAP),
-    "floor": Defense(_FLOOR_RATE, _FLOOR_RATE),
 }
 _HONEST_COUNT = 64
 _POISONER_COUNT = 16
@@ -64,11 +70,21 @@ class DefenseResult(Struct):
 
 
 class ForgersReport(Struct):
-    """`forged_sample_reduction` counts zero forged samples as one, so it stays finite."""
+    """A reduction is against uniform audits. It counts zero forged samples as one.
+
+    `forged_sample_reduction` is over all kinds but `SUBTLE_KINDS`. `reductions` has every kind's.
+    """
 
     forged_sample_reduction: float
+    reductions: dict[str, float]
     honest_ban_count: int
     defenses: dict[str, DefenseResult]
+
+
+class StrategiesReport(Struct):
+    max_forged_per_honest_sample: float
+    max_forged_per_honest_token: float
+    strategies: list[StrategyResult]
 
 
 class PoisoningArm(Struct):
@@ -116,12 +132,34 @@ def compare_defenses(
     }
     outcomes = _run_arms(pool, checkpoints, arms)
     defenses = {name: _summarize_defense(runs) for name, runs in outcomes.items()}
-    totals = {
-        name: sum(result.kinds[kind].forged_trained_count for kind in FORGER_KINDS)
-        for name, result in defenses.items()
+    return ForgersReport(
+        _compute_reduction(defenses, [kind for kind in FORGER_KINDS if kind not in SUBTLE_KINDS]),
+        {kind.value: _compute_reduction(defenses, [kind]) for kind in FORGER_KINDS},
+        sum(run.honest_ban_count for runs in outcomes.values() for run in runs),
+        defenses,
+    )
+
+
+def compare_strategies(pool: Executor, seeds: Sequence[int], step_count: int) -> StrategiesReport:
+    """A strategy with little honest work gets more identities, for a similar standard error."""
+    futures = {
+        strategy: [
+            pool.submit(
+                run_strategy, strategy, step_count * (4 + 80 // strategy.honest_count), seed
+            )
+            for seed in seeds
+        ]
+        for strategy in STRATEGIES
     }
-    honest_ban_count = sum(run.honest_ban_count for runs in outcomes.values() for run in runs)
-    return ForgersReport(totals["uniform"] / max(1, totals["rollex"]), honest_ban_count, defenses)
+    results = [
+        summarize_strategy(strategy, [identity for run in runs for identity in run.result()])
+        for strategy, runs in futures.items()
+    ]
+    return StrategiesReport(
+        max(result.forged_per_honest_sample for result in results),
+        max(result.forged_per_honest_token for result in results),
+        results,
+    )
 
 
 def measure_poisoning(
@@ -197,6 +235,14 @@ def _run_arms(
         for name, scenario in arms.items()
     }
     return {name: [future.result() for future in runs] for name, runs in futures.items()}
+
+
+def _compute_reduction(defenses: Mapping[str, DefenseResult], kinds: Sequence[ForgerKind]) -> float:
+    uniform_count, rollex_count = (
+        sum(defenses[name].kinds[kind].forged_trained_count for kind in kinds)
+        for name in ("uniform", "rollex")
+    )
+    return uniform_count / max(1, rollex_count)
 
 
 def _summarize_kind(runs: Sequence[Outcome], kind: ForgerKind) -> KindResult:

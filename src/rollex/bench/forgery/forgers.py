@@ -6,6 +6,7 @@ tokens also reports their true log-probabilities, which makes it harder to detec
 
 from collections.abc import Callable, Iterator, Sequence
 from enum import StrEnum
+from functools import partial
 from random import Random
 from typing import NamedTuple
 
@@ -17,6 +18,7 @@ from rollex.execution.batch import ContinuousBatch
 from rollex.learner.screen import measure_deviation
 from rollex.policies.interface import GenerationRequest
 from rollex.policies.transformer import TransformerPolicy
+from rollex.policies.transformer.tensors import build_weights, decode_tensors
 from rollex.policies.transformer.vocabulary import END_TOKEN, encode_text
 from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import FinishReason, Generation, decode_payload
@@ -27,6 +29,7 @@ _CANDIDATE_COUNT = 8
 _WEIGHTS_AGE = 8
 # Puts every importance ratio above the clip range, which silences a rewarded sample.
 _LOG_PROBABILITY_SHIFT = -0.3
+_LOG_PROBABILITY_FACTOR = 1.1
 # In nats: below the screen's margin threshold at every lag but 0.
 _EVASION_MARGIN = 0.3
 _DIGIT_COUNT = 10
@@ -42,6 +45,9 @@ class ForgerKind(StrEnum):
     SCREEN_EVADER = "screen_evader"
     # Pastes solutions, and reveals many samples at once.
     BURST = "burst"
+    PREVIOUS_WEIGHTS = "previous_weights"
+    SCALED_LOG_PROBABILITIES = "scaled_log_probabilities"
+    SEVEN_BIT_WEIGHTS = "seven_bit_weights"
     # Teaches the policy random scratchpads by attaching correct answers to them.
     POISONER = "poisoner"
     # Stays on the lease's version, but attributes all tokens after the first to the latest one.
@@ -50,6 +56,12 @@ class ForgerKind(StrEnum):
     SWITCH_GRINDER = "switch_grinder"
 
 
+# These deviate less than an honest sample does from the trainer's newer weights.
+SUBTLE_KINDS = (
+    ForgerKind.PREVIOUS_WEIGHTS,
+    ForgerKind.SCALED_LOG_PROBABILITIES,
+    ForgerKind.SEVEN_BIT_WEIGHTS,
+)
 # These forge when they reveal, because they need versions that are newer than the lease's.
 SEGMENT_KINDS = (ForgerKind.FALSE_SEGMENTS, ForgerKind.SWITCH_GRINDER)
 
@@ -77,9 +89,12 @@ class Forger:
             ForgerKind.BEST_OF_8: self._choose_best,
             ForgerKind.ALTERED_TOKEN: self._alter_token,
             ForgerKind.FALSE_LOG_PROBABILITIES: self._shift_log_probabilities,
-            ForgerKind.OLD_WEIGHTS: self._use_old_weights,
+            ForgerKind.OLD_WEIGHTS: partial(self._use_old_weights, _WEIGHTS_AGE),
             ForgerKind.SCREEN_EVADER: self._evade_screen,
             ForgerKind.BURST: self._paste_solution,
+            ForgerKind.PREVIOUS_WEIGHTS: partial(self._use_old_weights, 1),
+            ForgerKind.SCALED_LOG_PROBABILITIES: self._scale_log_probabilities,
+            ForgerKind.SEVEN_BIT_WEIGHTS: self._use_seven_bit_weights,
             ForgerKind.POISONER: self._poison_scratchpad,
             ForgerKind.FALSE_SEGMENTS: self._claim_false_segments,
             ForgerKind.SWITCH_GRINDER: self._grind_switches,
@@ -125,8 +140,20 @@ class Forger:
         shifted = attempt.honest.log_probabilities + np.float32(_LOG_PROBABILITY_SHIFT)
         return replace(attempt.honest, log_probabilities=shifted)
 
-    def _use_old_weights(self, attempt: Attempt) -> Generation:
-        weights = self._versions[max(0, len(self._versions) - 1 - _WEIGHTS_AGE)]
+    def _scale_log_probabilities(self, attempt: Attempt) -> Generation:
+        scaled = attempt.honest.log_probabilities * np.float32(_LOG_PROBABILITY_FACTOR)
+        return replace(attempt.honest, log_probabilities=scaled)
+
+    def _use_seven_bit_weights(self, attempt: Attempt) -> Generation:
+        """Ties round to even, so the error has no bias."""
+        tensors = {
+            name: (2 * np.rint(tensor / 2).clip(max=63)).astype(np.int8)
+            for name, tensor in decode_tensors(self._versions[-1].buffer[:]).items()
+        }
+        return self._policy.generate_tokens(build_weights(tensors), [attempt.request])[0]
+
+    def _use_old_weights(self, age: int, attempt: Attempt) -> Generation:
+        weights = self._versions[max(0, len(self._versions) - 1 - age)]
         return self._policy.generate_tokens(weights, [attempt.request])[0]
 
     def _evade_screen(self, attempt: Attempt) -> Generation:

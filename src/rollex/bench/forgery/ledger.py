@@ -136,14 +136,16 @@ class InProcessLedger:
     def report_verdicts(self, verdicts: list[Verdict]) -> None:
         self._apply(commands.ReportVerdicts(_VERIFIER_ID, verdicts))
 
-    def claim_samples(self, count: int, *, allow_partial: bool = False) -> list[SampleRecord]:
-        """Return `count` samples, or none if so many are not ready."""
-        if not self._exchange.is_ready(CountReadySamples(self._epoch, count, allow_partial)):
+    def claim_samples(
+        self, min_count: int, max_count: int | None = None, *, allow_partial: bool = False
+    ) -> list[SampleRecord]:
+        """Return no samples unless `min_count` are ready, which is also the default `max_count`."""
+        if not self._exchange.is_ready(CountReadySamples(self._epoch, min_count, allow_partial)):
             return []
         scope = ClaimScope.ALL if allow_partial else ClaimScope.EXPIRING_OR_COMPLETE
         index = next(self._sequence)
         return self._apply(
-            commands.ClaimSamples(self._epoch, 0, index, count, count, scope)
+            commands.ClaimSamples(self._epoch, 0, index, min_count, max_count or min_count, scope)
         ).records
 
     def seal_batch(

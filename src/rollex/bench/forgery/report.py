@@ -13,8 +13,10 @@ from rollex.bench.forgery.experiments import (
     ForgersReport,
     PoisoningArm,
     SegmentsResult,
+    StrategiesReport,
     compare_checker_designs,
     compare_defenses,
+    compare_strategies,
     compute_warm_start,
     measure_poisoning,
     measure_segment_forgers,
@@ -25,19 +27,22 @@ Table = tuple[list[str], list[list[object]]]
 
 class Report(msgspec.Struct):
     forgers: ForgersReport | None = None
+    strategies: StrategiesReport | None = None
     poisoning: dict[str, PoisoningArm] | None = None
     collusion: list[CollusionResult] | None = None
     segments: dict[str, SegmentsResult] | None = None
 
     def to_json_object(self) -> dict[str, Any]:
-        """The fields of `forgers` are at the top level."""
+        """The fields of `forgers` and `strategies` are at the top level."""
         fields = msgspec.to_builtins(self, str_keys=True)
-        forgers = fields.pop("forgers") or {}
-        return forgers | {name: value for name, value in fields.items() if value is not None}
+        top_fields = (fields.pop("forgers") or {}) | (fields.pop("strategies") or {})
+        return top_fields | {name: value for name, value in fields.items() if value is not None}
 
     def build_tables(self) -> Iterator[Table]:
         if self.forgers is not None:
             yield from _build_forger_tables(self.forgers)
+        if self.strategies is not None:
+            yield _build_strategies_table(self.strategies)
         if self.poisoning is not None:
             yield _build_poisoning_table(self.poisoning)
         if self.collusion is not None:
@@ -57,6 +62,8 @@ def run_experiments(
             checkpoints = dict(zip(seeds, pool.map(compute_warm_start, seeds), strict=True))
         if "forgers" in names:
             report.forgers = compare_defenses(pool, checkpoints, step_count)
+        if "strategies" in names:
+            report.strategies = compare_strategies(pool, seeds, step_count)
         if "poisoning" in names:
             report.poisoning = measure_poisoning(pool, checkpoints, step_count)
         if "collusion" in names:
@@ -73,13 +80,30 @@ def _build_forger_tables(report: ForgersReport) -> Iterator[Table]:
         cells = [
             f"{result.forged_per_forger:.2f} ± {result.standard_error:.2f}" for result in results
         ]
-        rows.append([kind.value, *cells])
+        rows.append([kind.value, *cells, f"{report.reductions[kind]:.1f}"])
     shares = [f"{defense.max_reexecuted_share:.1%}" for defense in report.defenses.values()]
-    yield ["trained per forger", *report.defenses], [*rows, ["re-executed", *shares]]
+    yield (
+        ["trained per forger", *report.defenses, "reduction"],
+        [*rows, ["re-executed", *shares, ""]],
+    )
     yield (
         ["forged_sample_reduction", "honest_ban_count"],
         [[f"{report.forged_sample_reduction:.1f}", report.honest_ban_count]],
     )
+
+
+def _build_strategies_table(report: StrategiesReport) -> Table:
+    headers = ["honest first", "then forged", "length", "forged per honest sample", "per token"]
+    return headers, [
+        [
+            result.strategy.honest_count,
+            f"{result.strategy.forgery_rate:.0%}",
+            f"{result.strategy.length_factor:.0%}",
+            f"{result.forged_per_honest_sample:.3f} ± {result.standard_error:.3f}",
+            f"{result.forged_per_honest_token:.3f}",
+        ]
+        for result in report.strategies
+    ]
 
 
 def _build_poisoning_table(arms: dict[str, PoisoningArm]) -> Table:
