@@ -91,15 +91,17 @@ async def test_versions_do_not_go_back_when_everything_restarts(tmp_path: Path) 
         assert (await scenario.check_promises()).learner_count == 2
 
 
-async def test_any_one_of_three_ranks_is_killed(tmp_path: Path) -> None:
-    async with open_loaded_scenario(tmp_path, **build_overrides(5, "streaming", 3)) as scenario:
-        host = scenario.system.local_host
+def find_newest_child(process: psutil.Process) -> psutil.Process:
+    return max(process.children(), key=lambda child: (child.create_time(), child.pid))
+
+
+async def test_any_one_of_three_ranks_on_two_nodes_is_killed(tmp_path: Path) -> None:
+    overrides = build_overrides(5, "streaming", 3) | {"environment.learner_node_count": 2}
+    async with open_loaded_scenario(tmp_path, **overrides) as scenario:
         for rank in range(3):
-            first = psutil.Process(*host.get_node_pids()[LEARNER])
-            others = [
-                child for child in first.children() if "--multiprocessing-fork" in child.cmdline()
-            ]
-            [first, *others][rank].kill()
+            pids = scenario.system.get_node_pids()
+            first, server = psutil.Process(*pids[LEARNER]), psutil.Process(*pids["ranks-1"])
+            [first, find_newest_child(server), find_newest_child(first)][rank].kill()
             await wait_until(
                 lambda count=rank + 2: len(scenario.read_history().get_records(Restore)) == count
             )

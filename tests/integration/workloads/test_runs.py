@@ -176,10 +176,11 @@ async def test_cluster_topology_merges_the_histories_of_its_parts(tmp_path: Path
     prefix = f"127.{random.randrange(16, 255)}.{random.randrange(256)}"
     names = [f"{prefix}.{index}" for index in range(1, 6)]
     hosts = Hosts(
-        ledger=names[:3], gateway=names[:1], verifier=names[1], learner=names[2], fleet=names[3:]
+        ledger=names[:3], gateway=names[:1], verifier=names[1], learner=names[1:3], fleet=names[3:]
     )
     fault = format_entries("faults", 'at_s=2, kind="kill", target="ledger:leader", duration_s=1')
     overrides = ["duration_s=8", "measure_until_s=6", "fleet.worker_count=30", fault]
+    overrides += ["learner.rank_count=2", "environment.learner_node_count=2"]
     workload = load_quiet_workload(*SHORT_RUN, *overrides)
     async with asyncio.TaskGroup() as group:
         for name in names:
@@ -191,4 +192,10 @@ async def test_cluster_topology_merges_the_histories_of_its_parts(tmp_path: Path
     assert len(result.observations.truth.machines) == 30
     assert result.observations.history.clock_error_s > 0
     assert len(result.observations.history.get_records(records.Fault)) == 1
-    assert {"ledger-2", "gateway-0", f"fleet on {names[4]}"} <= result.report.nodes.keys()
+    assert {seal.rank for seal in result.observations.history.get_records(records.Seal)} == {0, 1}
+    assert {
+        "ledger-2",
+        "gateway-0",
+        "ranks-1",
+        f"fleet on {names[4]}",
+    } <= result.report.nodes.keys()

@@ -243,14 +243,6 @@ def test_ack_gap_shows_an_outage_that_recovery_does_not() -> None:
     assert report.details["ack_gap_s"]["window"] == 0.25
 
 
-def test_run_with_an_unsupported_key_gives_figures_but_does_not_pass() -> None:
-    run = RunBuilder("environment.learner_node_count=2", "pass.min_yield=1")
-    run.add_sample(run.add_machine(), step=1)
-    report = run.build_report()
-    assert list(report.not_run) == ["environment.learner_node_count"]
-    assert (report.verdict, report.metrics["yield"]) == (Verdict.INCOMPLETE, 1)
-
-
 def test_forged_shares() -> None:
     run = RunBuilder()
     honest, forger = run.add_machine(), run.add_machine(adversary=FORGER)

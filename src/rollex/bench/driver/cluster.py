@@ -13,11 +13,11 @@ from msgspec import Meta
 
 from rollex.bench.driver.deployment import Deployment
 from rollex.bench.driver.part_server import resolve_inside
-from rollex.bench.driver.remote import PART_PORT, Assignment, RemotePart
-from rollex.bench.faults.actions import LEARNER, VERIFIER
+from rollex.bench.driver.remote import PART_PORT, RANK_SERVER_PORT, Assignment, RemotePart
+from rollex.bench.faults.actions import LEARNER, RANKS, VERIFIER
 from rollex.bench.faults.launcher import HostPaths
 from rollex.bench.faults.system import BenchSystem, build_config_overrides
-from rollex.bench.faults.topology import build_cell_values
+from rollex.bench.faults.topology import build_cell_values, list_candidates
 from rollex.bench.history.files import FILE_SUFFIX, replace_clock_offset
 from rollex.bench.workload.loading import WorkloadError
 from rollex.bench.workload.schema import Workload
@@ -77,7 +77,7 @@ def load_hosts(path: Path, workload: Workload) -> Hosts:
         ledger=select_hosts(
             hosts.ledger, "ledger_node_count", LEDGER_NODE_COUNT * environment.cell_count
         ),
-        learner=hosts.list_learners()[0],
+        learner=select_hosts(hosts.list_learners(), "learner_node_count"),
         gateway=select_hosts(hosts.gateway, "gateway_count"),
         verifier=select_hosts(hosts.list_verifiers(), "verifier_node_count"),
     )
@@ -89,13 +89,17 @@ async def deploy_on_hosts(
 ) -> AsyncIterator[Deployment]:
     """Create a cluster with TLS and new credentials, and start its nodes on `hosts`."""
     node_hosts = _assign_node_hosts(hosts)
+    servers = {
+        node: format_address(node_hosts[node], RANK_SERVER_PORT)
+        for node in list_candidates(workload, RANKS)
+    }
     create_cluster(directory, hosts, build_config_overrides(workload))
     async with contextlib.AsyncExitStack() as stack:
         parts = await stack.enter_async_context(connect_parts(hosts, secret))
         for host, part in parts.items():
             nodes = [node for node, node_host in node_hosts.items() if node_host == host]
             files = read_host_files(directory, host)
-            await part.open_part(Assignment(f"fleet on {host}", workload, nodes, files))
+            await part.open_part(Assignment(f"fleet on {host}", workload, nodes, files, servers))
         system = BenchSystem(
             workload,
             directory,
@@ -144,6 +148,7 @@ def _assign_node_hosts(hosts: Hosts) -> dict[str, str]:
         **{f"gateway-{index}": host for index, host in enumerate(hosts.gateway)},
         **{f"{VERIFIER}-{index}": host for index, host in enumerate(hosts.list_verifiers())},
         LEARNER: hosts.list_learners()[0],
+        **{f"{RANKS}-{index}": host for index, host in enumerate(hosts.list_learners()[1:], 1)},
     }
 
 

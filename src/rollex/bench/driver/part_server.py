@@ -81,7 +81,11 @@ class _PartService:
         if assignment.nodes:
             config_path = self._write_config(assignment.files)
             self._node_host = NodeHost(
-                assignment.workload, config_path, self._directory, assignment.nodes
+                assignment.workload,
+                config_path,
+                self._directory,
+                assignment.nodes,
+                assignment.rank_server_addresses,
             )
             self._node_host.open()
             self._resources.push_async_callback(self._node_host.close)

@@ -22,11 +22,12 @@ from rollex.transport.security import Security
 T = TypeVar("T")
 
 PART_PORT = 7450
+RANK_SERVER_PORT = 7451
 FILE_CHUNK_BYTES = 4 * 2**20
 CONNECT_TIMEOUT_S = 60.0
 
 # The version of these calls: parts and coordinators of different versions refuse each other.
-_CLUSTER_ID = b"rollex-bench-v01"
+_CLUSTER_ID = b"rollex-bench-v02"
 _CLOCK_PROBE_COUNT = 50
 _SILENCE_TIMEOUT_S = 60.0
 _RETRY_DELAY_S = 0.5
@@ -56,6 +57,7 @@ class Assignment(Struct):
     workload: Workload
     nodes: list[str]
     files: dict[str, bytes]
+    rank_server_addresses: dict[str, str]
 
 
 class ClockOffset(NamedTuple):

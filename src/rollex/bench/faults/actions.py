@@ -7,6 +7,8 @@ from msgspec import Struct
 from rollex.bench.workload.faults import Trigger
 
 LEARNER = "learner"
+# The role of the learner's nodes other than that of rank 0.
+RANKS = "ranks"
 VERIFIER = "verifier"
 # The source of the links from workers to gateways.
 FLEET = "fleet"

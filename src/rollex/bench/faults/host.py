@@ -34,14 +34,24 @@ class NodeHost:
     """
 
     def __init__(
-        self, workload: Workload, config_path: Path, directory: Path, nodes: Sequence[str]
+        self,
+        workload: Workload,
+        config_path: Path,
+        directory: Path,
+        nodes: Sequence[str],
+        rank_server_addresses: dict[str, str],
     ) -> None:
         self.paths = HostPaths(directory.absolute())
         self._config = load_config(config_path)
         self._supervisor = Supervisor()
         self._ports = PortReservations()
         self._planner = ProcessPlanner(
-            workload, self._config, config_path.absolute(), directory.absolute(), self._ports
+            workload,
+            self._config,
+            config_path.absolute(),
+            directory.absolute(),
+            self._ports,
+            rank_server_addresses,
         )
         for path in (self.paths.history, self.paths.logs, self.paths.control):
             path.mkdir(parents=True, exist_ok=True)

@@ -24,6 +24,7 @@ from rollex.bench.workload.schema import Workload
 from rollex.cluster import roles
 from rollex.cluster.config.schema import Config, load_config
 from rollex.runtime import run_event_loop
+from rollex.transport.addresses import parse_address
 
 
 class HostPaths:
@@ -42,7 +43,7 @@ class HostPaths:
 
 
 class RoleSpec(Struct, tag=True):
-    """`role` is "replica", "store", "gateway", "verifier" or "learner"."""
+    """`role` is "replica", "store", "gateway", "verifier", "learner" or "ranks"."""
 
     directory: str
     workload: Workload
@@ -51,6 +52,8 @@ class RoleSpec(Struct, tag=True):
     config_path: str
     overrides: dict[str, Any]
     cores: list[int]
+    # By node.
+    rank_server_addresses: dict[str, str]
 
 
 class ProxySpec(Struct, tag=True):
@@ -88,7 +91,13 @@ def run_role(spec: RoleSpec) -> None:
         case "learner":
             from rollex.bench.roles.learner import run_learner_process
 
-            run_learner_process(config, spec.workload, conditions, paths.history)
+            addresses = list(spec.rank_server_addresses.values())
+            run_learner_process(config, spec.workload, conditions, paths.history, addresses)
+        case "ranks":
+            from rollex.bench.roles.rank_server import run_rank_server
+
+            _, port = parse_address(spec.rank_server_addresses[spec.node])
+            run_rank_server(config, spec.workload, paths.history, port)
 
 
 def run_proxy_process(spec: ProxySpec) -> None:

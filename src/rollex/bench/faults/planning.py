@@ -11,7 +11,7 @@ from urllib.parse import urlsplit
 
 from msgspec.structs import replace
 
-from rollex.bench.faults.actions import FLEET, VERIFIER
+from rollex.bench.faults.actions import FLEET, RANKS, VERIFIER
 from rollex.bench.faults.launcher import ProxySpec, RoleSpec
 from rollex.bench.faults.proxy import Route
 from rollex.bench.faults.topology import (
@@ -43,6 +43,7 @@ class ProcessPlanner:
         config_path: Path,
         directory: Path,
         ports: PortReservations,
+        rank_server_addresses: dict[str, str],
     ) -> None:
         self._workload = workload
         self._config = config
@@ -50,6 +51,7 @@ class ProcessPlanner:
         self._config_path = config_path
         self._directory = directory
         self._ports = ports
+        self._rank_server_addresses = rank_server_addresses
         self._proxied_links = find_proxied_links(workload)
         self._lossy_links = find_lossy_links(workload)
         # Routes by the kind of port that they lead to, so bulk data cannot delay Raft messages.
@@ -64,7 +66,7 @@ class ProcessPlanner:
         cell_count = len(self._cells)
         values: dict[str, Any] = encode_cells(self._route_cell(node, i) for i in range(cell_count))
         # Each with its cell.
-        roles: dict[str, tuple[str, int]] = {node: (node, 0)}
+        roles: dict[str, tuple[str, int]] = {node: (node.partition("-")[0], 0)}
         if is_ledger_node(node):
             cell_index, values["ledger.node_index"] = locate_ledger_node(node)
             roles = {f"{r}-{get_node_index(node)}": (r, cell_index) for r in ("replica", "store")}
@@ -90,9 +92,9 @@ class ProcessPlanner:
                 role,
                 node,
                 str(self._config_path),
-                values
-                | {"cell_index": cell_index, f"admin.{role}_port": self._ports.reserve_port()},
+                values | {"cell_index": cell_index} | self._reserve_admin_port(role),
                 cores,
+                self._rank_server_addresses,
             )
             for name, (role, cell_index) in roles.items()
         }
@@ -102,6 +104,9 @@ class ProcessPlanner:
             f"proxy-{port_kind}": ProxySpec(str(self._directory), self._workload.seed, routes)
             for port_kind, routes in self._routes.items()
         }
+
+    def _reserve_admin_port(self, role: str) -> dict[str, int]:
+        return {} if role == RANKS else {f"admin.{role}_port": self._ports.reserve_port()}
 
     def _route_gateway(self, node: str, url: str) -> int:
         """Return the gateway's port. A proxy takes over the public one."""

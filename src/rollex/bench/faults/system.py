@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator, Mapping
 from pathlib import Path
 from typing import Any, Self
 
-from rollex.bench.faults.actions import LEARNER, VERIFIER, BeginRun, FinishLearner, Host
+from rollex.bench.faults.actions import LEARNER, RANKS, VERIFIER, BeginRun, FinishLearner, Host
 from rollex.bench.faults.host import NodeHost
 from rollex.bench.faults.injector import Injector
 from rollex.bench.faults.launcher import HostPaths
@@ -142,7 +142,9 @@ class BenchSystem:
         self._directory.mkdir(parents=True, exist_ok=True)
         create_local_cluster(self._directory, overrides)
         nodes = list_nodes(self.workload)
-        self.local_host = NodeHost(self.workload, self.config_path, self._directory, nodes)
+        rank_nodes = list_candidates(self.workload, RANKS)
+        servers = dict(zip(rank_nodes, reserve_addresses(len(rank_nodes)), strict=True))
+        self.local_host = NodeHost(self.workload, self.config_path, self._directory, nodes, servers)
         self.local_host.open()
         stack.push_async_callback(self.local_host.close)
         return dict.fromkeys(nodes, self.local_host)

@@ -4,7 +4,7 @@ from collections.abc import Iterator, Sequence
 from itertools import chain, permutations
 from typing import Any, NamedTuple
 
-from rollex.bench.faults.actions import FLEET, LEARNER, VERIFIER
+from rollex.bench.faults.actions import FLEET, LEARNER, RANKS, VERIFIER
 from rollex.bench.workload.faults import Fault, FaultKind
 from rollex.bench.workload.schema import Topology, Workload
 from rollex.cluster.config.schema import LEDGER_NODE_COUNT, CellConfig, encode_cells
@@ -59,7 +59,7 @@ def build_cell_values(
 
 
 def list_nodes(workload: Workload) -> list[str]:
-    roles = ("ledger", "gateway", VERIFIER, LEARNER)
+    roles = ("ledger", "gateway", VERIFIER, LEARNER, RANKS)
     return [node for role in roles for node in list_candidates(workload, role)]
 
 
@@ -74,6 +74,8 @@ def list_candidates(workload: Workload, selector: str) -> list[str]:
         return [f"gateway-{index}" for index in range(workload.environment.gateway_count)]
     if role == VERIFIER:
         return [f"{role}-{index}" for index in range(workload.environment.verifier_node_count)]
+    if role == RANKS:
+        return [f"{role}-{index}" for index in range(1, workload.environment.learner_node_count)]
     if selector in ("ledger", "ledger:all", "ledger:others"):
         return [*chain(*map(list_cell_nodes, range(workload.environment.cell_count)))]
     if role == "ledger":

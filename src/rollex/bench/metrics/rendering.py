@@ -33,8 +33,6 @@ def print_report(console: Console, report: Report) -> None:
             )
     for reason in report.void_reasons:
         console.print(f"[yellow]void[/] {escape(reason)}")
-    for key, reason in report.not_run.items():
-        console.print(f"[yellow]not run[/] {key}: {reason}")
     style = _VERDICT_STYLES.get(report.verdict, "yellow")
     console.print(f"{escape(report.workload.name)}: [bold {style}]{report.verdict}[/]")
 

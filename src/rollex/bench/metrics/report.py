@@ -15,7 +15,6 @@ from rollex.bench.metrics.observations import (
 from rollex.bench.metrics.yields import Yields, compute_group_shares
 from rollex.bench.workload.machines import Interval
 from rollex.bench.workload.schema import Criteria, Workload
-from rollex.bench.workload.unsupported import find_unsupported_keys
 
 REPORT_FORMAT = 2
 MAX_SCHEDULING_DELAY_P99_MS = 50.0
@@ -25,8 +24,6 @@ MAX_LISTED_VIOLATIONS = 20
 class Verdict(StrEnum):
     PASSED = "passed"
     FAILED = "failed"
-    # Every criterion holds, but a key of the workload was not run.
-    INCOMPLETE = "incomplete"
     VOID = "void"
 
 
@@ -57,13 +54,12 @@ class Report(Struct):
     """`metrics` is keyed by the `[pass]` keys without `min_` or `max_`.
 
     `lost_tokens` holds shares of the honest fleet's capacity by cause, and `lost_tokens_by_class`
-    splits each among the classes. `not_run` maps each unsupported workload key to the reason.
+    splits each among the classes.
     """
 
     format: int
     verdict: Verdict
     void_reasons: list[str]
-    not_run: dict[str, str]
     criteria: list[CriterionResult]
     metrics: dict[str, float | None]
     lost_tokens: dict[str, float]
@@ -86,19 +82,17 @@ def build_report(
     metrics["rss_mb"] = _compute_peak_rss_mb(nodes)
     criteria = evaluate_criteria(run.workload.criteria, metrics)
     void_reasons = _list_void_reasons(run, skipped_entries)
-    not_run = find_unsupported_keys(run.workload)
     losses = tokens.compute_lost_tokens(run)
     if void_reasons:
         verdict = Verdict.VOID
     elif not all(result.is_met for result in criteria):
         verdict = Verdict.FAILED
     else:
-        verdict = Verdict.INCOMPLETE if not_run else Verdict.PASSED
+        verdict = Verdict.PASSED
     return Report(
         format=REPORT_FORMAT,
         verdict=verdict,
         void_reasons=void_reasons,
-        not_run=not_run,
         criteria=criteria,
         metrics=metrics,
         lost_tokens={cause: sum(shares.values()) for cause, shares in losses.items()},

@@ -217,10 +217,14 @@ class BenchLearner:
 
 
 def run_learner_process(
-    config: Config, workload: Workload, conditions: NodeConditions, history_directory: Path
+    config: Config,
+    workload: Workload,
+    conditions: NodeConditions,
+    history_directory: Path,
+    rank_server_addresses: list[str],
 ) -> None:
-    learner = BenchLearner(
-        Launch(config, workload, history_directory, secrets.randbits(32)), conditions
-    )
+    incarnation = secrets.randbits(32)
+    launch = Launch(config, workload, history_directory, incarnation, rank_server_addresses)
+    learner = BenchLearner(launch, conditions)
     with exit_when_session_ends():
         run_role(config, Role.LEARNER, config.admin.learner_port, lambda _: learner.run())

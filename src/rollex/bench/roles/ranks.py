@@ -4,14 +4,19 @@ import asyncio
 import contextlib
 import logging
 import multiprocessing
+import os
 import secrets
+import select
+import socket
 import sys
 import time
 from collections.abc import AsyncIterator, Callable, Iterator
-from multiprocessing.connection import Connection
+from multiprocessing.connection import Client, Connection
+from multiprocessing.process import BaseProcess
 from pathlib import Path
-from typing import Any
+from typing import Any, NoReturn
 
+import msgspec
 from msgspec import Struct
 
 from rollex.bench.history.files import Recorder
@@ -20,6 +25,7 @@ from rollex.bench.roles.seals import SealRecorder
 from rollex.bench.workload.sample_model import build_run_settings
 from rollex.bench.workload.schema import ClaimMode, Workload
 from rollex.cluster.clients import Clients, create_blob_client
+from rollex.cluster.config.credentials import load_security
 from rollex.cluster.config.schema import Config
 from rollex.cluster.exit_codes import ExitCode
 from rollex.cluster.garbage_collection import reduce_garbage_collection
@@ -34,6 +40,9 @@ from rollex.protocol.commands import Command
 from rollex.protocol.errors import Reason, RefusedError, RollexError
 from rollex.protocol.roles import Role
 from rollex.runtime import run_event_loop
+from rollex.transport.addresses import parse_address
+
+_CONNECT_INTERVAL_S = 0.1
 
 _logger = logging.getLogger(__name__)
 
@@ -73,6 +82,7 @@ class Launch(Struct, frozen=True):
     workload: Workload
     history_directory: Path
     incarnation: int
+    rank_server_addresses: list[str] = []
 
     def connect_learner(
         self, on_submit: Callable[[Command[Any]], None] = lambda _: None
@@ -115,52 +125,95 @@ class Launch(Struct, frozen=True):
 
 
 class RankGroup:
-    """Rank 0's handle on the processes of the other ranks, for one session."""
+    """Rank 0's handle on the other ranks, for one session. The nodes take the ranks in turn."""
 
     def __init__(self, launch: Launch) -> None:
         self.rank = Rank(0, launch.workload.learner.rank_count, secrets.randbits(63))
-        self._connections = []
-        self._processes = []
-        context = multiprocessing.get_context("spawn")
+        self._connections: dict[int, Connection] = {}
+        self._local_processes: dict[int, BaseProcess] = {}
+        addresses = [None, *launch.rank_server_addresses]
         for index in range(1, self.rank.count):
-            connection, child_connection = context.Pipe()
             rank = Rank(index, self.rank.count, self.rank.session_token)
-            process = context.Process(target=_run_rank, args=(launch, rank, child_connection))
-            with child_connection:
-                process.start()
-            self._connections.append(connection)
-            self._processes.append(process)
+            if address := addresses[index % len(addresses)]:
+                self._connections[index] = _connect_rank_server(address, launch.config)
+                send_message(self._connections[index], (launch.incarnation, rank))
+            else:
+                self._connections[index], child_connection = multiprocessing.Pipe()
+                with child_connection:
+                    self._local_processes[index] = start_rank(launch, rank, child_connection)
 
     def begin_step(self, interval_s: float | None) -> None:
-        for index, connection in enumerate(self._connections):
+        for index, connection in self._connections.items():
             with self._detect_exit(index):
-                connection.send(interval_s)
+                send_message(connection, interval_s)
 
     async def gather_gradients(self, gradient: Gradient) -> None:
         """Add those of the other ranks to `gradient`, in order of rank."""
-        for index, connection in enumerate(self._connections):
+        for index, connection in self._connections.items():
             with self._detect_exit(index):
-                gradient.add_gradient(await asyncio.to_thread(connection.recv))
+                other = await asyncio.to_thread(receive_message, connection, Gradient)
+            gradient.add_gradient(other)
 
     def check_processes(self) -> None:
-        for index, process in enumerate(self._processes, 1):
-            if process.exitcode == ExitCode.REFUSED:
-                raise RefusedError(Reason.FENCED, f"rank {index} is fenced")
-            if process.exitcode is not None:
-                raise RankExitedError(f"rank {index} has exited with code {process.exitcode}")
+        for index, connection in self._connections.items():
+            poller = select.poll()
+            poller.register(connection, select.POLLRDHUP)
+            if poller.poll(0):
+                self._raise_exit_error(index)
 
     def close(self) -> None:
-        for process in self._processes:
-            process.kill()
-            process.join()
+        for index, connection in self._connections.items():
+            if process := self._local_processes.get(index):
+                process.kill()
+                process.join()
+            else:
+                # Unlike closing, this also wakes a thread that waits for the gradient.
+                with (
+                    contextlib.suppress(OSError),
+                    socket.socket(fileno=os.dup(connection.fileno())) as duplicate,
+                ):
+                    duplicate.shutdown(socket.SHUT_RDWR)
 
     @contextlib.contextmanager
     def _detect_exit(self, index: int) -> Iterator[None]:
         try:
             yield
         except (EOFError, ConnectionError):
-            self._processes[index].join()
-            self.check_processes()
+            self._raise_exit_error(index)
+
+    def _raise_exit_error(self, index: int) -> NoReturn:
+        if process := self._local_processes.get(index):
+            process.join()
+            if process.exitcode == ExitCode.REFUSED:
+                raise RefusedError(Reason.FENCED, f"rank {index} is fenced")
+        raise RankExitedError(f"rank {index} has exited")
+
+
+def start_rank(launch: Launch, rank: Rank, connection: Connection) -> BaseProcess:
+    context = multiprocessing.get_context("spawn")
+    process = context.Process(target=_run_rank, args=(launch, rank, connection))
+    process.start()
+    return process
+
+
+def send_message(connection: Connection, message: object) -> None:
+    connection.send_bytes(msgspec.msgpack.encode(message))
+
+
+def receive_message(connection: Connection, message_type: Any) -> Any:
+    return msgspec.msgpack.decode(connection.recv_bytes(), type=message_type)
+
+
+def load_learner_secret(config: Config) -> bytes:
+    return load_security(config, Role.LEARNER).list_secrets(Role.LEARNER)[0]
+
+
+def _connect_rank_server(address: str, config: Config) -> Connection:
+    """Wait until the server listens. The driver's start has the timeout."""
+    while True:
+        with contextlib.suppress(ConnectionRefusedError):
+            return Client(parse_address(address), authkey=load_learner_secret(config))
+        time.sleep(_CONNECT_INTERVAL_S)
 
 
 @contextlib.contextmanager
@@ -183,9 +236,9 @@ def _run_rank(launch: Launch, rank: Rank, connection: Connection) -> None:
         async with launch.connect_learner() as client:
             await client.open_session(None, rank)
             while True:
-                interval_s = await asyncio.to_thread(connection.recv)
+                interval_s = await asyncio.to_thread(receive_message, connection, float | None)
                 gradient = await launch.compute_gradient(client, interval_s)
-                await asyncio.to_thread(connection.send, gradient)
+                await asyncio.to_thread(send_message, connection, gradient)
                 await client.publish_version(None)
 
     configure_logging(launch.config.log, f"learner-{rank.index}")
