@@ -66,24 +66,52 @@ class TrialResult(Struct, frozen=True):
 async def measure_jetstream(
     server_path: Path, directory: Path, trial_duration_s: float
 ) -> TrialResult:
-    """Try each of `CLIENT_SHAPES`, and return the fastest."""
-    results = []
     async with _run_servers(server_path, directory) as (urls, servers):
         # The client logs a traceback if a server is not listening yet.
         await asyncio.sleep(RETRY_DELAY_S)
-        stream_count = max(shape.stream_count for shape in CLIENT_SHAPES)
-        leader_urls = [await _create_stream(i, urls, directory) for i in range(stream_count)]
-        for shape in CLIENT_SHAPES:
-            results.append(await _run_trial(shape, leader_urls, servers, trial_duration_s))
-            _logger.info("NATS: %s", results[-1])
+        try:
+            return await find_best_trial(urls, servers, trial_duration_s)
+        except RollexError as error:
+            log_tail = (directory / "0.log").read_text()[-500:]
+            raise RollexError(f"{error}. Its log ends with: {log_tail}") from error
+
+
+async def find_best_trial(
+    urls: list[str], local_servers: list[psutil.Process], trial_duration_s: float
+) -> TrialResult:
+    """Try each of `CLIENT_SHAPES`, and return the fastest."""
+    results = []
+    stream_count = max(shape.stream_count for shape in CLIENT_SHAPES)
+    leader_urls = [await _create_stream(index, urls) for index in range(stream_count)]
+    for shape in CLIENT_SHAPES:
+        results.append(await _run_trial(shape, leader_urls, local_servers, trial_duration_s))
+        _logger.info("NATS: %s", results[-1])
     return max(results, key=lambda result: result.payloads_per_s)
+
+
+def write_server_config(directory: Path, index: int, clients: list[str], routes: list[str]) -> Path:
+    """`clients` and `routes` are the servers' two addresses. A server's name is its index."""
+    config = {
+        "server_name": str(index),
+        "listen": clients[index],
+        "max_payload": MAX_MESSAGE_BYTES,
+        "jetstream": {"store_dir": f"{directory}/{index}", "sync_interval": "always"},
+        "cluster": {
+            "name": "comparison",
+            "listen": routes[index],
+            "routes": [f"nats://{route}" for route in routes],
+        },
+    }
+    path = directory / f"{index}.json"
+    path.write_text(json.dumps(config))
+    return path
 
 
 @contextlib.asynccontextmanager
 async def _run_servers(
     server_path: Path, directory: Path
 ) -> AsyncIterator[tuple[list[str], list[psutil.Process]]]:
-    """Yield the servers' client URLs and processes. A server's name is its index."""
+    """Yield the servers' client URLs and processes."""
     with contextlib.closing(PortReservations()) as ports:
         clients, routes = (
             [f"{LOOPBACK_HOST}:{ports.reserve_port()}" for _ in range(LEDGER_NODE_COUNT)]
@@ -93,19 +121,7 @@ async def _run_servers(
         supervisor.open()
         try:
             for index in range(LEDGER_NODE_COUNT):
-                config = {
-                    "server_name": str(index),
-                    "listen": clients[index],
-                    "max_payload": MAX_MESSAGE_BYTES,
-                    "jetstream": {"store_dir": f"{directory}/{index}", "sync_interval": "always"},
-                    "cluster": {
-                        "name": "comparison",
-                        "listen": routes[index],
-                        "routes": [f"nats://{route}" for route in routes],
-                    },
-                }
-                config_path = directory / f"{index}.json"
-                config_path.write_text(json.dumps(config))
+                config_path = write_server_config(directory, index, clients, routes)
                 command = [str(server_path), "--config", str(config_path)]
                 supervisor.start_process(Process(str(index), command, directory / f"{index}.log"))
             servers = [psutil.Process(process.pid) for process in supervisor.processes.values()]
@@ -114,7 +130,7 @@ async def _run_servers(
             await supervisor.close()
 
 
-async def _create_stream(index: int, urls: list[str], directory: Path) -> str:
+async def _create_stream(index: int, urls: list[str]) -> str:
     """Return the URL of the stream's leader, which saves the clients a hop."""
     deadline = time.monotonic() + START_TIMEOUT_S
     while time.monotonic() < deadline:
@@ -131,7 +147,7 @@ async def _create_stream(index: int, urls: list[str], directory: Path) -> str:
         await asyncio.sleep(RETRY_DELAY_S)
     raise RollexError(
         f"JetStream did not start within {START_TIMEOUT_S:g} s; `sync_interval` needs nats-server "
-        f"2.10 or later. Its log ends with: {(directory / '0.log').read_text()[-500:]}"
+        "2.10 or later"
     )
 
 
