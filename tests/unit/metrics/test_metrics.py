@@ -243,6 +243,19 @@ def test_ack_gap_shows_an_outage_that_recovery_does_not() -> None:
     assert report.details["ack_gap_s"]["window"] == 0.25
 
 
+def test_details_show_each_step_and_the_efficiency_during_a_fault() -> None:
+    run = RunBuilder()
+    machine = run.add_machine()
+    run.add_sample(machine, step=0)
+    run.add_sample(machine, step=2, started_at_s=21.0, token_count=500)
+    run.add_record(records.Fault, 20, 40, "kill", "gateway:0", [])
+    run.publish_times_s[1] += 3
+    details = run.build_report().details
+    assert details["token_efficiency_during_faults"] == {"kill gateway:0 at 20.0 s": 0.25}
+    assert details["step_sample_counts"][:3] == [1, 0, 1]
+    assert details["step_durations_s"][:3] == [13, 7, 10]
+
+
 def test_forged_shares() -> None:
     run = RunBuilder()
     honest, forger = run.add_machine(), run.add_machine(adversary=FORGER)

@@ -109,8 +109,15 @@ async def deploy_on_hosts(
         await stack.enter_async_context(system)
         fleet_parts = [parts[host] for host in hosts.fleet]
         core_count = min(part.core_count for part in fleet_parts)
-        collect_files = partial(_collect_files, parts, HostPaths(directory))
-        yield Deployment(system, list(parts.values()), fleet_parts, core_count, collect_files)
+        release_parts = partial(_release_parts, parts, HostPaths(directory))
+        yield Deployment(
+            system,
+            list(parts.values()),
+            fleet_parts,
+            core_count,
+            release_fleet=partial(release_parts, parts.keys() - node_hosts.values()),
+            release_nodes=partial(release_parts, set(node_hosts.values())),
+        )
 
 
 def create_cluster(directory: Path, hosts: Hosts, overrides: dict[str, Any]) -> None:
@@ -158,9 +165,9 @@ def read_host_files(cluster_directory: Path, host: str) -> dict[str, bytes]:
     return {path.relative_to(directory).as_posix(): path.read_bytes() for path in paths}
 
 
-async def _collect_files(parts: dict[str, RemotePart], paths: HostPaths) -> None:
-    """Copy each part's histories and logs to a subdirectory that is named after its host."""
-    offsets = {host: await part.bound_clock_offset() for host, part in parts.items()}
+async def _release_parts(parts: dict[str, RemotePart], paths: HostPaths, hosts: set[str]) -> None:
+    """Copy the histories and logs of each of `hosts` to a subdirectory of its name, and end it."""
+    offsets = {host: await parts[host].bound_clock_offset() for host in hosts}
 
     async def collect_part(host: str, part: RemotePart) -> None:
         for relative_path in await part.list_files():
@@ -172,5 +179,6 @@ async def _collect_files(parts: dict[str, RemotePart], paths: HostPaths) -> None
             path = resolve_inside(directory / host, name)
             path.parent.mkdir(parents=True, exist_ok=True)
             path.write_bytes(data)
+        part.close()
 
-    await asyncio.gather(*(collect_part(host, part) for host, part in parts.items()))
+    await asyncio.gather(*(collect_part(host, parts[host]) for host in hosts))

@@ -15,14 +15,16 @@ from rollex.bench.workload.schema import Workload
 class Deployment:
     """`fleet_parts` are those of `parts` that run workers, in at most `max_process_count` each.
 
-    `collect_files` brings the other machines' files to the system's history directory.
+    `release_fleet` and `release_nodes` bring other machines' files to the system's directory, and
+    end those machines' parts: first the ones that ran only workers, and then the rest.
     """
 
     system: BenchSystem
     parts: Sequence[Part]
     fleet_parts: Sequence[Part]
     max_process_count: int
-    collect_files: Callable[[], Awaitable[None]] | None = None
+    release_fleet: Callable[[], Awaitable[None]] | None = None
+    release_nodes: Callable[[], Awaitable[None]] | None = None
 
 
 @contextlib.asynccontextmanager

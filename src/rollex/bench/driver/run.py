@@ -110,13 +110,16 @@ class _Run:
             raise errors.exceptions[0] from None
 
     async def finish_run(self, deployment: Deployment) -> None:
-        self._enter_phase("reading every sample back")
+        self._enter_phase("stopping the fleet")
         for usages in await asyncio.gather(*(part.finish_run() for part in deployment.parts)):
             self._usages |= usages
+        if deployment.release_fleet is not None:
+            await deployment.release_fleet()
+        self._enter_phase("reading every sample back")
         await deployment.system.finish()
-        if deployment.collect_files is not None:
+        if deployment.release_nodes is not None:
             self._enter_phase("collecting the histories")
-            await deployment.collect_files()
+            await deployment.release_nodes()
             await deployment.system.record_replay()
 
     def analyze_files(self, history_directory: Path) -> RunResult:

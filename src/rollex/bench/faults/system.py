@@ -107,7 +107,9 @@ class BenchSystem:
 
     async def finish(self) -> None:
         """End the learner's step and record the final reads. No fault may be in force."""
-        async with self._limit_time(FINISH_TIMEOUT_S, "end its step and answer the final reads"):
+        # One process reads all cells.
+        timeout_s = FINISH_TIMEOUT_S * math.ceil(len(self.cells) / 2)
+        async with self._limit_time(timeout_s, "end its step and answer the final reads"):
             await self.injector.perform_actions([FinishLearner(LEARNER)])
             await self.record_reads()
             for cell in self.cells:

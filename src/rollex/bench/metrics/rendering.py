@@ -103,6 +103,8 @@ def _build_node_table(report: Report) -> Table:
 def _format_value(value: Any) -> str:
     if isinstance(value, dict):
         return ", ".join(f"{key}: {_format_value(item)}" for key, item in value.items()) or "-"
+    if isinstance(value, list):
+        return "; ".join(map(_format_value, value)) or "-"
     if value is None:
         return "-"
     return f"{value:,.0f}" if abs(value) >= 1000 else f"{value:.4g}"

@@ -129,7 +129,7 @@ def _compute_metrics(run: Observations) -> tuple[dict[str, float | None], dict[s
     reissue_s = summarize_distribution(timing.list_reissue_times_s(run))
     metrics = {
         "honest_bans": integrity.count_honest_bans(run),
-        "token_efficiency": tokens.compute_token_efficiency(run),
+        "token_efficiency": tokens.compute_token_efficiency(run, run.window),
         "mean_token_lag": tokens.compute_mean_token_lag(run),
         "step_rate_share": timing.compute_step_rate_share(run),
         "goodput_per_hour": tokens.compute_goodput_per_hour(run),
@@ -177,7 +177,14 @@ def _collect_details(run: Observations) -> dict[str, Any]:
         "true_lag_counts": integrity.count_true_lags(run),
         "reexecuted_share": integrity.compute_reexecuted_share(run),
         "disconnection_count": sum(truth.disconnection_count for truth in run.truth.machines),
+        "token_efficiency_during_faults": {
+            name: tokens.compute_token_efficiency(run, span)
+            for name, span in timing.find_fault_spans(run).items()
+            if all(map(run.window.contains_time, span))
+        },
         "step_count": len(run.lineage),
+        "step_durations_s": timing.list_step_durations_s(run),
+        "step_sample_counts": [len(step.sample_ids) for step in run.lineage],
         "lease_count": len(run.truth.samples),
         "trained_count": len(run.trained_steps),
         "closed_task_count": len(run.task_close_times_s),

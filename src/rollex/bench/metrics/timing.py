@@ -65,13 +65,16 @@ def list_ready_to_ack_latencies_ms(run: Observations) -> list[float]:
     return latencies_ms
 
 
+def find_fault_spans(run: Observations) -> dict[str, Interval]:
+    return {_name_fault(run, f): run.get_interval(f) for f in run.history.get_records(Fault)}
+
+
 def compute_ack_gaps_s(run: Observations) -> dict[str, float]:
     """Return the longest gap between acknowledgements that overlaps the window, and each fault."""
     times_s = [s.acknowledged_at_s for s in run.truth.samples if s.acknowledged_at_s is not None]
     edges_s = np.sort([0.0, *times_s, run.workload.duration_s])
     starts_s, ends_s = edges_s[:-1], edges_s[1:]
-    faults = run.history.get_records(Fault)
-    spans = {"window": run.window} | {_name_fault(run, f): run.get_interval(f) for f in faults}
+    spans = {"window": run.window} | find_fault_spans(run)
     return {
         name: float((ends_s - starts_s)[(ends_s > start_s) & (starts_s < end_s)].max(initial=0))
         for name, (start_s, end_s) in spans.items()
@@ -97,6 +100,10 @@ def compute_recovery_times_s(run: Observations) -> dict[str, float]:
         never_s = max(0.0, run.workload.duration_s - start_s)
         times_s[label] = float(recovered_offsets_s[0]) if len(recovered_offsets_s) else never_s
     return times_s
+
+
+def list_step_durations_s(run: Observations) -> list[float]:
+    return [end_s - start_s for start_s, end_s in pairwise(_list_step_starts_s(run))]
 
 
 def compute_step_rate_share(run: Observations) -> float | None:

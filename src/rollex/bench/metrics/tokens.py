@@ -4,6 +4,7 @@ from collections import defaultdict
 
 from rollex.bench.metrics.observations import Observations, divide
 from rollex.bench.metrics.truth import SampleTruth, SlotUse
+from rollex.bench.workload.machines import Interval
 
 _SECONDS_PER_HOUR = 3600
 _LOSSES_BY_FINAL_STATE = {"expired": "aged_out", "excluded": "excluded", "rejected": "rejected"}
@@ -15,10 +16,10 @@ _LOSSES_BY_REFUSAL = {
 }
 
 
-def compute_token_capacity(run: Observations) -> float:
-    """Return the tokens that honest, awake machines could generate in the window if never idle."""
+def compute_token_capacity(run: Observations, span: Interval) -> float:
+    """Return the tokens that honest, awake machines could generate in `span` if never idle."""
     return sum(
-        machine.compute_awake_s(*run.window)
+        machine.compute_awake_s(*span)
         * machine.hardware.slot_count
         * machine.hardware.slot_tokens_per_s
         for machine in run.machines
@@ -26,13 +27,14 @@ def compute_token_capacity(run: Observations) -> float:
     )
 
 
-def compute_token_efficiency(run: Observations) -> float | None:
+def compute_token_efficiency(run: Observations, span: Interval) -> float | None:
+    """Count the samples that started in `span`, which must lie inside the window."""
     trained = sum(
         sample.token_count - run.context_token_counts[sample.sample_id]
         for sample in run.honest_samples
-        if run.is_trained(sample)
+        if run.is_trained(sample) and span.contains_time(sample.started_at_s or 0.0)
     )
-    return divide(trained, compute_token_capacity(run))
+    return divide(trained, compute_token_capacity(run, span))
 
 
 def compute_mean_token_lag(run: Observations) -> float | None:
@@ -59,7 +61,7 @@ def compute_lost_tokens(run: Observations) -> dict[str, dict[str, float]]:
     They add up to 1 less the token efficiency. `window_edge` is the work done inside the window
     on earlier samples, less the work done after it on the window's samples; its mean is zero.
     """
-    capacity = compute_token_capacity(run)
+    capacity = compute_token_capacity(run, run.window)
     losses: dict[str, dict[str, float]] = defaultdict(dict)
 
     def add_loss(cause: str, machine_index: int, token_count: float) -> None:
