@@ -34,6 +34,8 @@ class SampleRecord(Struct, frozen=True, array_like=True, gc=False):
     context_token_count: int = 0
     # Those of its lease, which all members of its group share.
     sampling: SamplingParameters = SamplingParameters()
+    # Whether it was re-executed because some rank withheld it from a seal.
+    was_withheld: bool = False
 
 
 class SampleCounts(Struct, frozen=True, array_like=True):

@@ -82,6 +82,8 @@ class Sample(Struct, array_like=True, gc=False):
     # of a sample depends on how current the checker's view of the run is.
     sampling: SamplingParameters | None = None
     encoded_environment: bytes = b""
+    # Whether a learner has withheld it from a seal.
+    was_withheld: bool = False
 
     @property
     def newest_version(self) -> int:

@@ -190,7 +190,8 @@ def _remove_flagged_samples(state: CellState, claimed: list[Sample], request: Se
     for sample in claimed:
         if sample.sample_id in unreadable_ids:
             discard_sample(state, sample, REJECTED)
-        elif sample.sample_id in withheld_ids:
+        elif sample.sample_id in withheld_ids and not sample.is_reexecuted:
+            sample.was_withheld = not state.has_released_rules
             start_audit(state, sample, AuditKind.SUSPICION)
 
 

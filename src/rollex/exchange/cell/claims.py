@@ -85,6 +85,7 @@ def describe_samples(state: CellState, samples: list[Sample]) -> list[SampleReco
             sample.segments,
             sample.context_token_count,
             sample.sampling or state.settings.sampling,
+            sample.was_withheld,
         )
         for sample in samples
     ]
