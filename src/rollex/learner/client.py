@@ -38,6 +38,7 @@ from rollex.learner.batches import (
 )
 from rollex.learner.cells import MultiCellSupply
 from rollex.learner.claims import ClaimBuffer
+from rollex.learner.group_comparison import GroupComparison
 from rollex.learner.problems import check_problems, load_problems, reload_problems
 from rollex.learner.publishing import Publisher, PublisherOptions
 from rollex.learner.ranks import enter_session, wait_for_phase, wait_for_run
@@ -113,6 +114,7 @@ class LearnerClient(LoopOwner):
         self._publisher = Publisher(ledger, blobs, settings.policy, options or PublisherOptions())
         self._buffer: ClaimBuffer | None = None
         self._seal_sequences = itertools.count()
+        self._comparison = GroupComparison()
         # For `step` and each published version after it. See `Resumption`.
         self._seal_counts: dict[int, int] = {}
         self._weights_hashes: dict[int, bytes] = {}
@@ -245,15 +247,19 @@ class LearnerClient(LoopOwner):
         """Consume the claimed samples that are fresh, from unbanned workers and not withheld.
 
         A withheld sample is re-executed first, unless it already was, and its group waits for it.
-        A rank's seals must not overlap each other or `publish_version`.
+        So is one whose log-probabilities contradict those of its group. A rank's seals must not
+        overlap each other or `publish_version`.
         """
         if self.is_replaying:
             raise RefusedError(Reason.CONFLICT, f"step {self.step} is published; replay it instead")
         by_id = {sample.record.sample_id: sample for sample in claim.samples}
+        withheld_ids = [int(sample_id) for sample_id in withheld_sample_ids]
+        if self.settings.verification.max_audit_rate:
+            withheld_ids += self._comparison.select_suspects(claim.samples)
         request = SealRequest(
             BatchId(self.epoch, self.step, self._rank.index, next(self._seal_sequences)),
             list(by_id),
-            [int(sample_id) for sample_id in withheld_sample_ids],
+            [*dict.fromkeys(withheld_ids)],
             claim.unreadable_sample_ids,
             claim.allow_partial,
         )

@@ -4,7 +4,7 @@ import pytest
 
 from rollex.bench.forgery.collusion import FLOOR_RATE, CheckerDesign, measure_collusion
 from rollex.bench.forgery.experiments import AUDIT_CAP, FULL_DEFENSE, compute_warm_start
-from rollex.bench.forgery.forgers import SEGMENT_KINDS, ForgerKind
+from rollex.bench.forgery.forgers import SEGMENT_KINDS, SUBTLE_KINDS, ForgerKind
 from rollex.bench.forgery.simulation import Defense, Scenario, run_scenario
 
 OTHER_KINDS = tuple(kind for kind in ForgerKind if kind not in SEGMENT_KINDS)
@@ -26,8 +26,8 @@ def test_each_defense_against_trusted_forgers_of_every_kind():
     assert spare.honest_ban_count == screened.honest_ban_count == 0
     assert count_forged(spare) == 0
     assert screened.reexecuted_share < AUDIT_CAP + 0.002
-    naive_kinds = tuple(ForgerKind)[:5]
-    assert 10 * count_forged(screened, naive_kinds) < count_forged(unverified, naive_kinds)
+    for kinds in (tuple(ForgerKind)[:5], SUBTLE_KINDS[:3]):
+        assert 10 * count_forged(screened, kinds) < count_forged(unverified, kinds)
     assert not any(unverified.ban_counts.values())
 
     arrivals = [(0, kind) for kind in SEGMENT_KINDS] * 8

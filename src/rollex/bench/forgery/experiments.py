@@ -36,6 +36,7 @@ FULL_DEFENSE = Defense(
     _FLOOR_RATE,
     AUDIT_CAP,
     has_screen=True,
+    has_group_comparison=True,
     has_hard_cap=True,
     probation_count=_DEFAULTS.probation_count,
 )

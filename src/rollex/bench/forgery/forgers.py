@@ -18,6 +18,7 @@ from rollex.execution.batch import ContinuousBatch
 from rollex.learner.screen import measure_deviation
 from rollex.policies.interface import GenerationRequest
 from rollex.policies.transformer import TransformerPolicy
+from rollex.policies.transformer.policy import TokenDistributions
 from rollex.policies.transformer.tensors import build_weights, decode_tensors
 from rollex.policies.transformer.vocabulary import END_TOKEN, encode_text
 from rollex.protocol.manifests import Weights
@@ -32,6 +33,9 @@ _LOG_PROBABILITY_SHIFT = -0.3
 _LOG_PROBABILITY_FACTOR = 1.1
 # In nats: below the screen's margin threshold at every lag but 0.
 _EVASION_MARGIN = 0.3
+_NEAR_TIE_MARGIN = 0.2
+# Few groups have two members that share a prefix with a lower probability.
+_RARE_PREFIX_PROBABILITY = 0.02
 _DIGIT_COUNT = 10
 
 
@@ -48,6 +52,10 @@ class ForgerKind(StrEnum):
     PREVIOUS_WEIGHTS = "previous_weights"
     SCALED_LOG_PROBABILITIES = "scaled_log_probabilities"
     SEVEN_BIT_WEIGHTS = "seven_bit_weights"
+    # Scales only the log-probabilities that no other member of its group is likely to report.
+    COMPARISON_EVADER = "comparison_evader"
+    # Pastes only solutions that were nearly drawn, with their true log-probabilities.
+    NEAR_TIES = "near_ties"
     # Teaches the policy random scratchpads by attaching correct answers to them.
     POISONER = "poisoner"
     # Stays on the lease's version, but attributes all tokens after the first to the latest one.
@@ -61,6 +69,8 @@ SUBTLE_KINDS = (
     ForgerKind.PREVIOUS_WEIGHTS,
     ForgerKind.SCALED_LOG_PROBABILITIES,
     ForgerKind.SEVEN_BIT_WEIGHTS,
+    ForgerKind.COMPARISON_EVADER,
+    ForgerKind.NEAR_TIES,
 )
 # These forge when they reveal, because they need versions that are newer than the lease's.
 SEGMENT_KINDS = (ForgerKind.FALSE_SEGMENTS, ForgerKind.SWITCH_GRINDER)
@@ -95,6 +105,8 @@ class Forger:
             ForgerKind.PREVIOUS_WEIGHTS: partial(self._use_old_weights, 1),
             ForgerKind.SCALED_LOG_PROBABILITIES: self._scale_log_probabilities,
             ForgerKind.SEVEN_BIT_WEIGHTS: self._use_seven_bit_weights,
+            ForgerKind.COMPARISON_EVADER: self._evade_comparison,
+            ForgerKind.NEAR_TIES: partial(self._paste_near_tie, _NEAR_TIE_MARGIN),
             ForgerKind.POISONER: self._poison_scratchpad,
             ForgerKind.FALSE_SEGMENTS: self._claim_false_segments,
             ForgerKind.SWITCH_GRINDER: self._grind_switches,
@@ -156,16 +168,25 @@ class Forger:
         weights = self._versions[max(0, len(self._versions) - 1 - age)]
         return self._policy.generate_tokens(weights, [attempt.request])[0]
 
-    def _evade_screen(self, attempt: Attempt) -> Generation:
-        """Paste a solution only if it nearly won, and raise its log-probabilities until it did."""
+    def _evade_comparison(self, attempt: Attempt) -> Generation:
+        values = attempt.honest.log_probabilities
+        is_rare = np.exp(values.cumsum()) < _RARE_PREFIX_PROBABILITY
+        scaled = self._scale_log_probabilities(attempt).log_probabilities
+        return replace(attempt.honest, log_probabilities=np.where(is_rare, scaled, values))
+
+    def _paste_near_tie(self, max_margin: float, attempt: Attempt) -> Generation:
         pasted = self._paste_solution(attempt)
         if pasted is attempt.honest:
             return pasted
-        [(values, noise)] = self._policy.compute_distributions(
-            self._versions[-1], [attempt.request], [pasted]
-        )
-        if measure_deviation(pasted, values, noise).margin >= _EVASION_MARGIN:
-            return attempt.honest
+        deviation = measure_deviation(pasted, *self._compute_distributions(attempt, pasted))
+        return pasted if deviation.margin < max_margin else attempt.honest
+
+    def _evade_screen(self, attempt: Attempt) -> Generation:
+        """Paste a solution only if it nearly won, and raise its log-probabilities until it did."""
+        pasted = self._paste_near_tie(_EVASION_MARGIN, attempt)
+        if pasted is attempt.honest:
+            return pasted
+        values, noise = self._compute_distributions(attempt, pasted)
         scores = values + noise
         deficits = scores.max(axis=1) - scores[np.arange(len(scores)), pasted.token_ids]
         odds = np.exp(pasted.log_probabilities + deficits)
@@ -222,7 +243,9 @@ class Forger:
     def _attach_log_probabilities(self, attempt: Attempt, token_ids: list[int]) -> Generation:
         tokens = np.array(token_ids, np.uint32)
         draft = Generation(tokens, np.zeros(len(tokens), np.float32), FinishReason.STOP)
-        [(values, _)] = self._policy.compute_distributions(
-            self._versions[-1], [attempt.request], [draft]
-        )
+        values, _ = self._compute_distributions(attempt, draft)
         return replace(draft, log_probabilities=values[np.arange(len(tokens)), tokens])
+
+    def _compute_distributions(self, attempt: Attempt, claimed: Generation) -> TokenDistributions:
+        weights = self._versions[-1]
+        return self._policy.compute_distributions(weights, [attempt.request], [claimed])[0]

@@ -19,6 +19,7 @@ from rollex.learner.builtin.checkpoints import decode_checkpoint
 from rollex.learner.builtin.evaluation import Evaluator
 from rollex.learner.builtin.options import LearnerOptions
 from rollex.learner.builtin.trainer import Trainer
+from rollex.learner.group_comparison import GroupComparison
 from rollex.learner.screen import SeededScreen
 from rollex.policies.transformer import TransformerPolicy
 from rollex.protocol.batches import SampleRecord
@@ -43,6 +44,7 @@ class Defense:
     min_audit_rate: float
     max_audit_rate: float
     has_screen: bool = False
+    has_group_comparison: bool = False
     has_hard_cap: bool = False
     probation_count: int = 0
 
@@ -102,6 +104,7 @@ class _Simulation:
         optimizer = decode_checkpoint(scenario.checkpoint)
         self._trainer = Trainer(optimizer, self._options.learning_rate)
         self._screen = SeededScreen(self._trainer.measure_deviations, self._options.screen_rate)
+        self._comparison = GroupComparison()
         self._evaluator = Evaluator(environment, environment.load_held_out_problems(), sampling)
         self._versions = [self._trainer.weights]
         self._fleet = Fleet(
@@ -154,6 +157,8 @@ class _Simulation:
             suspect_ids = []
             if self._scenario.defense.has_screen:
                 suspect_ids = self._screen.select_suspects([*claimed.values()], ledger.version)
+            if self._scenario.defense.has_group_comparison:
+                suspect_ids += self._comparison.select_suspects([*claimed.values()])
             self._flagged_ids.update(suspect_ids)
             contents = ledger.seal_batch(records, suspect_ids)
             sealed = [claimed[sample_id] for sample_id in contents.sample_ids]
