@@ -342,7 +342,7 @@ def check_invariants(state):
     assert all(state.samples[key].state is SampleState.CLAIMED for key in prepared_ids)
 
     assigned_rescores = {key for v in state.verifiers.values() for key in v.rescore_ids}
-    assigned_rescores |= {key for key, audit in state.audits.items() if audit.precedes_rescore}
+    assigned_rescores |= {key for w in state.workers.values() for key in w.deferred_rescore_ids}
     assigned_audits = {key for v in state.verifiers.values() for key in v.audit_ids}
     blockers = {*state.audits, *state.hold_deadlines, *state.volunteer_checks}
     assert set(state.checkable_ids) <= set(state.hold_deadlines) == set(state.hold_risks)

@@ -96,6 +96,10 @@ def change_rules(state: CellState, rules_version: int) -> None:
     state.rules_version = rules_version
     # 0.4.0 pinned a ban's weights before its audits' payloads, and checksums cover a dict's order.
     state.blobs.extra_pin_counts = dict(sorted(state.blobs.extra_pin_counts.items()))
+    # 0.4.0 kept no credit. A worker that had left probation starts with the work that it has done.
+    for worker in state.workers.values():
+        if not worker.probation_remaining:
+            worker.trust.reputation = max(worker.passed_audit_count, worker.acknowledged_count)
 
 
 def _decode_cell(body: Raw) -> CellState:

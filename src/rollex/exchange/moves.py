@@ -5,6 +5,8 @@ A moved machine gets a new worker ID. Its old record stays, for its samples and 
 
 from itertools import islice
 
+from msgspec.structs import replace
+
 from rollex.exchange.cell import accounts, bans
 from rollex.exchange.cell.sessions import end_session
 from rollex.exchange.cell.state import LeaseLoss
@@ -102,6 +104,7 @@ def _transfer_account(state: State, account: Account, cell_index: int) -> None:
             worker.acknowledged_count,
             account.consumed_count,
             account.consumed_token_count,
+            replace(worker.trust),
         )
         identity = remote.next_worker_id, worker.public_key, worker.name, account.name
         remote.enrollments.append(

@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from rollex.protocol.batches import BatchId
 from rollex.protocol.manifests import Manifest
-from rollex.protocol.records import BanCause, Run
+from rollex.protocol.records import BanCause, Run, Trust
 from rollex.protocol.samples import Sample
 from rollex.protocol.settings import RunSettings
 from rollex.protocol.task_changes import TaskSchedule, WeightUpdates
@@ -56,6 +56,7 @@ class TransferredCounts(Struct, array_like=True):
     # The first worker of an account brings the account's credit.
     consumed_count: int
     consumed_token_count: int
+    trust: Trust
 
 
 class Enrollment(Struct, array_like=True):

@@ -69,6 +69,14 @@ class Invite(Struct):
     is_suspended: bool = False
 
 
+class Trust(Struct, array_like=True, gc=False):
+    """A worker's credit: what it started with, in samples, and what it has delivered since."""
+
+    reputation: int = 0
+    sample_count: int = 0
+    token_count: int = 0
+
+
 class Account(Struct, gc=False):
     name: str
     worker_ids: list[int]

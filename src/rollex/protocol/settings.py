@@ -19,8 +19,9 @@ class VerificationSettings(Struct, frozen=True, forbid_unknown_fields=True):
     max_audit_rate: _Share = 1.0
     # How long a rescored sample waits for an idle verifier slot before it can be claimed.
     audit_hold_s: _Quantity = 2.0
-    # Re-executions that a new identity must pass; until then all its samples are re-executed.
-    probation_count: Annotated[int, Meta(ge=0, le=10**6)] = 20
+    # After n samples, an identity's next is re-executed at the rate probation_count /
+    # (probation_count + n). It is on probation, as a newcomer, until this many have passed.
+    probation_count: Annotated[int, Meta(ge=0, le=10**6)] = 12
     # Share of samples that a second volunteer repeats. A check finds forgeries that verifiers
     # have no capacity for, but costs one sample of fleet output, so it is off. Set it when the
     # policy is bit-exact and verifiers are the scarcer resource: journal/volunteer-checkers.md.

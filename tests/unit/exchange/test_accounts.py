@@ -14,7 +14,7 @@ from tests.support.exchange import Harness, check_invariants
 @pytest.mark.parametrize("is_verdict", [False, True])
 def test_ban_leaves_its_accounts_audits_to_ticks_and_seals(is_verdict):
     harness = Harness(verification=VerificationSettings(0, 0, probation_count=1))
-    harness.import_account("farm", 21)
+    harness.import_account("farm", 21, reputation=10**9)
     for _ in range(21):
         harness.add_volunteer(account="farm").submit_samples(4)
     harness.verify_all()

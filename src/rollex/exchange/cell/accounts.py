@@ -54,6 +54,8 @@ def enroll_worker(state: CellState, enrollment: Enrollment) -> Worker:
         probation_remaining=max(0, state.settings.verification.probation_count - reputation),
         passed_audit_count=reputation,
     )
+    if not state.has_released_rules:
+        worker.trust.reputation = reputation
     account.worker_ids.append(worker.worker_id)
     state.worker_ids_by_key[worker.public_key] = worker.worker_id
     return worker

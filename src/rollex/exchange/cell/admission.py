@@ -31,13 +31,17 @@ def find_admission_block(state: CellState) -> WaitReason | None:
 def compute_probation_capacity(state: CellState) -> int:
     """Return how many more leases workers on probation may take, all together.
 
-    Every such sample needs a re-execution. With a budget of their own, a flood of new accounts
+    Most such samples need a re-execution. With a budget of their own, a flood of new accounts
     waits for verifiers and delays nobody else.
     """
+    return max(0, compute_audit_headroom(state) - state.probation_lease_count)
+
+
+def compute_audit_headroom(state: CellState) -> int:
+    """Return how many more audits above the floor may be queued."""
     capacity = sum(verifier.capacity for verifier in state.verifiers.values())
     budget = max(4 * capacity, 2 * state.audits_per_step, 4 * state.settings.group_size)
-    backlog = len(state.audit_queues[AuditKind.PROBATION]) + state.probation_lease_count
-    return max(0, budget - backlog)
+    return budget - len(state.audit_queues[AuditKind.PROBATION])
 
 
 def get_blob_limit_bytes(state: CellState) -> float:

@@ -7,7 +7,7 @@ one that is drawn.
 
 import math
 import sys
-from itertools import islice
+from itertools import islice, takewhile
 from operator import itemgetter
 
 from msgspec.structs import replace
@@ -29,6 +29,8 @@ from rollex.exchange.cell.state import (
     decrement_count,
     increment_count,
 )
+from rollex.exchange.cell.trust import compute_audit_rate, earn_credit, forfeit_credit
+from rollex.exchange.released_rules import audits as released_audits
 from rollex.protocol.records import Account
 from rollex.protocol.samples import Sample
 
@@ -52,13 +54,13 @@ def start_verification(state: CellState, worker: Worker, sample: Sample) -> None
         state.checker_credit = _add_credit(state.checker_credit, settings.checker_rate)
     worker.unverified_ids.append(sample.sample_id)
     worker.samples_since_audit += 1
-    if state.draw_uniform(b"audit", sample.task_id, worker.worker_id) < settings.min_audit_rate:
-        start_audit(state, sample, AuditKind.FLOOR)
-    elif worker.probation_remaining > 0:
-        start_audit(state, sample, AuditKind.PROBATION)
+    draw_audit = released_audits.draw_audit if state.has_released_rules else _draw_audit
+    if (kind := draw_audit(state, worker, sample)) is not None:
+        start_audit(state, sample, kind)
     if worker.probation_remaining and not state.has_released_rules:
         # A forger chooses how long scoring takes, but not how long a re-execution takes.
-        state.audits[sample.sample_id].precedes_rescore = True
+        worker.deferred_rescore_ids.append(sample.sample_id)
+        _queue_deferred_rescores(state, worker)
     else:
         state.rescore_queue[sample.sample_id] = state.time_ms
 
@@ -98,8 +100,9 @@ def end_audit(state: CellState, sample_id: int) -> None:
 
 
 def start_probation(state: CellState, worker: Worker) -> None:
-    """Re-execute everything of the worker's that is unconsumed, and then until one passes."""
+    """Re-execute everything of the worker's that is unconsumed, and forfeit its credit."""
     worker.probation_remaining = max(worker.probation_remaining, 1)
+    forfeit_credit(worker)
     start_probation_audits(state, state.samples.find_all(worker.sample_ids))
 
 
@@ -108,6 +111,7 @@ def start_account_probation(state: CellState, account: Account, audit_limit: int
     count = state.settings.verification.probation_count
     for worker_id in account.worker_ids:
         worker = state.workers[worker_id]
+        forfeit_credit(worker)
         if worker.probation_remaining < count:
             worker.probation_remaining = count
         if worker.probation_remaining:
@@ -133,6 +137,8 @@ def start_probation_audits(state: CellState, samples: list[Sample]) -> None:
 
 def advance_worker(state: CellState, worker: Worker) -> None:
     """Mark the worker's samples verified, in order, up to the first with a pending check."""
+    if worker.deferred_rescore_ids:
+        _queue_deferred_rescores(state, worker)
     unverified_ids = worker.unverified_ids
     released_count = 0
     for sample_id in unverified_ids:
@@ -200,6 +206,28 @@ def start_spare_audits(state: CellState, count: int) -> None:
     candidates = islice(state.hold_risks.items(), max(_MIN_SPARE_CANDIDATES, 8 * count))
     for sample_id, _ in sorted(candidates, key=itemgetter(1), reverse=True)[:count]:
         start_audit(state, state.samples[sample_id], AuditKind.SPARE)
+
+
+def _draw_audit(state: CellState, worker: Worker, sample: Sample) -> AuditKind | None:
+    settings = state.settings.verification
+    if settings.probation_count:
+        rate = compute_audit_rate(worker.trust, settings.probation_count, sample.token_count)
+    else:
+        rate = 1.0 if worker.probation_remaining else 0.0
+    earn_credit(worker.trust, sample.token_count)
+    draw = state.draw_uniform(b"audit", sample.sample_id)
+    if draw < settings.min_audit_rate:
+        return AuditKind.FLOOR
+    return AuditKind.PROBATION if draw < rate else None
+
+
+def _queue_deferred_rescores(state: CellState, worker: Worker) -> None:
+    """Queue them in order, up to the first sample whose re-execution is pending."""
+    sample_ids = list(takewhile(lambda key: key not in state.audits, worker.deferred_rescore_ids))
+    del worker.deferred_rescore_ids[: len(sample_ids)]
+    for sample in state.samples.find_all(sample_ids):
+        if sample.state is ACKNOWLEDGED:
+            state.rescore_queue[sample.sample_id] = state.time_ms
 
 
 def _add_credit(credit: float, amount: float) -> float:

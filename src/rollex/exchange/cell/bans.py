@@ -110,4 +110,5 @@ def _exclude_samples(state: CellState, worker: Worker) -> int:
         if audit is not None and audit.sample.worker_id == worker.worker_id:
             end_audit(state, sample_id)
     worker.unverified_ids.clear()
+    worker.deferred_rescore_ids.clear()
     return excluded_count

@@ -3,7 +3,11 @@
 from collections.abc import Iterator
 from itertools import islice
 
-from rollex.exchange.cell.admission import compute_probation_capacity, find_admission_block
+from rollex.exchange.cell.admission import (
+    compute_audit_headroom,
+    compute_probation_capacity,
+    find_admission_block,
+)
 from rollex.exchange.cell.leases import hold_lease
 from rollex.exchange.cell.lifecycle import LEASED, create_sample
 from rollex.exchange.cell.placement import compute_pool_size, sort_by_fit
@@ -19,6 +23,7 @@ from rollex.exchange.cell.state import CellState, Group, Session
 from rollex.exchange.cell.task_limit import count_backlog, is_on_standby
 from rollex.exchange.cell.tasks import open_group, take_open_task
 from rollex.exchange.cell.throttling import count_allowed_leases, is_reliable
+from rollex.exchange.cell.trust import is_above_floor
 from rollex.exchange.cell.volunteer_checks import lease_volunteer_checks
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.messages import Grant, WaitReason
@@ -134,6 +139,9 @@ def _limit_demand(state: CellState, session: Session, count: int) -> tuple[int, 
             reclaim_leases(state, session, missing_count, only_newcomers=True)
         if (capacity := _count_newcomer_leases(state, is_restricted)) < count:
             count, wait_reason = capacity, WaitReason.PROBATION_QUEUE
+    elif is_above_floor(state, worker) and compute_audit_headroom(state) <= 0:
+        # Its samples cost fewer audits than a newcomer's, so it is the last to wait.
+        count, wait_reason = 0, WaitReason.PROBATION_QUEUE
     return count, wait_reason
 
 

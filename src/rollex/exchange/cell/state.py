@@ -24,6 +24,7 @@ from rollex.protocol.records import (
     Run,
     StepSummary,
     Totals,
+    Trust,
     WorkerError,
 )
 from rollex.protocol.run import SamplingParameters
@@ -73,6 +74,9 @@ class Worker(Struct, array_like=True, gc=False):
     has_enrollment_debt: bool = False
     # What its latest session reported.
     release: str = ""
+    trust: Trust = field(default_factory=Trust)
+    # Samples of its probation that are not scored while an audit up to theirs is pending.
+    deferred_rescore_ids: list[int] = []
 
 
 class Share(Struct, array_like=True, gc=False):
@@ -183,7 +187,6 @@ class Audit(Struct, array_like=True, gc=False):
     kind: AuditKind
     # The account of the volunteer checker whose accusation caused the audit.
     accuser: str | None = None
-    precedes_rescore: bool = False
 
 
 class Verifier(Struct):

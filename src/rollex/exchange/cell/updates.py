@@ -1,5 +1,7 @@
 """How a cell in a log of its own applies the root's updates, which may be late or repeated."""
 
+from msgspec.structs import replace
+
 from rollex.exchange.cell.accounts import enroll_worker
 from rollex.exchange.cell.bans import ban_worker
 from rollex.exchange.cell.checkpoints import is_checkpoint_due
@@ -75,6 +77,7 @@ def _apply_enrollment(state: CellState, enrollment: Enrollment) -> None:
         worker.probation_remaining = counts.probation_remaining
         worker.passed_audit_count = counts.passed_audit_count
         worker.acknowledged_count = counts.acknowledged_count
+        worker.trust = replace(counts.trust)
         account.consumed_count += counts.consumed_count
         account.consumed_token_count += counts.consumed_token_count
         if counts.consumed_token_count > max(0, state.leaderboard_threshold):

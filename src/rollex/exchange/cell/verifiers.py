@@ -186,8 +186,6 @@ def _apply_audit_verdict(state: CellState, verdict: Verdict) -> None:
         state.totals.reexecuted_count += 1
         if sample := _find_unverified_sample(state, verdict.sample_id):
             sample.is_reexecuted = True
-            if audit.precedes_rescore:
-                state.rescore_queue[sample.sample_id] = state.time_ms
         end_audit(state, verdict.sample_id)
         advance_worker(state, worker)
     elif _can_retry(state, verdict):
@@ -203,7 +201,7 @@ def _can_retry(state: CellState, verdict: Verdict) -> bool:
 
 
 def _drop_audit(state: CellState, sample_id: int) -> None:
-    """End an inconclusive audit. It is no pass, so the worker's next samples take over the draw."""
+    """End an inconclusive audit. A forger may have caused that, so it costs the credit."""
     worker = state.workers[state.audits[sample_id].sample.worker_id]
     end_audit(state, sample_id)
     sample = _find_unverified_sample(state, sample_id)
