@@ -1,6 +1,7 @@
 """The fixed quick set of seeds, and proof that the simulator finds bugs."""
 
 from collections import Counter
+from contextlib import suppress
 
 import pytest
 
@@ -67,4 +68,6 @@ def test_seed_determines_the_run():
 def test_planted_bug_is_found(name):
     with PLANTED_BUGS[name].plant(), pytest.raises(ViolationError):
         for seed in range(MAX_SEARCHED_SEED_COUNT):
-            run_seed(seed)
+            # On some seeds a bug corrupts the state before the oracle sees it. That is no finding.
+            with suppress(KeyError):
+                run_seed(seed)
