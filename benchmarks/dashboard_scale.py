@@ -8,13 +8,13 @@ import random
 import time
 from collections import defaultdict
 from statistics import median
-from types import SimpleNamespace
 
 import msgspec
 from aiohttp.test_utils import TestClient, TestServer
 
-from rollex.admin.status import ClusterStatus
-from rollex.dashboard.leaderboard import read_leaderboard
+from rollex.admin.status import CellStatus, ClusterStatus
+from rollex.cluster.clients import Clients
+from rollex.dashboard.leaderboard import build_leaderboard, read_accounts
 from rollex.dashboard.monitor import Monitor
 from rollex.dashboard.server import create_dashboard_app
 from rollex.exchange.machine import Exchange
@@ -29,7 +29,7 @@ class TimedLedger:
     def __init__(self):
         self.exchange = Exchange()
         self.durations_ms = defaultdict(list)
-        state = self.exchange.state
+        state = self.exchange.state.cell
         for index in range(ACCOUNT_COUNT):
             name = f"{random.getrandbits(48):012x}"
             state.accounts[name] = Account(name, [index], consumed_token_count=index)
@@ -45,10 +45,10 @@ class TimedLedger:
 
 async def main():
     ledger = TimedLedger()
-    monitor = Monitor(SimpleNamespace(ledger=ledger))
-    monitor.status = ClusterStatus(await ledger.query(GetStatus()), [None] * 3)
+    monitor = Monitor(clients := Clients(ledger, None))
+    monitor.status = ClusterStatus([CellStatus(await ledger.query(GetStatus()), [None] * 3)])
     started_at = time.monotonic()
-    monitor._leaderboard = await read_leaderboard(ledger)
+    monitor._leaderboard = build_leaderboard([await read_accounts(clients)])
     print(f"refreshing the account index: {time.monotonic() - started_at:.1f} s")
     async with TestClient(TestServer(create_dashboard_app(monitor, "", "everything"))) as http:
         for path in ("leaderboard?page=", "leaderboard?prefix=", "bans?page="):

@@ -52,9 +52,15 @@ class ClusterStatus(Struct):
         return [node for cell in self.cells for node in cell.nodes]
 
     @property
+    def runs_by_cell(self) -> dict[int, Status]:
+        """Omits the cells that have no quorum of replicas, or another run than cell 0."""
+        cells = enumerate(self.cells)
+        return {i: c.run for i, c in cells if c.run and c.run_id in (None, self.cells[0].run_id)}
+
+    @property
     def run(self) -> Status | None:
-        """The sum over all cells, or None if one has no quorum of replicas or has another run."""
-        runs = [c.run for c in self.cells if c.run and c.run_id in (None, self.cells[0].run_id)]
+        """The sum over all cells, or None if `runs_by_cell` omits one."""
+        runs = list(self.runs_by_cell.values())
         return merge_statuses(runs) if runs and len(runs) == len(self.cells) else None
 
     @property

@@ -1,12 +1,12 @@
 """The bans of all cells in one order, so that a page costs one short read from each cell."""
 
-from collections import Counter
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
+from rollex.admin.bans import BanSummary, summarize_ban
 from rollex.ledger.client.cells import CellClients
 from rollex.protocol.queries import GetPosition, ListBans
-from rollex.protocol.records import Ban
 
 
 class _Entry(NamedTuple):
@@ -16,34 +16,39 @@ class _Entry(NamedTuple):
 
 
 class BanIndex:
-    """Keeps positions and not records, because a lift changes a record. Calls must not overlap."""
+    """Rereads a page's records each time, because a lift changes one. Calls must not overlap."""
 
     def __init__(self, cells: Sequence[CellClients]) -> None:
         self._cells = cells
         self._run_id = b""
         self._entries: list[_Entry] = []
-        self._ban_counts: Counter[int] = Counter()
+        self._summaries: defaultdict[int, list[BanSummary]] = defaultdict(list)
 
-    async def read_bans(self, offset: int, limit: int) -> tuple[list[Ban], int]:
-        """Return up to `limit` bans after the `offset` newest, and the count of all bans."""
+    async def read_bans(
+        self, cell_indexes: Collection[int], offset: int, limit: int
+    ) -> tuple[list[BanSummary], int]:
+        """Return up to `limit` bans after the `offset` newest, and the count of all bans.
+
+        The bans of a cell that is not in `cell_indexes` are as last read.
+        """
         run_id = (await self._cells[0].ledger.query(GetPosition())).run_id
         if run_id != self._run_id:
             # A restore from a backup removes bans.
-            self._run_id, self._entries, self._ban_counts = run_id, [], Counter()
-        for cell_index in range(len(self._cells)):
-            await self._add_new_bans(cell_index)
+            self._run_id, self._entries, self._summaries = run_id, [], defaultdict(list)
+        for index in cell_indexes:
+            await self._add_new_bans(index)
         self._entries.sort(reverse=True)
         entries = self._entries[offset : offset + limit]
-        bans_by_cell = {}
-        for index in {entry.cell_index for entry in entries}:
-            ban_indexes = [entry.ban_index for entry in entries if entry.cell_index == index]
-            query = ListBans(min(ban_indexes), len(ban_indexes))
-            bans_by_cell[index] = await self._cells[index].ledger.query(query)
-        return [bans_by_cell[entry.cell_index].pop() for entry in entries], len(self._entries)
+        for index in cell_indexes:
+            if ban_indexes := [entry.ban_index for entry in entries if entry.cell_index == index]:
+                start, count = min(ban_indexes), len(ban_indexes)
+                bans = await self._cells[index].ledger.query(ListBans(start, count))
+                self._summaries[index][start : start + len(bans)] = map(summarize_ban, bans)
+        return [self._summaries[e.cell_index][e.ban_index] for e in entries], len(self._entries)
 
     async def _add_new_bans(self, cell_index: int) -> None:
-        ledger = self._cells[cell_index].ledger
-        while bans := await ledger.query(ListBans(self._ban_counts[cell_index])):
-            numbered = enumerate(bans, self._ban_counts[cell_index])
+        ledger, summaries = self._cells[cell_index].ledger, self._summaries[cell_index]
+        while bans := await ledger.query(ListBans(len(summaries))):
+            numbered = enumerate(bans, len(summaries))
             self._entries += (_Entry(ban.time_ms, cell_index, index) for index, ban in numbered)
-            self._ban_counts[cell_index] += len(bans)
+            summaries += map(summarize_ban, bans)

@@ -3,13 +3,12 @@
 import asyncio
 import time
 from bisect import bisect_left
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Self
 
 from msgspec import Struct
 
-from rollex.admin.cells import call_cells
-from rollex.cluster.clients import Clients
+from rollex.cluster.clients import ADMIN_TIMEOUT_S
 from rollex.ledger.client.cells import CellClients
 from rollex.protocol.limits import DEFAULT_WORKER_NAME
 from rollex.protocol.merging import merge_accounts
@@ -63,19 +62,16 @@ class Leaderboard:
         return rows[first : min(end, first + PAGE_SIZE)], end - start
 
 
-async def read_leaderboard(clients: Clients) -> Leaderboard:
-    accounts_by_cell = await call_cells(clients, _read_accounts)
-    return await asyncio.to_thread(
-        lambda: Leaderboard(map(AccountRow.from_account, merge_accounts(accounts_by_cell)))
-    )
+def build_leaderboard(accounts_by_cell: Sequence[Sequence[Account]]) -> Leaderboard:
+    return Leaderboard(map(AccountRow.from_account, merge_accounts(accounts_by_cell)))
 
 
-async def _read_accounts(cell: CellClients) -> list[Account]:
-    """Waits for as long as the cell has no quorum."""
+async def read_accounts(cell: CellClients) -> list[Account]:
     accounts: list[Account] = []
     while True:
         started_at = time.monotonic()
-        page = await cell.ledger.query(ListAccounts(len(accounts), _ACCOUNTS_PER_READ))
+        query = ListAccounts(len(accounts), _ACCOUNTS_PER_READ)
+        page = await cell.ledger.query(query, timeout_s=ADMIN_TIMEOUT_S)
         accounts += page
         if len(page) < _ACCOUNTS_PER_READ:
             return accounts

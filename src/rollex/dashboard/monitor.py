@@ -11,21 +11,20 @@ from typing import Any
 
 import msgspec
 
-from rollex.admin.bans import summarize_ban
 from rollex.admin.samples import SampleReporter
 from rollex.admin.status import ClusterStatus, get_cluster_status
 from rollex.cluster.clients import Clients
 from rollex.dashboard import timeline
 from rollex.dashboard.bans import BanIndex
-from rollex.dashboard.leaderboard import PAGE_SIZE, Leaderboard, read_leaderboard
+from rollex.dashboard.leaderboard import PAGE_SIZE, Leaderboard, build_leaderboard, read_accounts
 from rollex.ledger.client.cells import CellClients
 from rollex.ledger.client.samples import read_samples
 from rollex.protocol.cells import SAMPLE_IDS_PER_CELL
 from rollex.protocol.errors import RollexError
 from rollex.protocol.history import HistoryPoint
-from rollex.protocol.merging import merge_histories, merge_steps
+from rollex.protocol.merging import merge_histories, merge_statuses, merge_steps
 from rollex.protocol.queries import GetHistory, GetPosition, ListSteps, Status
-from rollex.protocol.records import StepSummary
+from rollex.protocol.records import Account, StepSummary
 from rollex.protocol.samples import SampleState
 
 POLL_INTERVAL_S = 2.0
@@ -57,8 +56,14 @@ class CachedDocument:
             return self._body
 
 
+class _CellReading(msgspec.Struct):
+    status: Status
+    history: list[HistoryPoint]
+    steps: list[StepSummary]
+
+
 class Monitor:
-    """While a cell has no quorum, the documents keep what was last read, or else have null."""
+    """A cell without a quorum counts as it was last read. Without cell 0, no document changes."""
 
     def __init__(self, clients: Clients) -> None:
         self.status = ClusterStatus([])
@@ -70,7 +75,9 @@ class Monitor:
         self._bans = BanIndex(clients.cells)
         self._ban_read_lock = asyncio.Lock()
         self._leaderboard: Leaderboard | None = None
-        # Each cell's version when the steps and the history were read.
+        # By cell index, with cell 0 first.
+        self._readings: dict[int, _CellReading] = {}
+        # Each cell's version when the steps and the history were merged.
         self._versions: list[int | None] = []
         self._steps: list[StepSummary] = []
         self._history: list[HistoryPoint] = []
@@ -105,9 +112,12 @@ class Monitor:
         return page
 
     async def _follow_accounts(self) -> None:
+        accounts_by_cell: list[list[Account]] = [[] for _ in self._clients.cells]
         while True:
             with contextlib.suppress(RollexError):
-                self._leaderboard = await read_leaderboard(self._clients)
+                for index in sorted({0, *self.status.runs_by_cell}):
+                    accounts_by_cell[index] = await read_accounts(self._clients.cells[index])
+                self._leaderboard = await asyncio.to_thread(build_leaderboard, accounts_by_cell)
             await asyncio.sleep(POLL_INTERVAL_S)
 
     def _create_ban_page(self, page_index: int) -> CachedDocument:
@@ -115,19 +125,21 @@ class Monitor:
 
     async def _refresh_ban_page(self, page_index: int, page: dict[str, Any]) -> object:
         """Page 0 has the newest bans."""
-        if self.status.run is not None:
+        if 0 in (runs := self.status.runs_by_cell):
             with contextlib.suppress(RollexError, TimeoutError):
                 async with asyncio.timeout(READ_TIMEOUT_S), self._ban_read_lock:
-                    bans, count = await self._bans.read_bans(page_index * PAGE_SIZE, PAGE_SIZE)
-                    page.update(rows=list(map(summarize_ban, bans)), row_count=count)
+                    bans, count = await self._bans.read_bans(
+                        runs, page_index * PAGE_SIZE, PAGE_SIZE
+                    )
+                    page.update(rows=bans, row_count=count)
                     await asyncio.sleep(_MIN_BAN_READ_INTERVAL_S)
         return page
 
     async def _build_overview(self) -> object:
-        if (run := self.status.run) is not None:
+        if 0 in (runs := self.status.runs_by_cell):
             try:
                 async with asyncio.timeout(READ_TIMEOUT_S):
-                    await self._refresh_sections(run)
+                    await self._refresh_sections(runs)
             except (RollexError, TimeoutError) as error:
                 _logger.warning("the dashboard shows earlier data: %r", error)
         return {
@@ -139,32 +151,43 @@ class Monitor:
             **self._sections,
         }
 
-    async def _refresh_sections(self, status: Status) -> None:
+    async def _refresh_sections(self, runs: dict[int, Status]) -> None:
         run_id = (await self._clients.ledger.query(GetPosition())).run_id
         if run_id != self._run_id:
-            self._run_id, self._reporter, self._versions = run_id, None, []
+            self._run_id, self._reporter, self._readings, self._versions = run_id, None, {}, []
             self._sections = {"run": None, "samples": None}
-        cells, sections = self._clients.cells, self._sections
-        cell_statuses = [cell.run for cell in self.status.cells if cell.run is not None]
+        for index, cell_status in runs.items():
+            await self._read_cell(index, cell_status)
+        readings, sections = self._readings.values(), self._sections
+        status = sections["run"] = merge_statuses([reading.status for reading in readings])
         if status.version is None:
-            sections.update(run=status, samples=[])
+            sections["samples"] = []
             return
-        if (versions := [each.version for each in cell_statuses]) != self._versions:
-            self._history = merge_histories([await c.ledger.query(GetHistory()) for c in cells])
-            self._steps = merge_steps([await cell.ledger.query(ListSteps()) for cell in cells])
+        if (versions := [reading.status.version for reading in readings]) != self._versions:
+            self._history = merge_histories([reading.history for reading in readings])
+            self._steps = merge_steps([reading.steps for reading in readings])
             self._versions = versions
             sections["learning"] = timeline.build_learning_series(self._history, self._steps)
             sections["held_out"] = timeline.build_held_out_series(self._history)
-        sections["run"] = status
         sections["supply"] = timeline.summarize_supply(status, self._steps)
         sections["fleet"] = timeline.build_fleet_series(self._history, status)
         self._refreshed_at_s = time.monotonic()
-        if self.status.has_quorum:
-            count = math.ceil(SHOWN_SAMPLE_COUNT / len(cells))
-            samples = []
-            for cell, cell_status in zip(cells, cell_statuses, strict=True):
-                samples += await self._read_recent_samples(cell, cell_status, count)
+        indexes = [index for index in runs if not self.status.cells[index].quorum_problem]
+        if 0 in indexes:
+            count, samples = math.ceil(SHOWN_SAMPLE_COUNT / len(indexes)), []
+            for index in indexes:
+                samples += await self._read_recent_samples(
+                    self._clients.cells[index], runs[index], count
+                )
             sections["samples"] = samples
+
+    async def _read_cell(self, index: int, status: Status) -> None:
+        ledger, reading = self._clients.cells[index].ledger, self._readings.get(index)
+        if reading is not None and reading.status.version == status.version:
+            reading.status = status
+        else:
+            history, steps = await ledger.query(GetHistory()), await ledger.query(ListSteps())
+            self._readings[index] = _CellReading(status, history, steps)
 
     async def _read_recent_samples(
         self, cell: CellClients, status: Status, count: int

@@ -128,6 +128,16 @@ async def test_reports_cover_every_cell_or_fail(cluster, tmp_path):
     assert "cell 1: " in (await run_rollex("account", "list", *flags, exit_code=1)).stderr
     await fetch_document("overview", lambda page: "1" in page["cell_problems"])
     await run_rollex("ban", "add", "--account=ana", "--reason=test", *flags)
+    await start_worker(cluster, "laptop", "carl")
+    count = len(rows) + len(await train_steps(cluster.config_path, 1))
+    await run_rollex("ban", "add", "--account=carl", "--reason=test", *flags)
+    await fetch_document("overview", lambda page: sum(page["supply"]["lag_counts"]) == count)
+    await fetch_document(
+        "leaderboard", lambda page: sum(r["sample_count"] for r in page["rows"]) == count
+    )
+    await fetch_document(
+        "bans", lambda page: [row["account"] for row in page["rows"]] == ["carl", "ana", "bob"]
+    )
 
 
 async def test_bans_reach_the_cell_of_their_account(cluster):
@@ -158,6 +168,23 @@ async def train_without_checkpoint(client):
     return sorted(sample_ids)
 
 
+async def restore_cells(cluster, backup, *other_backups):
+    """Cell 1 must refuse `other_backups`."""
+    names = [name for name in cluster.processes if not name.startswith("worker")]
+    await asyncio.gather(*map(cluster.stop_process, names))
+    for index in range(6):
+        shutil.rmtree(cluster.get_data_directory(f"ledger-{index}"))
+    restore = ["backup", "restore", "--index=0", "--config", cluster.directory]
+    [run_id_flag] = re.findall(r"--run-id=\w+", (await run_rollex(*restore, backup)).stdout)
+    await run_rollex(*restore, backup, "--cell=1", exit_code=2)
+    for other_backup in other_backups:
+        await run_rollex(*restore, other_backup, "--cell=1", run_id_flag, exit_code=2)
+    await run_rollex(*restore, backup, "--cell=1", run_id_flag)
+    for name in names:
+        cluster.start_process(name)
+    await cluster.wait_for_quorum()
+
+
 async def test_a_backup_during_training_restores_every_cell_to_the_same_step(cluster, tmp_path):
     flags, backup = ["--config", cluster.directory], tmp_path / "backup.tar"
     await add_banned_forgers(cluster)
@@ -173,18 +200,7 @@ async def test_a_backup_during_training_restores_every_cell_to_the_same_step(clu
                 creation = asyncio.create_task(run_rollex("backup", "create", backup, *flags))
         await creation
 
-    names = [name for name in cluster.processes if not name.startswith("worker")]
-    await asyncio.gather(*map(cluster.stop_process, names))
-    for index in range(6):
-        shutil.rmtree(cluster.get_data_directory(f"ledger-{index}"))
-    restore = ["backup", "restore", "--index=0", *flags]
-    [run_id_flag] = re.findall(r"--run-id=\w+", (await run_rollex(*restore, backup)).stdout)
-    await run_rollex(*restore, backup, "--cell=1", exit_code=2)
-    await run_rollex(*restore, tmp_path / "earlier.tar", "--cell=1", run_id_flag, exit_code=2)
-    await run_rollex(*restore, backup, "--cell=1", run_id_flag)
-    for name in names:
-        cluster.start_process(name)
-    await cluster.wait_for_quorum()
+    await restore_cells(cluster, backup, tmp_path / "earlier.tar")
 
     version = (await cluster.ledger.query(GetStatus())).version
     async with asyncio.timeout(WAIT_TIMEOUT_S), connect_learner(cluster.config_path) as client:

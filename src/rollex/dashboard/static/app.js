@@ -65,7 +65,7 @@ function showState(state, stallCause, cellProblems = {}) {
   const notices = {
     disconnected: "The dashboard does not answer. The figures below are out of date.",
     "no quorum": "The ledger has no quorum, so no sample is accepted. The figures below may be out of date.",
-    degraded: "Training continues without some cells. The figures below may be out of date.",
+    degraded: "Training continues without some cells, which count below as they were last read.",
     stalled: "Training has stalled.",
   };
   const problems = Object.entries(cellProblems).map(([index, problem]) => `Cell ${index}: ${problem}.`);
