@@ -26,6 +26,34 @@ async def fleet(tmp_path):
         yield started
 
 
+async def replace_last_host(fleet, hosts, new_host, *flags):
+    """Afterwards the quorum needs `new_host`."""
+    await fleet.run_command("ledger", "replace", 2, new_host, *flags)
+    fleet.start_role(new_host, "ledger")
+    for host in hosts[:2]:
+        assert await fleet.stop_role(host, "ledger") == 0
+        fleet.start_role(host, "ledger")
+        await fleet.wait_until_healthy(host, "ledger")
+    await fleet.wait_until_healthy(new_host, "ledger")
+    await fleet.stop_role(hosts[0], "ledger", signal.SIGKILL)
+
+
+async def restart_without_markers(fleet, hosts, first_node_index):
+    """Start two stopped nodes as after a reboot, and wait until they ask for `--trust-disk`."""
+    for host in hosts:
+        for marker in fleet.directory.parent.glob(f"{host}/memory/*"):
+            marker.unlink()
+        fleet.start_role(host, "ledger")
+
+    async def list_waiting_nodes():
+        status = await fleet.get_status()
+        assert not status["has_quorum"]
+        nodes = status["nodes"][first_node_index:][:2]
+        return all(nodes) and nodes
+
+    assert all("--trust-disk" in n["waiting_reason"] for n in await poll_until(list_waiting_nodes))
+
+
 async def test_training_runs_over_tls_and_admin_ports_need_the_token(fleet, tmp_path):
     fleet.start_role(FRONT_HOST, "gateway")
     fleet.start_role(FRONT_HOST, "verifier", "--processes=1")
@@ -67,15 +95,7 @@ async def test_a_dead_machine_is_replaced_under_another_name(fleet):
     await fleet.stop_role(LEDGER_HOSTS[2], "ledger", signal.SIGKILL)
     await fleet.run_command("invite", "create", "--label=while one node was dead")
 
-    await fleet.run_command("ledger", "replace", 2, NEW_HOST)
-    fleet.start_role(NEW_HOST, "ledger")
-    for host in LEDGER_HOSTS[:2]:
-        assert await fleet.stop_role(host, "ledger") == 0
-        fleet.start_role(host, "ledger")
-        await fleet.wait_until_healthy(host, "ledger")
-    await fleet.wait_until_healthy(NEW_HOST, "ledger")
-
-    await fleet.stop_role(LEDGER_HOSTS[0], "ledger", signal.SIGKILL)
+    await replace_last_host(fleet, LEDGER_HOSTS, NEW_HOST)
     assert "while one node was dead" in (await fleet.run_command("invite", "list")).stdout
     await train_steps(fleet.directory, 0)
 
@@ -83,17 +103,7 @@ async def test_a_dead_machine_is_replaced_under_another_name(fleet):
 async def test_two_rebooted_nodes_wait_until_their_disks_are_trusted(fleet, tmp_path):
     await fleet.run_command("invite", "create", "--label=before the outage")
     await asyncio.gather(*(fleet.stop_role(host, "ledger") for host in LEDGER_HOSTS))
-    for marker in tmp_path.glob("*/memory/*"):
-        marker.unlink()
-    for host in LEDGER_HOSTS[:2]:
-        fleet.start_role(host, "ledger")
-
-    async def list_waiting_nodes():
-        status = await fleet.get_status()
-        assert not status["has_quorum"]
-        return all(status["nodes"][:2]) and status["nodes"][:2]
-
-    assert all("--trust-disk" in n["waiting_reason"] for n in await poll_until(list_waiting_nodes))
+    await restart_without_markers(fleet, LEDGER_HOSTS[:2], first_node_index=0)
     result = await fleet.run_command("health", "ledger", "--host", LEDGER_HOSTS[0], exit_code=1)
     assert "its disk may be old" in result.stdout
     await fleet.run_command("ledger", "recover", exit_code=2)
@@ -101,7 +111,7 @@ async def test_two_rebooted_nodes_wait_until_their_disks_are_trusted(fleet, tmp_
     assert "before the outage" in (await fleet.run_command("invite", "list")).stdout
 
 
-async def test_a_cell_is_added_to_a_run_and_survives_a_rotation(fleet, tmp_path):
+async def test_a_cell_is_added_to_a_run_and_survives_a_rotation_and_an_outage(fleet, tmp_path):
     *ledger_hosts, front = (f"127.0.0.{number}" for number in range(6, 10))
     await train_steps(fleet.directory, 0)
     invite = (await fleet.run_command("invite", "create")).stdout.strip()
@@ -127,3 +137,15 @@ async def test_a_cell_is_added_to_a_run_and_survives_a_rotation(fleet, tmp_path)
     await fleet.run_command("ban", "add", "--account=pc#100000000", "--reason=test")
     result = await fleet.run_command("backup", "create", tmp_path / "backup.tar")
     assert "2 accounts, 1 bans" in result.stdout
+
+    await asyncio.gather(*(fleet.stop_role(host, "ledger") for host in ledger_hosts))
+    await restart_without_markers(fleet, ledger_hosts[:2], first_node_index=3)
+    await fleet.run_command("ledger", "recover", "--trust-disk", exit_code=2)
+    await fleet.run_command("ledger", "recover", "--trust-disk", "--cell=1")
+    assert "pc#100000000" in (await fleet.run_command("ban", "list")).stdout
+
+    await replace_last_host(fleet, ledger_hosts, "127.0.0.10", "--cell=1")
+    assert "pc#100000000" in (await fleet.run_command("ban", "list")).stdout
+    await fleet.run_command("export", tmp_path / "samples.jsonl")
+    rows = map(json.loads, (tmp_path / "samples.jsonl").read_text().splitlines())
+    assert sum(bool(row["token_ids"]) for row in rows) == 16
