@@ -16,6 +16,7 @@ from rollex.bench.history.records import (
     Judgement,
     Lease,
     Method,
+    Move,
     Observe,
     OperatorBan,
     Publish,
@@ -201,6 +202,10 @@ VIOLATIONS: dict[str, Mutation] = {
     ),
     "P4a sealed after ban": lambda r: add_records(forge_sample(r), Ban(37, 38, 2)),
     "P4a sealed after operator's ban": lambda r: add_records(r, OperatorBan(37, 38, 2, False)),
+    "P4a sealed after the ban of a previous ID": lambda r: add_records(
+        r, OperatorBan(26, 27, 7, False), Move(90, 91, 7, 2)
+    ),
+    "P4b ban lost in a move": lambda r: add_records(r, Move(90, 91, 1, 7), Ban(90, 91, 7, False)),
     "P4b ban forgotten": lambda r: change_record(r, "ban", is_banned=False),
     "P4c sealed after failed verdict": lambda r: change_record(r, "lease2", worker=1),
     "P4d honest worker caught": lambda r: add_records(r, Ban(90, 91, 0)),
@@ -220,6 +225,9 @@ ALLOWED: dict[str, Mutation] = {
     "forgery never drawn": forge_sample,
     "stale retry": lambda r: add_records(r, Reveal(60, 61, 0, 3, 0, b"payload 3", False, OK)),
     "ban overlaps seal": lambda r: add_records(forge_sample(r), Ban(39, 40.5, 2)),
+    "ban follows a move": lambda r: add_records(
+        change_record(r, "ban", is_banned=False), Move(90, 91, 1, 7), Ban(90, 91, 7)
+    ),
     "ban lifted": lambda r: add_records(
         r, OperatorBan(26, 27, 2, False), OperatorBan(28, 29, 2, True), Ban(90, 91, 2, False)
     ),

@@ -1,9 +1,9 @@
 """P4: caught means excluded."""
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
-from rollex.bench.checker.index import HistoryIndex, Violation, group_records
+from rollex.bench.checker.index import HistoryIndex, Violation
 from rollex.bench.history.records import (
     Ban,
     Judgement,
@@ -19,27 +19,22 @@ from rollex.bench.history.records import (
 
 def find_catches(index: HistoryIndex, *, include_timeouts: bool) -> dict[int, list[Record]]:
     """Map each caught worker to the calls that show or cause its ban."""
-    catches: dict[int, list[Record]] = defaultdict(list)
-    for ban in index.history.get_records(Ban):
-        if ban.is_banned:
-            catches[ban.worker].append(ban)
-    for call in index.history.get_records(OperatorBan):
-        if not call.is_lifted:
-            catches[call.worker].append(call)
-    for report in index.history.get_records(Report):
+    history = index.history
+    catches: list[tuple[int, Record]] = []
+    catches += ((ban.worker, ban) for ban in history.get_records(Ban) if ban.is_banned)
+    catches += ((ban.worker, ban) for ban in history.get_records(OperatorBan) if not ban.is_lifted)
+    for report in history.get_records(Report):
         if report.result is Result.OK or (include_timeouts and report.result is Result.TIMEOUT):
             for verdict in report.verdicts:
                 if verdict.judgement is Judgement.FAIL and verdict.sample_id in index.leases:
-                    catches[index.leases[verdict.sample_id].worker].append(report)
-    return dict(catches)
+                    catches.append((index.leases[verdict.sample_id].worker, report))
+    return _group_by_machine(index, catches)
 
 
 def check_bans(index: HistoryIndex) -> Iterator[Violation]:
     catches = find_catches(index, include_timeouts=False)
-    lifts = group_records(
-        (call for call in index.history.get_records(OperatorBan) if call.is_lifted),
-        lambda call: call.worker,
-    )
+    calls = index.history.get_records(OperatorBan)
+    lifts = _group_by_machine(index, ((call.worker, call) for call in calls if call.is_lifted))
 
     def find_catch_in_force(worker: int, call: Record) -> Record | None:
         for catch in catches.get(worker, ()):
@@ -59,9 +54,21 @@ def check_bans(index: HistoryIndex) -> Iterator[Violation]:
                 f"after its worker {lease.worker} was caught",
             )
     for shown in index.history.get_records(Ban):
-        if not shown.is_banned and find_catch_in_force(shown.worker, shown):
+        # A moved machine's ban is listed under its new ID.
+        is_allowed = not shown.is_banned and shown.worker not in index.moves
+        if is_allowed and find_catch_in_force(shown.worker, shown):
             yield Violation("P4b", f"worker {shown.worker} was caught and later is not banned")
     yield from _check_honest_workers(index, catches)
+
+
+def _group_by_machine(
+    index: HistoryIndex, calls: Iterable[tuple[int, Record]]
+) -> dict[int, list[Record]]:
+    groups: dict[int, list[Record]] = defaultdict(list)
+    for named_worker, call in calls:
+        for worker in index.get_worker_ids(named_worker):
+            groups[worker].append(call)
+    return dict(groups)
 
 
 def _check_honest_workers(
@@ -69,8 +76,9 @@ def _check_honest_workers(
 ) -> Iterator[Violation]:
     suspects = {call.worker for call in index.history.get_records(Reveal) if call.is_forged}
     suspects |= {call.worker for call in index.history.get_records(OperatorBan)}
-    for worker in sorted(catches.keys() - suspects):
-        yield Violation("P4d", f"worker {worker} was caught but revealed no forged sample")
+    for worker in sorted(catches):
+        if suspects.isdisjoint(index.get_worker_ids(worker)):
+            yield Violation("P4d", f"worker {worker} was caught but revealed no forged sample")
     for read in index.history.get_records(Read):
         if read.is_reexecuted and not index.has_verdict(
             read.sample_id, Method.REEXECUTED, Judgement.PASS, read

@@ -49,7 +49,7 @@ def measure_coverage(index: HistoryIndex) -> Coverage:
         trained_reexecuted_count=len(index.trained_steps.keys() & reexecuted.keys()),
         trained_forged_count=sum(reveal.is_forged for reveal in reveals),
         trained_before_catch_count=sum(reveal.worker in caught_workers for reveal in reveals),
-        caught_worker_count=len(caught_workers),
+        caught_worker_count=len(caught_workers.keys() - index.moves.keys()),
         final_version=index.final_version,
         learner_count=len(history.get_records(Restore)),
         fault_count=len(history.get_records(Fault)),

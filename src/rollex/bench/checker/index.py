@@ -17,6 +17,7 @@ from rollex.bench.history.records import (
     Judgement,
     Lease,
     Method,
+    Move,
     Propagation,
     Publish,
     Record,
@@ -83,6 +84,8 @@ class HistoryIndex:
         self.leases = {lease.sample_id: lease for lease in reversed(history.get_records(Lease))}
         cell_indexes = {0, *map(get_sample_cell_index, self.leases)}
         self.outages = {key: find_quorum_outages(history, key) for key in cell_indexes}
+        self.moves = {move.previous_worker: move.worker for move in history.get_records(Move)}
+        self._worker_ids = {worker: pair for pair in self.moves.items() for worker in pair}
         self.commit_attempts = group_records(
             (call for call in history.get_records(Commit) if call.result is not Result.REFUSED),
             lambda call: call.sample_id,
@@ -118,6 +121,10 @@ class HistoryIndex:
         is_remote = get_sample_cell_index(sample_id) > 0
         versions = self._propagated_versions if is_remote else self.published_versions
         return versions.get_maximum(time)
+
+    def get_worker_ids(self, worker: int) -> tuple[int, ...]:
+        """Return every ID of the machine, which has two if it has moved."""
+        return self._worker_ids.get(worker, (worker,))
 
     def list_outages(self, sample_id: int) -> list[tuple[float, float]]:
         return self.outages.get(get_sample_cell_index(sample_id), [])

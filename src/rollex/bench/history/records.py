@@ -251,9 +251,16 @@ class Propagation(Record, tag=18):
     version: int
 
 
+class Move(Record, tag=19):
+    """Two cells listed one public key: that of `previous_worker`, which has moved to `worker`."""
+
+    previous_worker: int
+    worker: int
+
+
 AnyRecord = (
     (Lease | Commit | Reveal | Observe | Ban | OperatorBan)
     | (Assignment | Report)
     | (Restore | Seal | Train | Publish | Starvation | Replay)
-    | (Read | Fault | StatusRead | Propagation)
+    | (Read | Fault | StatusRead | Propagation | Move)
 )
