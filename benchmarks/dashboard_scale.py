@@ -50,7 +50,9 @@ async def main():
     started_at = time.monotonic()
     monitor._leaderboard = build_leaderboard([await read_accounts(clients)])
     print(f"refreshing the account index: {time.monotonic() - started_at:.1f} s")
-    async with TestClient(TestServer(create_dashboard_app(monitor, "", "everything"))) as http:
+    async with TestClient(
+        TestServer(create_dashboard_app(monitor, lambda: "", "everything"))
+    ) as http:
         for path in ("leaderboard?page=", "leaderboard?prefix=", "bans?page="):
             for number in random.sample(range(4000), 50):
                 started_at = time.monotonic()

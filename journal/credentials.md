@@ -20,8 +20,8 @@ the only existing root of trust was the signing key, which 0.4.0 had copied to e
 **The ledger signs manifests, not the gateway.** Workers load whatever weights and problems a signed
 manifest names, so that key is worth more than the gateway's access to the ledger. The leader signs
 its reply to a gateway's `GetRun`. The operator's key, which is in every invite, stays on the operator's
-machine and only delegates. A chain in which each key signs its successor would also have replaced the
-operator's key, but a stolen key could then fork the chain and keep the workers.
+machine and only delegates. If instead each manifest key signed its successor, a stolen ledger host could fork
+the chain and keep the workers.
 
 Stores serve any blob to whoever knows its digest, because gateways must read archive pages. So the
 gateway's view of the run omits the digests of private references. Stores check only a CRC on writes,
@@ -32,6 +32,27 @@ clients switch, servers forget. A client instead proves all of its secrets, so h
 order. Restarting the learner would stop training, so processes reread the files, and servers close the
 connections of a retired secret. A TLS context is swapped in OpenSSL's server-name callback; loading new files
 into the live context would break it whenever the key and the certificate are copied at different moments.
+
+**The signing key and the CA are replaced together, and the old key signs the new pair.** Three events
+need it: the CA expires; a host's TLS key leaks, and no worker checks a revocation list; or the operator's
+own keys leak, as 0.4.0 invited by copying the signing key to every gateway. Most of 40,000 machines are
+offline at any time, and invites circulate for months, so the hard case is a worker that missed everything.
+
+| Option for that worker | Outcome |
+|---|---|
+| Announce the new CA, and wait before using it | Loses whoever was offline for the whole wait, and prolongs a leak by it |
+| Cross-sign the new CA with the old | Ends when the old CA expires, and needs the key of an operator's own CA |
+| Sign the CA in each delegation | A worker with a new invite has seen no generation yet, so a replayed delegation brings back a leaked CA |
+| An offline recovery key in the invite | The only one that survives a leak completely, but no released invite has one |
+| After a certificate error, read the gateway's first frame unauthenticated, and follow its signed successions | Chosen. The worker sends no frame on that connection, and reconnects with verification. A new invite has a new key, so no old succession applies to it |
+
+Only the newest key that a worker knows may name a successor. A thief can therefore fork the chain only
+for workers that have not seen the real successor, and whose traffic it intercepts. Generations are kept
+for each operator key: with one counter, the old key could sign a huge `min_generation` and lock out the new.
+
+A CA takes three steps where a secret takes two, because a server presents one certificate. Clients
+had kept their first CA for the life of the process, and OpenSSL cannot remove one from a context. Event loops
+call `wrap_bio` for each connection, so a subclass that forwards that call serves every client.
 
 Gateways had derived the key of download tokens from the signing key. Deriving it from their secret would
 invalidate tokens in the middle of a rotation, so it comes from the run's secret.

@@ -64,6 +64,7 @@ _COMMANDS: dict[str, dict[str, Callable[..., None]]] = {
         "health": status.check_health,
         "cell add": provisioning.add_cell,
         "host add": provisioning.add_host,
+        "credentials prepare-root": provisioning.prepare_root,
         "credentials rotate": provisioning.rotate_credentials,
         "credentials retire": provisioning.retire_credentials,
         "account import": accounts.import_account_file,

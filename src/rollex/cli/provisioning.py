@@ -134,6 +134,18 @@ def add_host(
     print(f"Copy {directory} to /etc/rollex on {host}.")
 
 
+def prepare_root(
+    certificate_directory: CertificatesOption = None, config_path: ConfigOption = None
+) -> None:
+    """Create a new signing key and CA, which the next rotation puts in use. Invites stay valid."""
+    from rollex.cluster.provisioning import rotation
+
+    hosts = rotation.prepare_root(locate_config(config_path), certificate_directory)
+    _print_hosts(hosts, _HOST_CREDENTIALS_PATH)
+    print("Give the new ca-certificate.pem to relays, Prometheus and browsers as well.")
+    print("Once every host has the new credentials, run `rollex credentials rotate`.")
+
+
 def rotate_credentials(
     certificate_directory: CertificatesOption = None, config_path: ConfigOption = None
 ) -> None:

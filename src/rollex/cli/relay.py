@@ -27,10 +27,10 @@ def run_relay(
     key_file: Annotated[Path | None, typer.Option(help="The key of --certificate-file.")] = None,
 ) -> None:
     """Run a cache for weights. It holds no credentials, and workers check all that it sends."""
-    from rollex.cluster.config.credentials import load_certificate
+    from rollex.cluster.config.credentials import load_authority, load_certificate
     from rollex.cluster.config.schema import LogConfig
     from rollex.cluster.logs import configure_logging
-    from rollex.cluster.relay import load_authority, serve_relay
+    from rollex.cluster.relay import serve_relay
     from rollex.runtime import run_event_loop, run_until_signal
     from rollex.weights.swarm.pacing import BYTES_PER_MBIT
     from rollex.weights.swarm.relay import RelayOptions

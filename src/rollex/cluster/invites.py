@@ -1,14 +1,12 @@
 """Turn tokens into invite codes, and register them with the ledger."""
 
 import secrets
-import ssl
 
 import msgspec
-from nacl.signing import SigningKey
 
 from rollex.cluster.clients import ADMIN_TIMEOUT_S
-from rollex.cluster.config.credentials import Credential, load_secret, read_credential
 from rollex.cluster.config.schema import Config
+from rollex.cluster.provisioning.roots import read_trust_root
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.protocol.blobs import compute_digest
 from rollex.protocol.commands import CreateInvite
@@ -21,13 +19,10 @@ class InviteEncoder:
     """Holds the part that all of a cluster's invite codes have in common."""
 
     def __init__(self, config: Config) -> None:
-        operator_key = SigningKey(load_secret(config, Credential.SIGNING_KEY)).verify_key
-        ca_certificate = None
-        if config.tls and config.gateway.certificate_file is None:
-            content = read_credential(config.credentials_directory, Credential.CA_CERTIFICATE)
-            first_certificate = content.decode().partition(ssl.PEM_FOOTER)[0] + ssl.PEM_FOOTER
-            ca_certificate = ssl.PEM_cert_to_DER_cert(first_certificate.strip())
-        self._template = InviteCode(config.gateway.urls, bytes(operator_key), b"", ca_certificate)
+        root = read_trust_root(config, config.credentials_directory)
+        self._template = InviteCode(
+            config.gateway.urls, root.operator_key, b"", root.ca_certificate
+        )
 
     def encode_token(self, token: bytes) -> str:
         return encode_invite(msgspec.structs.replace(self._template, token=token))

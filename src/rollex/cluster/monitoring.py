@@ -3,12 +3,14 @@
 import hmac
 from collections.abc import Awaitable, Callable
 from contextlib import AbstractAsyncContextManager
+from functools import partial
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from rollex.cluster.config.credentials import Credential, load_secret, load_server_context
+from rollex.cluster.config.reloading import Reloader
 from rollex.cluster.config.schema import Config
 from rollex.cluster.expiry import check_certificate_expiry
 from rollex.protocol.errors import RollexError
@@ -22,6 +24,11 @@ HealthCheck = Callable[[], Awaitable[object]]
 
 def load_admin_token(config: Config) -> str:
     return load_secret(config, Credential.ADMIN_TOKEN).hex()
+
+
+def create_token_loader(config: Config) -> Callable[[], str]:
+    path = config.credentials_directory / Credential.ADMIN_TOKEN
+    return Reloader(partial(load_admin_token, config), path).get_value
 
 
 def is_authorized(request: web.Request, token: str) -> bool:
@@ -60,11 +67,11 @@ def serve_app(config: Config, app: web.Application, port: int) -> AbstractAsyncC
 def serve_admin_port(
     config: Config, port: int, check_health: HealthCheck
 ) -> AbstractAsyncContextManager[int]:
-    token = load_admin_token(config)
+    load_token = create_token_loader(config)
 
     @web.middleware
     async def require_token(request: web.Request, handler: Handler) -> web.StreamResponse:
-        if not is_authorized(request, token):
+        if not is_authorized(request, load_token()):
             raise build_unauthorized_error()
         return await handler(request)
 

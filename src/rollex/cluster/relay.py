@@ -5,24 +5,15 @@ import logging
 import ssl
 from contextlib import AsyncExitStack, aclosing
 from functools import partial
-from pathlib import Path
 
 from aiohttp import web
 
 from rollex.cluster.monitoring import HEALTH_TIMEOUT_S, create_admin_app
-from rollex.protocol.errors import ConfigError
 from rollex.transport.addresses import parse_address
 from rollex.transport.http import serve_http
 from rollex.weights.swarm.relay import RelayOptions, RelayService
 
 logger = logging.getLogger(__name__)
-
-
-def load_authority(ca_file: Path) -> ssl.SSLContext:
-    try:
-        return ssl.create_default_context(cafile=ca_file)
-    except OSError as error:
-        raise ConfigError(f"cannot load the CA certificate {ca_file}: {error}") from error
 
 
 async def serve_relay(

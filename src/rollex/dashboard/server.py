@@ -15,8 +15,8 @@ from rollex.cluster.clients import Clients
 from rollex.cluster.config.schema import Config
 from rollex.cluster.monitoring import (
     build_unauthorized_error,
+    create_token_loader,
     is_authorized,
-    load_admin_token,
     serve_app,
 )
 from rollex.cluster.roles import run_role
@@ -46,7 +46,7 @@ def run_dashboard_process(config: Config) -> None:
     async def serve(clients: Clients) -> None:
         monitor = Monitor(clients)
         REGISTRY.register(ClusterCollector(lambda: monitor.status))
-        app = create_dashboard_app(monitor, load_admin_token(config), config.dashboard.public)
+        app = create_dashboard_app(monitor, create_token_loader(config), config.dashboard.public)
         async with serve_app(config, app, config.dashboard.port):
             await monitor.run()
 
@@ -54,7 +54,9 @@ def run_dashboard_process(config: Config) -> None:
 
 
 def create_dashboard_app(
-    monitor: Monitor, token: str, public: Literal["nothing", "leaderboard", "everything"]
+    monitor: Monitor,
+    load_token: Callable[[], str],
+    public: Literal["nothing", "leaderboard", "everything"],
 ) -> web.Application:
     app = web.Application()
     for path, (file_name, content_type) in _STATIC_FILES.items():
@@ -73,7 +75,8 @@ def create_dashboard_app(
         "/api/bans": (read_bans, public == "everything"),
     }
     for path, (read_body, is_public) in documents.items():
-        app.router.add_get(path, _create_document_handler(read_body, None if is_public else token))
+        handler = _create_document_handler(read_body, None if is_public else load_token)
+        app.router.add_get(path, handler)
     return app
 
 
@@ -93,9 +96,11 @@ def _create_file_handler(file_name: str, content_type: str) -> Handler:
     return get_file
 
 
-def _create_document_handler(read_body: _BodyReader, token: str | None) -> Handler:
+def _create_document_handler(
+    read_body: _BodyReader, load_token: Callable[[], str] | None
+) -> Handler:
     async def get_document(request: web.Request) -> web.Response:
-        if token is not None and not is_authorized(request, token):
+        if load_token is not None and not is_authorized(request, load_token()):
             raise build_unauthorized_error()
         # A visitor who disconnects must not cancel the build, or each request would start one.
         body = await asyncio.shield(read_body(request))

@@ -2,7 +2,7 @@
 
 import struct
 from dataclasses import dataclass
-from typing import Protocol, TypeVar
+from typing import Annotated, Protocol, TypeVar
 
 import msgspec
 from blake3 import blake3
@@ -14,6 +14,8 @@ from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import Natural, PublicKey, Signature
 
 T = TypeVar("T")
+
+MAX_SUCCESSION_COUNT = 64
 
 _COMMITMENT_PREFIX = b"rollex/1/commitment\0"
 _HELLO_PREFIX = b"rollex/1/hello\0"
@@ -39,10 +41,25 @@ class SignedDocument(msgspec.Struct, frozen=True, array_like=True):
     body: bytes
     signature: Signature
     delegation: "SignedDocument | None" = None
+    # Only on a delegation: each `TrustRoot` after the first, signed with its predecessor's key.
+    successions: Annotated[
+        "tuple[SignedDocument, ...]", msgspec.Meta(max_length=MAX_SUCCESSION_COUNT)
+    ] = ()
+
+
+class TrustRoot(msgspec.Struct, frozen=True):
+    """What an invite tells a worker to trust. The fields are those of `InviteCode`."""
+
+    operator_key: PublicKey
+    ca_certificate: bytes | None
 
 
 class Delegation(msgspec.Struct, frozen=True):
-    """Lets `public_key` sign for the operator, and retires the keys below `min_generation`."""
+    """Lets `public_key` sign for the operator, and retires the keys below `min_generation`.
+
+    Each operator key has its own generations. A `min_generation` above 0 also retires the earlier
+    trust roots.
+    """
 
     public_key: PublicKey
     generation: Natural

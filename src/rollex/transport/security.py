@@ -4,7 +4,7 @@ import hmac
 import ssl
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
-from typing import Literal
+from typing import Any, Literal, Self
 
 from rollex.protocol.roles import Role
 
@@ -12,6 +12,24 @@ from rollex.protocol.roles import Role
 MAX_SECRET_COUNT = 4
 
 Side = Literal["client", "server"]
+
+
+class DelegatingContext(ssl.SSLContext):
+    """A client context for an event loop. Each connection uses what `get_context` then returns.
+
+    OpenSSL cannot remove a CA from a context, and connectors keep theirs. This one trusts no CA.
+    """
+
+    def __new__(cls, _get_context: Callable[[], ssl.SSLContext]) -> Self:
+        return super().__new__(cls, ssl.PROTOCOL_TLS_CLIENT)
+
+    def __init__(self, get_context: Callable[[], ssl.SSLContext]) -> None:
+        # An invalid certificate raises here instead of in the first connection.
+        get_context()
+        self._get_context = get_context
+
+    def wrap_bio(self, *arguments: Any, **options: Any) -> ssl.SSLObject:
+        return self._get_context().wrap_bio(*arguments, **options)
 
 
 @dataclass(frozen=True)

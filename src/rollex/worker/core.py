@@ -42,9 +42,10 @@ class Worker:
         create_runner: RunnerFactory,
         create_follower: FollowerFactory,
         observer: Observer | None = None,
+        trust: OperatorTrust | None = None,
     ) -> None:
         observer = observer or Observer()
-        trust = OperatorTrust(invite.operator_key, disk)
+        trust = trust or OperatorTrust(invite, disk)
         self._machine = Machine(key, trust, options, disk, create_follower, observer)
         self._create_runner = create_runner
         self._session = Session(invite, trust, key, options, link, observer, self._join_run)

@@ -16,6 +16,7 @@ from rollex.protocol.errors import CorruptDataError, RefusedError
 from rollex.protocol.limits import Natural
 from rollex.protocol.manifests import StoredFile
 from rollex.protocol.run import Problem, decode_problems
+from rollex.worker.disk import TrustState
 from rollex.worker.files import replace_file
 from rollex.worker.submission import Submission
 
@@ -30,6 +31,7 @@ _SUBMISSION_NAME = re.compile(r"rollex-([0-9a-f]+)-\d+\.sample")
 _PROBLEMS_NAME = re.compile(r"rollex-[0-9a-f]{64}\.problems")
 _submission_decoder = msgspec.msgpack.Decoder(Submission)
 _version_decoder: "msgspec.msgpack.Decoder[int]" = msgspec.msgpack.Decoder(Natural)
+_trust_decoder = msgspec.msgpack.Decoder(TrustState)
 _bytes_decoder = msgspec.msgpack.Decoder(bytes)
 
 logger = logging.getLogger(__name__)
@@ -65,12 +67,12 @@ class DirectoryDisk:
         self._flush_timer: asyncio.TimerHandle | None = None
         self._has_write_failed = False
 
-    def load_min_generation(self, operator_key: bytes) -> int:
-        return _read_record(self._get_generation_path(operator_key), _version_decoder) or 0
+    def load_trust_state(self, operator_key: bytes) -> TrustState | None:
+        return _read_record(self._get_trust_path(operator_key), _trust_decoder)
 
-    def save_min_generation(self, operator_key: bytes, generation: int) -> None:
+    def save_trust_state(self, operator_key: bytes, state: TrustState) -> None:
         with self._tolerate_write_error():
-            replace_file(self._get_generation_path(operator_key), encode_record(generation))
+            replace_file(self._get_trust_path(operator_key), encode_record(state))
 
     def open_run(self, run_id: bytes) -> tuple[int, list[Submission]]:
         self._run_name = run_id.hex()
@@ -125,8 +127,8 @@ class DirectoryDisk:
             self._get_problems_path(file).write_bytes(encode_record(data))
         return problems
 
-    def _get_generation_path(self, operator_key: bytes) -> Path:
-        return self._directory / f"rollex-{operator_key.hex()}.generation"
+    def _get_trust_path(self, operator_key: bytes) -> Path:
+        return self._directory / f"rollex-{operator_key.hex()}.trust"
 
     def _get_version_path(self) -> Path:
         return self._directory / f"rollex-{self._run_name}.version"

@@ -1,20 +1,27 @@
 """What a worker keeps across restarts, apart from its identity and its weights."""
 
 from collections.abc import Sequence
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from rollex.protocol.manifests import StoredFile
 from rollex.protocol.run import Problem, decode_problems
+from rollex.protocol.signing import TrustRoot
 from rollex.worker.submission import Submission
 
 
+class TrustState(NamedTuple):
+    # The successors of the invite's trust root, oldest first.
+    later_roots: tuple[TrustRoot, ...]
+    # The oldest valid manifest key of each operator key that is not retired, in the same order.
+    min_generations: dict[bytes, int]
+
+
 class WorkerDisk(Protocol):
-    """Key generations are kept per operator. The rest is per run, and needs `open_run` first."""
+    """Trust is kept by the invite's key. The rest is per run, and needs `open_run` first."""
 
-    def load_min_generation(self, operator_key: bytes) -> int:
-        """Return the oldest manifest key that the operator has not retired, or 0."""
+    def load_trust_state(self, operator_key: bytes) -> TrustState | None: ...
 
-    def save_min_generation(self, operator_key: bytes, generation: int) -> None: ...
+    def save_trust_state(self, operator_key: bytes, state: TrustState) -> None: ...
 
     def open_run(self, run_id: bytes) -> tuple[int, list[Submission]]:
         """Return the highest version seen (0 if none) and the contents of the outbox."""
@@ -41,15 +48,15 @@ class MemoryDisk:
 
     def __init__(self, problem_sets: dict[StoredFile, Sequence[Problem]] | None = None) -> None:
         self.highest_version = 0
-        self._min_generations: dict[bytes, int] = {}
+        self._trust_states: dict[bytes, TrustState] = {}
         self.submissions: dict[int, Submission] = {}
         self._problem_sets = {} if problem_sets is None else problem_sets
 
-    def load_min_generation(self, operator_key: bytes) -> int:
-        return self._min_generations.get(operator_key, 0)
+    def load_trust_state(self, operator_key: bytes) -> TrustState | None:
+        return self._trust_states.get(operator_key)
 
-    def save_min_generation(self, operator_key: bytes, generation: int) -> None:
-        self._min_generations[operator_key] = generation
+    def save_trust_state(self, operator_key: bytes, state: TrustState) -> None:
+        self._trust_states[operator_key] = state
 
     def open_run(self, run_id: bytes) -> tuple[int, list[Submission]]:
         return self.highest_version, list(self.submissions.values())

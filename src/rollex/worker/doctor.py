@@ -12,15 +12,16 @@ import msgspec
 
 from rollex.execution.pool import PoolOptions, ProcessRunner
 from rollex.protocol.errors import RollexError
-from rollex.protocol.invites import InviteCode
 from rollex.protocol.messages import PROTOCOL_VERSION, Ping, Pong
 from rollex.protocol.records import RunDescription
 from rollex.transport.http import find_proxy
 from rollex.worker.channel import receive_message
 from rollex.worker.core import run_self_test
-from rollex.worker.handshake import open_gateway
+from rollex.worker.disk import MemoryDisk
+from rollex.worker.handshake import connect_gateway
 from rollex.worker.identity import IDENTITY_FILE_NAME, read_identity, resolve_invite
-from rollex.worker.link import WebSocketLink, create_ssl_context
+from rollex.worker.link import WebSocketLink
+from rollex.worker.trust import OperatorTrust
 
 GATEWAY_TIMEOUT_S = 10.0
 
@@ -39,14 +40,15 @@ async def diagnose_worker(directory: Path, invite_text: str | None) -> AsyncIter
     yield _check_identity(directory)
     try:
         invite = resolve_invite(directory, invite_text)
-        link = WebSocketLink(create_ssl_context(invite.ca_certificate))
+        trust = OperatorTrust(invite, MemoryDisk())
+        link = WebSocketLink(trust.create_ssl_context())
     except RollexError as error:
         yield Finding("invite", False, str(error))
         return
     yield Finding("invite", True, f"names {len(invite.gateway_urls)} gateway(s)")
     try:
         results = await asyncio.gather(
-            *(_check_gateway(link, url, invite) for url in invite.gateway_urls)
+            *(_check_gateway(link, url, trust) for url in invite.gateway_urls)
         )
     finally:
         await link.close()
@@ -79,15 +81,19 @@ def _check_identity(directory: Path) -> Finding:
 
 
 async def _check_gateway(
-    link: WebSocketLink, url: str, invite: InviteCode
+    link: WebSocketLink, url: str, trust: OperatorTrust
 ) -> tuple[Finding, RunDescription | None]:
     route = url
     try:
         if proxy := find_proxy(url):
             route += f" through the proxy {proxy.with_user(None)}"
-        async with open_gateway(link, url, invite, GATEWAY_TIMEOUT_S) as (connection, _, run):
+        handshake = await connect_gateway(link, url, trust, GATEWAY_TIMEOUT_S)
+        connection, run = handshake.connection, handshake.run
+        try:
             connection.send(msgspec.msgpack.encode(Ping()))
             pong = await asyncio.wait_for(receive_message(connection), GATEWAY_TIMEOUT_S)
+        finally:
+            await connection.close()
     except TimeoutError:
         detail = f"no answer in {GATEWAY_TIMEOUT_S:g} s; a firewall may be dropping the packets"
         return Finding("gateway", False, f"{route}: {detail}"), None

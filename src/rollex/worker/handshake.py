@@ -8,11 +8,11 @@ from typing import NamedTuple, TypeVar
 
 from rollex.protocol.errors import Reason, RefusedError, UnavailableError
 from rollex.protocol.invites import InviteCode
-from rollex.protocol.messages import Challenge, GatewayMessage, Refusal
+from rollex.protocol.messages import Challenge, GatewayMessage, Refusal, decode_gateway_message
 from rollex.protocol.records import RunDescription
 from rollex.worker.channel import receive_message
 from rollex.worker.disk import MemoryDisk
-from rollex.worker.link import Connection, Link, RetryAfterError
+from rollex.worker.link import Connection, Link, RetryAfterError, UntrustedCertificateError
 from rollex.worker.trust import OperatorTrust
 
 T = TypeVar("T")
@@ -39,7 +39,7 @@ async def connect_gateway(
     started_at = time.monotonic()
     async with contextlib.AsyncExitStack() as on_error:
         async with asyncio.timeout(timeout_s):
-            connection = await link.connect(gateway_url)
+            connection = await _open_connection(link, gateway_url, trust)
             on_error.push_async_callback(connection.close)
             challenge = expect_message(await receive_message(connection), Challenge)
         try:
@@ -59,7 +59,7 @@ async def open_gateway(
     link: Link, gateway_url: str, invite: InviteCode, timeout_s: float
 ) -> AsyncIterator[tuple[Connection, bytes, RunDescription]]:
     """Connect, and yield the connection, its nonce and the run that the operator signed."""
-    trust = OperatorTrust(invite.operator_key, MemoryDisk())
+    trust = OperatorTrust(invite, MemoryDisk())
     handshake = await connect_gateway(link, gateway_url, trust, timeout_s)
     try:
         yield handshake.connection, handshake.nonce, handshake.run
@@ -79,3 +79,17 @@ def convert_refusal(refusal: Refusal) -> Exception:
     if refusal.reason in _FATAL_REASONS:
         return RefusedError(refusal.reason, refusal.detail)
     return RetryAfterError(f"{refusal.reason}: {refusal.detail}", refusal.retry_after_s)
+
+
+async def _open_connection(link: Link, gateway_url: str, trust: OperatorTrust) -> Connection:
+    """A worker that missed a rotation of the CA finds the new one in the signed challenge."""
+    authorities = trust.list_authorities()
+    try:
+        return await link.connect(gateway_url)
+    except UntrustedCertificateError as error:
+        with contextlib.suppress(RefusedError):
+            if isinstance(message := decode_gateway_message(error.first_frame), Challenge):
+                trust.open_document(message.run, RunDescription)
+        if trust.list_authorities() == authorities:
+            raise
+    return await link.connect(gateway_url)

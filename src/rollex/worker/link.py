@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import ssl
 from collections import deque
+from functools import lru_cache
 from typing import Protocol
 
 import aiohttp
@@ -42,6 +43,14 @@ class RetryAfterError(UnavailableError):
         self.retry_after_s = retry_after_s
 
 
+class UntrustedCertificateError(UnavailableError):
+    """`first_frame` is what the unauthenticated server sends first, or else empty."""
+
+    def __init__(self, detail: str, first_frame: bytes) -> None:
+        super().__init__(detail)
+        self.first_frame = first_frame
+
+
 class WebSocketLink:
     """Honours `HTTPS_PROXY`, `HTTP_PROXY` and `NO_PROXY`. Construct it on the event loop.
 
@@ -61,11 +70,10 @@ class WebSocketLink:
 
     async def connect(self, gateway_url: str) -> Connection:
         try:
-            socket = await self._session.ws_connect(
-                gateway_url.rstrip("/") + SESSION_PATH,
-                proxy=find_proxy(gateway_url),
-                max_msg_size=MAX_RECEIVED_MESSAGE_BYTES,
-            )
+            return await self._open_connection(gateway_url, verifies_certificate=True)
+        except aiohttp.ClientConnectorCertificateError as error:
+            first_frame = await self._fetch_first_frame(gateway_url)
+            raise UntrustedCertificateError(describe_connection_error(error), first_frame) from None
         except aiohttp.WSServerHandshakeError as error:
             retry_after = error.headers.get("Retry-After", "") if error.headers else ""
             raise RetryAfterError(
@@ -74,10 +82,31 @@ class WebSocketLink:
             ) from None
         except (aiohttp.ClientError, OSError, ValueError) as error:
             raise UnavailableError(describe_connection_error(error)) from None
-        return _WebSocketConnection(socket, self._upload_bytes_per_s)
 
     async def close(self) -> None:
         await self._session.close()
+
+    async def _open_connection(self, gateway_url: str, *, verifies_certificate: bool) -> Connection:
+        socket = await self._session.ws_connect(
+            gateway_url.rstrip("/") + SESSION_PATH,
+            proxy=find_proxy(gateway_url),
+            ssl=verifies_certificate,
+            max_msg_size=MAX_RECEIVED_MESSAGE_BYTES,
+        )
+        return _WebSocketConnection(socket, self._upload_bytes_per_s)
+
+    async def _fetch_first_frame(self, gateway_url: str) -> bytes:
+        """Read one frame from a server with any certificate, and send none."""
+        # aiohttp would also accept any certificate from the proxy, and send it the password.
+        if (proxy := find_proxy(gateway_url)) and proxy.scheme == "https":
+            return b""
+        with contextlib.suppress(aiohttp.ClientError, OSError, ValueError, UnavailableError):
+            connection = await self._open_connection(gateway_url, verifies_certificate=False)
+            try:
+                return await connection.receive()
+            finally:
+                await connection.close()
+        return b""
 
 
 class _WebSocketConnection:
@@ -125,11 +154,15 @@ class _WebSocketConnection:
                 self._has_frames.clear()
 
 
-def create_ssl_context(ca_certificate: bytes | None) -> ssl.SSLContext:
-    """Trust only `ca_certificate` (DER) or, without one, the system's authorities."""
+@lru_cache(maxsize=1)
+def create_ssl_context(*ca_certificates: bytes | None) -> ssl.SSLContext:
+    """Trust only `ca_certificates` (DER). None stands for the system's authorities."""
     try:
-        return ssl.create_default_context(cadata=ca_certificate)
+        context = ssl.create_default_context(cadata=b"".join(filter(None, ca_certificates)))
     except ssl.SSLError as error:
         raise RefusedError(
             Reason.INVALID_INVITE, "the invite's certificate is damaged; copy the invite again"
         ) from error
+    if None in ca_certificates and any(ca_certificates):
+        context.load_default_certs()
+    return context

@@ -41,7 +41,7 @@ from rollex.worker.host import (
     measure_memory_bytes,
 )
 from rollex.worker.identity import IDENTITY_FILE_NAME, open_identity, resolve_invite
-from rollex.worker.link import WebSocketLink, create_ssl_context
+from rollex.worker.link import WebSocketLink
 from rollex.worker.options import WorkerOptions
 from rollex.worker.quota import MonthlyQuota
 from rollex.worker.settings import (
@@ -52,6 +52,7 @@ from rollex.worker.settings import (
     save_flags,
 )
 from rollex.worker.status import StatusTracker
+from rollex.worker.trust import OperatorTrust
 from rollex.worker.weights import FollowerOptions, WeightFollower
 
 # The outbox gets this share of the disk cap, up to its default size.
@@ -156,7 +157,8 @@ class _Volunteer:
         self._key = key
         self._start_runner = start_runner
         self._console = console
-        self._ssl_context = create_ssl_context(invite.ca_certificate)
+        self._trust = OperatorTrust(invite, DirectoryDisk(directory))
+        self._ssl_context = self._trust.create_ssl_context()
         self._outbox_bytes = min(
             WorkerOptions().max_outbox_bytes, int(OUTBOX_DISK_SHARE * settings.max_disk_mb * 10**6)
         )
@@ -186,6 +188,7 @@ class _Volunteer:
             create_runner=self._create_runner,
             create_follower=partial(self._create_follower, tracker),
             observer=tracker,
+            trust=self._trust,
         )
         coroutines = (
             self._apply_pauses(worker, tracker),

@@ -20,9 +20,12 @@ from rollex.ledger.client.replica_protocol import Method
 from rollex.ledger.client.store_connection import StoreMethod
 from rollex.protocol import commands, queries
 from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.invites import decode_invite
 from rollex.protocol.roles import LIMITED_ROLES, Role
 from rollex.storage.blob_batch import PUBLIC_FLAG, create_blob, encode_batch
 from rollex.transport.client import RpcClient
+from rollex.worker.directory import DirectoryDisk
+from rollex.worker.trust import OperatorTrust
 from tests.support.cluster import (
     build_trainer_state,
     open_cluster,
@@ -127,7 +130,7 @@ async def train_forever(learner):
         await learner.publish_version(build_trainer_state(learner.step + 1))
 
 
-async def test_an_upgraded_cluster_trains_through_a_rotation(tmp_path):
+async def test_an_upgraded_cluster_trains_through_a_rotation_of_every_key(tmp_path):
     async with contextlib.AsyncExitStack() as stack:
         fleet = await stack.enter_async_context(open_fleet(tmp_path, upgrade_released_directory))
         front = fleet.directory / "hosts" / FRONT_HOST
@@ -153,17 +156,25 @@ async def test_an_upgraded_cluster_trains_through_a_rotation(tmp_path):
 
         # The running hosts see a change only once it is copied to them.
         operator = shutil.copytree(fleet.directory, tmp_path / "operator")
-        hosts = [FRONT_HOST, *LEDGER_HOSTS]
-        for command, order in (("rotate", hosts), ("retire", hosts[::-1])):
+        hosts, security = [FRONT_HOST, *LEDGER_HOSTS], load_security(load_config(front))
+        for command, order in (("prepare-root", hosts), ("rotate", hosts), ("retire", hosts[::-1])):
             await old_client.call(Method.GET_NODE_STATUS)
             await run_rollex("credentials", command, "--config", operator)
             for path in (f"hosts/{host}/credentials" for host in order):
                 shutil.copytree(operator / path, fleet.directory / path, dirs_exist_ok=True)
                 await wait_for_steps()
+                for address in stolen.ledger.replica_addresses:
+                    assert await call_server(address, security, Method.GET_NODE_STATUS) is None
 
         await wait_until(lambda: not old_client.is_connected)
+        shutil.copy(front / "credentials/ca-certificate.pem", stolen.credentials_directory)
         assert await find_refusal(old_client.call(Method.GET_NODE_STATUS)) is Reason.UNAUTHENTICATED
-        await wait_until(lambda: any((tmp_path / "w").glob("*.generation")))
+        authority = ssl.PEM_cert_to_DER_cert((front / "credentials/ca-certificate.pem").read_text())
+        first_invite, disk = decode_invite(invite), DirectoryDisk(tmp_path / "w")
+        assert authority != first_invite.ca_certificate
+        await wait_until(
+            lambda: OperatorTrust(first_invite, disk).list_authorities() == [authority]
+        )
         served = await asyncio.to_thread(
             ssl.get_server_certificate, (FRONT_HOST, stolen.gateway.port)
         )
@@ -173,6 +184,7 @@ async def test_an_upgraded_cluster_trains_through_a_rotation(tmp_path):
         assert not any(process.is_finished for process in fleet.supervisor.processes.values())
 
         # The invite from before the rotation admits another machine.
+        await run_rollex("doctor", f"--invite={invite}", f"--data-dir={tmp_path}/second")
         fleet.start_command("second", "worker", *worker_flags, f"--data-dir={tmp_path}/second")
         clients = await stack.enter_async_context(open_clients(load_config(operator)))
 
@@ -195,7 +207,7 @@ async def test_a_released_directory_on_one_machine_needs_no_step(tmp_path):
         cluster.check_processes()
 
 
-async def test_health_fails_before_a_certificate_expires(tmp_path):
+async def test_health_fails_before_a_certificate_expires_and_follows_a_new_token(tmp_path):
     async with open_fleet(tmp_path) as fleet:
         host = LEDGER_HOSTS[0]
         directories = (fleet.directory / path / "credentials" for path in (".", f"hosts/{host}"))
@@ -203,5 +215,6 @@ async def test_health_fails_before_a_certificate_expires(tmp_path):
             certificates.issue_certificate(*directories, [host])
         result = await fleet.run_command("health", "ledger", "--host", host, exit_code=1)
         assert "certificate.pem is valid only until" in result.stdout
+        (fleet.directory / "credentials/admin-token").write_text("ab" * 32)
         await fleet.run_command("credentials", "rotate")
         await fleet.wait_until_healthy(host, "ledger")

@@ -37,6 +37,7 @@ async def test_the_same_workers_outlast_a_task_change_a_rotation_and_a_new_run(t
         await train_on_both_workers(1.0)
         await run_rollex("run", "change", "temperature=0.5", *flags)
         await train_on_both_workers(0.5)
+        await run_rollex("credentials", "prepare-root", *flags)
         for command, temperature in (("rotate", 0.25), ("retire", 0.75)):
             await run_rollex("credentials", command, *flags)
             # The temperature identifies the samples that were leased after the command.

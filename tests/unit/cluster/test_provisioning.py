@@ -6,7 +6,6 @@ import stat
 import pytest
 
 from rollex.cluster.config.credentials import (
-    load_client_context,
     load_public_context,
     load_security,
 )
@@ -174,7 +173,8 @@ def test_a_damaged_secret_is_named(tmp_path):
 
 
 def perform_handshake(config, client_group):
-    client_context = load_client_context(config)
+    ca_file = config.credentials_directory / "ca-certificate.pem"
+    client_context = ssl.create_default_context(cafile=ca_file)
     client_context.set_ecdh_curve(client_group)
     to_client, to_server = ssl.MemoryBIO(), ssl.MemoryBIO()
     client = client_context.wrap_bio(to_client, to_server, server_hostname="localhost")

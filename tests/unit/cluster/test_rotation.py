@@ -1,3 +1,6 @@
+import shutil
+from functools import partial
+
 import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
@@ -10,15 +13,23 @@ from rollex.cluster.config.credentials import (
     load_secret,
     load_security,
 )
+from rollex.cluster.config.schema import load_config
+from rollex.cluster.invites import InviteEncoder
 from rollex.cluster.provisioning import certificates
 from rollex.cluster.provisioning.directories import create_local_cluster
-from rollex.cluster.provisioning.rotation import retire_credentials, rotate_credentials
+from rollex.cluster.provisioning.rotation import (
+    prepare_root,
+    retire_credentials,
+    rotate_credentials,
+)
 from rollex.protocol.errors import ConfigError, RefusedError
+from rollex.protocol.invites import decode_invite
 from rollex.protocol.roles import Role
 from rollex.protocol.run import PluginSpec
 from rollex.protocol.signing import Delegation, Signer
 from rollex.transport.security import MAX_SECRET_COUNT
 from rollex.worker.directory import DirectoryDisk
+from rollex.worker.disk import MemoryDisk
 from rollex.worker.trust import OperatorTrust
 from tests.support.cluster import run_rollex
 
@@ -26,14 +37,61 @@ DOCUMENT = PluginSpec("any document")
 INIT_FLAGS = ["--ledger=a", "--ledger=b", "--ledger=c", "--gateway=a"]
 
 
+def build_invite(config):
+    return decode_invite(InviteEncoder(config).encode_token(b""))
+
+
+def open_as_worker(directory, invite, signer):
+    trust = OperatorTrust(invite, DirectoryDisk(directory))
+    return trust.open_document(signer.sign_document(DOCUMENT), PluginSpec)
+
+
+def replace_root(directory):
+    """Return the signers after the rotation and after the retirement."""
+    path = directory / "rollex.toml"
+    prepare_root(path, None)
+    rotate_credentials(path, None)
+    rotated = create_signer_loader(load_config(path))()
+    retire_credentials(path)
+    return rotated, create_signer_loader(load_config(path))()
+
+
+def test_a_copy_of_a_replaced_signing_key_works_only_on_workers_that_missed_that(tmp_path):
+    config = create_local_cluster(tmp_path / "own")
+    invite, old = build_invite(config), create_signer_loader(config)()
+    old_key = SigningKey(load_secret(config, Credential.SIGNING_KEY))
+    _, forked = replace_root(shutil.copytree(tmp_path / "own", tmp_path / "copy"))
+    rotated, retired = replace_root(tmp_path / "own")
+
+    restart_and_open = partial(open_as_worker, tmp_path / "online", invite)
+    for signer in (rotated, old):
+        assert restart_and_open(signer) == DOCUMENT
+    with pytest.raises(RefusedError):
+        restart_and_open(forked)
+    assert restart_and_open(retired) == DOCUMENT
+    for signer in (old, forked, Signer(old_key)):
+        with pytest.raises(RefusedError):
+            restart_and_open(signer)
+
+    assert open_as_worker(tmp_path / "misled", invite, forked) == DOCUMENT
+    with pytest.raises(RefusedError):
+        open_as_worker(tmp_path / "misled", invite, retired)
+    assert open_as_worker(tmp_path / "misled", build_invite(config), retired) == DOCUMENT
+
+
+def test_the_first_invite_leads_to_only_the_newest_authority(tmp_path):
+    config = create_local_cluster(tmp_path, {"tls": True, "gateway.urls": ["https://localhost"]})
+    trust = OperatorTrust(build_invite(config), MemoryDisk())
+    first_authorities = trust.list_authorities()
+    replace_root(tmp_path)
+    _, retired = replace_root(tmp_path)
+    trust.open_document(retired.sign_document(DOCUMENT), PluginSpec)
+    assert trust.list_authorities() == [build_invite(config).ca_certificate] != first_authorities
+
+
 def test_a_worker_refuses_a_manifest_key_once_it_has_seen_its_retirement(tmp_path):
     config = create_local_cluster(tmp_path)
-    operator_key = bytes(SigningKey(load_secret(config, Credential.SIGNING_KEY)).verify_key)
-
-    def restart_and_open(signer):
-        trust = OperatorTrust(operator_key, DirectoryDisk(tmp_path / "worker"))
-        return trust.open_document(signer.sign_document(DOCUMENT), PluginSpec)
-
+    restart_and_open = partial(open_as_worker, tmp_path / "worker", build_invite(config))
     old = create_signer_loader(config)()
     rotate_credentials(tmp_path / "rollex.toml", None)
     rotated = create_signer_loader(config)()
@@ -94,3 +152,21 @@ async def test_rotation_refuses_certificates_of_another_authority(tmp_path):
     assert "would reject" in (await run_rollex(*rotate, other_flag, exit_code=2)).stderr
     await run_rollex(*rotate, own_flag)
     assert len((tmp_path / "fleet/credentials/cluster-secret").read_text().split()) == 2
+
+
+async def test_a_supplied_authority_is_replaced_only_by_the_steps_in_order(tmp_path):
+    old_flag, _ = (supply_certificates(tmp_path / name) for name in ("old", "new"))
+    await run_rollex("init", tmp_path / "fleet", *INIT_FLAGS, old_flag)
+    path = tmp_path / "fleet/rollex.toml"
+    prepare_root(path, tmp_path / "new")
+    with pytest.raises(ConfigError, match="rotate` first"):
+        retire_credentials(path)
+    for certificate_directory in (None, tmp_path / "old"):
+        with pytest.raises(ConfigError, match="would reject"):
+            rotate_credentials(path, certificate_directory)
+    rotate_credentials(path, tmp_path / "new")
+    with pytest.raises(ConfigError, match="retire` first"):
+        prepare_root(path, None)
+    retire_credentials(path)
+    installed = {path.read_text() for path in tmp_path.glob("fleet/**/ca-certificate.pem")}
+    assert installed == {(tmp_path / "new/ca-certificate.pem").read_text()}

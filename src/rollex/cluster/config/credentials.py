@@ -18,7 +18,7 @@ from rollex.protocol.errors import ConfigError
 from rollex.protocol.roles import LIMITED_ROLES, Role
 from rollex.protocol.signing import SignedDocument, Signer
 from rollex.storage.disk import Disk
-from rollex.transport.security import Security
+from rollex.transport.security import DelegatingContext, Security
 
 KEY_BYTES = 32
 CLUSTER_ID_BYTES = 16
@@ -171,12 +171,17 @@ def load_client_context(config: Config) -> ssl.SSLContext | None:
     """Return a context that trusts only the cluster's CA, or None without TLS."""
     if not config.tls:
         return None
-    content = read_credential(config.credentials_directory, Credential.CA_CERTIFICATE)
-    try:
-        return ssl.create_default_context(cadata=content.decode())
-    except (ssl.SSLError, ValueError) as error:
-        path = config.credentials_directory / Credential.CA_CERTIFICATE
-        raise ConfigError(f"{path} is not a PEM certificate: {error}") from error
+    return load_authority(config.credentials_directory / Credential.CA_CERTIFICATE)
+
+
+def load_authority(ca_file: Path) -> ssl.SSLContext:
+    def load_context() -> ssl.SSLContext:
+        try:
+            return ssl.create_default_context(cafile=ca_file)
+        except OSError as error:
+            raise ConfigError(f"cannot load the PEM CA certificate {ca_file}: {error}") from error
+
+    return DelegatingContext(Reloader(load_context, ca_file).get_value)
 
 
 def load_server_context(config: Config) -> ssl.SSLContext | None:

@@ -22,7 +22,14 @@ from rollex.cluster.config.credentials import (
 )
 from rollex.protocol.errors import ConfigError
 from rollex.protocol.roles import Role
-from rollex.protocol.signing import Delegation, open_document, sign_document
+from rollex.protocol.signing import (
+    MAX_SUCCESSION_COUNT,
+    Delegation,
+    SignedDocument,
+    TrustRoot,
+    open_document,
+    sign_document,
+)
 from rollex.transport.security import MAX_SECRET_COUNT
 
 _COMMON_CREDENTIALS = (Credential.CLUSTER_ID, Credential.ADMIN_TOKEN, Credential.CA_CERTIFICATE)
@@ -65,31 +72,48 @@ def add_cluster_secret(directory: Path) -> None:
 
 def replace_manifest_key(directory: Path) -> None:
     """Workers accept the earlier keys too, until `retire_manifest_keys`."""
-    generation = min_generation = 0
-    if (directory / Credential.MANIFEST_KEY).exists():
-        previous = _read_delegation(directory)
-        generation, min_generation = previous.generation + 1, previous.min_generation
-    _write_manifest_key(directory, SigningKey.generate(), generation, min_generation)
+    if not (directory / Credential.MANIFEST_KEY).exists():
+        _write_manifest_key(directory, SigningKey.generate(), 0, 0, ())
+        return
+    previous, successions = _read_delegation(directory)
+    generation, min_generation = previous.generation + 1, previous.min_generation
+    _write_manifest_key(directory, SigningKey.generate(), generation, min_generation, successions)
 
 
 def retire_manifest_keys(directory: Path) -> None:
-    generation = _read_delegation(directory).generation
+    current, successions = _read_delegation(directory)
     key = SigningKey(read_manifest_key(directory).private_key)
-    _write_manifest_key(directory, key, generation, generation)
+    _write_manifest_key(directory, key, current.generation, current.generation, successions)
 
 
-def _read_operator_key(directory: Path) -> SigningKey:
+def sign_succession(directory: Path, output_directory: Path, root: TrustRoot) -> None:
+    """Write a manifest key for `root`, whose signing key is in `output_directory`."""
+    _, successions = _read_delegation(directory)
+    if len(successions) >= MAX_SUCCESSION_COUNT:
+        raise ConfigError(f"the signing key can be replaced at most {MAX_SUCCESSION_COUNT} times")
+    successions += (sign_document(read_operator_key(directory), root),)
+    # From generation 1 on, a retirement raises `min_generation`, which retires the earlier roots.
+    _write_manifest_key(output_directory, SigningKey.generate(), 1, 0, successions)
+
+
+def read_operator_key(directory: Path) -> SigningKey:
     return SigningKey(read_secrets(directory, Credential.SIGNING_KEY)[0])
 
 
-def _read_delegation(directory: Path) -> Delegation:
+def _read_delegation(directory: Path) -> tuple[Delegation, tuple[SignedDocument, ...]]:
     signed = read_manifest_key(directory).delegation
-    return open_document(_read_operator_key(directory).verify_key, signed, Delegation)
+    delegation = open_document(read_operator_key(directory).verify_key, signed, Delegation)
+    return delegation, signed.successions
 
 
 def _write_manifest_key(
-    directory: Path, key: SigningKey, generation: int, min_generation: int
+    directory: Path,
+    key: SigningKey,
+    generation: int,
+    min_generation: int,
+    successions: tuple[SignedDocument, ...],
 ) -> None:
     delegation = Delegation(bytes(key.verify_key), generation, min_generation)
-    record = ManifestKey(1, bytes(key), sign_document(_read_operator_key(directory), delegation))
+    signed = sign_document(read_operator_key(directory), delegation)
+    record = ManifestKey(1, bytes(key), msgspec.structs.replace(signed, successions=successions))
     write_credential(directory, Credential.MANIFEST_KEY, msgspec.json.encode(record) + b"\n")

@@ -1,7 +1,8 @@
 """Replace a running cluster's secrets, manifest key and certificates, in two steps.
 
 After either step the hosts may get their directories in any order, because a host from before the
-step and one from after it always have a secret in common.
+step and one from after it always have a secret in common. A new CA needs a step before those,
+because a host serves only one certificate, which every other host must already trust.
 """
 
 from pathlib import Path
@@ -12,7 +13,8 @@ from rollex.cluster.config.credentials import (
     write_secrets,
 )
 from rollex.cluster.config.schema import load_config
-from rollex.cluster.provisioning.certificates import issue_certificate
+from rollex.cluster.provisioning import roots
+from rollex.cluster.provisioning.certificates import check_certificate, issue_certificate
 from rollex.cluster.provisioning.directories import (
     check_supplied_certificates,
     find_host_roles,
@@ -25,7 +27,19 @@ from rollex.cluster.provisioning.keys import (
     retire_manifest_keys,
     write_host_keys,
 )
+from rollex.protocol.errors import ConfigError
 from rollex.protocol.roles import Role
+
+
+def prepare_root(config_path: Path, certificate_directory: Path | None) -> dict[Path, list[Role]]:
+    """Create the trust root of the next rotation. Return the roles by credentials directory."""
+    if certificate_directory is not None:
+        hosts = [path.name for path in list_host_directories(config_path)]
+        if not hosts:
+            raise ConfigError(f"--certificates needs named hosts, and {config_path} has none")
+        check_supplied_certificates(certificate_directory, certificate_directory, hosts)
+    roots.prepare_root(load_config(config_path), certificate_directory)
+    return _update_hosts(config_path)
 
 
 def rotate_credentials(
@@ -35,11 +49,15 @@ def rotate_credentials(
     config = load_config(config_path)
     directory = config.credentials_directory
     host_directories = list_host_directories(config_path)
-    has_authority = (directory / Credential.CA_KEY).exists()
+    ca_directory = roots.find_newest_root(directory)
+    has_authority = (ca_directory / Credential.CA_KEY).exists()
     if certificate_directory is not None:
         hosts = [path.name for path in host_directories]
-        check_supplied_certificates(directory, certificate_directory, hosts)
+        check_supplied_certificates(ca_directory, certificate_directory, hosts)
+    elif not has_authority:
+        _check_installed_certificates(config_path)
     add_cluster_secret(directory)
+    roots.activate_root(directory)
     replace_manifest_key(directory)
     if has_authority and (directory / Credential.CERTIFICATE).exists():
         issue_certificate(directory, directory, [])
@@ -54,10 +72,26 @@ def rotate_credentials(
 def retire_credentials(config_path: Path) -> dict[Path, list[Role]]:
     """Keep only the newest credentials. Return the roles by credentials directory."""
     directory = load_config(config_path).credentials_directory
+    if roots.has_prepared_root(directory):
+        raise ConfigError("the prepared root is not in use; run `rollex credentials rotate` first")
+    _check_installed_certificates(config_path)
     retire_manifest_keys(directory)
+    roots.retire_earlier_authorities(directory)
     newest_secret = read_secrets(directory, Credential.CLUSTER_SECRET)[0]
     write_secrets(directory, Credential.CLUSTER_SECRET, [newest_secret])
     return _update_hosts(config_path)
+
+
+def _check_installed_certificates(config_path: Path) -> None:
+    """While the CA is being replaced, refuse a host's certificate from the earlier one."""
+    directory = load_config(config_path).credentials_directory
+    if (ca_directory := roots.find_newest_root(directory)) == directory:
+        return
+    for path in list_host_directories(config_path):
+        own = path / "credentials"
+        check_certificate(
+            ca_directory, own / Credential.CERTIFICATE, own / Credential.KEY, path.name
+        )
 
 
 def _update_hosts(config_path: Path) -> dict[Path, list[Role]]:

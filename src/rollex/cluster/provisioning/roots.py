@@ -1,0 +1,97 @@
+"""Replaces the trust root: the operator's signing key and the CA.
+
+Until the earlier root is retired, the new one has a subdirectory of the operator's credentials,
+whose name tells how far the replacement has got.
+"""
+
+import secrets
+import shutil
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding
+
+from rollex.cluster.config.credentials import (
+    KEY_BYTES,
+    Credential,
+    read_credential,
+    write_credential,
+    write_secrets,
+)
+from rollex.cluster.config.schema import Config
+from rollex.cluster.provisioning.certificates import generate_authority
+from rollex.cluster.provisioning.keys import read_operator_key, sign_succession
+from rollex.protocol.errors import ConfigError
+from rollex.protocol.signing import TrustRoot
+
+_PREPARED_DIRECTORY_NAME = "prepared-root"
+_ACTIVATED_DIRECTORY_NAME = "activated-root"
+
+
+def read_trust_root(config: Config, directory: Path) -> TrustRoot:
+    operator_key, ca_certificate = read_operator_key(directory).verify_key, None
+    if config.tls and config.gateway.certificate_file is None:
+        content = read_credential(directory, Credential.CA_CERTIFICATE)
+        ca_certificate = x509.load_pem_x509_certificates(content)[0].public_bytes(Encoding.DER)
+    return TrustRoot(bytes(operator_key), ca_certificate)
+
+
+def has_prepared_root(directory: Path) -> bool:
+    return (directory / _PREPARED_DIRECTORY_NAME / Credential.MANIFEST_KEY).exists()
+
+
+def find_newest_root(directory: Path) -> Path:
+    """Return the directory whose CA remains after the next retirement."""
+    if has_prepared_root(directory):
+        return directory / _PREPARED_DIRECTORY_NAME
+    activated_directory = directory / _ACTIVATED_DIRECTORY_NAME
+    return activated_directory if activated_directory.exists() else directory
+
+
+def prepare_root(config: Config, certificate_directory: Path | None) -> None:
+    """Create a root, and trust its CA too. A supplied CA stays unless another is supplied."""
+    directory = config.credentials_directory
+    # Only the operator's directory has this key.
+    read_operator_key(directory)
+    if (directory / _ACTIVATED_DIRECTORY_NAME).exists():
+        raise ConfigError("two trust roots are in use; run `rollex credentials retire` first")
+    output_directory = directory / _PREPARED_DIRECTORY_NAME
+    shutil.rmtree(output_directory, ignore_errors=True)
+    write_secrets(output_directory, Credential.SIGNING_KEY, [secrets.token_bytes(KEY_BYTES)])
+    if certificate_directory is None and (directory / Credential.CA_KEY).exists():
+        generate_authority(output_directory)
+    else:
+        _write_authorities(output_directory, certificate_directory or directory)
+    _write_authorities(directory, directory, output_directory)
+    sign_succession(directory, output_directory, read_trust_root(config, output_directory))
+
+
+def activate_root(directory: Path) -> None:
+    """Sign and issue with the prepared root from now on, if there is one."""
+    if not has_prepared_root(directory):
+        return
+    source_directory = directory / _PREPARED_DIRECTORY_NAME
+    (directory / Credential.CA_KEY).unlink(missing_ok=True)
+    for credential in (Credential.SIGNING_KEY, Credential.MANIFEST_KEY, Credential.CA_KEY):
+        if (source_directory / credential).exists():
+            write_credential(directory, credential, read_credential(source_directory, credential))
+    # Invites carry the first certificate.
+    _write_authorities(directory, source_directory, directory)
+    source_directory.rename(directory / _ACTIVATED_DIRECTORY_NAME)
+
+
+def retire_earlier_authorities(directory: Path) -> None:
+    if (source_directory := directory / _ACTIVATED_DIRECTORY_NAME).exists():
+        _write_authorities(directory, source_directory)
+        shutil.rmtree(source_directory)
+
+
+def _write_authorities(output_directory: Path, *source_directories: Path) -> None:
+    blocks = dict.fromkeys(
+        certificate.public_bytes(Encoding.PEM)
+        for source in source_directories
+        for certificate in x509.load_pem_x509_certificates(
+            read_credential(source, Credential.CA_CERTIFICATE)
+        )
+    )
+    write_credential(output_directory, Credential.CA_CERTIFICATE, b"".join(blocks))
