@@ -1,20 +1,27 @@
 """Turns each worker's standing demand into lease requests.
 
-A demand that the ledger cannot meet waits here, not in the log. Waiting demands are tried again in
-order of arrival, a few at a time, so an idle fleet costs the ledger a constant rate of requests.
+A demand that the ledger cannot meet waits here, not in the log. Waiting demands are tried again a
+few at a time, so an idle fleet costs the ledger a constant rate of requests.
 """
 
 import asyncio
+import heapq
 from collections.abc import Callable
-from itertools import islice
+from itertools import cycle, islice
+from statistics import fmean
 
 from rollex.gateway.channel import Channel
 from rollex.gateway.intake import IntakeQueue
+from rollex.gateway.speed import SpeedMeter
 from rollex.protocol.messages import Demand, Grant, Refusal, WaitReason
 from rollex.protocol.operations import OperationResult, RequestLeases
 
 _PROBE_INTERVAL_S = 0.05
 _MAX_PROBES = 512
+# A session that is not measured yet ranks as this many times the mean speed of the waiting ones.
+_UNMEASURED_SPEED_FACTOR = 3
+# One in this many turns of the probation list goes by arrival, so that no session waits forever.
+_ARRIVAL_TURN_INTERVAL = 8
 # Reasons that end for many workers at once. The others end with an event of the worker's own.
 _SHARED_REASONS = (
     WaitReason.LEARNER_BUSY,
@@ -25,7 +32,7 @@ _SHARED_REASONS = (
 
 
 class WaitingList:
-    """Demands that wait for the same resource."""
+    """Demands that wait for the same resource, served in order of arrival."""
 
     def __init__(self) -> None:
         self.reason = WaitReason.LEARNER_BUSY
@@ -35,7 +42,7 @@ class WaitingList:
         """Probe the front of the list, doubling the number of probes while all are served."""
         probe_count = 1
         while True:
-            front = list(islice(self.trackers, probe_count))
+            front = self.select_trackers(probe_count)
             served_count = sum(await asyncio.gather(*[tracker.probe() for tracker in front]))
             if front and served_count == len(front):
                 probe_count = min(2 * probe_count, _MAX_PROBES)
@@ -43,11 +50,38 @@ class WaitingList:
                 probe_count = max(1, served_count)
                 await asyncio.sleep(_PROBE_INTERVAL_S)
 
+    def select_trackers(self, count: int) -> list["DemandTracker"]:
+        return list(islice(self.trackers, count))
+
+
+class ProbationList(WaitingList):
+    """Serves the fastest sessions first: earning trust costs every machine the same audits.
+
+    Speed is measured, never declared (journal/gradual-trust.md).
+    """
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._turns = cycle(range(_ARRIVAL_TURN_INTERVAL))
+
+    def select_trackers(self, count: int) -> list["DemandTracker"]:
+        if next(self._turns) == 0:
+            return super().select_trackers(count)
+        speeds = [speed for tracker in self.trackers if (speed := tracker.meter.tokens_per_s)]
+        assumed_speed = _UNMEASURED_SPEED_FACTOR * fmean(speeds or [1.0])
+
+        def compute_rank(tracker: DemandTracker) -> float:
+            speed = tracker.meter.tokens_per_s
+            # A trial that has begun is completed before the next one begins.
+            return assumed_speed + tracker.meter.has_leases if speed is None else speed
+
+        return heapq.nlargest(count, self.trackers, key=compute_rank)
+
 
 class WaitingLists:
     def __init__(self) -> None:
         self.admission = WaitingList()
-        self.probation = WaitingList()
+        self.probation = ProbationList()
 
     def find_list(self, reason: WaitReason | None) -> WaitingList | None:
         if reason not in _SHARED_REASONS:
@@ -67,6 +101,7 @@ class DemandTracker:
         waiting_lists: WaitingLists,
         on_refusal: Callable[[Refusal], None],
     ) -> None:
+        self.meter = SpeedMeter()
         self._worker_id = worker_id
         self._session_id = session_id
         self._channel = channel
@@ -134,7 +169,9 @@ class DemandTracker:
             self._request_for_new_demand()
 
         self._request_count += 1
-        operation = RequestLeases(self._worker_id, self._session_id, demand)
+        probation = self._waiting_lists.probation
+        is_out_of_turn = bool(probation.trackers) and self._waiting_list is not probation
+        operation = RequestLeases(self._worker_id, self._session_id, demand, is_out_of_turn)
         self._intake.submit_operation(operation, handle_result)
 
     def _handle_grant(self, requested: Demand, grant: Grant, *, is_reply: bool) -> None:
@@ -143,6 +180,7 @@ class DemandTracker:
         if new_ids:
             self._demand = Demand(demand.version, max(0, demand.count - len(new_ids)), max(new_ids))
             self._channel.budget.credit_leases(new_ids)
+            self.meter.record_grant(len(new_ids))
         if requested.count > 0:
             self._join_list(self._waiting_lists.find_list(grant.wait_reason))
             if self._waiting_list is not None and grant.wait_reason is not None:

@@ -33,6 +33,8 @@ class RequestLeases(_Operation):
     worker_id: int
     session_id: int
     demand: Demand
+    # Others wait in the gateway's probation list, so a worker on probation must join it too.
+    is_out_of_turn: bool = False
 
 
 class CommitSample(_Operation):

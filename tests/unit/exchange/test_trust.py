@@ -1,9 +1,16 @@
-"""Gradual trust: the bound on forgeries, and what forfeits credit."""
+"""Gradual trust: the bound on forgeries, and what earns and forfeits credit."""
 
-import itertools
+from functools import cache
+from types import SimpleNamespace
 
-from rollex.exchange.cell.trust import compute_audit_rate
+import pytest
+from msgspec.structs import astuple
+
+from rollex.exchange.cell.state import RELEASED_RULES_VERSION
+from rollex.exchange.cell.trust import compute_audit_rate, earn_credit, forfeit_credit
 from rollex.protocol.commands import AddBan, Outcome, RemoveBan
+from rollex.protocol.messages import Demand, WaitReason
+from rollex.protocol.operations import RequestLeases
 from rollex.protocol.records import Trust
 from rollex.protocol.settings import VerificationSettings
 from tests.support.exchange import Harness, check_invariants
@@ -12,20 +19,51 @@ SCALE = VerificationSettings().probation_count
 TRUST_ONLY = VerificationSettings(0, 0)
 
 
-def count_audits(harness, volunteer, sample_count):
+def count_audits(harness, volunteer, sample_count, token_count=100):
     before_count = harness.state.totals.reexecuted_count
     for _ in range(sample_count):
-        volunteer.submit_samples(1)
+        volunteer.submit(volunteer.take_lease(), token_count=token_count)
         harness.verify_all()
         harness.consume()
     return harness.state.totals.reexecuted_count - before_count
 
 
-def test_no_forgery_raises_the_expected_sum_of_gain_and_potential():
-    for count, tokens, length in itertools.product([0, 1, 20, 500], [0, 99, 10**6], [1, 16384]):
-        survival = 1 - compute_audit_rate(Trust(0, count, tokens), SCALE, length)
-        for credit, gain in ((count, 1), (tokens, length)):
-            assert survival * (gain + (credit + gain) / (SCALE - 1)) <= credit / (SCALE - 1) + 1e-6
+def get_trust(volunteer):
+    return volunteer.harness.state.workers[volunteer.worker_id].trust
+
+
+def compute_best_profit(weights_by_length, honest_cost):
+    """Return the maximum over all strategies of E[forged weight - honest_cost * honest weight].
+
+    The attacker picks each sample's length and honesty, may withhold any sample, learns each draw
+    right after the acknowledgement, and is never banned: no audit of its forgeries finishes.
+    """
+
+    @cache
+    def compute_value(credit, lease_count):
+        if lease_count == 0:
+            return 0.0
+        values = [compute_value(credit, lease_count - 1)]
+        for length, weight in weights_by_length.items():
+            worker = SimpleNamespace(trust=Trust(*credit))
+            rate = compute_audit_rate(worker.trust, SCALE, length)
+            earn_credit(worker.trust, length)
+            kept_value = compute_value(astuple(worker.trust), lease_count - 1)
+            forfeit_credit(worker)
+            forfeited_value = compute_value(astuple(worker.trust), lease_count - 1)
+            values.append(kept_value - honest_cost * weight)
+            values.append((1 - rate) * (weight + kept_value) + rate * forfeited_value)
+        return max(values)
+
+    return compute_value(astuple(Trust()), 40)
+
+
+@pytest.mark.parametrize("lengths", [(1, 16384), (100, 300)])
+@pytest.mark.parametrize("unit", ["samples", "tokens"])
+def test_best_strategy_gains_between_one_forgery_per_twelve_and_one_per_eleven(unit, lengths):
+    weights = {length: length if unit == "tokens" else 1 for length in lengths}
+    assert compute_best_profit(weights, honest_cost=1 / 11) < 1e-9
+    assert compute_best_profit(weights, honest_cost=1 / 12) > 1e-3
 
 
 def test_rate_falls_with_delivered_samples_and_a_ban_forfeits_them():
@@ -40,15 +78,74 @@ def test_rate_falls_with_delivered_samples_and_a_ban_forfeits_them():
     assert 22 < count_audits(harness, volunteer, 200) < 48
 
 
-def test_doubtful_audit_forfeits_the_reputation():
-    harness = Harness(verification=TRUST_ONLY)
+def test_no_credit_lowers_the_rate_below_the_floor():
+    harness = Harness(verification=VerificationSettings(max_audit_rate=0.05))
     harness.import_account("veteran", 1, 10**9)
+    assert 30 < count_audits(harness, harness.add_volunteer(account="veteran"), 1000) < 70
+
+
+def test_short_samples_earn_no_trust_for_long_ones():
+    harness = Harness(verification=TRUST_ONLY)
+    volunteer = harness.add_volunteer()
+    count_audits(harness, volunteer, 200, token_count=1)
+    # The expected count is 16, and would be 1.6 if only samples counted.
+    assert count_audits(harness, volunteer, 30, token_count=10_000) > 8
+
+
+def test_withheld_reveal_earns_no_credit_and_makes_no_draw():
+    harness = Harness(verification=TRUST_ONLY)
+    volunteer = harness.add_volunteer()
+    lease = volunteer.take_lease()
+    volunteer.commit(lease)
+    volunteer.release(lease)
+    assert get_trust(volunteer) == Trust()
+    assert harness.state.audits == {}
+
+
+@pytest.mark.parametrize("outcome", [Outcome.DOUBTFUL, Outcome.ERROR, None])
+def test_audit_without_a_result_forfeits_the_credit_and_releases_no_later_sample(outcome):
+    harness = Harness(verification=TRUST_ONLY)
+    harness.import_account("veteran", 1, 100)
     volunteer = harness.add_volunteer(account="veteran")
-    [lease] = volunteer.submit_samples(1)
-    harness.rescore_all()
-    harness.seal_samples(harness.claim_samples()[0], [lease.sample_id])
-    harness.report_verdicts(harness.take_checks().audits, True, Outcome.DOUBTFUL)
-    assert count_audits(harness, volunteer, 200) > 22
+    while not harness.state.audits:
+        [drawn] = volunteer.submit_samples(1)
+    for _ in range(20):
+        if drawn.sample_id not in harness.state.audits:
+            break
+        volunteer.submit_samples(5)
+        harness.rescore_all()
+        audits = {sample.sample_id: sample for sample in harness.take_checks().audits}
+        sample = audits.pop(drawn.sample_id, None)
+        harness.report_verdicts(audits.values(), True)
+        if outcome is not None:
+            harness.report_verdicts([sample], True, outcome)
+        else:
+            harness.publish()
+        assert all(s.is_reexecuted or s.sample_id < drawn.sample_id for s in harness.consume())
+    assert get_trust(volunteer) == Trust()
+    assert harness.state.bans == []
+
+
+def test_upgrade_credits_the_work_of_workers_that_had_left_probation():
+    harness = Harness(verification=VerificationSettings(1, 1))
+    veteran, newcomer = harness.add_volunteer(), harness.add_volunteer()
+    count_audits(harness, veteran, 30)
+    count_audits(harness, newcomer, 5)
+    harness.state.rules_version = RELEASED_RULES_VERSION
+    harness.advance_time()
+    assert [get_trust(volunteer).reputation for volunteer in (veteran, newcomer)] == [30, 0]
+
+
+def test_only_a_worker_on_probation_waits_for_its_turn():
+    harness = Harness(verification=TRUST_ONLY)
+    harness.import_account("veteran", 1)
+    wait_reasons = [
+        harness.apply_operation(
+            RequestLeases(volunteer.worker_id, volunteer.session_id, Demand(0, 1, 0), True)
+        ).wait_reason
+        for volunteer in (harness.add_volunteer(), harness.add_volunteer(account="veteran"))
+    ]
+    assert wait_reasons == [WaitReason.PROBATION_QUEUE, None]
 
 
 def test_undrawn_sample_of_a_newcomer_is_scored_only_after_the_earlier_audits():

@@ -1,6 +1,11 @@
+import itertools
+from collections import Counter
 from unittest.mock import Mock
 
+import pytest
+
 from rollex.gateway.demands import DemandTracker, WaitingLists
+from rollex.gateway.speed import TRIAL_LEASE_COUNT
 from rollex.protocol.messages import Demand, Grant, WaitReason
 
 
@@ -13,3 +18,77 @@ def test_grant_after_a_cancelled_connection_does_not_block_the_waiting_list():
     tracker.close()
     handle_result(Grant([], [], WaitReason.LEARNER_BUSY))
     assert not waiting_lists.admission.trackers
+
+
+class Newcomer:
+    """A session whose every request is answered with `PROBATION_QUEUE`."""
+
+    def __init__(self, waiting_lists, demand_count=1):
+        self.intake = Mock(is_shedding_leases=False)
+        channel = Mock(is_closed=False)
+        self.tracker = DemandTracker(0, 1, channel, self.intake, waiting_lists, Mock())
+        self.tracker.update_demand(Demand(0, demand_count, 0))
+        self.request, self._handle_result = self.intake.submit_operation.call_args.args
+        self._sample_ids = itertools.count(1)
+        self.grant_leases(0)
+
+    def grant_leases(self, count):
+        leases = [Mock(sample_id=next(self._sample_ids)) for _ in range(count)]
+        self._handle_result(Grant(leases, [], WaitReason.PROBATION_QUEUE))
+
+    def deliver_samples(self, clock, count, duration_s):
+        self.grant_leases(count)
+        clock.monotonic.return_value += duration_s
+        for _ in range(count):
+            self.tracker.meter.record_delivery(1000)
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    clock = Mock(monotonic=Mock(return_value=0.0))
+    monkeypatch.setattr("rollex.gateway.speed.time", clock)
+    return clock
+
+
+def count_turns(waiting_lists):
+    return Counter(waiting_lists.probation.select_trackers(1)[0] for _ in range(16))
+
+
+def test_fastest_session_gets_most_turns_and_the_longest_waiting_one_the_rest(clock):
+    waiting_lists = WaitingLists()
+    slow, medium, fast = (Newcomer(waiting_lists, count) for count in (1000, 1000, 1))
+    slow.deliver_samples(clock, 1, 30)
+    medium.deliver_samples(clock, 1, 10)
+    fast.deliver_samples(clock, 4, 20)
+    assert count_turns(waiting_lists) == {fast.tracker: 14, slow.tracker: 2}
+
+
+def test_unmeasured_sessions_rank_between_fast_and_ordinary_ones_whatever_they_demand(clock):
+    waiting_lists = WaitingLists()
+    ordinary = [Newcomer(waiting_lists) for _ in range(10)]
+    for newcomer in ordinary:
+        newcomer.deliver_samples(clock, 1, 20)
+    early, greedy, started, hoarder, fast = (Newcomer(waiting_lists, n) for n in (1, 999, 9, 99, 9))
+    started.grant_leases(TRIAL_LEASE_COUNT - 1)
+    hoarder.grant_leases(TRIAL_LEASE_COUNT)
+    fast.deliver_samples(clock, 8, 20)
+    waiting_lists.probation.select_trackers(1)
+    expected = [fast, started, early, greedy, *ordinary, hoarder]
+    assert waiting_lists.probation.select_trackers(99) == [x.tracker for x in expected]
+
+
+def test_speed_counts_the_time_with_an_undelivered_lease_but_not_the_time_without(clock):
+    newcomer = Newcomer(WaitingLists())
+    newcomer.deliver_samples(clock, 2, 10)
+    clock.monotonic.return_value += 500
+    newcomer.deliver_samples(clock, 2, 10)
+    assert newcomer.tracker.meter.tokens_per_s == 200
+    newcomer.grant_leases(1)
+    clock.monotonic.return_value += 30
+    newcomer.deliver_samples(clock, 2, 10)
+    assert newcomer.tracker.meter.tokens_per_s == 100
+
+
+def test_request_is_out_of_turn_only_while_others_wait_for_verifiers():
+    waiting_lists = WaitingLists()
+    assert [Newcomer(waiting_lists).request.is_out_of_turn for _ in range(2)] == [False, True]

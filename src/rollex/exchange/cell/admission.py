@@ -79,13 +79,17 @@ def update_verification_delay(state: CellState) -> None:
 def update_pace(state: CellState, total_count: int) -> None:
     """Follow what the learner took in the step that has just ended."""
     step = state.step
+    elapsed_ms = state.time_ms - step.started_at_ms
+    state.audits_per_step = step.audit_count
     if state.has_released_rules:
         update_samples_per_step(state)
     else:
         adapt_task_limit(state, total_count)
-    state.audits_per_step = step.audit_count
+        # After one long step, a queue of its audits would outlast the version window.
+        if elapsed_ms > state.step_duration_ms:
+            state.audits_per_step = step.audit_count * state.step_duration_ms // elapsed_ms
     # One long outage of the learner must not stretch every timeout that follows the pace.
-    elapsed_ms = min(state.time_ms - step.started_at_ms, 4 * state.step_duration_ms)
+    elapsed_ms = min(elapsed_ms, 4 * state.step_duration_ms)
     state.step_duration_ms = max(100, (state.step_duration_ms + elapsed_ms) // 2)
 
 

@@ -49,12 +49,15 @@ def request_leases(state: CellState, operation: RequestLeases) -> Grant:
 
     cancelled_ids, session.cancelled_ids = [*session.cancelled_ids], ()
     leases: list[Lease] = []
-    wait_reason = None
+    wait_reason: WaitReason | None = None
     if demand.count:
         if session.last_lease_id > demand.last_sample_id:
             leases = _list_unseen_leases(state, session, demand.last_sample_id)
         if len(leases) < demand.count:
-            wait_reason = _grant_leases(state, session, demand.count - len(leases), leases)
+            if operation.is_out_of_turn and state.workers[session.worker_id].probation_remaining:
+                wait_reason = WaitReason.PROBATION_QUEUE
+            else:
+                wait_reason = _grant_leases(state, session, demand.count - len(leases), leases)
     return Grant(leases, cancelled_ids, wait_reason)
 
 
