@@ -9,7 +9,7 @@ import safetensors.torch
 import torch
 from transformers import AutoModelForCausalLM
 
-from rollex import ExternalCheckpoint, TrainerState, compute_digest, connect_learner
+from rollex import ExternalCheckpoint, TrainerState, compute_digest, connect_learner, create_screen
 from rollex.policies.huggingface import HuggingFacePolicy, export_weights
 
 # Samples are up to max_lag steps old, so importance ratios are clipped. The cap also bounds the
@@ -25,36 +25,58 @@ class Trainer:
         self.optimizer = torch.optim.Adam(self.model.parameters(), learning_rate)
         self.directory = checkpoint_directory.resolve()
         self.directory.mkdir(parents=True, exist_ok=True)
+        # By sample ID, with their autograd graphs: the screen's forward pass also serves the loss.
+        self.screened_logits = {}
 
     def load_model(self, options):
         return AutoModelForCausalLM.from_pretrained(
             options["model"], revision=options.get("revision"), use_safetensors=True
         ).float()
 
-    def train_step(self, samples):
-        token_count = sum(s.record.token_count - s.record.context_token_count for s in samples)
-        total_loss = 0.0
-        for sample in (sample for sample in samples if sample.advantage):
-            loss = -self.compute_objective(sample) / token_count
-            loss.backward()
-            total_loss += loss.item()
-        self.apply_gradients()
-        reward = sum(sample.record.reward for sample in samples) / len(samples)
-        return self.export_state({"loss": total_loss, "reward": reward})
-
-    def compute_objective(self, sample):
+    def compute_logits(self, sample):
         # Train on the sampled IDs: decoding and encoding again could change them.
         sequence = sample.build_sequence(self.policy.encode_prompt(sample.problem.prompt))
-        inputs, completion = torch.tensor(sequence.input_ids), torch.tensor(sequence.target_ids)
-        logits = self.model(inputs[None], logits_to_keep=len(completion)).logits[0]
-        temperature = sample.record.sampling.temperature
-        current = (logits / temperature).log_softmax(-1).gather(1, completion[:, None])
+        inputs = torch.tensor(sequence.input_ids)[None]
+        return self.model(inputs, logits_to_keep=sample.record.token_count).logits[0]
+
+    def compute_screen_logits(self, samples):
+        self.screened_logits.clear()
+        self.screened_logits |= {s.record.sample_id: self.compute_logits(s) for s in samples}
+        return self.screened_logits.values()
+
+    def accumulate_gradients(self, samples):
+        """Return the loss, summed over tokens."""
+        total_loss = 0.0
+        for sample in (sample for sample in samples if sample.advantage):
+            loss = -self.compute_objective(sample)
+            loss.backward()
+            total_loss += loss.item()
+        return total_loss
+
+    def compute_objective(self, sample):
+        # The screen skips replayed samples, and most that a verifier has re-executed.
+        if (logits := self.screened_logits.pop(sample.record.sample_id, None)) is None:
+            logits = self.compute_logits(sample)
+        sequence = sample.build_sequence([])
+        completion = torch.tensor(sequence.target_ids)
+        logits = logits[-len(completion) :] / sample.record.sampling.temperature
+        current = logits.log_softmax(-1).gather(1, completion[:, None])
         behavior = torch.tensor(sequence.log_probabilities)
         ratios = (current[:, 0] - behavior).clamp(max=MAX_LOG_RATIO).exp()
         clipped = ratios.clamp(MIN_RATIO, MAX_RATIO)
         return torch.minimum(ratios * sample.advantage, clipped * sample.advantage).sum()
 
-    def apply_gradients(self):
+    def finish_step(self, samples, total_loss):
+        token_count = count_trained_tokens(samples)
+        self.apply_gradients(1 / token_count)
+        reward = sum(sample.record.reward for sample in samples) / len(samples)
+        return self.export_state({"loss": total_loss / token_count, "reward": reward})
+
+    def apply_gradients(self, scale):
+        self.screened_logits.clear()
+        for parameter in self.model.parameters():
+            if parameter.grad is not None:
+                parameter.grad *= scale
         torch.nn.utils.clip_grad_norm_(self.model.parameters(), 1.0, error_if_nonfinite=True)
         self.optimizer.step()
         self.optimizer.zero_grad()
@@ -94,6 +116,10 @@ class Trainer:
                 self.optimizer.state[parameter][key] = tensor.clone()
 
 
+def count_trained_tokens(samples):
+    return sum(s.record.token_count - s.record.context_token_count for s in samples)
+
+
 def sync_path(path):
     descriptor = os.open(path, os.O_RDONLY)
     os.fsync(descriptor)
@@ -106,11 +132,14 @@ async def train_model(arguments):
         checkpoint = (await client.open_session(lambda: trainer.export_state({}))).checkpoint
         await asyncio.to_thread(trainer.load_checkpoint, checkpoint)
         needed_uris = await client.list_needed_checkpoints()
+        screen = create_screen(client, trainer.compute_screen_logits)
         while client.step < arguments.until_version:
-            samples = [
-                sample async for batch in client.stream_batches() for sample in batch.samples
-            ]
-            state = await asyncio.to_thread(trainer.train_step, samples)
+            samples, loss = [], 0.0
+            # A batch's activations stay in memory from the screen until its backward passes.
+            async for batch in client.stream_batches(screen, seal_size=client.settings.group_size):
+                samples += batch.samples
+                loss += await asyncio.to_thread(trainer.accumulate_gradients, batch.samples)
+            state = await asyncio.to_thread(trainer.finish_step, samples, loss)
             print("version", await client.publish_version(state), state.metrics, flush=True)
             needed_uris = await delete_unneeded_checkpoints(client, needed_uris)
 

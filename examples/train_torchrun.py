@@ -14,9 +14,14 @@ import torch.distributed as distributed
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
 from torch.distributed.tensor import DTensor, distribute_tensor
-from train_huggingface import Trainer, delete_unneeded_checkpoints, parse_arguments
+from train_huggingface import (
+    Trainer,
+    count_trained_tokens,
+    delete_unneeded_checkpoints,
+    parse_arguments,
+)
 
-from rollex import Rank, TrainerState, connect_learner
+from rollex import Rank, TrainerState, connect_learner, create_screen
 from rollex.policies.huggingface import export_weights
 
 # Version 0 needs no checkpoint file, since every rank starts from the pretrained model.
@@ -31,11 +36,20 @@ class ShardedTrainer(Trainer):
         self.mesh = init_device_mesh("cpu", (distributed.get_world_size(),))
         for module in model.modules():
             if type(module).__name__ in model._no_split_modules:
-                fully_shard(module, mesh=self.mesh)
-        return fully_shard(model, mesh=self.mesh)
+                fully_shard(module, mesh=self.mesh, reshard_after_forward=False)
+        return fully_shard(model, mesh=self.mesh, reshard_after_forward=False)
+
+    @torch.no_grad()
+    def gather_parameters(self):
+        """Ranks screen different numbers of samples, so those passes must not communicate."""
+        self.model(torch.zeros(1, 1, dtype=torch.long))
+
+    @torch.no_grad()
+    def compute_screen_logits(self, samples):
+        yield from map(self.compute_logits, samples)
 
     def train_step(self, samples):
-        token_count = sum(s.record.token_count - s.record.context_token_count for s in samples)
+        token_count = count_trained_tokens(samples)
         reward_sum = sum(sample.record.reward for sample in samples)
         totals = torch.tensor([token_count, reward_sum, len(samples)], dtype=torch.float64)
         pass_count = torch.tensor(len(samples))
@@ -44,9 +58,9 @@ class ShardedTrainer(Trainer):
         token_count, reward_sum, sample_count = totals.tolist()
         for index in range(pass_count):
             # FSDP averages over the ranks, and needs equal pass counts. Extra passes weigh 0.
-            weight = self.mesh.size() / token_count if index < len(samples) else 0.0
+            weight = self.mesh.size() if index < len(samples) else 0.0
             (-weight * self.compute_objective(samples[index % len(samples)])).backward()
-        self.apply_gradients()
+        self.apply_gradients(1 / token_count)
         return self.export_state({"reward": reward_sum / sample_count})
 
     def save_checkpoint(self, tensors):
@@ -79,9 +93,11 @@ async def train_model(arguments):
         if resume.checkpoint != PRETRAINED:
             trainer.load_checkpoint(resume.checkpoint)
         needed_uris = await client.list_needed_checkpoints()
+        screen = create_screen(client, trainer.compute_screen_logits)
         while client.step < arguments.until_version:
+            await asyncio.to_thread(trainer.gather_parameters)
             samples = [
-                sample async for batch in client.stream_batches() for sample in batch.samples
+                sample async for batch in client.stream_batches(screen) for sample in batch.samples
             ]
             state = await asyncio.to_thread(trainer.train_step, samples)
             version = await client.publish_version(state)

@@ -21,6 +21,7 @@ _NAMES_BY_MODULE = {
         "TrainingSequence",
     ],
     "rollex.learner.client": ["LearnerClient"],
+    "rollex.learner.screen": ["create_screen"],
     "rollex.policies.interface": ["Agreement", "Comparison", "GenerationRequest", "Policy"],
     "rollex.protocol.batches": ["SampleRecord"],
     "rollex.protocol.blobs": ["compute_digest"],
@@ -53,6 +54,7 @@ if TYPE_CHECKING:
     from rollex.learner.batches import TrainingSample as TrainingSample
     from rollex.learner.batches import TrainingSequence as TrainingSequence
     from rollex.learner.client import LearnerClient as LearnerClient
+    from rollex.learner.screen import create_screen as create_screen
     from rollex.policies.interface import Agreement as Agreement
     from rollex.policies.interface import Comparison as Comparison
     from rollex.policies.interface import GenerationRequest as GenerationRequest

@@ -1,77 +1,71 @@
-"""The seeded screen: finds forgeries with one forward pass of the trainer's current weights.
+"""The seeded screen: finds forgeries in the logits of the trainer's current weights.
 
-A sampler picks the token that maximizes log-probability plus Gumbel noise, and the lease's seed
-fixes the noise. The trainer's weights are a few steps newer than the sample's, so an honest sample
-deviates a little from what they would pick, and a forged one usually deviates a lot. The screen
-only selects samples for exact re-execution; it never convicts.
+Those weights are a few steps newer than a sample's, so an honest sample deviates a little from
+what they would pick with its seed, and a forged one usually deviates a lot. The screen only
+selects samples for re-execution; it never convicts.
 
-    screen = SeededScreen(measure_deviations)
-    client.stream_batches(lambda samples: screen.select_suspects(samples, client.step))
+    screen = create_screen(client, compute_logits)
+    client.stream_batches(screen)
 """
 
-import math
 from collections import deque
-from collections.abc import Callable, Sequence
-from typing import NamedTuple
+from collections.abc import Callable, Iterable, Sequence
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
 
 from rollex.learner.batches import TrainingSample
-from rollex.protocol.payloads import Generation
+from rollex.learner.client import LearnerClient, Screen
+from rollex.learner.deviations import Deviation, Logits, measure_deviation, measure_sample
+from rollex.policies import load_policy
+from rollex.policies.interface import GumbelPolicy
+from rollex.protocol.errors import ConfigError
 
-# Keeps the log-odds of a nearly certain token from amplifying the rounding of its probability.
-_MIN_REMAINDER = 0.01
-# Deviations grow about linearly with the version lag. The offset covers rounding at lag 0.
-_LAG_OFFSET = 0.25
-_MIN_CALIBRATION_COUNT = 200
-_MAX_CALIBRATION_COUNT = 2048
-_MAX_CALIBRATIONS_PER_CLAIM = 32
-_MAX_REMEMBERED_SUSPECTS = 4096
+__all__ = ["Deviation", "SeededScreen", "create_screen", "measure_deviation", "measure_samples"]
 
+ComputeLogits = Callable[[Sequence[TrainingSample]], Iterable[Logits]]
 
-class Deviation(NamedTuple):
-    """How far a sample is from the trainer's distribution, in nats."""
-
-    # The most by which another token beats the claimed one, noise included.
-    margin: float
-    # The same if the claimed token has its claimed probability. That removes most of an honest
-    # sample's drift, and none of a forgery's unless it falsifies the log-probability too.
-    corrected_margin: float
-    # The root mean square difference between claimed and recomputed log-odds.
-    log_odds_gap: float
-
-
-# Per version of lag. They apply until enough re-executed samples have been measured.
-INITIAL_THRESHOLDS = Deviation(margin=0.5, corrected_margin=0.1, log_odds_gap=0.3)
+DEFAULT_FLAG_RATE = 0.015
+# An honest deviation is about proportional to the version lag plus an offset. The offset is large
+# if the trainer's rounding differs from the workers' by more than a step changes the weights.
+_LAG_OFFSETS = 2.0 ** np.arange(-2, 6)
+# With the smallest offset. They apply until enough re-executed samples have been measured.
+_INITIAL_THRESHOLDS = Deviation(margin=0.5, corrected_margin=0.1, log_odds_gap=0.3)
+# In nats at any lag. A re-execution would accept a deviation that is much smaller.
+_MIN_THRESHOLD = 0.005
 # Each statistic's share of the honest samples that are flagged.
 _FLAG_SHARES = Deviation(margin=0.35, corrected_margin=0.5, log_odds_gap=0.15)
-# An exact policy has no deviation at lag 0, and a threshold of 0 would flag every other lag.
-_MIN_THRESHOLDS = Deviation(margin=0.1, corrected_margin=0.01, log_odds_gap=0.05)
+_MIN_CALIBRATION_COUNT = 32
+_MAX_CALIBRATION_COUNT = 2048
+_MAX_CALIBRATIONS_PER_CLAIM = 32
 
 
-def measure_deviation(
-    generation: Generation, log_probabilities: NDArray[np.float32], noise: NDArray[np.float32]
-) -> Deviation:
-    """Compare an untrusted generation with the teacher-forced distribution of each step.
+def create_screen(
+    client: LearnerClient,
+    compute_logits: ComputeLogits,
+    honest_flag_rate: float = DEFAULT_FLAG_RATE,
+) -> Screen:
+    """Return a `screen` for every call of `client.stream_batches`.
 
-    `log_probabilities` and the seed's `noise` are [step, token], at the sampling temperature.
+    `compute_logits(samples)` returns or yields each sample's logits [position, token] under the
+    trainer's weights, before temperature. The last rows must predict all of its generated tokens.
     """
-    token_ids = generation.token_ids
-    step_count, vocabulary_size = log_probabilities.shape
-    if len(token_ids) != step_count or token_ids.max() >= vocabulary_size:
-        return Deviation(math.inf, math.inf, math.inf)
-    claimed = np.arange(step_count), token_ids
-    scores = log_probabilities + noise
-    own_scores = scores[claimed]
-    scores[claimed] = -np.inf
-    margins = scores.max(axis=1) - own_scores
-    gaps = _compute_log_odds(generation.log_probabilities) - _compute_log_odds(
-        log_probabilities[claimed]
-    )
-    return Deviation(
-        float(margins.max()), float((margins - gaps).max()), math.sqrt(np.square(gaps).mean())
-    )
+    policy = load_policy(client.settings.policy)
+    if not isinstance(policy, GumbelPolicy):
+        raise ConfigError(
+            f"run.policy {client.settings.policy.name!r} has no method draw_token_noise, "
+            "which the seeded screen needs"
+        )
+    screen = SeededScreen(partial(measure_samples, policy, compute_logits), honest_flag_rate)
+    return lambda samples: screen.select_suspects(samples, client.step)
+
+
+def measure_samples(
+    policy: GumbelPolicy, compute_logits: ComputeLogits, samples: Sequence[TrainingSample]
+) -> list[Deviation]:
+    pairs = zip(samples, compute_logits(samples), strict=True)
+    return [measure_sample(policy, sample, logits) for sample, logits in pairs]
 
 
 class SeededScreen:
@@ -84,48 +78,47 @@ class SeededScreen:
     def __init__(
         self,
         measure_deviations: Callable[[Sequence[TrainingSample]], Sequence[Deviation]],
-        honest_flag_rate: float = 0.015,
+        honest_flag_rate: float = DEFAULT_FLAG_RATE,
     ) -> None:
+        if not 0 <= honest_flag_rate <= 1:
+            raise ValueError(f"honest_flag_rate is {honest_flag_rate}; expected 0 to 1")
         self._measure_deviations = measure_deviations
         self._honest_flag_rate = honest_flag_rate
-        self._honest_rows: deque[NDArray[np.float64]] = deque(maxlen=_MAX_CALIBRATION_COUNT)
-        # Cleared suspects return re-executed, and would bias the quantiles upward.
-        self._suspect_ids: deque[int] = deque(maxlen=_MAX_REMEMBERED_SUSPECTS)
+        # Each row is a lag and then a `Deviation`.
+        self._honest_rows: deque[list[float]] = deque(maxlen=_MAX_CALIBRATION_COUNT)
 
     def select_suspects(self, samples: Sequence[TrainingSample], step: int) -> list[int]:
         """Return the sample IDs to withhold from the seal of the step with base version `step`."""
         unchecked = [sample for sample in samples if not sample.record.is_reexecuted]
         if not unchecked:
             return []
-        past_suspect_ids = set(self._suspect_ids)
-        honest = [
-            sample
-            for sample in samples
-            if sample.record.is_reexecuted and sample.record.sample_id not in past_suspect_ids
-        ]
+        # Cleared suspects, of any rank, would bias the quantiles upward.
+        honest = [s for s in samples if s.record.is_reexecuted and not s.record.was_withheld]
         measured = unchecked + honest[:_MAX_CALIBRATIONS_PER_CLAIM]
-        lags = np.array([step - sample.record.version for sample in measured])
-        rows = np.array(self._measure_deviations(measured)) / (lags[:, None] + _LAG_OFFSET)
-        self._honest_rows.extend(rows[len(unchecked) :])
+        lags = [step - sample.record.version for sample in measured]
+        rows, honest_rows = np.vsplit(
+            np.column_stack([lags, self._measure_deviations(measured)]), [len(unchecked)]
+        )
+        self._honest_rows.extend(honest_rows[np.isfinite(honest_rows).all(axis=1)].tolist())
+        is_plausible = (rows[:, 1:] <= self._compute_thresholds(rows[:, :1])).all(axis=1)
+        return [unchecked[index].record.sample_id for index in np.flatnonzero(~is_plausible)]
 
-        is_suspect = (rows[: len(unchecked)] > self._compute_thresholds()).any(axis=1)
-        suspect_ids = [unchecked[index].record.sample_id for index in np.flatnonzero(is_suspect)]
-        self._suspect_ids.extend(suspect_ids)
-        return suspect_ids
-
-    def _compute_thresholds(self) -> NDArray[np.float64]:
+    def _compute_thresholds(self, lags: NDArray[np.float64]) -> NDArray[np.float64]:
+        """Return [sample, statistic] for `lags` [sample, 1]."""
         if len(self._honest_rows) < _MIN_CALIBRATION_COUNT:
-            return np.array(INITIAL_THRESHOLDS)
-        columns = np.array(self._honest_rows).T
+            return np.outer(lags + _LAG_OFFSETS[0], _INITIAL_THRESHOLDS)
+        honest_lags, deviations = np.hsplit(np.array(self._honest_rows), [1])
+        offset = _fit_lag_offset(honest_lags, deviations[:, -1:])
+        columns = (deviations / (honest_lags + offset)).T
         # With this method a new sample exceeds the quantile at the stated rate, on average.
         quantiles = [
             np.quantile(column, 1 - self._honest_flag_rate * share, method="weibull")
             for column, share in zip(columns, _FLAG_SHARES, strict=True)
         ]
-        return np.maximum(quantiles, _MIN_THRESHOLDS)
+        return np.outer(lags + offset, quantiles).clip(min=_MIN_THRESHOLD)
 
 
-def _compute_log_odds(log_probabilities: NDArray[np.float32]) -> NDArray[np.float64]:
-    values = log_probabilities.astype(np.float64)
-    odds: NDArray[np.float64] = values - np.log(1 + _MIN_REMAINDER - np.exp(np.minimum(values, 0)))
-    return odds
+def _fit_lag_offset(lags: NDArray[np.float64], gaps: NDArray[np.float64]) -> float:
+    """Return the offset that leaves `gaps` the least relative spread, or the smallest of a tie."""
+    spreads = np.log((gaps + _MIN_THRESHOLD) / (lags + _LAG_OFFSETS)).var(axis=0)
+    return float(_LAG_OFFSETS[spreads.round(6).argmin()])

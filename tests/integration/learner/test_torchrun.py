@@ -41,7 +41,8 @@ async def test_two_ranks_train_a_sharded_model_and_resume(tmp_path, monkeypatch)
         "run.policy": {"name": "huggingface", "options": {"model": str(model_directory)}},
         "run.environment": {"name": "parity"},
         "run.sampling.max_tokens": 8,
-        "run.verification.probation_count": 1,
+        # The screen skips re-executed samples.
+        "run.verification": {"max_audit_rate": 0.05, "probation_count": 0},
         "verifier.process_count": 1,
     }
     async with open_cluster(tmp_path / "cluster", **run) as cluster:

@@ -1,38 +1,22 @@
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from rollex.learner.screen import Deviation, SeededScreen, measure_deviation
+from rollex import ConfigError, RunSettings, create_screen
+from rollex.learner.screen import Deviation, SeededScreen
 from rollex.protocol.payloads import FinishReason, Generation
+from rollex.protocol.run import PluginSpec
 from tests.support.training import create_trainer, generate_samples
 
 TRAINER = create_trainer()
 SAMPLES = generate_samples(TRAINER.weights, range(20))
 
 
-def create_sample(sample_id, is_reexecuted=False, version=0):
-    record = replace(
-        SAMPLES[0].record,
-        sample_id=sample_id,
-        worker_id=sample_id,
-        version=version,
-        is_reexecuted=is_reexecuted,
-    )
+def create_sample(sample_id, **fields):
+    record = replace(SAMPLES[0].record, sample_id=sample_id, worker_id=sample_id, **fields)
     return replace(SAMPLES[0], record=record)
-
-
-def measure_first_token(claimed_probability):
-    """The trainer gives token 0 a probability of 0.2, and the noise favors it by a factor of 2."""
-    values = np.log([claimed_probability], dtype=np.float32)
-    generation = Generation(np.array([0], np.uint32), values, FinishReason.LENGTH)
-    return measure_deviation(generation, np.log([[0.2, 0.8]]), np.log([[2.0, 1.0]]))
-
-
-def test_the_corrected_margin_separates_drift_from_forgery():
-    drifted, forged = measure_first_token(0.4), measure_first_token(0.2)
-    assert drifted.margin == forged.margin == pytest.approx(np.log(2))
-    assert drifted.corrected_margin < 0 < drifted.log_odds_gap
-    assert forged.corrected_margin == pytest.approx(np.log(2))
 
 
 def test_forgeries_are_selected_and_honest_samples_are_not():
@@ -47,9 +31,14 @@ def test_forgeries_are_selected_and_honest_samples_are_not():
     ]
     for index, generation in enumerate(forgeries):
         samples[index] = replace(samples[index], _generation=generation)
-    assert sorted(SeededScreen(TRAINER.measure_deviations).select_suspects(samples, 0)) == [
-        *range(5)
-    ]
+    screen = create_screen(SimpleNamespace(settings=RunSettings(), step=0), TRAINER.compute_logits)
+    assert screen(samples) == [*range(5)]
+
+
+def test_a_policy_without_gumbel_noise_is_refused():
+    client = SimpleNamespace(settings=RunSettings(policy=PluginSpec("synthetic")))
+    with pytest.raises(ConfigError, match="'synthetic' has no method draw_token_noise"):
+        create_screen(client, TRAINER.compute_logits)
 
 
 def test_a_claim_of_reexecuted_samples_costs_no_forward_pass():
@@ -81,3 +70,26 @@ def test_an_older_sample_may_deviate_more():
     screen = SeededScreen(lambda samples: [Deviation(0, 0.3, 0)] * len(samples))
     samples = [create_sample(version, version=version) for version in (0, 3)]
     assert screen.select_suspects(samples, 4) == [3]
+
+
+def calibrate_screen(deviations, samples):
+    """`deviations` maps each sample ID to the value of all three statistics."""
+    screen = SeededScreen(lambda claim: [[deviations[s.record.sample_id]] * 3 for s in claim])
+    for sample in samples:
+        screen.select_suspects([create_sample(0), sample], 4)
+    return screen
+
+
+def test_neither_suspects_that_another_rank_withheld_nor_nan_raise_the_thresholds():
+    samples = [create_sample(key, is_reexecuted=True, was_withheld=key > 60) for key in range(80)]
+    screen = calibrate_screen([1.0] * 60 + [np.nan] + [2.0] * 19, samples)
+    assert screen.select_suspects([create_sample(key) for key in (59, 60, 61)], 4) == [60, 61]
+
+
+@pytest.mark.parametrize("growth_per_lag", [0, 4])
+def test_the_thresholds_grow_with_lag_only_as_honest_deviations_do(growth_per_lag):
+    honest = [1 + growth_per_lag * (key % 5) for key in range(50)]
+    deviations = honest + [factor * value for factor in (0.8, 1.3) for value in honest[:5]]
+    samples = [create_sample(key, version=4 - key % 5, is_reexecuted=key < 50) for key in range(60)]
+    screen = calibrate_screen(deviations, samples[:50])
+    assert screen.select_suspects(samples[50:], 4) == [*range(55, 60)]

@@ -3,10 +3,13 @@
 import json
 import runpy
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from rollex import create_screen
 from rollex.learner.batches import TrainingSample
 from rollex.policies import load_policy
 from rollex.policies.interface import Agreement, GenerationRequest
@@ -231,7 +234,7 @@ def test_the_example_trainer_follows_advantages_and_resumes_exactly(tmp_path):
         return [
             TrainingSample(
                 Sample(
-                    *[0] * 8,
+                    *(request.seed, 0, 0, request.seed, 0, 0, 0, 0),
                     token_count=len(generation.token_ids),
                     reward=reward,
                     sampling=SamplingParameters(),
@@ -244,13 +247,24 @@ def test_the_example_trainer_follows_advantages_and_resumes_exactly(tmp_path):
             for request, generation, reward in zip(REQUESTS, generations, rewards, strict=True)
         ]
 
-    state = first = trainer.train_step(generate_samples(trainer.export_state({})))
+    def train_step(trainer, samples):
+        return trainer.finish_step(samples, trainer.accumulate_gradients(samples))
+
+    state = first = train_step(trainer, generate_samples(trainer.export_state({})))
     for _ in range(10):
-        state = trainer.train_step(generate_samples(state))
+        state = train_step(trainer, generate_samples(state))
     assert first.metrics["reward"] < 0.7 < 0.9 < state.metrics["reward"]
+
+    # The first attempt reuses the screen's forward passes. A replay has no screen.
     restarted.load_checkpoint(state.checkpoint)
     samples = generate_samples(state)
-    assert restarted.train_step(samples) == trainer.train_step(samples)
+    client = SimpleNamespace(settings=settings, step=1)
+    forged = replace(samples[0], record=replace(samples[0].record, sample_id=99, seed=99))
+    assert create_screen(client, trainer.compute_screen_logits)([*samples, forged]) == [99]
+    trainer.compute_logits = None
+    for sample in samples:
+        sample.record.context_token_count = sample.record.token_count // 2
+    assert train_step(restarted, samples) == train_step(trainer, samples)
 
 
 def test_stop_string_over_two_tokens_ends_a_sample_and_ignoring_it_is_no_ban(tmp_path):

@@ -2,20 +2,19 @@
 
 import asyncio
 import logging
-from functools import partial
 
 from threadpoolctl import threadpool_limits
 
 from rollex.environments import load_environment
 from rollex.environments.generated import GeneratedEnvironment
-from rollex.learner.batches import TrainerState, TrainingSample
+from rollex.learner.batches import TrainerState
 from rollex.learner.builtin.checkpoints import decode_checkpoint, encode_checkpoint
 from rollex.learner.builtin.evaluation import Evaluator
 from rollex.learner.builtin.options import LearnerOptions
 from rollex.learner.builtin.trainer import Trainer
 from rollex.learner.builtin.warm_start import run_warm_start
 from rollex.learner.client import LearnerClient
-from rollex.learner.screen import SeededScreen
+from rollex.learner.screen import create_screen
 from rollex.protocol.errors import ConfigError
 from rollex.protocol.settings import RunSettings
 
@@ -46,10 +45,11 @@ async def _train_policy(client: LearnerClient, options: LearnerOptions) -> None:
     await client.confirm_weights(trainer.weights.buffer[:])
     logger.info("resuming at version %d of %d", resume.version, resume.latest_version)
 
-    screen = SeededScreen(trainer.measure_deviations, options.screen_rate)
+    screen = create_screen(client, trainer.compute_logits, options.screen_rate)
     last_version = options.compute_last_version(resume.latest_version)
     while last_version is None or client.step < last_version:
-        samples = await _collect_samples(client, screen if options.screen_rate else None)
+        batches = client.stream_batches(screen if options.screen_rate else None)
+        samples = [sample async for batch in batches for sample in batch.samples]
         metrics = await asyncio.to_thread(trainer.train_step, samples)
         version = client.step + 1
         is_last, is_new = version == last_version, not client.is_replaying
@@ -76,14 +76,6 @@ def _load_trainable_environment(settings: RunSettings) -> GeneratedEnvironment:
             "connect your own trainer with LearnerClient"
         )
     return environment
-
-
-async def _collect_samples(
-    client: LearnerClient, screen: SeededScreen | None
-) -> list[TrainingSample]:
-    select_suspects = partial(screen.select_suspects, step=client.step) if screen else None
-    batches = [batch async for batch in client.stream_batches(select_suspects)]
-    return [sample for batch in batches for sample in batch.samples]
 
 
 def _export_state(

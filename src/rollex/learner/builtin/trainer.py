@@ -6,7 +6,8 @@ from statistics import fmean
 from rollex.learner.batches import TrainingSample
 from rollex.learner.builtin.grpo import Rollout, build_losses
 from rollex.learner.builtin.optimizer import Adam
-from rollex.learner.screen import Deviation, measure_deviation
+from rollex.learner.deviations import Deviation, Logits
+from rollex.learner.screen import measure_samples
 from rollex.policies.interface import GenerationRequest
 from rollex.policies.transformer import TransformerPolicy
 from rollex.policies.transformer.tensors import build_weights
@@ -33,15 +34,12 @@ class Trainer:
             metrics["reward"] = fmean(sample.record.reward or 0.0 for sample in samples)
         return metrics
 
-    def measure_deviations(self, samples: Sequence[TrainingSample]) -> list[Deviation]:
-        """Run the forward pass of the seeded screen on the current weights."""
-        generations = [sample.generation for sample in samples]
+    def compute_logits(self, samples: Sequence[TrainingSample]) -> list[Logits]:
         requests = [self._build_request(sample) for sample in samples]
-        distributions = self._policy.compute_distributions(self.weights, requests, generations)
-        return [
-            measure_deviation(generation, *distribution)
-            for generation, distribution in zip(generations, distributions, strict=True)
-        ]
+        return self._policy.compute_logits(self.weights, requests, [s.generation for s in samples])
+
+    def measure_deviations(self, samples: Sequence[TrainingSample]) -> list[Deviation]:
+        return measure_samples(self._policy, self.compute_logits, samples)
 
     def _build_request(self, sample: TrainingSample) -> GenerationRequest:
         return GenerationRequest(sample.problem.prompt, sample.record.seed, sample.record.sampling)
