@@ -151,6 +151,8 @@ class Intake(Command[list[OperationResult]]):
 class Checks(Struct):
     rescores: list[Sample]
     audits: list[Sample]
+    # This many at the end of `audits` only use spare capacity.
+    spare_count: int = 0
 
 
 class TakeChecks(Command[Checks]):
@@ -189,8 +191,8 @@ class Verdict(Struct, array_like=True, gc=False):
     detail: str = ""
     # With a FAIL, the sample as it was assigned, so that the ban holds however late it comes.
     evidence: Sample | None = None
-    # Whether scoring took far longer than it usually does.
-    is_slow: bool = False
+    # Set on a rescore that took far longer than usual, or whose prefix audit did not pass.
+    needs_audit: bool = False
 
 
 class ReportVerdicts(Command[None]):

@@ -6,7 +6,7 @@ import logging
 import secrets
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import AsyncExitStack, aclosing, asynccontextmanager
+from contextlib import AsyncExitStack, aclosing, asynccontextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
 from itertools import count
@@ -29,9 +29,15 @@ from rollex.protocol.records import RunDescription
 from rollex.protocol.run import Problem, decode_problems
 from rollex.protocol.samples import Sample
 from rollex.transport.batcher import Batcher
+from rollex.verifier.prefixes import PrefixBudget
 from rollex.verifier.self_test import MachineFaultError, SelfTest
 from rollex.verifier.slots import SplitBatchError, VerifierSlots
-from rollex.verifier.verdicts import create_verdict, reexecute_samples, rescore_samples
+from rollex.verifier.verdicts import (
+    create_verdict,
+    has_wrong_prefix,
+    reexecute_samples,
+    rescore_samples,
+)
 from rollex.verifier.weights import VerifierWeights
 from rollex.weights.cache.sources import BlobSource
 from rollex.weights.files import fetch_file
@@ -39,6 +45,7 @@ from rollex.weights.files import fetch_file
 logger = logging.getLogger(__name__)
 
 _VERDICTS = Counter("rollex_verdicts", "Verdicts that were reported", ["check", "outcome"])
+_PREFIX_AUDITS = Counter("rollex_prefix_audits", "Re-executions of the first tokens of a sample")
 
 # Taking and reporting checks this often bounds the log entries that one verifier causes.
 _COMMAND_INTERVAL_S = 0.05
@@ -105,6 +112,8 @@ class _Verifier:
         self._self_test = self_test
         self._verifier_id = secrets.randbits(63)
         self._slots = VerifierSlots(runner.slot_count)
+        self._prefix_budget = PrefixBudget(problems, secrets.SystemRandom())
+        self._spare_audit_ids: set[int] = set()
         # Checks taken and not finished, keyed by `is_audit`.
         self._open_counts = {False: 0, True: 0}
         self._verdicts = Batcher(
@@ -138,6 +147,9 @@ class _Verifier:
             wait_s = _BUSY_POLL_S if any(self._open_counts.values()) else _IDLE_POLL_S
             next_take_at = time.monotonic() + _COMMAND_INTERVAL_S
             checks = await self._ledger.submit(command, wait_s=wait_s)
+            self._prefix_budget.record_checks(checks, command.audit_count)
+            if checks.spare_count and self._runner.is_stepwise:
+                self._spare_audit_ids |= {s.sample_id for s in checks.audits[-checks.spare_count :]}
             for is_audit, samples in ((False, checks.rescores), (True, checks.audits)):
                 if samples:
                     self._open_counts[is_audit] += len(samples)
@@ -178,8 +190,33 @@ class _Verifier:
         except RollexError as error:
             is_audit = version is not None
             verdicts = [create_verdict(s, is_audit, Outcome.ERROR, str(error)) for s in samples]
-        for verdict in verdicts:
-            self._finish_check(verdict)
+        prefix_audits = []
+        for (sample, payload), verdict in zip(items, verdicts, strict=True):
+            is_eligible = version is None and verdict.outcome is Outcome.PASS
+            if is_eligible and not sample.is_reexecuted and self._prefix_budget.is_audit_due:
+                token_count = self._prefix_budget.start_audit(sample)
+                prefix_audits.append(self._audit_prefix(sample, payload, token_count, verdict))
+            else:
+                self._finish_check(verdict)
+        if prefix_audits:
+            await asyncio.gather(*prefix_audits)
+
+    async def _audit_prefix(
+        self, sample: Sample, payload: bytes, token_count: int, rescore: Verdict
+    ) -> None:
+        """Report `rescore` afterwards, so that no check of a verified sample is pending."""
+        started_at, is_wrong, weights = None, False, self._weights
+        with suppress(RollexError):
+            await weights.fetch_version(sample.version)
+            async with self._slots.semaphore:
+                started_at = time.monotonic()
+                is_wrong = await has_wrong_prefix(
+                    self._runner, weights.use_version, self._problems, sample, payload, token_count
+                )
+            _PREFIX_AUDITS.inc()
+        self._prefix_budget.end_audit(0 if started_at is None else time.monotonic() - started_at)
+        rescore.needs_audit |= is_wrong
+        self._finish_check(rescore)
 
     async def _rescore(self, samples: list[Sample], payloads: list[bytes]) -> list[Verdict]:
         async with self._slots.reserve_for_scoring(samples):
@@ -189,7 +226,7 @@ class _Verifier:
             verdicts = await rescore_samples(self._runner, self._problems, samples, payloads)
             if len(verdicts) == 1:
                 duration_s = time.monotonic() - started_at
-                verdicts[0].is_slow = self._slots.record_scoring_time(
+                verdicts[0].needs_audit = self._slots.record_scoring_time(
                     samples[0].worker_id, duration_s
                 )
             await self._self_test.check_scorer(samples, payloads, verdicts)
@@ -219,15 +256,19 @@ class _Verifier:
             yield last_weights
 
         async with self._slots.semaphore, AsyncExitStack() as pin:
+            started_at = time.monotonic()
             verdicts = await reexecute_samples(
                 self._runner, use_version, self._problems, samples, payloads
             )
+            spare_share = sum(s.sample_id in self._spare_audit_ids for s in samples) / len(samples)
+            self._prefix_budget.record_spare_time(spare_share * (time.monotonic() - started_at))
             if last_weights and any(verdict.outcome is not Outcome.PASS for verdict in verdicts):
                 await self._self_test.check_policy(last_weights)
         return verdicts
 
     def _finish_check(self, verdict: Verdict) -> None:
         self._open_counts[verdict.is_audit] -= 1
+        self._spare_audit_ids.discard(verdict.sample_id)
         self._verdicts.add_item(verdict)
         if verdict.outcome is not Outcome.PASS:
             logger.warning("sample %d: %s: %s", verdict.sample_id, verdict.outcome, verdict.detail)

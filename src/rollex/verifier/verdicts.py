@@ -10,6 +10,7 @@ from rollex.protocol.limits import MAX_ABSOLUTE_SCORE
 from rollex.protocol.payloads import decode_accepted_payload
 from rollex.protocol.run import Problem
 from rollex.protocol.samples import Sample
+from rollex.protocol.segments import Segment
 
 _SCORE_TOLERANCE = 1e-6
 _MAX_DETAIL_LENGTH = 500
@@ -73,6 +74,20 @@ async def reexecute_samples(
         outcome = _OUTCOMES[result.agreement] if isinstance(result, Comparison) else Outcome.ERROR
         verdicts.append(create_verdict(sample, True, outcome, result.detail))
     return verdicts
+
+
+async def has_wrong_prefix(
+    runner: Runner,
+    use_version: UseVersion,
+    problems: Sequence[Problem],
+    sample: Sample,
+    payload: bytes,
+    token_count: int,
+) -> bool:
+    """Re-execute the first `token_count` tokens, which must all be of `sample.version`."""
+    [job], segments = _create_jobs(problems, [sample]), [Segment(sample.version, token_count)]
+    result = await runner.replay_payload(use_version, job, payload, segments)
+    return isinstance(result, Comparison) and result.agreement is not Agreement.MATCH
 
 
 def create_verdict(sample: Sample, is_audit: bool, outcome: Outcome, detail: str) -> Verdict:

@@ -229,7 +229,7 @@ def test_sample_that_was_slow_to_score_is_reexecuted(outcome):
     harness = Harness(verification=VerificationSettings(0, 1e-9, 0, probation_count=0))
     [lease] = harness.add_volunteer().submit_samples(1)
     harness.take_checks()
-    harness.apply(ReportVerdicts(1, [Verdict(lease.sample_id, False, outcome, is_slow=True)]))
+    harness.apply(ReportVerdicts(1, [Verdict(lease.sample_id, False, outcome, needs_audit=True)]))
     assert [sample.sample_id for sample in harness.take_checks().audits] == [lease.sample_id]
 
 

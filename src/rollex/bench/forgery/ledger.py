@@ -128,10 +128,10 @@ class InProcessLedger:
             )
 
     def take_rescores(self) -> list[Sample]:
-        return self._take_checks(MAX_SAMPLES_PER_COMMAND, 0).rescores
+        return self.take_checks(MAX_SAMPLES_PER_COMMAND, 0).rescores
 
     def take_audits(self, max_count: int = MAX_SAMPLES_PER_COMMAND) -> list[Sample]:
-        return self._take_checks(0, max_count).audits
+        return self.take_checks(0, max_count).audits
 
     def report_verdicts(self, verdicts: list[Verdict]) -> None:
         self._apply(commands.ReportVerdicts(_VERIFIER_ID, verdicts))
@@ -166,8 +166,10 @@ class InProcessLedger:
         publication = _build_publication(self.version + 1)
         self._apply(commands.PublishVersion(self._epoch, self._seal_count, publication))
         self.version, self._seal_count = publication.version, 0
+        # Until a tick expires a stale sample, its group can be claimed but not sealed.
+        self.advance_time(0)
 
-    def _take_checks(self, rescore_count: int, audit_count: int) -> commands.Checks:
+    def take_checks(self, rescore_count: int, audit_count: int) -> commands.Checks:
         sequence = next(self._sequence)
         return self._apply(
             commands.TakeChecks(

@@ -31,12 +31,17 @@ from rollex.protocol.roles import Role
 from rollex.protocol.segments import Segment
 from rollex.verifier.service import VerifierOptions, run_verifier
 
+# A workload's time for a whole sample includes its prompt. A prefix audit is charged for one.
+_PROMPT_TOKEN_COUNT = 200
+
 
 class SleepingRunner(InlineRunner):
     """Checks for real, and then holds the slot for the workload's time.
 
     `ledger_started_at` is the monotonic time at which the ledger's own time was 0.
     """
+
+    is_stepwise = True
 
     def __init__(
         self, workload: Workload, conditions: NodeConditions, ledger_started_at: float
@@ -89,6 +94,8 @@ class SleepingRunner(InlineRunner):
         """One teacher-forced pass covers a whole segment, wherever the first difference is."""
         claimed = decode_payload(payload).generation
         replays = self._model.start_replays(job.problem.prompt, job.seed, claimed)
+        if sum(segment.token_count for segment in segments) < len(claimed.token_ids):
+            await asyncio.sleep(_PROMPT_TOKEN_COUNT * self._seconds_per_token)
 
         async def check_segment(weights: Weights, segment: Segment) -> Comparison:
             await asyncio.sleep(segment.token_count * self._seconds_per_token)

@@ -52,9 +52,11 @@ def take_checks(state: CellState, command: TakeChecks) -> Checks:
         verifier.rescore_ids.update(dict.fromkeys(verifier.last_rescore_ids))
         verifier.audit_ids.update(dict.fromkeys(verifier.last_audit_ids))
     rescores = state.samples.find_all(verifier.last_rescore_ids)
+    audits = [state.audits[key] for key in verifier.last_audit_ids if key in state.audits]
     return Checks(
         [sample for sample in rescores if _is_unscored(sample)],
-        [state.audits[key].sample for key in verifier.last_audit_ids if key in state.audits],
+        [audit.sample for audit in audits],
+        sum(audit.kind is AuditKind.SPARE for audit in audits),
     )
 
 
@@ -148,8 +150,8 @@ def _apply_rescore_verdict(state: CellState, verdict: Verdict) -> None:
     worker = state.workers[sample.worker_id]
     is_pass = verdict.outcome is _PASS
     increment_count(state.totals.score_status_counts, verdict.detail if is_pass else "error")
-    if verdict.is_slow:
-        _audit_slow_sample(state, sample)
+    if verdict.needs_audit:
+        _start_requested_audit(state, sample)
     if is_pass:
         sample.reward = verdict.reward
         if worker.enrollment_source:
@@ -166,8 +168,7 @@ def _apply_rescore_verdict(state: CellState, verdict: Verdict) -> None:
     advance_worker(state, worker)
 
 
-def _audit_slow_sample(state: CellState, sample: Sample) -> None:
-    """Re-execute a sample that was slow to score, so that a forger causes such a delay once."""
+def _start_requested_audit(state: CellState, sample: Sample) -> None:
     has_audits = state.settings.verification.max_audit_rate > 0
     if has_audits and state.is_fresh(sample):
         start_audit(state, sample, AuditKind.SUSPICION)
