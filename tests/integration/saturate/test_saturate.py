@@ -53,4 +53,8 @@ def test_benchmark_reports_its_figures_and_removes_its_data(tmp_path: Path) -> N
     assert figures["error_count"] == 0
     assert figures["consumed_per_s"] > 0
     assert 0 < figures["ack_p50_ms"] <= figures["ack_p99_ms"]
+    loop_cores, process_cores, machine_cores = (
+        figures[f"busiest_{scope}_cores"]["store"] for scope in ("event_loop", "process", "machine")
+    )
+    assert 0 < loop_cores <= process_cores < machine_cores
     assert list(tmp_path.iterdir()) == []

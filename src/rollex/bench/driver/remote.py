@@ -12,6 +12,7 @@ from rollex.bench.driver.part import FleetProgress
 from rollex.bench.faults.actions import Action, BeginRun
 from rollex.bench.fleet.context import Shard
 from rollex.bench.metrics.report import NodeUsage
+from rollex.bench.saturate.machine import CpuSeconds
 from rollex.bench.saturate.options import Plan
 from rollex.bench.workload.machines import Interval
 from rollex.bench.workload.schema import Workload
@@ -129,8 +130,8 @@ class RemotePart:
     async def stop_plan(self, name: str) -> None:
         await self._call(Method.STOP_PLAN, name, type(None))
 
-    async def read_cpu_seconds(self) -> dict[str, float]:
-        return await self._call(Method.READ_CPU_SECONDS, None, dict[str, float])
+    async def read_cpu_seconds(self) -> dict[str, CpuSeconds]:
+        return await self._call(Method.READ_CPU_SECONDS, None, dict[str, CpuSeconds])
 
     async def bound_clock_offset(self) -> ClockOffset:
         """Return an offset whose error covers the drift since `connect`."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import time
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
@@ -14,6 +15,8 @@ from rollex.bench.workload.machines import Interval
 
 SAMPLE_INTERVAL_S = 0.5
 _BYTES_PER_MB = 1e6
+_SECTOR_BYTES = 512
+_WRITTEN_SECTORS_FIELD = 6
 
 
 class UsageMonitor:
@@ -27,8 +30,10 @@ class UsageMonitor:
         self.usages: dict[str, NodeUsage] = defaultdict(NodeUsage)
         self._list_groups = list_groups
         self._directories = directories
-        # (CPU seconds, bytes written) at the last sample, by process ID.
-        self._counters: dict[int, tuple[float, int]] = {}
+        # At the last sample, by process ID.
+        self._cpu_seconds: dict[int, float] = {}
+        # At the first sample, by node.
+        self._initial_written_bytes: dict[str, int] = {}
 
     async def run(self, window: Interval) -> None:
         """Sample until cancelled. `window`, on the monotonic clock, bounds the means."""
@@ -53,17 +58,26 @@ class UsageMonitor:
         for process_id in _list_with_descendants(process_ids):
             with contextlib.suppress(psutil.Error):
                 process = psutil.Process(process_id)
-                counters = (sum(process.cpu_times()[:2]), process.io_counters().write_bytes)
-                previous = self._counters.get(process_id, (0.0, 0))
-                self._counters[process_id] = counters
-                cpu_s += counters[0] - previous[0]
-                usage.written_mb += (counters[1] - previous[1]) / _BYTES_PER_MB
+                total_s = sum(process.cpu_times()[:2])
+                cpu_s += total_s - self._cpu_seconds.get(process_id, 0.0)
+                self._cpu_seconds[process_id] = total_s
                 rss_bytes += _measure_memory(process)
         usage.peak_rss_mb = max(usage.peak_rss_mb, rss_bytes / _BYTES_PER_MB)
         if name in self._directories:
             disk_mb = _measure_directory(self._directories[name]) / _BYTES_PER_MB
             usage.peak_disk_mb = max(usage.peak_disk_mb, disk_mb)
+            with contextlib.suppress(OSError):
+                total_bytes = _read_device_written_bytes(self._directories[name])
+                initial_bytes = self._initial_written_bytes.setdefault(name, total_bytes)
+                usage.written_mb = (total_bytes - initial_bytes) / _BYTES_PER_MB
         return cpu_s
+
+
+def _read_device_written_bytes(directory: Path) -> int:
+    """A process's own counter adds a whole page-cache folio for each small synced write."""
+    device = directory.stat().st_dev
+    path = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
+    return _SECTOR_BYTES * int(path.read_text().split()[_WRITTEN_SECTORS_FIELD])
 
 
 def _list_with_descendants(process_ids: Sequence[int]) -> list[int]:
@@ -90,5 +104,5 @@ def _measure_directory(directory: Path) -> int:
     with contextlib.suppress(FileNotFoundError):
         for path in directory.rglob("*"):
             with contextlib.suppress(FileNotFoundError):
-                byte_count += 512 * path.stat().st_blocks
+                byte_count += _SECTOR_BYTES * path.stat().st_blocks
     return byte_count

@@ -6,7 +6,7 @@ import logging
 import secrets
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 from typing import Any
 
@@ -15,6 +15,7 @@ import numpy as np
 
 from rollex.admin.account_files import AccountRow
 from rollex.admin.accounts import import_accounts
+from rollex.bench.saturate.machine import CpuSeconds
 from rollex.bench.saturate.options import (
     SAMPLES_PER_STEP,
     TOKENS_PER_SAMPLE,
@@ -55,9 +56,9 @@ _logger = logging.getLogger(__name__)
 class IntakeResult(msgspec.Struct, frozen=True):
     """Rates and latencies cover the measured window; `error_count` covers the whole run.
 
-    `cpu_cores` is the mean number of busy cores by role, and `busiest_process_cores` the most
-    that one process of the role used, where 1 marks a bottleneck. `slowest_10s_per_s` is the
-    consumption rate of the worst whole ten seconds, if there are any.
+    `cpu_cores` is the mean number of busy cores by role. The `busiest_` fields give the most that
+    one process, event loop or machine of the role used. `slowest_10s_per_s` is the consumption
+    rate of the worst whole ten seconds, if there are any.
     """
 
     consumed_per_s: float
@@ -71,13 +72,15 @@ class IntakeResult(msgspec.Struct, frozen=True):
     election_count: int
     cpu_cores: dict[str, float]
     busiest_process_cores: dict[str, float]
+    busiest_event_loop_cores: dict[str, float]
+    busiest_machine_cores: dict[str, float]
 
 
 class Reading(msgspec.Struct, frozen=True):
     time_s: float
     # The sum over the cells.
     term: int
-    cpu_seconds: dict[str, float]
+    cpu_seconds: dict[str, CpuSeconds]
 
 
 @contextlib.asynccontextmanager
@@ -212,10 +215,6 @@ def _summarize_run(
     times_s = np.sort(select_window(consumed, start.time_s, end.time_s)["time_s"])
     counts = np.diff(np.searchsorted(times_s, np.arange(start.time_s, end.time_s, 10)))
     p50_ms, p99_ms, max_ms = np.percentile(latencies_ms, [50, 99, 100]).round(1).tolist()
-    cores_by_role = defaultdict(list)
-    for key, total_s in end.cpu_seconds.items():
-        core_count = (total_s - start.cpu_seconds.get(key, 0)) / duration_s
-        cores_by_role[key.partition("-")[0]].append(core_count)
     return IntakeResult(
         consumed_per_s=round(len(times_s) / duration_s, 1),
         ack_p50_ms=p50_ms,
@@ -226,6 +225,20 @@ def _summarize_run(
         slowest_10s_per_s=int(counts.min()) / 10 if len(counts) else None,
         version=status.version,
         election_count=end.term - start.term,
-        cpu_cores={role: round(sum(cores), 2) for role, cores in cores_by_role.items()},
-        busiest_process_cores={role: round(max(cores), 2) for role, cores in cores_by_role.items()},
+        cpu_cores=_compute_cores(start, end, "process", sum),
+        busiest_process_cores=_compute_cores(start, end, "process", max),
+        busiest_event_loop_cores=_compute_cores(start, end, "event_loop", max),
+        busiest_machine_cores=_compute_cores(start, end, "machine", max),
     )
+
+
+def _compute_cores(
+    start: Reading, end: Reading, field: str, aggregate: Callable[[list[float]], float]
+) -> dict[str, float]:
+    """Aggregate the rate of `field` of `CpuSeconds` over the processes in both readings."""
+    cores_by_role = defaultdict(list)
+    for key, last in end.cpu_seconds.items():
+        if first := start.cpu_seconds.get(key):
+            busy_s = getattr(last, field) - getattr(first, field)
+            cores_by_role[key.partition("-")[0]].append(busy_s / (end.time_s - start.time_s))
+    return {role: round(aggregate(cores), 2) for role, cores in cores_by_role.items()}

@@ -3,6 +3,7 @@
 import contextlib
 from collections.abc import Iterable
 from pathlib import Path
+from typing import NamedTuple
 
 import psutil
 
@@ -10,6 +11,16 @@ from rollex.bench.saturate.options import Plan
 from rollex.bench.saturate.process import write_plan
 from rollex.cluster.local.supervisor import Process, Supervisor
 from rollex.protocol.errors import RollexError
+
+_BUSY_CPU_STATES = ("user", "nice", "system", "irq", "softirq", "steal")
+
+
+class CpuSeconds(NamedTuple):
+    """The CPU time of a process, of its event loop's thread, and of everything on its machine."""
+
+    process: float
+    event_loop: float
+    machine: float
 
 
 class SaturationPart:
@@ -30,7 +41,7 @@ class SaturationPart:
     async def stop_process(self, name: str) -> None:
         await self._supervisor.stop_processes([self._supervisor.processes[name]])
 
-    async def read_cpu_seconds(self, _argument: None) -> dict[str, float]:
+    async def read_cpu_seconds(self, _argument: None) -> dict[str, CpuSeconds]:
         for process in self._supervisor.processes.values():
             if process.exit_code:
                 raise RollexError(f"{process.name} has failed; see {process.log_path}")
@@ -40,12 +51,19 @@ class SaturationPart:
         await self._supervisor.close()
 
 
-def read_cpu_seconds(processes: Iterable[Process]) -> dict[str, float]:
+def read_cpu_seconds(processes: Iterable[Process]) -> dict[str, CpuSeconds]:
     """Return the CPU time of each process and of each of its children, by "NAME/PID"."""
     cpu_seconds = {}
+    times = psutil.cpu_times()._asdict()
+    machine_s = sum(times.get(name, 0) for name in _BUSY_CPU_STATES)
     for process in processes:
         with contextlib.suppress(psutil.NoSuchProcess):
             root = psutil.Process(process.pid)
             for member in (root, *root.children()):
-                cpu_seconds[f"{process.name}/{member.pid}"] = sum(member.cpu_times()[:4])
+                main_threads = [thread for thread in member.threads() if thread.id == member.pid]
+                cpu_seconds[f"{process.name}/{member.pid}"] = CpuSeconds(
+                    sum(member.cpu_times()[:4]),
+                    sum(thread.user_time + thread.system_time for thread in main_threads),
+                    machine_s,
+                )
     return cpu_seconds

@@ -10,7 +10,7 @@ import msgspec
 
 from rollex.bench.driver.cluster import Hosts, connect_parts, create_cluster, read_host_files
 from rollex.bench.driver.remote import RemotePart
-from rollex.bench.saturate.machine import read_cpu_seconds
+from rollex.bench.saturate.machine import CpuSeconds, read_cpu_seconds
 from rollex.bench.saturate.options import Plan, RankPlan, RolePlan
 from rollex.bench.saturate.process import RESULT_SUFFIX, write_plan
 from rollex.bench.saturate.records import SampleLog
@@ -36,7 +36,7 @@ class Site(Protocol):
     async def stop_process(self, name: str) -> SampleLog:
         """Return its log, with times on this machine's clock."""
 
-    async def read_cpu_seconds(self) -> dict[str, float]:
+    async def read_cpu_seconds(self) -> dict[str, CpuSeconds]:
         """Raise an error if a process has failed."""
 
 
@@ -56,7 +56,7 @@ class LocalSite:
         path = self._cluster.directory / f"{name}{RESULT_SUFFIX}"
         return msgspec.msgpack.decode(path.read_bytes(), type=SampleLog)
 
-    async def read_cpu_seconds(self) -> dict[str, float]:
+    async def read_cpu_seconds(self) -> dict[str, CpuSeconds]:
         self._cluster.check_processes()
         return read_cpu_seconds(self._cluster.processes.values())
 
@@ -85,7 +85,7 @@ class RemoteSite:
         log.shift_times(part.clock_offset_s)
         return log
 
-    async def read_cpu_seconds(self) -> dict[str, float]:
+    async def read_cpu_seconds(self) -> dict[str, CpuSeconds]:
         readings = await asyncio.gather(*(p.read_cpu_seconds() for p in self._parts.values()))
         return {key: seconds for reading in readings for key, seconds in reading.items()}
 
