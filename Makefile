@@ -13,7 +13,7 @@ demo: .venv/runtime-installed
 	$(BIN)/rollex up --temporary --steps 100 --cheat fake-score --cheat forge-tokens $(ARGS)
 
 test: .venv/dev-installed
-	$(BIN)/pytest --numprocesses auto --maxprocesses 8 $(ARGS)
+	$(BIN)/pytest --numprocesses auto --maxprocesses 12 --dist worksteal $(ARGS)
 
 lint: .venv/dev-installed
 	$(BIN)/ruff check .

@@ -2,6 +2,8 @@ import os
 
 from hypothesis import HealthCheck, settings
 
+from rollex.subprocesses import count_usable_cores
+
 # Both checks measure wall time. They fail on a busy machine, and in a fresh clone, where
 # Hypothesis first spends seconds on building its Unicode tables.
 settings.register_profile("untimed", deadline=None, suppress_health_check=[HealthCheck.too_slow])
@@ -11,3 +13,8 @@ settings.load_profile("untimed")
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 # At a volunteer's priority, a worker would get almost no CPU time beside the other tests.
 os.environ["ROLLEX_DEDICATED"] = "1"
+
+
+def pytest_xdist_auto_num_workers():
+    """The default ignores CPU affinity."""
+    return count_usable_cores()
