@@ -19,6 +19,7 @@ from rollex.bench.driver.part_server import serve_part
 from rollex.bench.driver.remote import PART_PORT
 from rollex.bench.driver.run import RunResult, run_workload
 from rollex.bench.history import records
+from rollex.bench.history.files import read_history
 from rollex.bench.metrics.observations import Observations
 from rollex.bench.metrics.truth import Progress, SampleTruth
 from rollex.bench.workload.adversaries import AdversaryKind
@@ -162,7 +163,8 @@ async def test_every_adversary_misbehaves(tmp_path: Path) -> None:
     assert len(truths[AdversaryKind.SYBIL][0].worker_ids) > 1
     hoarded = samples[truths[AdversaryKind.HOARD_LEASES][0].machine_index]
     assert any(s.leased_at_s > 3 and s.progress is Progress.LEASED for s in hoarded)
-    reveals, commits = (run.history.get_records(t) for t in (records.Reveal, records.Commit))
+    history = read_history(tmp_path / "history")
+    reveals, commits = (history.get_records(t) for t in (records.Reveal, records.Commit))
     assert {"non_finite", "future_version"} <= {call.reason for call in reveals + commits}
     digests = defaultdict(set)
     for commit in commits:

@@ -16,7 +16,7 @@ from rollex.bench.driver.deployment import Deployment
 from rollex.bench.driver.shards import build_shards, choose_process_count
 from rollex.bench.fleet.process import TRUTH_SUFFIX
 from rollex.bench.history.files import read_history
-from rollex.bench.history.records import Fault
+from rollex.bench.history.records import Commit, Fault, Lease, Reveal
 from rollex.bench.metrics.observations import Observations
 from rollex.bench.metrics.report import NodeUsage, Report, build_report
 from rollex.bench.metrics.truth import FleetTruth
@@ -124,12 +124,15 @@ class _Run:
 
     def analyze_files(self, history_directory: Path) -> RunResult:
         self._enter_phase("checking the history")
-        history, truth = read_history(history_directory), FleetTruth()
-        for path in sorted(history_directory.rglob(f"*{TRUTH_SUFFIX}")):
-            truth.extend(msgspec.msgpack.decode(path.read_bytes(), type=FleetTruth))
+        history = read_history(history_directory)
         violations = [
             f"{violation.predicate}: {violation.detail}" for violation in check_history(history)
         ]
+        # No metric reads these. They take as much memory as the truth.
+        history.discard_records(Lease, Commit, Reveal)
+        truth = FleetTruth()
+        for path in sorted(history_directory.rglob(f"*{TRUTH_SUFFIX}")):
+            truth.extend(msgspec.msgpack.decode(path.read_bytes(), type=FleetTruth))
         skipped_entries = list(self._fleet.skipped_entries)
         if missing_count := len(self._workload.faults) - len(history.get_records(Fault)):
             skipped_entries.append(f"{missing_count} of the faults were never injected")

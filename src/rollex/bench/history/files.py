@@ -90,6 +90,10 @@ class History:
     def get_records(self, record_type: type[R]) -> list[R]:
         return cast(list[R], self._records[record_type])
 
+    def discard_records(self, *record_types: type[Record]) -> None:
+        for record_type in record_types:
+            self._records[record_type].clear()
+
 
 def read_history(path: Path, name: str = "") -> History:
     """Merge one file, or the files under a directory whose names start with `name`.
