@@ -7,8 +7,6 @@ The comparison only selects samples for re-execution; it never convicts.
 
 from collections import defaultdict
 from collections.abc import Sequence
-from itertools import pairwise
-from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,6 +14,9 @@ from numpy.typing import NDArray
 from rollex.learner.batches import TrainingSample
 from rollex.protocol.batches import SampleRecord
 
+# Members rarely have more tokens in common.
+_MAX_PREFIX_LENGTH = 64
+_NO_TOKEN = -1
 # In nats, above the rounding of float32. `GroupComparison` raises it for a noisier policy.
 _INITIAL_TOLERANCE = 0.001
 _TOLERANCE_MARGIN = 1.25
@@ -24,106 +25,95 @@ _MAX_SUSPECT_SHARE = 1 / 8
 _MIN_SUSPECT_LIMIT = 8
 
 
-class _Member(NamedTuple):
-    """The first segment of a sample."""
-
-    record: SampleRecord
-    token_ids: NDArray[np.uint32]
-    log_probabilities: NDArray[np.float32]
-
-
-class _Gap(NamedTuple):
-    """The largest difference between the log-probabilities of `pair` on their common prefix."""
-
-    size: float
-    position: int
-    pair: tuple[_Member, _Member]
-    members: list[_Member]
-
-
 class GroupComparison:
-    """Only re-executed samples raise `tolerance`, so it stays near what re-execution accepts."""
+    """Only re-executed samples raise the tolerance, so it stays near what re-execution accepts."""
 
     def __init__(self) -> None:
-        self.tolerance = _INITIAL_TOLERANCE
+        self._tolerance = _INITIAL_TOLERANCE
 
     def select_suspects(self, samples: Sequence[TrainingSample]) -> list[int]:
         """Return the sample IDs to withhold from the seal."""
-        gaps: list[_Gap] = []
-        for members in _list_comparable_members(samples):
-            gaps += _measure_gaps(members)
-            for gap in _measure_gaps([member for member in members if member.record.is_reexecuted]):
-                self.tolerance = max(self.tolerance, _TOLERANCE_MARGIN * gap.size)
+        by_start = defaultdict(list)
+        for sample in samples:
+            first_token_id = sample._generation.token_ids.item(0)
+            by_start[sample.record.group_id, sample.record.version, first_token_id].append(sample)
+        if len(by_start) == len(samples):
+            return []
+        table = _PrefixTable([members for members in by_start.values() if len(members) > 1])
+        rows = table.sort_rows()
+        honest_gaps = table.measure_gaps([row for row in rows if table.records[row].is_reexecuted])
+        self._tolerance = max(self._tolerance, _TOLERANCE_MARGIN * honest_gaps.max(initial=0))
+
+        gaps = table.measure_gaps(rows)
+        max_gaps = gaps.max(axis=1)
         suspect_ids: dict[int, None] = {}
         limit = max(_MIN_SUSPECT_LIMIT, int(_MAX_SUSPECT_SHARE * len(samples)))
-        for gap in sorted(gaps, key=lambda gap: gap.size, reverse=True):
-            if gap.size <= self.tolerance or len(suspect_ids) >= limit:
+        for index in np.argsort(-max_gaps, kind="stable").tolist():
+            if max_gaps[index] <= self._tolerance or len(suspect_ids) >= limit:
                 break
-            suspect_ids |= dict.fromkeys(self._select_weaker_side(gap))
+            sides = [
+                table.find_agreeing_records(row, int(gaps[index].argmax()), self._tolerance / 2)
+                for row in rows[index : index + 2]
+            ]
+            suspect_ids |= dict.fromkeys(_select_weaker_side(sides))
         return list(suspect_ids)[:limit]
 
-    def _select_weaker_side(self, gap: _Gap) -> list[int]:
-        """A re-executed member outweighs any majority, and a tie selects both sides.
 
-        If forgers are the majority, the group returns with its honest members re-executed.
-        """
-        position = gap.position
-        prefix = gap.pair[0].token_ids[: position + 1]
-        claims = [
-            (member.record, member.log_probabilities.item(position))
-            for member in gap.members
-            if np.array_equal(member.token_ids[: position + 1], prefix)
-        ]
-        sides = [
-            [record for record, value in claims if abs(value - side_value) <= self.tolerance / 2]
-            for side_value in (member.log_probabilities.item(position) for member in gap.pair)
-        ]
-        min_support = min(map(_measure_support, sides))
-        return [
-            record.sample_id
-            for side in sides
-            if _measure_support(side) == min_support
-            for record in side
-            if not record.is_reexecuted
-        ]
+class _PrefixTable:
+    """The start of each sample's first segment, as [row, position].
 
+    Only the samples of one item of `sample_sets` are compared with each other.
+    """
 
-def _list_comparable_members(samples: Sequence[TrainingSample]) -> list[list[_Member]]:
-    """Each list is sorted, so a member has its longest common prefix with a neighbor."""
-    by_start = defaultdict(list)
-    for sample in samples:
-        record = sample.record
-        by_start[record.group_id, record.version, sample._generation.token_ids.item(0)].append(
-            sample
-        )
-    return [
-        sorted(map(_create_member, members), key=lambda member: member.token_ids.tobytes())
-        for members in by_start.values()
-        if len(members) > 1
-    ]
-
-
-def _create_member(sample: TrainingSample) -> _Member:
-    generation = sample._generation
-    end = generation.segments[0].token_count if generation.segments else None
-    return _Member(sample.record, generation.token_ids[:end], generation.log_probabilities[:end])
-
-
-def _measure_gaps(members: list[_Member]) -> list[_Gap]:
-    gaps = []
-    for first, second in pairwise(members):
-        count = min(len(first.token_ids), len(second.token_ids))
-        # The first tokens are equal, so 0 means that all are.
-        count = int((first.token_ids[:count] != second.token_ids[:count]).argmax()) or count
-        values = first.log_probabilities[:count], second.log_probabilities[:count]
-        sizes = abs(np.subtract(*values, dtype=np.float64))
-        position = int(sizes.argmax())
+    def __init__(self, sample_sets: list[list[TrainingSample]]) -> None:
+        samples = [sample for members in sample_sets for sample in members]
+        self.records = [sample.record for sample in samples]
+        self._set_indexes = np.repeat(range(len(sample_sets)), [*map(len, sample_sets)])
+        self._token_ids = np.full((len(samples), _MAX_PREFIX_LENGTH), _NO_TOKEN)
+        self._log_probabilities = np.zeros(self._token_ids.shape)
+        for row, sample in enumerate(samples):
+            generation, segments = sample._generation, sample.record.segments
+            token_count = segments[0].token_count if segments else len(generation.token_ids)
+            length = min(token_count, _MAX_PREFIX_LENGTH)
+            self._token_ids[row, :length] = generation.token_ids[:length]
+            self._log_probabilities[row, :length] = generation.log_probabilities[:length]
         # A low temperature magnifies rounding errors.
-        size = sizes.item(position) * min(1.0, first.record.sampling.temperature)
-        gaps.append(_Gap(size, position, (first, second), members))
-    return gaps
+        temperatures = np.array([record.sampling.temperature for record in self.records])
+        self._log_probabilities *= temperatures.clip(max=1)[:, None]
+
+    def sort_rows(self) -> list[int]:
+        """In this order, each row has its longest common prefix with a neighbor."""
+        keys = [*zip(self._set_indexes.tolist(), map(bytes, self._token_ids), strict=True)]
+        return sorted(range(len(keys)), key=keys.__getitem__)
+
+    def measure_gaps(self, rows: list[int]) -> NDArray[np.float64]:
+        """Return how much each of `rows` differs from the next; 0 after their common prefix."""
+        token_ids = self._token_ids[rows]
+        is_equal = (token_ids[:-1] == token_ids[1:]) & (token_ids[1:] != _NO_TOKEN)
+        is_equal[:, 0] = np.diff(self._set_indexes[rows]) == 0
+        differences = abs(np.diff(self._log_probabilities[rows], axis=0))
+        return np.where(np.logical_and.accumulate(is_equal, axis=1), differences, 0)
+
+    def find_agreeing_records(self, row: int, position: int, max_gap: float) -> list[SampleRecord]:
+        """Return those with the tokens of `row` up to `position`, and its log-probability there."""
+        prefixes, values = self._token_ids[:, : position + 1], self._log_probabilities[:, position]
+        rows = np.flatnonzero(self._set_indexes == self._set_indexes[row])
+        rows = rows[(prefixes[rows] == prefixes[row]).all(axis=1)]
+        return [self.records[other] for other in rows[abs(values[rows] - values[row]) <= max_gap]]
 
 
-def _measure_support(records: list[SampleRecord]) -> tuple[bool, int]:
-    worker_ids = {record.worker_id for record in records}
-    return any(record.is_reexecuted for record in records), len(worker_ids)
+def _select_weaker_side(sides: list[list[SampleRecord]]) -> list[int]:
+    """A re-executed sample outweighs any majority of workers, and a tie selects both sides.
+
+    If forgers are the majority, the group returns with its honest members re-executed.
+    """
+    supports = [
+        (any(record.is_reexecuted for record in side), len({record.worker_id for record in side}))
+        for side in sides
+    ]
+    return [
+        record.sample_id
+        for side, support in zip(sides, supports, strict=True)
+        for record in side
+        if support == min(supports) and not record.is_reexecuted
+    ]

@@ -6,6 +6,7 @@ from rollex.bench.forgery.collusion import FLOOR_RATE, CheckerDesign, measure_co
 from rollex.bench.forgery.experiments import AUDIT_CAP, FULL_DEFENSE, compute_warm_start
 from rollex.bench.forgery.forgers import SEGMENT_KINDS, SUBTLE_KINDS, ForgerKind
 from rollex.bench.forgery.simulation import Defense, Scenario, run_scenario
+from rollex.bench.forgery.strategies import Strategy, run_strategy, summarize_strategy
 
 OTHER_KINDS = tuple(kind for kind in ForgerKind if kind not in SEGMENT_KINDS)
 
@@ -35,6 +36,13 @@ def test_each_defense_against_trusted_forgers_of_every_kind():
     assert outcome.ban_counts == {ForgerKind.FALSE_SEGMENTS: 8, ForgerKind.SWITCH_GRINDER: 0}
     assert count_forged(outcome, [ForgerKind.FALSE_SEGMENTS]) == 0
     assert count_forged(outcome, [ForgerKind.SWITCH_GRINDER]) > 0
+
+
+def test_forger_that_starts_after_probation_gains_about_one_sample_for_eleven():
+    strategy = Strategy(honest_count=12)
+    result = summarize_strategy(strategy, run_strategy(strategy, 400, seed=0))
+    assert result.standard_error < 0.01
+    assert result.forged_per_honest_sample == pytest.approx(1 / 11, abs=0.025)
 
 
 def test_colluding_checkers_defeat_a_committee_but_not_the_floor():

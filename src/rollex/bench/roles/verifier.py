@@ -31,8 +31,8 @@ from rollex.protocol.roles import Role
 from rollex.protocol.segments import Segment
 from rollex.verifier.service import VerifierOptions, run_verifier
 
-# A workload's time for a whole sample includes its prompt. A prefix audit is charged for one.
-_PROMPT_TOKEN_COUNT = 200
+# For a workload that does not set `prompt_tokens`.
+_DEFAULT_PROMPT_TOKEN_COUNT = 200
 
 
 class SleepingRunner(InlineRunner):
@@ -56,6 +56,7 @@ class SleepingRunner(InlineRunner):
             batch_size=1,
         )
         self._seconds_per_token = environment.verifier_seconds_per_sample / REFERENCE_TOKEN_COUNT
+        self._prompt_token_count = workload.samples.prompt_tokens or _DEFAULT_PROMPT_TOKEN_COUNT
         self._conditions = conditions
         self._ledger_started_at = ledger_started_at
         self._lease_times_ms: dict[int, int] = {}
@@ -94,8 +95,9 @@ class SleepingRunner(InlineRunner):
         """One teacher-forced pass covers a whole segment, wherever the first difference is."""
         claimed = decode_payload(payload).generation
         replays = self._model.start_replays(job.problem.prompt, job.seed, claimed)
+        # The workload's time for a whole sample includes its prompt. A prefix pays for it too.
         if sum(segment.token_count for segment in segments) < len(claimed.token_ids):
-            await asyncio.sleep(_PROMPT_TOKEN_COUNT * self._seconds_per_token)
+            await asyncio.sleep(self._prompt_token_count * self._seconds_per_token)
 
         async def check_segment(weights: Weights, segment: Segment) -> Comparison:
             await asyncio.sleep(segment.token_count * self._seconds_per_token)
