@@ -124,7 +124,7 @@ async def measure_history(directory: Path) -> None:
 
     await run.print_cost("records of one step", read_step(50_000))
     ban = Ban(0, b"", "", BanCause.OPERATOR, "", None, 0, 80_000, 0, 0)
-    await run.print_cost("ban report", trace_worker(clients, ban, step_count=1000))
+    await run.print_cost("ban report", trace_worker(clients, [ban], step_count=1000))
 
     for visibility in ("public", "private"):
         (directory / visibility).mkdir()

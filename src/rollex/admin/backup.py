@@ -9,7 +9,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from rollex.admin.backup_file import BackupWriter, open_backup_writer
-from rollex.admin.cells import call_cells
+from rollex.admin.cells import call_cells, update_cell
 from rollex.admin.replica_copy import ReplicaCopy, SourceChangedError, copy_replica
 from rollex.admin.samples import create_file_source
 from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
@@ -24,7 +24,7 @@ from rollex.ledger.client.blobs import BlobClient
 from rollex.protocol.commands import FollowRoot, RecordBackup
 from rollex.protocol.envelopes import Envelope, LogCommand
 from rollex.protocol.errors import ConfigError
-from rollex.protocol.queries import GetCellUpdate, GetPosition
+from rollex.protocol.queries import GetPosition
 
 MAX_ATTEMPTS = 5
 MAX_READ_BYTES = 32 * 2**20
@@ -63,7 +63,7 @@ async def _attempt_backup(
         raise ConfigError(f"this rollex.toml does not list cell {last_index}")
     remote_states = [_replay_remote_cell(copy, state.root.backup_count) for copy in copies[1:]]
     for index, remote in enumerate(remote_states, start=1):
-        reconcile_cell(state, remote.cell, index, cells[index].gateway_urls)
+        reconcile_cell(state, remote, index, cells[index].gateway_urls)
     record_backup(state.root, completion)
     reduce_to_backup(state, remote_states)
     await copy_to_backup(clients, [state, *remote_states], path)
@@ -94,9 +94,7 @@ async def _copy_cell(config: Config, clients: Clients, cell_index: int) -> Repli
     ledger = clients.cells[cell_index].ledger
     if cell_index > 0:
         # This update marks the end of the backup in the cell's log, unless an earlier one has.
-        update = await clients.ledger.query(GetCellUpdate(cell_index), timeout_s=ADMIN_TIMEOUT_S)
-        if update is not None:
-            await ledger.submit(FollowRoot(update), timeout_s=ADMIN_TIMEOUT_S)
+        await update_cell(clients, cell_index)
     node_index = config.ledger.node_index if cell_index == config.cell_index else None
     return await copy_replica(ledger, load_cell_id(config.select_cell(cell_index)), node_index)
 

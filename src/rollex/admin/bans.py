@@ -9,6 +9,7 @@ from rollex.admin.cells import find_account_cell, find_worker_cell
 from rollex.admin.history import find_pages, read_page
 from rollex.admin.listing import get_worker, list_all
 from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
+from rollex.ledger.client.cells import CellClients
 from rollex.protocol.commands import AddBan, RemoveBan, SetAccountBan
 from rollex.protocol.errors import Reason, RefusedError, RollexError
 from rollex.protocol.limits import MAX_BAN_DETAIL_LENGTH, SAMPLES_PER_SHORT_COMMAND
@@ -67,12 +68,20 @@ def summarize_ban(ban: Ban) -> BanSummary:
     )
 
 
-async def find_latest_ban(clients: Clients, worker_id: int) -> Ban:
-    ledger = (await find_worker_cell(clients, worker_id)).ledger
-    bans = [ban for ban in await list_all(ledger, ListBans) if ban.worker_id == worker_id]
+async def list_worker_bans(cell: CellClients, worker_id: int) -> list[Ban]:
+    """Return the worker's bans, oldest first. It must have one."""
+    bans = [ban for ban in await list_all(cell.ledger, ListBans) if ban.worker_id == worker_id]
     if not bans:
         raise RefusedError(Reason.NOT_FOUND, f"worker {worker_id} was never banned")
-    return bans[-1]
+    return bans
+
+
+async def list_current_run_bans(cell: CellClients, worker_id: int) -> list[Ban]:
+    """Return those of `list_worker_bans` whose evidence and samples the ledger still has."""
+    bans = [ban for ban in await list_worker_bans(cell, worker_id) if not ban.is_from_earlier_run]
+    if not bans:
+        raise RollexError(f"worker {worker_id} was banned in an earlier run; use its backup")
+    return bans
 
 
 async def ban_worker(clients: Clients, worker_id: int, detail: str) -> Ban:
@@ -104,21 +113,16 @@ async def lift_account_ban(clients: Clients, name: str) -> list[Ban]:
 
 
 async def lift_ban(clients: Clients, worker_id: int) -> Ban:
-    ledger = (await find_worker_cell(clients, worker_id)).ledger
-    ban = await find_latest_ban(clients, worker_id)
-    return await ledger.submit(RemoveBan(worker_id, ban.time_ms), timeout_s=ADMIN_TIMEOUT_S)
-
-
-async def trace_worker(clients: Clients, ban: Ban, step_count: int) -> WorkerImpact:
-    """Read records, newest first, up to the worker's first or `step_count` steps before `ban`."""
-    worker_id = ban.worker_id
     cell = await find_worker_cell(clients, worker_id)
-    bans = [ban for ban in await list_all(cell.ledger, ListBans) if ban.worker_id == worker_id]
-    excluded_count = sum(ban.excluded_count for ban in bans)
+    ban = (await list_worker_bans(cell, worker_id))[-1]
+    return await cell.ledger.submit(RemoveBan(worker_id, ban.time_ms), timeout_s=ADMIN_TIMEOUT_S)
+
+
+async def trace_worker(cell: CellClients, bans: list[Ban], step_count: int) -> WorkerImpact:
+    """Read records, newest first, up to the worker's first or `step_count` steps before its ban."""
+    ban, excluded_count = bans[-1], sum(each.excluded_count for each in bans)
+    worker_id = ban.worker_id
     unlisted_count = (await get_worker(cell.ledger, worker_id)).consumed_count
-    # Only a new run lowers the count.
-    if unlisted_count < ban.consumed_count:
-        raise RollexError(f"worker {worker_id} was banned in an earlier run; use its backup")
     steps = range(ban.version - step_count, sys.maxsize if ban.is_lifted else ban.version + 1)
     excluded_ids: list[int] = []
     consumed_counts: Counter[int] = Counter()

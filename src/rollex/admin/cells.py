@@ -6,14 +6,18 @@ from typing import TypeVar
 from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
 from rollex.ledger.client.cells import CellClients
 from rollex.protocol.cells import get_worker_cell_index
+from rollex.protocol.commands import FollowRoot
 from rollex.protocol.errors import ConfigError, RollexError, UnavailableError
-from rollex.protocol.queries import GetPosition, GetStatus, LocateAccount
+from rollex.protocol.queries import GetCellUpdate, GetPosition, GetStatus, LocateAccount
 
 T = TypeVar("T")
 
 # The time allowed for a change to pass between cell 0 and another cell.
 PROPAGATION_WAIT_S = ADMIN_TIMEOUT_S / 2
-OTHER_RUN_PROBLEM = "it has another run than cell 0; restore every cell from the same backup"
+OTHER_RUN_PROBLEM = (
+    "it has another run than cell 0; after `rollex run new` it needs to reach cell 0, "
+    "and otherwise restore every cell from the same backup"
+)
 
 
 async def check_cell_count(clients: Clients) -> None:
@@ -43,8 +47,17 @@ async def find_account_cell(clients: Clients, name: str) -> CellClients:
     query = LocateAccount(name)
     index = await clients.ledger.query(query, wait_s=PROPAGATION_WAIT_S, timeout_s=ADMIN_TIMEOUT_S)
     if index is None:
-        raise UnavailableError(f"the cell of account {name!r} has not confirmed an enrollment")
+        raise UnavailableError(
+            f"the cell of account {name!r} has not received all of its machines; "
+            "repeat the command once that cell reaches cell 0"
+        )
     return await find_cell(clients, index)
+
+
+async def update_cell(clients: Clients, cell_index: int) -> None:
+    """Give the cell the root's state now, as its leader does whenever it reaches the root."""
+    update = await clients.ledger.query(GetCellUpdate(cell_index), timeout_s=ADMIN_TIMEOUT_S)
+    await clients.cells[cell_index].ledger.submit(FollowRoot(update), timeout_s=ADMIN_TIMEOUT_S)
 
 
 async def call_cells(clients: Clients, call: Callable[[CellClients], Awaitable[T]]) -> list[T]:

@@ -5,6 +5,7 @@ from functools import partial
 from msgspec.structs import replace
 from nacl.signing import VerifyKey
 
+from rollex.admin.bans import list_current_run_bans
 from rollex.admin.cells import PROPAGATION_WAIT_S, find_worker_cell
 from rollex.admin.listing import get_run_view, list_all
 from rollex.admin.samples import create_file_source, fetch_problems
@@ -23,17 +24,15 @@ from rollex.weights.cache.storage import SharedMemoryStorage
 from rollex.weights.cache.store import WeightStore
 
 
-async def reproduce_ban(clients: Clients, ban: Ban) -> Verdict:
-    """Check that the worker signed the evidence, and repeat the check that it failed."""
-    evidence = ban.evidence
-    if evidence is None and ban.cause is not BanCause.OPERATOR:
-        raise RollexError(f"worker {ban.worker_id} was banned in an earlier run; use its backup")
-    if evidence is None:
+async def reproduce_ban(clients: Clients, worker_id: int) -> Verdict:
+    """Check that the worker signed its latest ban's evidence, and repeat the failed check."""
+    cell = await find_worker_cell(clients, worker_id)
+    ban = (await list_current_run_bans(cell, worker_id))[-1]
+    if (evidence := ban.evidence) is None:
         raise RollexError(f"the operator banned worker {ban.worker_id}, so there is no evidence")
     view = await get_run_view(clients.ledger)
     run, sample = view.run.description, evidence.sample
     _verify_authorship(run, ban.public_key, evidence)
-    cell = await find_worker_cell(clients, ban.worker_id)
     [payload] = await cell.blobs.get_blobs([sample.payload_digest], timeout_s=ADMIN_TIMEOUT_S)
     if payload is None:
         raise CorruptDataError(f"no store holds the payload of sample {sample.sample_id}")

@@ -2,12 +2,13 @@
 
 import random
 
+from rollex.admin.cells import PROPAGATION_WAIT_S
 from rollex.admin.listing import list_all
 from rollex.cluster.clients import ADMIN_TIMEOUT_S
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.protocol.commands import MoveAccounts
 from rollex.protocol.limits import SAMPLES_PER_SHORT_COMMAND
-from rollex.protocol.queries import ListAccounts
+from rollex.protocol.queries import ListAccounts, ListMoves
 
 
 async def choose_accounts(ledger: LedgerClient, machine_count: int) -> list[str]:
@@ -21,7 +22,16 @@ async def choose_accounts(ledger: LedgerClient, machine_count: int) -> list[str]
     return names
 
 
-async def move_accounts(ledger: LedgerClient, names: list[str], cell_index: int) -> None:
+async def move_accounts(ledger: LedgerClient, names: list[str], cell_index: int) -> list[str]:
+    """Wait until every move has ended, and return the accounts whose moves were cancelled."""
     for start in range(0, len(names), SAMPLES_PER_SHORT_COMMAND):
         command = MoveAccounts(names[start : start + SAMPLES_PER_SHORT_COMMAND], cell_index)
         await ledger.submit(command, timeout_s=ADMIN_TIMEOUT_S)
+    own_names, moving_names, query = set(names), names, ListMoves()
+    while not own_names.isdisjoint(moving_names):
+        moving_names = await ledger.query(
+            query, wait_s=PROPAGATION_WAIT_S, timeout_s=ADMIN_TIMEOUT_S
+        )
+        query = ListMoves(len(moving_names))
+    accounts = await list_all(ledger, ListAccounts)
+    return [each.name for each in accounts if each.name in own_names and each.worker_ids]

@@ -1,14 +1,17 @@
 """End a run, and export the weights of a version."""
 
+import asyncio
+import contextlib
 import shutil
 from pathlib import Path
 
+from rollex.admin.cells import check_cell_count, update_cell
 from rollex.admin.listing import get_run_view
 from rollex.admin.samples import create_file_source
 from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
 from rollex.policies import load_policy
 from rollex.protocol.commands import EndRun
-from rollex.protocol.errors import RollexError
+from rollex.protocol.errors import RollexError, UnavailableError
 from rollex.protocol.queries import GetRun, ListRestartPoints
 from rollex.protocol.records import RestartPoint
 from rollex.storage.atomic_files import write_atomically
@@ -25,7 +28,9 @@ async def list_restart_points(clients: Clients) -> dict[int, RestartPoint]:
     }
 
 
-async def end_run(clients: Clients, start_version: int | None) -> None:
+async def end_run(clients: Clients, start_version: int | None) -> list[int]:
+    """Return the cells that did not answer. Each ends the run when it next reaches the root."""
+    await check_cell_count(clients)
     view = await clients.ledger.query(GetRun(), timeout_s=ADMIN_TIMEOUT_S)
     points = await list_restart_points(clients)
     if start_version not in (None, *points):
@@ -33,6 +38,15 @@ async def end_run(clients: Clients, start_version: int | None) -> None:
     start = None if start_version is None else points[start_version]
     command = EndRun(view.manifest.run_id if view else b"", start)
     await clients.ledger.submit(command, timeout_s=ADMIN_TIMEOUT_S)
+    pending_indexes = set(range(1, len(clients.cells)))
+
+    async def end_run_in_cell(index: int) -> None:
+        with contextlib.suppress(UnavailableError):
+            await update_cell(clients, index)
+            pending_indexes.remove(index)
+
+    await asyncio.gather(*map(end_run_in_cell, pending_indexes))
+    return sorted(pending_indexes)
 
 
 async def export_weights(clients: Clients, path: Path, version: int | None) -> int:

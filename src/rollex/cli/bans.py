@@ -17,7 +17,6 @@ from rollex.protocol.limits import MAX_BAN_DETAIL_LENGTH
 if TYPE_CHECKING:
     from rollex.admin.bans import WorkerImpact
     from rollex.cluster.clients import Clients
-    from rollex.protocol.commands import Verdict
     from rollex.protocol.records import Ban
 
 _WORKER_ARGUMENT = typer.Argument(
@@ -85,14 +84,11 @@ def remove_ban(
 
 def verify_ban(worker_id: WorkerArgument, config_path: ConfigOption = None) -> None:
     """Reproduce a ban on this machine from its evidence. Exits with 1 if it does not reproduce."""
-    from rollex.admin.bans import find_latest_ban
     from rollex.admin.evidence import reproduce_ban
     from rollex.protocol.commands import Outcome
 
-    async def repeat_check(clients: "Clients") -> "Verdict":
-        return await reproduce_ban(clients, await find_latest_ban(clients, worker_id))
-
-    verdict = call_cluster(load_command_config(config_path), repeat_check)
+    config = load_command_config(config_path)
+    verdict = call_cluster(config, lambda clients: reproduce_ban(clients, worker_id))
     print(f"Worker {worker_id} signed sample {verdict.sample_id}.")
     if verdict.outcome is not Outcome.FAIL:
         print(f"Not reproduced; the outcome is {verdict.outcome}. {format_cell(verdict.detail)}")
@@ -111,12 +107,15 @@ def report_ban(
     """Show a ban, the samples that it excluded, and the versions that earlier ones went into."""
     from msgspec.structs import asdict
 
-    from rollex.admin.bans import find_latest_ban, summarize_ban, trace_worker
+    from rollex.admin.bans import list_current_run_bans, summarize_ban, trace_worker
+    from rollex.admin.cells import find_worker_cell
     from rollex.admin.runs import list_restart_points
 
     async def fetch_report(clients: "Clients") -> "tuple[Ban, WorkerImpact, list[int]]":
-        ban = await find_latest_ban(clients, worker_id)
-        return ban, await trace_worker(clients, ban, steps), [*await list_restart_points(clients)]
+        cell = await find_worker_cell(clients, worker_id)
+        bans = await list_current_run_bans(cell, worker_id)
+        impact = await trace_worker(cell, bans, steps)
+        return bans[-1], impact, [*await list_restart_points(clients)]
 
     ban, impact, kept_versions = call_cluster(load_command_config(config_path), fetch_report)
     fields = asdict(summarize_ban(ban))

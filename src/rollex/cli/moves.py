@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from rollex.cli.options import ConfigOption, call_cluster, load_command_config
+from rollex.protocol.errors import RollexError
 
 if TYPE_CHECKING:
     from rollex.cluster.clients import Clients
@@ -18,16 +19,20 @@ def move_accounts(
     ] = None,
     config_path: ConfigOption = None,
 ) -> None:
-    """Move accounts from cell 0 to another cell. Their machines idle for a few steps."""
+    """Move accounts from cell 0 to another cell. It takes a few steps, in which they idle."""
     from rollex.admin import moves
 
     if bool(names) == bool(machine_count):
         raise typer.BadParameter("give either account names or --machines")
 
-    async def submit_moves(clients: "Clients") -> int:
+    async def complete_moves(clients: "Clients") -> list[str]:
         chosen = names or await moves.choose_accounts(clients.ledger, machine_count or 0)
-        await moves.move_accounts(clients.ledger, chosen, cell_index)
-        return len(chosen)
+        print(f"Moving {len(chosen)} accounts to cell {cell_index}.", flush=True)
+        return await moves.move_accounts(clients.ledger, chosen, cell_index)
 
-    count = call_cluster(load_command_config(config_path), submit_moves)
-    print(f"Moving {count} accounts to cell {cell_index}.")
+    if cancelled := call_cluster(load_command_config(config_path), complete_moves):
+        raise RollexError(
+            f"{len(cancelled)} accounts, such as {cancelled[0]!r}, stay in cell 0: a ban, "
+            f"a stalled step or an outage of cell {cell_index} cancelled their moves"
+        )
+    print("The accounts have moved.")

@@ -25,7 +25,8 @@ def start_new_run(
             "no kept checkpoint. `rollex backup create` and `rollex export` save them. Continue?",
             abort=True,
         )
-    call_cluster(config, lambda clients: end_run(clients, from_version))
+    for index in call_cluster(config, lambda clients: end_run(clients, from_version)):
+        print(f"Cell {index} does not answer. It ends the run as soon as it reaches cell 0.")
     origin = "scratch" if from_version is None else f"the checkpoint of version {from_version}"
     print(f"The run has ended. Start a learner: it creates the next one from {origin}.")
 

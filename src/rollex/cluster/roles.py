@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING
 
 from prometheus_client import REGISTRY
 
-from rollex.cluster.clients import Clients, open_clients
+from rollex.cluster.clients import Clients, create_clients, open_clients
 from rollex.cluster.config.credentials import (
     Credential,
     create_signer_loader,
@@ -111,7 +111,7 @@ def build_replica_options(config: Config, node_index: int) -> "ReplicaOptions":
 
 
 def run_replica_process(config: Config) -> None:
-    from rollex.ledger.replica.archiver import run_archiver
+    from rollex.ledger.replica.archiver import archive_every_run
     from rollex.ledger.replica.reconciler import run_reconciler
     from rollex.ledger.replica.server import run_replica
 
@@ -121,7 +121,9 @@ def run_replica_process(config: Config) -> None:
     async def run_leader_tasks(clients: Clients) -> None:
         index, cell = config.cell_index, clients.cells[config.cell_index]
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(run_archiver(cell.ledger, cell.blobs))
+            tasks.create_task(
+                archive_every_run(lambda: create_clients(config, Role.LEDGER).cells[index])
+            )
             if index > 0:
                 urls = config.get_own_cell().gateway_urls
                 tasks.create_task(run_reconciler(clients.ledger, cell.ledger, index, urls))

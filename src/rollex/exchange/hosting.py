@@ -1,6 +1,8 @@
 """The requests that need both the root and the cell that hosts it. Each is one log entry."""
 
-from rollex.exchange.cell import accounts, checkpoints
+from itertools import islice
+
+from rollex.exchange.cell import accounts, checkpoints, ticks
 from rollex.exchange.cell.admission import get_blob_limit_bytes
 from rollex.exchange.cell.bans import set_evidence_route
 from rollex.exchange.cell.batches import prepare_batch
@@ -17,8 +19,10 @@ from rollex.exchange.root.batches import (
 )
 from rollex.exchange.root.checkpoints import rotate_checkpoints
 from rollex.exchange.root.evidence import keep_evidence_weights, release_excess_evidence
+from rollex.exchange.root.state import RemoteCell
 from rollex.exchange.state import HOST_CELL_INDEX, ReleasedClaims, State
 from rollex.protocol.batches import CommittedBatch, SealedBatch
+from rollex.protocol.cells import CellReport, CellUpdate, select_top_counts
 from rollex.protocol.commands import (
     CommitBatch,
     CreateRun,
@@ -28,9 +32,12 @@ from rollex.protocol.commands import (
     ReportCell,
     Resumption,
     SealBatch,
+    Tick,
 )
+from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
 from rollex.protocol.messages import Credit
 from rollex.protocol.queries import (
+    GetCellUpdate,
     GetCredit,
     GetRun,
     IsCheckpointDue,
@@ -94,11 +101,42 @@ def update_host_cell(state: State) -> None:
     confirm_batches(state.root, HOST_CELL_INDEX, view.committed_batch_ids)
 
 
+def get_cell_update(state: State, query: GetCellUpdate) -> CellUpdate:
+    root, index = state.root, query.cell_index
+    remote = root.remote_cells.get(index) or RemoteCell(CellReport(index))
+    update = CellUpdate(
+        index,
+        state.cell.run_series,
+        remote.ended_batch_ids,
+        versions.get_root_view(root, index, remote.report.weight_sequence) if root.run else None,
+        root.revision,
+        None,
+        remote.report.worker_count,
+        remote.enrollments[:MAX_SAMPLES_PER_COMMAND],
+        remote.report.ban_count,
+        dict(islice(enumerate(remote.forwarded_bans), remote.report.forwarded_ban_count, None)),
+        root.backup_count,
+    )
+    if query.known_revision != root.revision and (view := get_run_view(state, GetRun())):
+        update.manifest = view.manifest
+        update.top_token_counts = select_top_counts(
+            state.cell.leaderboard.values(), *cells.list_token_counts(root, index)
+        )
+    return update
+
+
 def report_cell(state: State, command: ReportCell) -> None:
+    if command.report.series != state.cell.run_series:
+        return
     for ban_index, sample in cells.record_report(state.root, command, state.cell.time_ms).items():
         keep_evidence_weights(state.root, state.cell, command.report.cell_index, ban_index, sample)
         _limit_evidence(state)
+
+
+def apply_tick(state: State, command: Tick) -> bool:
+    has_more_work = ticks.apply_tick(state.cell, command)
     finish_moves(state)
+    return has_more_work
 
 
 def list_current_cells(state: State, query: ListCurrentCells) -> list[int]:
@@ -121,7 +159,8 @@ def import_accounts(state: State, command: ImportAccounts) -> None:
 
 
 def get_credit(state: State, query: GetCredit) -> Credit:
-    return accounts.get_credit(state.cell, query, state.root.invites.get(query.invite_id))
+    remote_counts = cells.list_token_counts(state.root, HOST_CELL_INDEX)
+    return accounts.get_credit(state.cell, query, remote_counts or [state.cell.remote_token_counts])
 
 
 def keep_evidence(state: State, ban_index: int) -> None:

@@ -13,7 +13,7 @@ from rollex.exchange.cell.state import LeaseLoss
 from rollex.exchange.root.cells import find_usable_cells
 from rollex.exchange.state import State
 from rollex.protocol.cells import Enrollment, ForwardedBan, TransferredCounts
-from rollex.protocol.commands import MoveAccounts, RemoveBan, SetAccountBan
+from rollex.protocol.commands import MoveAccounts, RemoveBan
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.records import Account, Ban
 
@@ -41,13 +41,15 @@ def begin_moves(state: State, command: MoveAccounts) -> None:
 def finish_moves(state: State) -> None:
     """Transfer the accounts that have no live sample left.
 
-    A ban cancels a move. So does a stalled step, which may be waiting for the stopped machines.
+    A ban cancels a move. So do a destination that is down, and a stalled step, which may be
+    waiting for the stopped machines.
     """
     cell, moves = state.cell, state.root.moves
+    usable_cells = find_usable_cells(state.root, cell.time_ms)
     stall_ms = max(_STALLED_STEP_FACTOR * cell.step_duration_ms, _MIN_STALLED_STEP_MS)
     for name in list(islice(moves, _MOVES_PER_REPORT)):
         index, account = moves.pop(name), cell.accounts[name]
-        if account.has_bans:
+        if account.has_bans or index not in usable_cells:
             continue
         if not any(cell.workers[worker_id].sample_ids for worker_id in account.worker_ids):
             _transfer_account(state, account, index)
@@ -75,17 +77,6 @@ def remove_ban(state: State, command: RemoveBan) -> Ban:
     return bans.remove_ban(state.cell, command)
 
 
-def set_account_ban(state: State, command: SetAccountBan) -> Account:
-    """During a transfer no cell lists the account's machines, so none of them would be banned."""
-    if (index := state.root.cell_indexes_by_account.get(command.account)) is not None:
-        for enrollment in state.root.remote_cells[index].enrollments:
-            if enrollment.account == command.account and enrollment.counts is not None:
-                raise RefusedError(
-                    Reason.UNAVAILABLE, f"the account is moving to cell {index}; try again"
-                )
-    return accounts.set_account_ban(state.cell, command)
-
-
 def _check_move(state: State, name: str) -> None:
     account = state.cell.accounts.get(name)
     if account is None or not account.worker_ids:
@@ -96,14 +87,15 @@ def _check_move(state: State, name: str) -> None:
 
 def _transfer_account(state: State, account: Account, cell_index: int) -> None:
     cell, root, remote = state.cell, state.root, state.root.remote_cells[cell_index]
+    # The record here keeps its credit, which is listed until the other cell has the account.
+    credit = account.consumed_count, account.consumed_token_count
     for worker in map(cell.workers.__getitem__, account.worker_ids):
         counts = TransferredCounts(
             worker.worker_id,
             worker.probation_remaining,
             worker.passed_audit_count,
             worker.acknowledged_count,
-            account.consumed_count,
-            account.consumed_token_count,
+            *credit,
             replace(worker.trust),
         )
         identity = remote.next_worker_id, worker.public_key, worker.name, account.name
@@ -111,7 +103,7 @@ def _transfer_account(state: State, account: Account, cell_index: int) -> None:
             Enrollment(*identity, account.trusted_machine_count, account.prior_reputation, counts)
         )
         root.cell_indexes_by_key[worker.public_key] = cell_index
-        account.consumed_count = account.consumed_token_count = 0
+        credit = 0, 0
     root.cell_indexes_by_account[account.name] = cell_index
     cell.leaderboard.pop(account.name, None)
     cell.moved_worker_count += len(account.worker_ids)

@@ -5,6 +5,7 @@ from typing import Any, TypeVar
 
 from rollex.exchange import enrollment, hosting, moves, runs, task_changes, uploads
 from rollex.exchange.cell import (
+    accounts,
     archive,
     bans,
     batches,
@@ -14,8 +15,6 @@ from rollex.exchange.cell import (
     scheduling,
     sessions,
     submissions,
-    ticks,
-    updates,
     verifiers,
 )
 from rollex.exchange.cell.state import CellState, get_run
@@ -60,7 +59,10 @@ def is_request_ready(state: State, request: Command[Any] | Query[Any]) -> bool:
         case queries.CountReadySamples():
             return claims.has_ready_samples(cell, request)
         case queries.GetRun():
-            return max(root.revision, cell.manifest_revision) != request.after_revision
+            revision = max(root.revision, cell.manifest_revision) if cell.run else 0
+            return revision != request.after_revision
+        case queries.ListMoves():
+            return len(root.moves) != request.known_count
         case queries.GetCellUpdate():
             return cells.has_cell_update(root, request)
         case queries.ListCurrentCells():
@@ -107,7 +109,6 @@ _OPERATION_HANDLERS: _Handlers[CellState] = {
 }
 
 _CELL_HANDLERS: _Handlers[CellState] = {
-    commands.Tick: ticks.apply_tick,
     commands.RegisterStore: lambda state, command: state.blobs.register_store(
         command.node_index, command.incarnation
     ),
@@ -120,7 +121,7 @@ _CELL_HANDLERS: _Handlers[CellState] = {
     commands.StageUploads: uploads.stage_uploads,
     commands.EndStaging: uploads.end_staging,
     commands.AddBan: bans.add_ban,
-    commands.FollowRoot: lambda state, command: updates.apply_update(state, command.update),
+    commands.SetAccountBan: accounts.set_account_ban,
     commands.ReleaseSamples: batches.release_samples,
     commands.PrepareBatch: lambda state, command: batches.prepare_batch(state, command.request),
     queries.GetStatus: reports.get_status,
@@ -152,6 +153,8 @@ _ROOT_HANDLERS: _Handlers[RootState] = {
     queries.GetStepPhase: root_batches.get_step_phase,
     queries.ListBatches: root_batches.list_batches,
     queries.GetEvidenceRoute: evidence.get_evidence_route,
+    queries.ListMoves: lambda state, _query: list(state.moves),
+    queries.IsInviteIgnored: invites.is_invite_ignored,
     queries.ListInvites: invites.list_invites,
     queries.ListRestartPoints: list_restart_points,
     queries.ListNeededCheckpoints: backups.list_needed_checkpoints,
@@ -159,7 +162,9 @@ _ROOT_HANDLERS: _Handlers[RootState] = {
 
 _HOST_HANDLERS: _Handlers[State] = {
     commands.Intake: _apply_intake,
+    commands.Tick: hosting.apply_tick,
     commands.EndRun: runs.end_run,
+    commands.FollowRoot: lambda state, command: runs.follow_series(state, command.update),
     commands.CreateRun: hosting.create_run,
     commands.OpenSession: hosting.open_session,
     commands.ChangeTask: task_changes.change_task,
@@ -172,12 +177,9 @@ _HOST_HANDLERS: _Handlers[State] = {
     ),
     commands.ImportAccounts: hosting.import_accounts,
     commands.RemoveBan: moves.remove_ban,
-    commands.SetAccountBan: moves.set_account_ban,
     commands.MoveAccounts: moves.begin_moves,
     commands.ReportCell: hosting.report_cell,
-    queries.GetCellUpdate: lambda state, query: cells.get_cell_update(
-        state.root, query, state.cell.step_duration_ms
-    ),
+    queries.GetCellUpdate: hosting.get_cell_update,
     queries.ListCurrentCells: hosting.list_current_cells,
     queries.GetRun: hosting.get_run_view,
     queries.GetPosition: lambda state, _: queries.LedgerPosition(

@@ -1,13 +1,13 @@
 """Ends a run and keeps its volunteers, so that the next learner can create another."""
 
-import sys
-
-from rollex.exchange.backups import reduce_to_backup
-from rollex.exchange.cell.state import CellState, Share
+from rollex.exchange.cell.runs import end_cell_run
+from rollex.exchange.cell.updates import apply_update, check_update
 from rollex.exchange.root.checkpoints import keep_checkpoint, list_restart_points
-from rollex.exchange.root.state import RootState
+from rollex.exchange.root.state import RemoteCell, RootState
 from rollex.exchange.state import ReleasedClaims, State
 from rollex.exchange.uploads import pin_blobs
+from rollex.protocol.batches import BatchId
+from rollex.protocol.cells import CellReport, CellUpdate, RunSeries
 from rollex.protocol.commands import EndRun
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import ListRestartPoints
@@ -15,8 +15,6 @@ from rollex.protocol.queries import ListRestartPoints
 
 def end_run(state: State, command: EndRun) -> None:
     root, cell = state.root, state.cell
-    if root.remote_cells:
-        raise RefusedError(Reason.CONFLICT, "a cluster with several cells cannot start a new run")
     if command.run_id != cell.run_id:
         raise RefusedError(Reason.CONFLICT, f"run {command.run_id.hex()} has already ended")
     if (
@@ -26,48 +24,46 @@ def end_run(state: State, command: EndRun) -> None:
         raise RefusedError(Reason.NOT_FOUND, "that checkpoint is no longer kept")
     if root.run is not None:
         keep_checkpoint(root, cell)
-        reduce_to_backup(state)
-        state.cell, state.released_claims = _carry_volunteers(cell), ReleasedClaims()
+        series = RunSeries(cell.run_series.first_run_id, cell.run_series.ended_count + 1)
+        state.cell, state.released_claims = end_cell_run(cell, series), ReleasedClaims()
+        for kept in root.kept_checkpoints:
+            pin_blobs(state.cell, kept.blobs)
+        for index, remote in root.remote_cells.items():
+            _carry_remote_cell(remote, root.unconfirmed_batch_ids.get(index, []))
         state.root = RootState(
             revision=root.revision,
             invites=root.invites,
-            epoch=root.epoch,
+            remote_cells=root.remote_cells,
+            cell_indexes_by_key=root.cell_indexes_by_key,
+            cell_indexes_by_account=root.cell_indexes_by_account,
+            moves=root.moves,
+            epoch=root.epoch + 1,
+            cell_count=root.cell_count,
             kept_checkpoints=root.kept_checkpoints,
+            backup_count=root.backup_count,
             complete_backups=root.complete_backups,
-            first_run_id=root.first_run_id or command.run_id,
         )
-        _release_blobs(state)
     state.root.start_point = command.start
 
 
-def _carry_volunteers(cell: CellState) -> CellState:
-    for worker in cell.workers.values():
-        worker.consumed_count, worker.last_exempt_sample_id, worker.unverified_ids = 0, 0, []
-    for ban in cell.bans:
-        ban.evidence = None
-    return CellState(
-        time_ms=cell.time_ms,
-        blobs=cell.blobs,
-        accounts=cell.accounts,
-        shares={name: Share() for name in cell.accounts},
-        leaderboard=cell.leaderboard,
-        leaderboard_threshold=cell.leaderboard_threshold,
-        workers=cell.workers,
-        worker_ids_by_key=cell.worker_ids_by_key,
-        bans=cell.bans,
-        unbanned_worker_ids=cell.unbanned_worker_ids,
-        enrollment_debts=cell.enrollment_debts,
+def follow_series(state: State, update: CellUpdate) -> CellReport:
+    """Outside cell 0: end the run if the root has ended it, and then apply `update`."""
+    check_update(state.cell, update)
+    if update.series.ended_count < state.cell.run_series.ended_count:
+        # The update is late. The root ignores this report, which is of no series.
+        return CellReport(update.cell_index)
+    if update.series.ended_count > state.cell.run_series.ended_count:
+        state.cell = end_cell_run(state.cell, update.series, update.ended_batch_ids)
+    return apply_update(state.cell, update)
+
+
+def _carry_remote_cell(remote: RemoteCell, unconfirmed_ids: list[BatchId]) -> None:
+    """The cell ends the run when it next gets an update, which may be several runs later."""
+    remote.ended_batch_ids += unconfirmed_ids
+    remote.report = CellReport(
+        remote.report.cell_index,
+        worker_count=remote.report.worker_count,
+        ban_count=remote.report.ban_count,
+        forwarded_ban_count=remote.report.forwarded_ban_count,
+        top_token_counts=remote.report.top_token_counts,
     )
-
-
-def _release_blobs(state: State) -> None:
-    """Delete every blob but those of the kept checkpoints."""
-    blobs, time_ms = state.cell.blobs, state.cell.time_ms
-    for digest in [*blobs.permanent]:
-        blobs.remove_permanent(digest)
-    while digests := [*blobs.pinned]:
-        for digest in digests:
-            blobs.unpin(digest, time_ms, retain=False)
-    blobs.enforce_retention(time_ms, max_bytes=-1, max_age_ms=0, limit=sys.maxsize)
-    for kept in state.root.kept_checkpoints:
-        pin_blobs(state.cell, kept.blobs)

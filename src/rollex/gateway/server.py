@@ -228,7 +228,7 @@ class _Gateway:
             self._tracker.add_worker(member)
             self._attached[channel] = member
             with metrics.CONNECTED_WORKERS.track_inprogress():
-                await serve_worker(context, channel, hello, welcome.worker_id, member)
+                await serve_worker(context, channel, hello, welcome, member)
         finally:
             if channel in self._attached:
                 self._tracker.remove_worker(self._attached.pop(channel))

@@ -36,7 +36,7 @@ from rollex.protocol.operations import (
     OperationResult,
     ReleaseLeases,
 )
-from rollex.protocol.queries import Applicant, GetCredit
+from rollex.protocol.queries import Applicant
 from rollex.protocol.signing import verify_challenge
 from rollex.weights.swarm.member import Member
 
@@ -97,10 +97,10 @@ async def attach_worker(
 
 
 async def serve_worker(
-    context: GatewayContext, channel: Channel, hello: Hello, worker_id: int, member: Member
+    context: GatewayContext, channel: Channel, hello: Hello, welcome: Welcome, member: Member
 ) -> None:
     """Handle messages until the connection closes. The session outlives the connection."""
-    intake, session_id = context.intake, hello.session_id
+    intake, worker_id, session_id = context.intake, welcome.worker_id, hello.session_id
     refuse = partial(send_refusal, channel)
     demands = DemandTracker(worker_id, session_id, channel, intake, context.waiting_lists, refuse)
 
@@ -113,8 +113,7 @@ async def serve_worker(
     submissions = SubmissionHandler(
         context, channel, worker_id, VerifyKey(hello.public_key), count_delivery
     )
-    credit_query = GetCredit(worker_id, compute_digest(hello.invite_token))
-    credit_reporter = CreditReporter(context, channel, credit_query)
+    credit_reporter = CreditReporter(context, channel, welcome, compute_digest(hello.invite_token))
     channel.send_frame(context.announcement)
     try:
         while (message := await channel.receive_message()) is not None:

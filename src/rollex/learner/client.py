@@ -358,12 +358,8 @@ class LearnerClient(LoopOwner):
         return MultiCellSupply(self._cells, self.problems, self.epoch, self._rank.index)
 
     async def _load_run(self, create_initial_state: Callable[[], TrainerState] | None) -> RunView:
-        environment = self.settings.environment
-        if (
-            self._rank.index == 0
-            and create_initial_state
-            and await self._ledger.query(GetRun()) is None
-        ):
+        environment, view = self.settings.environment, await self._ledger.query(GetRun())
+        if view is None and self._rank.index == 0 and create_initial_state:
             self.problems = await asyncio.to_thread(load_problems, environment)
             if start := (await self._ledger.query(ListRestartPoints())).start:
                 weights = await fetch_weights(self._source, start.manifest, start.manifest.version)
@@ -374,9 +370,10 @@ class LearnerClient(LoopOwner):
             self._base_weights = await self._publisher.create_run(
                 self.settings, self.problems, initial
             )
-            view = await wait_for_run(self._ledger)
+            if (view := await self._ledger.query(GetRun())) is None:
+                raise RefusedError(Reason.FENCED, "the operator has ended the run")
         else:
-            view = await wait_for_run(self._ledger)
+            view = view or await wait_for_run(self._ledger)
             self.problems = await reload_problems(environment, view.run, self._source)
         check_problems(self.problems, view.run)
         return view

@@ -1,8 +1,12 @@
 """The ID ranges of the cells, and what the root and a cell tell each other."""
 
+from collections.abc import Iterable
+from itertools import chain
+
 from msgspec import Struct
 
 from rollex.protocol.batches import BatchId
+from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
 from rollex.protocol.manifests import Manifest
 from rollex.protocol.records import BanCause, Run, Trust
 from rollex.protocol.samples import Sample
@@ -17,9 +21,18 @@ SAMPLE_IDS_PER_CELL = 10**13
 # A cell reports to the root this often, and counts as down once it has been silent for the timeout.
 CELL_REPORT_INTERVAL_S = 1.0
 CELL_TIMEOUT_MS = 4000
+# The length of the longest leaderboard.
+RANKED_ACCOUNT_COUNT = MAX_SAMPLES_PER_COMMAND
 
 # Stale versions whose weights are kept, so that audits which are already drawn can finish.
 _AUDIT_GRACE_VERSIONS = 4
+
+
+class RunSeries(Struct, frozen=True, array_like=True):
+    """The runs that `rollex run new` has joined. A restore begins another series."""
+
+    first_run_id: bytes = b""
+    ended_count: int = 0
 
 
 class RootView(Struct):
@@ -83,11 +96,15 @@ class CellUpdate(Struct):
     """What a cell other than cell 0 needs from the root.
 
     The root knows that the cell has `worker_count` workers, and has the evidence of its first
-    `ban_count` bans. `manifest` is None if the cell already has that of `revision`.
+    `ban_count` bans. `view` is None while there is no run. `manifest` is also None if the cell
+    already has that of `revision`.
     """
 
     cell_index: int
-    view: RootView
+    series: RunSeries
+    # The batches of ended runs that are committed, and that the cell may still hold as prepared.
+    ended_batch_ids: list[BatchId]
+    view: RootView | None
     revision: int
     manifest: Manifest | None
     worker_count: int
@@ -97,6 +114,8 @@ class CellUpdate(Struct):
     forwarded_bans: dict[int, ForwardedBan]
     # The backups that the root has started. See journal/backup-and-restore.md.
     backup_count: int = 0
+    # Sent with a manifest: the highest credits in tokens of the other cells' accounts, ascending.
+    top_token_counts: list[int] = []
 
 
 class CellReport(Struct):
@@ -116,6 +135,9 @@ class CellReport(Struct):
     is_checkpoint_due: bool = False
     forwarded_ban_count: int = 0
     weight_sequence: int = 0
+    series: RunSeries = RunSeries()
+    # Those of this cell's accounts, in answer to a manifest.
+    top_token_counts: list[int] = []
 
 
 def get_worker_cell_index(worker_id: int) -> int:
@@ -128,3 +150,7 @@ def get_sample_cell_index(sample_id: int) -> int:
 
 def get_oldest_kept_version(min_context_version: int) -> int:
     return max(0, min_context_version - _AUDIT_GRACE_VERSIONS)
+
+
+def select_top_counts(*token_counts: Iterable[int]) -> list[int]:
+    return sorted(chain(*token_counts))[-RANKED_ACCOUNT_COUNT:]

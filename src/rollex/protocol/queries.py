@@ -253,10 +253,10 @@ class GetBatch(Query[StoredBatch]):
     batch_id: BatchId
 
 
-class GetCellUpdate(Query[CellUpdate | None]):
-    """Gives None before the run is created. A long poll waits for anything that the cell lacks."""
+class GetCellUpdate(Query[CellUpdate]):
+    """A long poll waits for anything that the cell lacks."""
 
-    result_type = CellUpdate | None
+    result_type = CellUpdate
 
     cell_index: int
     known_epoch: int = 0
@@ -291,6 +291,14 @@ class LocateAccount(Query[int | None]):
     result_type = int | None
 
     account: str
+
+
+class ListMoves(Query[list[str]]):
+    """The accounts that are leaving cell 0. A long poll waits while there are `known_count`."""
+
+    result_type = list[str]
+
+    known_count: int | None = None
 
 
 class GetEvidenceRoute(Query[list[Artifact] | None]):
@@ -384,10 +392,20 @@ class ListAccounts(Query[list[Account]]):
 
 
 class GetCredit(Query[Credit]):
+    """Leaves `is_invite_ignored` unset, because only the root has the invites."""
+
     result_type = Credit
 
     worker_id: int
+
+
+class IsInviteIgnored(Query[bool]):
+    """Whether the invite is unknown, or for another account than `account`."""
+
+    result_type = bool
+
     invite_id: bytes
+    account: str
 
 
 class GetLeaderboard(Query[list[Account]]):

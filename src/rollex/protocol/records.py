@@ -127,6 +127,8 @@ class Ban(Struct):
     excluded_count: int
     consumed_count: int
     is_lifted: bool = False
+    # The evidence and the samples of such a ban are deleted.
+    is_from_earlier_run: bool = False
 
 
 class StepSummary(Struct):

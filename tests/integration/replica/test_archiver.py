@@ -1,11 +1,13 @@
 """The archiver against the real state machine."""
 
 import asyncio
+from unittest import mock
 
 from msgspec.structs import replace
 
 from rollex.ledger.client.samples import read_samples
-from rollex.ledger.replica.archiver import run_archiver
+from rollex.ledger.replica.archiver import archive_every_run, run_archiver
+from rollex.protocol.commands import EndRun
 from rollex.protocol.limits import SAMPLES_PER_ARCHIVE_PAGE
 from tests.support.exchange import Harness
 from tests.support.volunteers import MemoryLedger, MemoryStores, cancel_task
@@ -38,3 +40,17 @@ async def test_concurrent_archivers_keep_every_field_but_the_commitment():
     assert await read_samples(ledger, stores, [s.sample_id for s in expected]) == expected
     assert not any(archiver.done() for archiver in archivers)
     await asyncio.gather(*map(cancel_task, archivers))
+
+
+async def test_each_run_is_archived_with_new_clients():
+    first, ledger, stores = finish_two_pages()
+    connect = mock.Mock(return_value=mock.AsyncMock(ledger=ledger, blobs=stores))
+    archiver = asyncio.create_task(archive_every_run(connect))
+    await wait_until(lambda: len(first.state.samples) == 0)
+    first.apply(EndRun(first.state.run_id, None))
+    await wait_until(lambda: connect.call_count == 2)
+
+    second = finish_two_pages()[0]
+    ledger.exchange = second.exchange
+    await wait_until(lambda: len(second.state.samples) == 0)
+    await cancel_task(archiver)

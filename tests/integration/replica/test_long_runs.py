@@ -125,12 +125,12 @@ async def test_the_records_of_a_step_or_a_worker_are_found_without_reading_all_p
 
         stores = run.clients.blobs
         with mock.patch.object(stores, "get_blobs", wraps=stores.get_blobs) as get_blobs:
-            impact = await trace_worker(run.clients, ban, step_count=1000)
+            impact = await trace_worker(run.clients, [ban], step_count=1000)
         assert len({call.args[0][0] for call in get_blobs.call_args_list}) <= 12
         assert impact.consumed_counts == {21: STEP_SAMPLE_COUNT, 24: STEP_SAMPLE_COUNT}
         assert impact.earlier_consumed_count == 0
 
-        impact = await trace_worker(run.clients, ban, step_count=2)
+        impact = await trace_worker(run.clients, [ban], step_count=2)
         assert impact.consumed_counts == {24: STEP_SAMPLE_COUNT}
         assert impact.earlier_consumed_count == STEP_SAMPLE_COUNT
 

@@ -69,6 +69,6 @@ async def test_false_segments_earn_a_ban_that_can_be_reproduced():
         await wait_until(lambda: cluster.state.bans)
         [ban] = await cluster.ledger.query(ListBans())
         clients = Clients(cluster.ledger, cluster.stores)
-        verdict = await reproduce_ban(clients, ban)
+        verdict = await reproduce_ban(clients, ban.worker_id)
         assert verdict.outcome is Outcome.FAIL
         assert verdict.detail.startswith("position 10:")

@@ -22,10 +22,15 @@ class _RecordedClient(LearnerClient):
         super().__init__(system.settings, host_cell.ledger, host_cell.blobs, None, remote_cells)
         self._system = system
 
+    async def _load_run(self, create_initial_state):
+        view = await super()._load_run(create_initial_state)
+        self.history = self._system.histories[view.manifest.run_id]
+        return view
+
     async def seal_batch(self, claim, withheld_sample_ids=()):
-        history = self._system.history
+        history = self.history
         allowed_ids, is_fenced = history.begin_seal(self.step, claim), history.epoch > self.epoch
-        self._system.disturb_seal()
+        self._system.disturb_seal(history.sealing_worker_ids)
         batch = await super().seal_batch(claim, withheld_sample_ids)
         require(not is_fenced, "P3e: a fenced learner sealed a batch")
         sealed_ids = {sample.record.sample_id for sample in batch.samples}
@@ -52,17 +57,20 @@ class Launch:
             loop.close()
 
     async def _run_rank(self, rank):
+        client = _RecordedClient(self._system)
         try:
-            await self._run_steps(_RecordedClient(self._system), rank)
+            await self._run_steps(client, rank)
         except Exception as error:
             is_fenced = isinstance(error, RefusedError) and error.reason is Reason.FENCED
             require(is_fenced, f"a rank got {error!r}")
+            is_current = 0 < client.epoch == self._system.logs[0].exchange.state.root.epoch
+            require(not is_current, f"the current learner got {error!r}")
             self._system.world.counters["learner fenced"] += 1
             self._system.world.schedule(0, self.crash)
 
     async def _run_steps(self, client, rank):
-        system, history = self._system, self._system.history
         checkpoint = (await client.open_session(lambda: _build_state(bytes(32)), rank)).checkpoint
+        system, history = self._system, client.history
         history.epoch = max(history.epoch, client.epoch)
         while True:
             step, sample_ids = client.step, []

@@ -3,31 +3,22 @@
 from collections import defaultdict
 
 from rollex.protocol.cells import get_sample_cell_index, get_worker_cell_index
+from rollex.protocol.merging import merge_accounts
 from rollex.protocol.samples import SampleState
 from tests.simulation.world import require
 
 
-class History:
-    def __init__(self, world, max_lag):
-        self.version = 0
-        self.epoch = 0
-        self.trained_ids = set()
-        self.passed_ids = set()
-        self.payloads = {}
-        # The workers that have samples in the latest seal.
-        self.sealing_worker_ids = []
+class VolunteerHistory:
+    """What outlives a run."""
+
+    def __init__(self):
         self.accounts = {}
         self.moved_accounts = set()
-        self._counters = world.counters
-        self._max_lag = max_lag
+        # The samples in the committed batches of the runs that have ended.
+        self.earlier_consumed_count = 0
         self._keys = {}
         self._account_cells = {}
         self._banned_keys = set()
-        # (step, sample ID) for each seal that began before the ban of the sample's worker.
-        self._sealable = set()
-        # The records of each batch that any rank has received, by step and index.
-        self._batches = defaultdict(dict)
-        self._task_ids = set()
 
     def check_welcome(self, public_key, welcome):
         worker_id, cell_index = welcome.worker_id, get_worker_cell_index(welcome.worker_id)
@@ -44,12 +35,44 @@ class History:
     def record_ban(self, worker_id):
         self._banned_keys.add(self._keys[worker_id])
 
+    def is_banned(self, worker_id):
+        return self._keys[worker_id] in self._banned_keys
+
+    def check_cells(self, states):
+        workers = {w.public_key: w for state in states for w in state.workers.values()}
+        require(workers.keys() >= {*self._keys.values()}, "a worker is lost")
+        is_in_force = all(workers[key].ban_index is not None for key in self._banned_keys)
+        require(is_in_force, "P4b: a ban is lost")
+        accounts = merge_accounts([[*state.accounts.values()] for state in states])
+        credit = sum(account.consumed_count for account in accounts)
+        consumed_count = sum(state.state_counts[SampleState.CONSUMED] for state in states)
+        require(credit == self.earlier_consumed_count + consumed_count, "the credit is wrong")
+
+
+class History:
+    """One run."""
+
+    def __init__(self, world, max_lag, volunteers):
+        self.version = 0
+        self.epoch = 0
+        self.trained_ids = set()
+        self.passed_ids = set()
+        self.payloads = {}
+        # The workers that have samples in the latest seal.
+        self.sealing_worker_ids = []
+        self._counters = world.counters
+        self._max_lag = max_lag
+        self._volunteers = volunteers
+        # (step, sample ID) for each seal that began before the ban of the sample's worker.
+        self._sealable = set()
+        # The records of each batch that any rank has received, by step and index.
+        self._batches = defaultdict(dict)
+        self._task_ids = set()
+
     def begin_seal(self, step, claim):
         """Return the IDs that the batch may have."""
         records = [
-            s.record
-            for s in claim.samples
-            if self._keys[s.record.worker_id] not in self._banned_keys
+            s.record for s in claim.samples if not self._volunteers.is_banned(s.record.worker_id)
         ]
         self._sealable.update((step, record.sample_id) for record in records)
         self.sealing_worker_ids = [record.worker_id for record in records]

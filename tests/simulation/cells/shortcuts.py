@@ -1,5 +1,6 @@
 """Unsafe simplifications of the protocol between the root and the cells."""
 
+from rollex.exchange import runs
 from rollex.exchange.cell import batches, claims, updates
 from rollex.exchange.root import batches as root_batches
 from rollex.exchange.root import cells
@@ -34,6 +35,9 @@ SHORTCUTS = {
     ],
     "commit_overtakes_a_forwarded_ban": [
         PlantedBug(cells.check_forwarded_bans, "len(cell.forwarded_bans)", "0")
+    ],
+    "new_run_forgets_unconfirmed_commits": [
+        PlantedBug(runs.end_run, "root.unconfirmed_batch_ids.get(index, [])", "[]")
     ],
     "same_task_ids_in_every_cell": [
         PlantedBug(updates._assign_id_ranges, "-(-base_id // group_size)", "0")

@@ -2,19 +2,21 @@
 
 import contextlib
 import logging
+from collections import defaultdict
 from functools import partial
 from unittest import mock
 
 from msgspec.structs import replace
 
+from rollex.ledger.client.run_watcher import watch_run
 from rollex.ledger.replica.reconciler import run_reconciler
 from rollex.protocol.cells import get_sample_cell_index, get_worker_cell_index
-from rollex.protocol.commands import AddBan, CreateInvite, MoveAccounts
+from rollex.protocol.commands import AddBan, CreateInvite, EndRun, MoveAccounts
 from rollex.protocol.roles import Role
 from rollex.protocol.settings import RunSettings, VerificationSettings
 from tests.simulation.cells.learners import LEARNER, Launch
 from tests.simulation.cells.logs import Log, ProcessLoop
-from tests.simulation.cells.promises import History
+from tests.simulation.cells.promises import History, VolunteerHistory
 from tests.simulation.cells.volunteers import Worker, run_verifier
 from tests.simulation.world import CLIENT, World, require
 from tests.support.exchange import check_invariants
@@ -59,7 +61,11 @@ class System:
         self.rank_count, self.checkpoint_interval = choose([1, 1, 2]), choose([1, 4])
         self.step_s = choose([0, 0, 0.5])
         self.logs = [Log(world, index) for index in range(choose([2, 3]))]
-        self.history = History(world, self.settings.max_lag)
+        self.volunteers = VolunteerHistory()
+        # By run ID.
+        self.histories = defaultdict(
+            partial(History, world, self.settings.max_lag, self.volunteers)
+        )
         self.invite_ids = [world.random.randbytes(32) for _ in range(3)]
         self.sample_ids_by_weights = {}
         self.idle_cell_indexes = set()
@@ -70,8 +76,7 @@ class System:
         for invite_id, account in zip(self.invite_ids, ["lab", None, None], strict=True):
             self.logs[0].exchange.apply(CreateInvite(invite_id, "", account), 0)
         for log in self.logs:
-            ledger = log.connect(CLIENT, Role.VERIFIER).ledger
-            self._loop.create_task(run_verifier(self.history, ledger))
+            self._loop.create_task(run_verifier(self, log))
             for _ in range(2):
                 self._loop.create_task(Worker(self).run())
         self._reconcilers = {log: self._start_reconciler(log) for log in self.logs[1:]}
@@ -79,6 +84,15 @@ class System:
     @property
     def is_calm(self):
         return self.world.now > self.faults_end_at + SETTLING_TIME_MS
+
+    @property
+    def history(self):
+        return self.histories[self.logs[0].exchange.state.cell.run_id]
+
+    async def wait_for_history(self, ledger):
+        """Return that of the run to which the client `ledger` then belongs."""
+        async with contextlib.aclosing(watch_run(ledger)) as views:
+            return self.histories[(await anext(views)).manifest.run_id]
 
     def create_loop(self):
         self._loops.append(ProcessLoop(self.world))
@@ -92,7 +106,7 @@ class System:
         faults = [
             *(self._stop_log, self._pause_log, self._stop_stores, self._restart_reconciler),
             *(partial(self._cut_link, address) for address in (0, 0, LEARNER)),
-            *(self._replace_learner, self._pause_rank, self._ban_moved_worker),
+            *(self._replace_learner, self._pause_rank, self._ban_moved_worker, self._end_run),
         ]
         while self.world.now < FAULT_DURATION_MS:
             self._run_for(self.world.draw_duration(4000))
@@ -101,9 +115,9 @@ class System:
         self.faults_end_at = max(self.faults_end_at, self.world.now)
         self.world.heal_network()
 
-    def disturb_seal(self):
+    def disturb_seal(self, worker_ids):
         """Let a ban, an outage of the root and a new learner race the seal that begins now."""
-        world, worker_ids = self.world, self.history.sealing_worker_ids
+        world = self.world
         if worker_ids and not world.is_healed and world.draw_chance(0.2):
             self._loop.create_task(self._ban_worker(world.random.choice(worker_ids)))
             for fault in (self._stop_log, self._replace_learner):
@@ -111,7 +125,8 @@ class System:
                     world.schedule(world.draw_duration(10), fault, self.logs[0])
 
     def check_progress(self):
-        while not self.is_calm:
+        while not (self.is_calm and all(log.exchange.state.cell.run for log in self.logs)):
+            require(self.world.now < PROGRESS_TIMEOUT_MS, "liveness: a cell has no run")
             self._run_for(100)
         earlier_ids = set(self.history.trained_ids)
         states = [log.exchange.state.cell for log in self.logs]
@@ -127,18 +142,43 @@ class System:
         for state in states:
             self.history.check_cell(state)
             check_invariants(state)
+        self.volunteers.check_cells(states)
 
     def _run_for(self, duration_ms):
-        root, end = self.logs[0].exchange.state.root, self.world.now + duration_ms
+        end = self.world.now + duration_ms
         while self.world.now < end:
             self.world.run_for(20)
-            for step in range(self.history.version, root.version):
-                weights_hash = root.weights_hashes[step + 1]
-                self.history.check_step(step, self.sample_ids_by_weights[weights_hash])
-                is_down = any(not log.is_up for log in self.logs[1:])
-                self.world.counters["version published without a cell"] += is_down
+            self._check_new_steps()
+            root = self.logs[0].exchange.state.root
+            if root.unconfirmed_batch_ids and self.world.draw_chance(0.01):
+                self._end_run(self.logs[min(root.unconfirmed_batch_ids)])
             if self._launch.has_ended:
                 self._launch = Launch(self)
+
+    def _check_new_steps(self):
+        root = self.logs[0].exchange.state.root
+        for step in range(self.history.version, root.version):
+            self.history.check_step(step, self.sample_ids_by_weights[root.weights_hashes[step + 1]])
+            is_down = any(not log.is_up for log in self.logs[1:])
+            self.world.counters["version published without a cell"] += is_down
+
+    def _end_run(self, log):
+        """If `log` is not the root's, it hears of this only later."""
+        exchange, counters = self.logs[0].exchange, self.world.counters
+        root = exchange.state.root
+        if root.run is None or self.world.is_healed:
+            return
+        self._check_new_steps()
+        open_count = sum(batch.sample_count for batch in root.batches[root.version])
+        self.volunteers.earlier_consumed_count += len(self.history.trained_ids) + open_count
+        counters["run ended"] += 1
+        counters["run ended before a cell knew of a commit"] += bool(root.unconfirmed_batch_ids)
+        counters["run ended during a move"] += bool(root.moves)
+        counters["run missed by a cell"] += log.exchange.state.cell.run != root.run
+        self._cut_link(0, log)
+        exchange.apply(EndRun(exchange.state.cell.run_id, None), self.world.now)
+        if self.world.draw_chance(0.2):
+            self.world.schedule(self.world.draw_duration(1000), self._end_run, log)
 
     def _schedule_recovery(self, action, *arguments):
         duration_ms = self.world.draw_duration(MAX_OUTAGE_MS)
@@ -183,28 +223,28 @@ class System:
 
     def _ban_moved_worker(self, _log):
         """The root cannot tell the worker's new cell."""
-        for worker_id in self.history.accounts:
-            if self.history.get_first_worker_id(worker_id) != worker_id:
+        for worker_id in self.volunteers.accounts:
+            if self.volunteers.get_first_worker_id(worker_id) != worker_id:
                 self._cut_link(0, self.logs[get_worker_cell_index(worker_id)])
                 self._loop.create_task(self._ban_worker(worker_id))
 
     async def _move_account(self):
         names = [
-            name for key, name in self.history.accounts.items() if not get_worker_cell_index(key)
+            name for key, name in self.volunteers.accounts.items() if not get_worker_cell_index(key)
         ]
         if names and self.world.draw_chance(0.6):
             name, log = self.world.random.choice(names), self.world.random.choice(self.logs[1:])
-            self.history.moved_accounts.add(name)
+            self.volunteers.moved_accounts.add(name)
             ledger = self.logs[0].connect(CLIENT, Role.OPERATOR).ledger
             await ledger.submit(MoveAccounts([name], log.index))
 
     async def _ban_worker(self, worker_id):
         """Name a moved worker by its old ID, as a late verdict does."""
-        new_id, worker_id = worker_id, self.history.get_first_worker_id(worker_id)
+        new_id, worker_id = worker_id, self.volunteers.get_first_worker_id(worker_id)
         self.world.counters["ban of a moved worker"] += new_id != worker_id
         log = self.logs[get_worker_cell_index(worker_id)]
         await log.connect(CLIENT, Role.OPERATOR).ledger.submit(AddBan(worker_id, ""))
-        self.history.record_ban(worker_id)
+        self.volunteers.record_ban(worker_id)
         is_prepared = bool(log.exchange.state.cell.workers[worker_id].sample_ids)
         self.world.counters["ban of a prepared sample"] += is_prepared
 

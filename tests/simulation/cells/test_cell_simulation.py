@@ -16,6 +16,9 @@ RARE_PATHS = {
     "batch from several cells",
     "batch replayed",
     "learner fenced",
+    "run ended before a cell knew of a commit",
+    "run ended during a move",
+    "run missed by a cell",
     "sample with context",
 }
 

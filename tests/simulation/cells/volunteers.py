@@ -14,7 +14,7 @@ from rollex.protocol.payloads import FinishReason, Generation, Payload, encode_p
 from rollex.protocol.queries import GetRun
 from rollex.protocol.roles import Role
 from rollex.protocol.segments import Segment
-from tests.simulation.world import CLIENT
+from tests.simulation.world import CLIENT, require
 from tests.support.exchange import RECEIPTS
 
 _GENERATION = Generation(np.ones(2, np.uint32), -np.ones(2, np.float32), FinishReason.STOP)
@@ -26,12 +26,7 @@ class Worker:
     def __init__(self, system):
         self._system = system
         self._random = system.world.random
-        self._cells = [log.connect(CLIENT, Role.GATEWAY) for log in system.logs]
         self._create_identity()
-
-    @property
-    def cell_index(self):
-        return self._cells.index(self._cell)
 
     async def run(self):
         while True:
@@ -41,22 +36,24 @@ class Worker:
                 if error.reason is Reason.BANNED:
                     self._create_identity()
                 elif error.reason is Reason.OTHER_CELL:
-                    self._cell = self._cells[int(error.gateway_urls[0])]
-                await asyncio.sleep(self._random.uniform(0, 0.3))
+                    self.cell_index = int(error.gateway_urls[0])
 
     def _create_identity(self):
-        self._key, self._cell = self._random.randbytes(32), self._cells[0]
+        self._key, self.cell_index = self._random.randbytes(32), 0
         self._invite_id = self._random.choice(self._system.invite_ids)
         self._session_id = 1 + self._random.getrandbits(62)
 
     async def _run_session(self):
+        self._cell = self._system.logs[self.cell_index].connect(CLIENT, Role.GATEWAY)
+        self._history = await self._system.wait_for_history(self._cell.ledger)
+        await asyncio.sleep(self._random.uniform(0, 0.3))
         [welcome] = await self._submit_operations(
             AttachSession(self._key, self._session_id, self._invite_id, "", 2, [])
         )
-        self._system.history.check_welcome(self._key, welcome)
+        self._system.volunteers.check_welcome(self._key, welcome)
         last_sample_id = 0
         while True:
-            manifest = (await self._cell.ledger.query(GetRun())).manifest
+            manifest = await self._fetch_manifest()
             count = 0 if self.cell_index in self._system.idle_cell_indexes else 2
             demand = Demand(manifest.version, count, last_sample_id)
             [grant] = await self._submit_operations(
@@ -70,9 +67,9 @@ class Worker:
     async def _submit_sample(self, worker_id, lease, weights_hash):
         payload = encode_payload(Payload(_GENERATION, self._random.random()))
         sample_id, digest = lease.sample_id, compute_digest(payload)
-        self._system.history.payloads[sample_id] = payload
+        self._history.payloads[sample_id] = payload
         await self._cell.blobs.put_blobs([payload])
-        version = (await self._cell.ledger.query(GetRun())).manifest.version
+        version = (await self._fetch_manifest()).version
         segments = (Segment(lease.version, 1), Segment(version, 1)) * (version > lease.version)
         terms = lease.task_id, lease.seed, lease.version, weights_hash
         await self._submit_operations(
@@ -91,6 +88,11 @@ class Worker:
             ),
         )
 
+    async def _fetch_manifest(self):
+        if (view := await self._cell.ledger.query(GetRun())) is None:
+            raise RefusedError(Reason.OTHER_RUN, "the run has ended")
+        return view.manifest
+
     async def _submit_operations(self, *operations):
         results = await self._cell.ledger.submit(Intake([*operations]))
         for result in results:
@@ -99,7 +101,16 @@ class Worker:
         return results
 
 
-async def run_verifier(history, ledger):
+async def run_verifier(system, log):
+    while True:
+        ledger = log.connect(CLIENT, Role.VERIFIER).ledger
+        try:
+            await _check_samples(await system.wait_for_history(ledger), ledger)
+        except RefusedError as error:
+            require(error.reason is Reason.OTHER_RUN, f"a verifier got {error!r}")
+
+
+async def _check_samples(history, ledger):
     for sequence in itertools.count():
         checks = await ledger.submit(TakeChecks(1, sequence, 16, 64, 64), wait_s=2)
         history.passed_ids.update(sample.sample_id for sample in checks.rescores)

@@ -29,8 +29,9 @@ def test_backup_has_the_enrollments_before_its_start_and_no_later_update():
     command = msgspec.msgpack.encode(Envelope(FollowRoot(cells.exchange.query(GetCellUpdate(1)))))
     copy = ReplicaCopy(remote_snapshot, [Entry(term=1, time_ms=0, command=command)])
 
-    cell = _replay_remote_cell(copy, state.root.backup_count).cell
-    reconcile_cell(state, cell, 1, ["https://1"])
+    remote = _replay_remote_cell(copy, state.root.backup_count)
+    reconcile_cell(state, remote, 1, ["https://1"])
+    cell = remote.cell
     assert ([worker.name for worker in cell.workers.values()], cell.version) == (["b"], 0)
     assert not state.root.remote_cells[1].enrollments
 

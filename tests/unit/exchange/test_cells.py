@@ -6,9 +6,18 @@ from rollex.exchange.machine import Exchange
 from rollex.protocol import commands
 from rollex.protocol.cells import WORKER_IDS_PER_CELL
 from rollex.protocol.errors import RefusedError
+from rollex.protocol.merging import merge_accounts
 from rollex.protocol.messages import Welcome
 from rollex.protocol.operations import AttachSession
-from rollex.protocol.queries import GetCellUpdate, GetLeaderboard, ListWorkers
+from rollex.protocol.queries import (
+    GetCellUpdate,
+    GetCredit,
+    GetLeaderboard,
+    GetRun,
+    ListAccounts,
+    ListWorkers,
+    LocateAccount,
+)
 from tests.support.exchange import Harness, hash_text
 
 
@@ -24,6 +33,21 @@ class TwoCells(Harness):
     def reconcile_cell(self):
         report = self.remote.apply(commands.FollowRoot(self.exchange.query(GetCellUpdate(1))), 0)
         self.apply(commands.ReportCell(report, ["https://1"]))
+        self.apply(commands.Tick())
+
+    def list_credits(self):
+        accounts = [exchange.query(ListAccounts()) for exchange in (self.exchange, self.remote)]
+        return {account.name: account.consumed_count for account in merge_accounts(accounts)}
+
+    def add_credited_accounts(self, **sample_counts):
+        # Cell 1 then counts as down, so the accounts enroll in cell 0.
+        self.advance_time(5)
+        for name, count in sample_counts.items():
+            self.import_account(name, 1)
+            self.add_volunteer(name, name).submit_samples(count)
+        self.verify_all()
+        self.consume()
+        self.reconcile_cell()
 
     def enroll_key(self, name, account="open"):
         """Return the index of the cell that the key is sent to."""
@@ -94,8 +118,8 @@ def test_account_moves_with_its_credit_once_its_samples_have_ended():
     cells.verify_all()
     assert len(cells.consume()) == 2
     cells.reconcile_cell()
-    with pytest.raises(RefusedError, match="is moving"):
-        cells.apply(commands.SetAccountBan("lab", True))
+    assert cells.exchange.query(LocateAccount("lab")) is None
+    assert cells.list_credits() == {"lab": 2}
     cells.reconcile_cell()
     assert [cells.enroll_key(name, "lab") for name in "ab"] == [1, 1]
     assert cells.exchange.query(GetLeaderboard()) == []
@@ -139,3 +163,50 @@ def test_moved_machine_has_one_ban_which_is_in_its_new_cell():
             cells.apply(commands.RemoveBan(old_id))
         cells.remote.apply(commands.RemoveBan(WORKER_IDS_PER_CELL), 0)
         assert not cells.exchange.query(ListWorkers())[0].is_banned
+
+
+def test_move_to_a_cell_that_stops_reporting_is_cancelled():
+    cells = TwoCells()
+    cells.import_account("lab", 1)
+    cells.add_volunteer("a", "lab").submit_samples(1)
+    cells.apply(commands.MoveAccounts(["lab"], 1))
+    cells.advance_time(5)
+    assert cells.enroll_key("a", "lab") == 0
+
+
+def test_rank_counts_the_accounts_of_every_cell():
+    cells = TwoCells()
+    cells.add_credited_accounts(first=6, second=4, third=2)
+    cells.apply(commands.MoveAccounts(["second"], 1))
+    cells.reconcile_cell()
+    cells.publish()
+    cells.reconcile_cell()
+    assert [cells.exchange.query(GetCredit(worker_id)).rank for worker_id in (0, 2)] == [1, 3]
+    assert cells.remote.query(GetCredit(WORKER_IDS_PER_CELL)).rank == 2
+
+
+def test_move_and_ban_in_flight_reach_their_cell_between_two_runs():
+    cells = TwoCells()
+    cells.add_credited_accounts(lab=2)
+    cells.apply(commands.MoveAccounts(["lab"], 1))
+    cells.reconcile_cell()
+    cells.apply(commands.AddBan(0, ""))
+    late_update = cells.exchange.query(GetCellUpdate(1))
+    cells.apply(commands.EndRun(bytes(16), None))
+    cells.reconcile_cell()
+    cells.remote.apply(commands.FollowRoot(late_update), 0)
+    assert cells.remote.query(GetRun()) is None
+    assert cells.remote.query(ListWorkers())[0].is_banned
+    assert cells.list_credits() == {"lab": 2}
+
+
+def test_long_polls_wait_between_two_runs():
+    cells = TwoCells()
+    cells.apply(commands.EndRun(bytes(16), None))
+    assert not any(map(cells.exchange.is_ready, [GetRun(), GetCellUpdate(1)]))
+
+
+def test_cell_refuses_a_root_that_has_lost_the_run():
+    cells = TwoCells()
+    with pytest.raises(RefusedError, match="the root with none"):
+        cells.remote.apply(commands.FollowRoot(Exchange().query(GetCellUpdate(1))), 0)

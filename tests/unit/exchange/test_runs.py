@@ -2,7 +2,7 @@ import pytest
 
 from rollex.protocol.commands import EndRun
 from rollex.protocol.errors import RefusedError
-from rollex.protocol.queries import ListNeededCheckpoints
+from rollex.protocol.queries import CountReadySamples, ListNeededCheckpoints
 from rollex.protocol.settings import RetentionSettings
 from tests.support.exchange import Harness, check_invariants, hash_text
 
@@ -26,5 +26,7 @@ def test_ended_run_leaves_only_its_volunteers_and_kept_checkpoints():
     assert set(harness.state.blobs.pinned) == set(map(hash_text, names))
     assert harness.state.blobs.retained_bytes == 0
     assert [account.consumed_count for account in harness.state.accounts.values()] == [14]
+    with pytest.raises(RefusedError, match="fenced"):
+        harness.exchange.query(CountReadySamples(harness.epoch, 0, False))
     with pytest.raises(RefusedError, match="already ended"):
         harness.apply(EndRun(bytes(16), None))

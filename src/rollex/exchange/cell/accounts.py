@@ -1,14 +1,15 @@
 """Accounts and enrollment."""
 
+from bisect import bisect_right
+
 from rollex.exchange.cell.enrollment_pacing import check_enrollment_debt
 from rollex.exchange.cell.state import CellState, Share, Worker
-from rollex.protocol.cells import Enrollment
+from rollex.protocol.cells import RANKED_ACCOUNT_COUNT, Enrollment
 from rollex.protocol.commands import (
     ImportAccounts,
     SetAccountBan,
 )
 from rollex.protocol.errors import Reason, RefusedError
-from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
 from rollex.protocol.messages import Credit
 from rollex.protocol.queries import GetCredit
 from rollex.protocol.records import Account, Invite
@@ -80,17 +81,16 @@ def check_not_banned(state: CellState, worker: Worker) -> None:
         )
 
 
-def get_credit(state: CellState, query: GetCredit, invite: Invite | None) -> Credit:
+def get_credit(state: CellState, query: GetCredit, remote_counts: list[list[int]]) -> Credit:
+    """`remote_counts` covers the other cells, with results of `select_top_counts`."""
     worker = get_worker(state, query.worker_id)
     account = state.accounts[worker.account]
     token_count, rank = account.consumed_token_count, None
-    if account.name in state.leaderboard and state.cell_count == 1:
-        rank = 1 + len([count for count in state.leaderboard.values() if count > token_count])
-    # Open invites, which name no account, create the names with "#".
-    expected_name = None if "#" in account.name else account.name
-    # Only cell 0 can look up an invite.
-    is_ignored = state.cell_index == 0 and (invite is None or invite.account != expected_name)
-    return Credit(account.consumed_count, token_count, rank, len(worker.session_ids), is_ignored)
+    offsets = [len(counts) - bisect_right(counts, token_count) for counts in remote_counts]
+    if account.name in state.leaderboard and RANKED_ACCOUNT_COUNT not in offsets:
+        higher_counts = [count for count in state.leaderboard.values() if count > token_count]
+        rank = 1 + len(higher_counts) + sum(offsets)
+    return Credit(account.consumed_count, token_count, rank, len(worker.session_ids), False)
 
 
 def rank_accounts(state: CellState) -> list[str]:
@@ -100,6 +100,6 @@ def rank_accounts(state: CellState) -> list[str]:
 
 def trim_leaderboard(state: CellState) -> None:
     """Keep the accounts that the largest `GetLeaderboard` can return, and not many more."""
-    if len(state.leaderboard) > MAX_SAMPLES_PER_COMMAND + _LEADERBOARD_MARGIN:
-        excess_names = rank_accounts(state)[MAX_SAMPLES_PER_COMMAND:]
+    if len(state.leaderboard) > RANKED_ACCOUNT_COUNT + _LEADERBOARD_MARGIN:
+        excess_names = rank_accounts(state)[RANKED_ACCOUNT_COUNT:]
         state.leaderboard_threshold = max(state.leaderboard.pop(name) for name in excess_names)

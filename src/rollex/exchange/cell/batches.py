@@ -4,6 +4,7 @@ A cell aborts a batch only on the word of the root or of the batch's rank, never
 """
 
 import sys
+from collections.abc import Container
 
 from rollex.exchange.cell.accounts import trim_leaderboard
 from rollex.exchange.cell.admission import count_excess_waiting_samples
@@ -61,6 +62,12 @@ def resolve_batches(state: CellState, view: RootView) -> None:
             abort_batch(state, batch_id)
     if (view.epoch, view.version) > (state.epoch, state.version):
         consume_committed_samples(state, sys.maxsize)
+
+
+def resolve_all_batches(state: CellState, committed_ids: Container[BatchId]) -> None:
+    for batch_id in list(state.prepared_batches):
+        (_complete_batch if batch_id in committed_ids else abort_batch)(state, batch_id)
+    consume_committed_samples(state, sys.maxsize)
 
 
 def consume_committed_samples(state: CellState, limit: int) -> bool:

@@ -14,7 +14,7 @@ from rollex.exchange.cell.problems import ProblemWeights
 from rollex.exchange.tables import SampleTable
 from rollex.exchange.uploads import StoreState
 from rollex.protocol.batches import BatchContents, BatchId
-from rollex.protocol.cells import WORKER_IDS_PER_CELL
+from rollex.protocol.cells import WORKER_IDS_PER_CELL, RunSeries
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.history import HistoryPoint
 from rollex.protocol.manifests import Manifest
@@ -232,6 +232,8 @@ class CellState(StoreState, Struct):
     rules_version: int = RULES_VERSION
     totals: Totals = field(default_factory=Totals)
     cell_index: int = 0
+    # Empty until a run has ended. Read `run_series` instead.
+    ended_runs: RunSeries = RunSeries()
 
     # Copies of the root's fields, which only `follow_root` writes.
     run: Run | None = None
@@ -258,6 +260,8 @@ class CellState(StoreState, Struct):
     # Consumed tokens by account. No account that is left out has more than the threshold.
     leaderboard: dict[str, int] = {}
     leaderboard_threshold: int = -1
+    # The latest `CellUpdate.top_token_counts`.
+    remote_token_counts: list[int] = []
     workers: dict[int, Worker] = {}
     worker_ids_by_key: dict[bytes, int] = {}
     # Those of `workers` that have moved to another cell.
@@ -396,6 +400,10 @@ class CellState(StoreState, Struct):
     @property
     def run_id(self) -> bytes:
         return b"" if self.run is None else self.run.description.run_id
+
+    @property
+    def run_series(self) -> RunSeries:
+        return self.ended_runs if self.ended_runs.ended_count else RunSeries(self.run_id)
 
     @property
     def next_worker_id(self) -> int:

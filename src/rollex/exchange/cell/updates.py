@@ -7,7 +7,13 @@ from rollex.exchange.cell.bans import ban_worker
 from rollex.exchange.cell.checkpoints import is_checkpoint_due
 from rollex.exchange.cell.following import follow_root
 from rollex.exchange.cell.state import CellState
-from rollex.protocol.cells import SAMPLE_IDS_PER_CELL, CellReport, CellUpdate, Enrollment
+from rollex.protocol.cells import (
+    SAMPLE_IDS_PER_CELL,
+    CellReport,
+    CellUpdate,
+    Enrollment,
+    select_top_counts,
+)
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import SAMPLES_PER_SHORT_COMMAND
 from rollex.protocol.records import BanCause
@@ -15,13 +21,15 @@ from rollex.protocol.samples import get_page_index
 
 
 def apply_update(state: CellState, update: CellUpdate) -> CellReport:
-    _check_update(state, update)
-    if state.run is None:
-        _assign_id_ranges(state, update.cell_index, update.view.settings.group_size)
-    follow_root(state, update.view)
+    state.cell_index = update.cell_index
+    if (view := update.view) is not None:
+        if state.run is None:
+            _assign_id_ranges(state, view.settings.group_size)
+        follow_root(state, view)
     state.backup_count = max(state.backup_count, update.backup_count)
     if update.manifest is not None and update.revision > state.manifest_revision:
         state.manifest, state.manifest_revision = update.manifest, update.revision
+        state.remote_token_counts = update.top_token_counts
     for enrollment in update.enrollments:
         if enrollment.worker_id == state.next_worker_id:
             _apply_enrollment(state, enrollment)
@@ -37,21 +45,25 @@ def apply_update(state: CellState, update: CellUpdate) -> CellReport:
         state.version,
         state.manifest_revision,
         len(state.workers),
-        update.view.committed_batch_ids,
+        view.committed_batch_ids if view else [],
         ban_indexes.stop,
         {index: found.sample for index in ban_indexes if (found := state.bans[index].evidence)},
         is_checkpoint_due(state, artifact_bytes=0),
         state.forwarded_ban_count,
         state.problem_weights.sequence,
+        state.run_series,
+        select_top_counts(state.leaderboard.values()) if update.manifest else [],
     )
 
 
-def _check_update(state: CellState, update: CellUpdate) -> None:
+def check_update(state: CellState, update: CellUpdate) -> None:
     """Either mismatch would give out the IDs of workers and tasks a second time."""
-    if state.run_id not in (b"", run_id := update.view.run.description.run_id):
+    own_id, root_id = state.run_series.first_run_id, update.series.first_run_id
+    if own_id not in (b"", root_id):
         raise RefusedError(
             Reason.CONFLICT,
-            f"cell {update.cell_index} has run {state.run_id.hex()}; the root has {run_id.hex()}",
+            f"cell {update.cell_index} began with run {own_id.hex()}, "
+            f"and the root with {root_id.hex() or 'none'}",
         )
     if len(state.workers) < update.worker_count:
         raise RefusedError(
@@ -61,9 +73,8 @@ def _check_update(state: CellState, update: CellUpdate) -> None:
         )
 
 
-def _assign_id_ranges(state: CellState, cell_index: int, group_size: int) -> None:
-    base_id = cell_index * SAMPLE_IDS_PER_CELL
-    state.cell_index = cell_index
+def _assign_id_ranges(state: CellState, group_size: int) -> None:
+    base_id = state.cell_index * SAMPLE_IDS_PER_CELL
     state.last_sample_id = state.overdue_cursor = state.late_cursor = base_id
     state.reduced_page_count = state.bundled_page_count = get_page_index(base_id + 1)
     state.next_group_id = state.first_flagged_group_id = -(-base_id // group_size)

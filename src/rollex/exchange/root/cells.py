@@ -1,47 +1,29 @@
 """The root's side of its exchange with the cells that have logs of their own."""
 
-from itertools import islice
-
 from msgspec.structs import replace
 
 from rollex.exchange.root.batches import confirm_batches
 from rollex.exchange.root.state import RemoteCell, RootState
-from rollex.exchange.root.versions import get_root_view, get_run_view
-from rollex.protocol.cells import CellReport, CellUpdate
+from rollex.protocol.cells import CellReport
 from rollex.protocol.commands import CommitBatch, ReportCell
 from rollex.protocol.errors import Reason, RefusedError
-from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
 from rollex.protocol.queries import GetCellUpdate
 from rollex.protocol.samples import Sample
 
 
 def has_cell_update(state: RootState, query: GetCellUpdate) -> bool:
     cell = state.remote_cells.get(query.cell_index)
+    position = (state.epoch, state.revision) if state.run else (query.known_epoch, 0)
     return (
-        (query.known_epoch, query.known_revision) != (state.epoch, state.revision)
+        (query.known_epoch, query.known_revision) != position
         or query.cell_index in state.unconfirmed_batch_ids
         or (cell is not None and (bool(cell.enrollments) or not _has_every_ban(cell)))
     )
 
 
-def get_cell_update(
-    state: RootState, query: GetCellUpdate, step_duration_ms: int
-) -> CellUpdate | None:
-    if (run_view := get_run_view(state, step_duration_ms)) is None:
-        return None
-    index = query.cell_index
-    cell = state.remote_cells.get(index) or RemoteCell(CellReport(index))
-    return CellUpdate(
-        index,
-        get_root_view(state, index, cell.report.weight_sequence),
-        state.revision,
-        None if query.known_revision == state.revision else run_view.manifest,
-        cell.report.worker_count,
-        cell.enrollments[:MAX_SAMPLES_PER_COMMAND],
-        cell.report.ban_count,
-        dict(islice(enumerate(cell.forwarded_bans), cell.report.forwarded_ban_count, None)),
-        state.backup_count,
-    )
+def list_token_counts(state: RootState, omitted_index: int) -> list[list[int]]:
+    cells = state.remote_cells.items()
+    return [cell.report.top_token_counts for index, cell in cells if index != omitted_index]
 
 
 def record_report(state: RootState, command: ReportCell, time_ms: int) -> dict[int, Sample]:
@@ -57,7 +39,9 @@ def record_report(state: RootState, command: ReportCell, time_ms: int) -> dict[i
         ban_count=max(report.ban_count, known.ban_count),
         batch_ids=[],
         evidence={},
+        top_token_counts=report.top_token_counts or known.top_token_counts,
     )
+    cell.ended_batch_ids = []
     cell.gateway_urls, cell.reported_at_ms = command.gateway_urls, time_ms
     return {key: sample for key, sample in report.evidence.items() if key >= known.ban_count}
 

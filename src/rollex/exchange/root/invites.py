@@ -5,7 +5,7 @@ from itertools import islice
 from rollex.exchange.root.state import RootState
 from rollex.protocol.commands import CreateInvite, ImportAccounts, ResumeInvites, RevokeInvite
 from rollex.protocol.errors import Reason, RefusedError
-from rollex.protocol.queries import ListInvites
+from rollex.protocol.queries import IsInviteIgnored, ListInvites
 from rollex.protocol.records import Invite
 
 
@@ -59,3 +59,9 @@ def get_usable_invite(state: RootState, invite_id: bytes) -> Invite:
 
 def record_enrollment(state: RootState, invite_id: bytes) -> None:
     state.invites[invite_id].use_count += 1
+
+
+def is_invite_ignored(state: RootState, query: IsInviteIgnored) -> bool:
+    invite = state.invites.get(query.invite_id)
+    # Open invites, which name no account, create the names with "#".
+    return invite is None or invite.account != (None if "#" in query.account else query.account)

@@ -47,6 +47,7 @@ class RemoteCell(Struct):
     # Those after `report.worker_count`.
     enrollments: list[Enrollment] = []
     forwarded_bans: list[ForwardedBan] = []
+    ended_batch_ids: list[BatchId] = []
 
     @property
     def next_worker_id(self) -> int:
@@ -65,8 +66,6 @@ class RootState(Struct):
     settings: RunSettings = RunSettings()
     secret: bytes = b""
     revision: int = 0
-    # Set once a run has ended. The stores follow it, so that only a restore restarts them.
-    first_run_id: bytes = b""
     start_point: RestartPoint | None = None
     invites: dict[bytes, Invite] = {}
 

@@ -29,6 +29,7 @@ _ROLES_BY_QUERY: dict[type, tuple[Role, ...]] = {
     queries.ListBanChanges: (Role.GATEWAY,),
     queries.GetPreviousWorkerId: (Role.GATEWAY,),
     queries.GetCredit: (Role.GATEWAY,),
+    queries.IsInviteIgnored: (Role.GATEWAY,),
     queries.ScreenApplicants: (Role.GATEWAY,),
     queries.IsCheckpointDue: (Role.LEARNER,),
     queries.ListRestartPoints: (Role.LEARNER,),

@@ -148,7 +148,8 @@ class Applier:
             state.blobs,
             state.time_ms,
             disk_limit_mb,
-            self.exchange.state.root.first_run_id or state.run_id,
+            # So only a restore restarts the stores, and a new run does not.
+            state.run_series.first_run_id,
         )
         return _encoder.encode(update)
 

@@ -2,9 +2,12 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
 
 from rollex.ledger.client.blobs import BlobClient
+from rollex.ledger.client.cells import CellClients
 from rollex.ledger.client.replicas import LedgerClient
+from rollex.ledger.client.run_watcher import watch_run
 from rollex.ledger.replica.compactor import run_compactor
 from rollex.protocol.commands import ArchivePage
 from rollex.protocol.errors import RefusedError
@@ -23,6 +26,24 @@ _MAX_CONCURRENT_PAGES = 8
 # While every listed page is being archived.
 _LIST_INTERVAL_S = 0.1
 _RETRY_DELAY_S = 1.0
+
+
+async def archive_every_run(connect: Callable[[], CellClients]) -> None:
+    """Run an archiver for each run in turn. A client belongs to one run, so each gets its own."""
+    while True:
+        cell = connect()
+        try:
+            views = watch_run(cell.ledger)
+            await anext(views)
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(run_archiver(cell.ledger, cell.blobs))
+                async for _ in views:
+                    pass
+        except* RefusedError as errors:
+            logger.info("the archiver starts again: %s", errors.exceptions[0])
+            await asyncio.sleep(_RETRY_DELAY_S)
+        finally:
+            await cell.close()
 
 
 async def run_archiver(ledger: LedgerClient, blobs: BlobClient) -> None:

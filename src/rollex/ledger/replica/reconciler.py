@@ -24,8 +24,8 @@ async def run_reconciler(
     while True:
         query = GetCellUpdate(cell_index, report.epoch, report.revision)
         try:
-            if update := await root.query(query, wait_s=CELL_REPORT_INTERVAL_S):
-                report = await cell.submit(FollowRoot(update))
+            update = await root.query(query, wait_s=CELL_REPORT_INTERVAL_S)
+            report = await cell.submit(FollowRoot(update))
             await root.submit(ReportCell(report, gateway_urls))
         except RefusedError as error:
             logger.error("cell %d cannot follow the root: %s", cell_index, error)
