@@ -21,13 +21,14 @@ import msgspec
 from rollex.exchange.machine import Exchange
 from rollex.ledger.blob_feed import BlobFeed
 from rollex.ledger.replica.applier import Applier, Job
+from rollex.ledger.replica.huge_pages import HeapCollapser
 from rollex.protocol.errors import RollexError
 from rollex.subprocesses import FRAME_HEADER, encode_frame, exit_with_parent, read_frames
 
 
 def serve_jobs(applier: Applier, job_socket: socket.socket, pipe_socket: socket.socket) -> None:
     """Run jobs until the replica closes `job_socket`. A `RollexError` is sent as a string."""
-    decoder = msgspec.msgpack.Decoder(Job)
+    decoder, collapser = msgspec.msgpack.Decoder(Job), HeapCollapser()
     for body in read_frames(job_socket.makefile("rb")):
         started_at = time.perf_counter()
         job = decoder.decode(body)
@@ -40,6 +41,7 @@ def serve_jobs(applier: Applier, job_socket: socket.socket, pipe_socket: socket.
             _start_snapshot(applier.exchange, socket.recv_fds(pipe_socket, 1, 1)[1][0], job_socket)
         report.duration_s = time.perf_counter() - started_at
         job_socket.sendall(encode_frame(report))
+        collapser.collapse_next_range()
 
 
 def _start_snapshot(exchange: Exchange, pipe_descriptor: int, job_socket: socket.socket) -> None:

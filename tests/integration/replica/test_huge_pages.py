@@ -1,0 +1,45 @@
+"""`HeapCollapser`, in a process of its own."""
+
+import platform
+import re
+import subprocess
+import sys
+
+import pytest
+
+from rollex.ledger.replica.huge_pages import are_huge_pages_allowed
+
+KERNEL_VERSION = tuple(map(int, re.findall(r"\d+", platform.release())[:2]))
+PROGRAM = """
+import os, re, time
+from pathlib import Path
+from rollex.ledger.replica import huge_pages
+
+def count_huge_kib():
+    return int(re.search(r"AnonHugePages: +(\\d+)", Path("/proc/self/smaps_rollup").read_text())[1])
+
+huge_pages.MIN_HEAP_BYTES = 0
+objects = [str(index) for index in range(500_000)]
+collapser = huge_pages.HeapCollapser()
+for _ in range(2):
+    read_descriptor, write_descriptor = os.pipe()
+    if os.fork() == 0:
+        os.close(write_descriptor)
+        os._exit(len(os.read(read_descriptor, 1)))
+    # Changing the reference counts splits the pages that the child shares.
+    for index, value in enumerate(objects):
+        assert value == str(index)
+        collapser.collapse_next_range()
+    split_kib = count_huge_kib()
+    os.close(write_descriptor)
+    os.wait()
+    while count_huge_kib() < split_kib + 16_384:
+        collapser.collapse_next_range()
+"""
+
+
+@pytest.mark.skipif(
+    not are_huge_pages_allowed() or KERNEL_VERSION < (6, 1), reason="needs MADV_COLLAPSE"
+)
+def test_small_objects_move_into_huge_pages_once_each_forked_child_has_exited():
+    subprocess.run([sys.executable, "-c", PROGRAM], check=True, timeout=60)
