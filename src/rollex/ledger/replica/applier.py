@@ -37,6 +37,13 @@ class Watch(Struct, array_like=True, gc=False):
     encoded_message: bytes
 
 
+class _WatchGroup(Struct, gc=False):
+    """The watches of one message. All gateway processes send the same few long polls."""
+
+    message: LogCommand | Query[Any]
+    watch_ids: list[int]
+
+
 class Job(Struct, array_like=True):
     """The steps of one job, in the order in which they run."""
 
@@ -80,7 +87,8 @@ class Applier:
         self._feed = feed
         self._read_clock = read_clock
         self._is_repair_check_started = False
-        self._watches: dict[int, LogCommand | Query[Any]] = {}
+        self._encoded_watches: dict[int, bytes] = {}
+        self._watch_groups: dict[bytes, _WatchGroup] = {}
         self._needs_tick = False
 
     def run_job(self, job: Job) -> Report:
@@ -154,16 +162,29 @@ class Applier:
         return _encoder.encode(update)
 
     def _update_watches(self, job: Job) -> list[int]:
-        watches = self._watches
         for watch in job.new_watches:
-            decode = decode_query if watch.is_query else decode_log_command
-            watches[watch.watch_id] = decode(watch.encoded_message)
+            self._add_watch(watch)
         for watch_id in job.ended_watch_ids:
-            watches.pop(watch_id, None)
-        ready_ids = [key for key, message in watches.items() if self._is_ready(message)]
+            self._remove_watch(watch_id)
+        groups = self._watch_groups.values()
+        ready_ids = [key for g in groups if self._is_ready(g.message) for key in g.watch_ids]
         for watch_id in ready_ids:
-            del watches[watch_id]
-        return ready_ids
+            self._remove_watch(watch_id)
+        return sorted(ready_ids)
+
+    def _add_watch(self, watch: Watch) -> None:
+        encoded = self._encoded_watches[watch.watch_id] = watch.encoded_message
+        if encoded not in self._watch_groups:
+            decode = decode_query if watch.is_query else decode_log_command
+            self._watch_groups[encoded] = _WatchGroup(decode(encoded), [])
+        self._watch_groups[encoded].watch_ids.append(watch.watch_id)
+
+    def _remove_watch(self, watch_id: int) -> None:
+        if (encoded := self._encoded_watches.pop(watch_id, None)) is not None:
+            watch_ids = self._watch_groups[encoded].watch_ids
+            watch_ids.remove(watch_id)
+            if not watch_ids:
+                del self._watch_groups[encoded]
 
     def _is_ready(self, message: LogCommand | Query[Any]) -> bool:
         try:
