@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import time
 from collections import deque
 from collections.abc import Callable, Sequence
@@ -25,6 +26,8 @@ MIN_FILL_SHARE = 0.9
 MAX_GROUP_BYTES = 4 * 2**20
 MAX_QUEUED_BYTES = 64 * 2**20
 WRITE_RETRY_DELAY_S = 0.1
+# A queue may run this many commits ahead of `commit_interval_s`, so a light load never waits.
+COMMIT_BURST_COUNT = 20
 # The share of a pack that is written before the next one is prepared.
 PREPARATION_START_SHARE = 0.125
 
@@ -52,6 +55,9 @@ class PackWriter:
 
     With `prepares_packs`, the next pack is opened ahead of its use, so that no commit waits for
     the directory's fsync (journal/blob-store-latency.md).
+
+    Commits are on average `commit_interval_s` apart or more. Each takes the GIL from the event
+    loop and writes the file's metadata, whatever its size (journal/stage-rooflines.md).
     """
 
     def __init__(
@@ -61,6 +67,7 @@ class PackWriter:
         reserve_share: float,
         *,
         prepares_packs: bool = False,
+        commit_interval_s: float = 0.0,
     ) -> None:
         self._directory = directory
         self._queue_name = queue_name
@@ -72,6 +79,8 @@ class PackWriter:
         self._has_writes = asyncio.Event()
         self._prepares_packs = prepares_packs
         self._next_pack: asyncio.Task[Pack | None] | None = None
+        self._commit_interval_s = commit_interval_s
+        self._next_commit_at = -math.inf
         self._is_failing = False
         self._callback_error: Exception | None = None
         self._written_bytes = _WRITTEN_BYTES.labels(queue_name)
@@ -134,6 +143,14 @@ class PackWriter:
             duration_s = time.monotonic() - started_at
             finish_group = partial(self._finish_group, pack, len(group), locations, duration_s)
             loop.call_soon_threadsafe(self._run_callback, finish_group)
+            self._limit_commit_rate()
+
+    def _limit_commit_rate(self) -> None:
+        now, interval_s = time.monotonic(), self._commit_interval_s
+        earliest_at = now - COMMIT_BURST_COUNT * interval_s
+        self._next_commit_at = max(self._next_commit_at, earliest_at) + interval_s
+        if self._next_commit_at > now:
+            time.sleep(self._next_commit_at - now)
 
     def _run_callback(self, callback: Callable[[], None]) -> None:
         """Make `run_commits` fail if `callback` does. The event loop would only log the error."""

@@ -41,6 +41,7 @@ REGISTRATION_TIMEOUT_S = 2.0
 REGISTRATION_CHECK_INTERVAL_S = 0.5
 CONCURRENT_REPAIR_COUNT = 3
 MARKER_INTERVAL_S = 1.0
+SAMPLE_COMMIT_INTERVAL_S = 0.005
 
 _logger = logging.getLogger(__name__)
 # A role can read only the blobs whose digests the replicas give it.
@@ -97,7 +98,11 @@ class _Store:
         self._corruption_log = RateLimitedLog(_logger)
         # On a filling disk samples stop first, so that the checkpoint which frees them still fits.
         self._sample_writer = PackWriter(
-            directory, "sample", reserve_share=1.0, prepares_packs=True
+            directory,
+            "sample",
+            reserve_share=1.0,
+            prepares_packs=True,
+            commit_interval_s=SAMPLE_COMMIT_INTERVAL_S,
         )
         self._bulk_writer = PackWriter(directory, "bulk", reserve_share=0.5)
         self._maintenance_writer = PackWriter(directory, "maintenance", reserve_share=0.5)
