@@ -30,7 +30,7 @@ _PendingReveal: TypeAlias = tuple[RevealSample, bytes, OnResult]
 # Each command and each write has a fixed cost on every ledger node, so their rate is bounded for
 # one process and for all gateway processes together (journal/gateway-cpu.md).
 _MIN_WRITE_INTERVAL_S = 0.015
-_CLUSTER_WRITE_INTERVAL_S = 0.00055
+_CLUSTER_WRITE_INTERVAL_S = 0.0015
 # A command follows each write at once, so other operations usually share one with reveals.
 _WRITE_INTERVALS_PER_COMMAND = 2
 # A batch of this size amortizes the fixed cost, and does not wait for the interval.
