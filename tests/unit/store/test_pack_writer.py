@@ -157,3 +157,24 @@ async def test_call_thread_reports_errors_and_finishes_cancelled_calls() -> None
         assert await thread.start_call(lambda: 2) == 2
         thread.start_call(lambda: finished.append(True)).cancel()
     assert finished
+
+
+async def test_only_commits_beyond_the_burst_wait_for_the_interval(tmp_path: Path) -> None:
+    clock = mock.Mock(**{"monotonic.return_value": 0.0})
+
+    def advance_clock(duration_s: float) -> None:
+        clock.monotonic.return_value += duration_s
+
+    clock.sleep.side_effect = advance_clock
+    queue = WriteQueue(tmp_path)
+    queue.writer = PackWriter(queue.directory, "sample", reserve_share=0, commit_interval_s=1)
+    with mock.patch.object(pack_writer, "time", clock), contextlib.closing(queue.directory):
+        task = asyncio.create_task(queue.writer.run_commits())
+        for index in range(pack_writer.COMMIT_BURST_COUNT):
+            assert await queue.write_blob(b"burst %d" % index) is None
+        clock.sleep.assert_not_called()
+        for index in range(3):
+            assert await queue.write_blob(b"paced %d" % index) is None
+        await wait_until(lambda: clock.sleep.call_args_list == [mock.call(1)] * 3)
+        task.cancel()
+        await asyncio.wait([task])
