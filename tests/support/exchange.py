@@ -28,6 +28,7 @@ from rollex.protocol.operations import (
 )
 from rollex.protocol.queries import ListFinishedPages
 from rollex.protocol.records import Checkpoint, Run, RunDescription
+from rollex.protocol.run import AddedProblems, PluginSpec, ProblemSet
 from rollex.protocol.samples import SampleState, get_page_index
 from rollex.protocol.segments import Segment
 from rollex.protocol.settings import RunSettings, VerificationSettings
@@ -38,6 +39,13 @@ NO_AUDITS = VerificationSettings(min_audit_rate=0, max_audit_rate=0, probation_c
 
 def hash_text(text):
     return compute_digest(text.encode())
+
+
+def create_set_addition(name, first_index, problem_count):
+    problems, prompts = (StoredFile(hash_text(name + part), 100) for part in ("", " prompts"))
+    added = AddedProblems(PluginSpec("synthetic"), problems, prompts)
+    problem_set = ProblemSet(name, problem_count, 1.0, added=added)
+    return commands.AddProblemSet(problem_set, first_index, [create_upload("problems")])
 
 
 def create_upload(name, size=100):

@@ -149,9 +149,10 @@ def _group_digests(sizes: dict[bytes, int]) -> Iterator[list[bytes]]:
 
 async def _list_public_digests(clients: Clients, state: State) -> set[bytes]:
     """Return the blobs that workers download: the weights and the public problems."""
-    index_digest = get_run(state.cell).description.problems.index_digest
-    index = await create_file_source(clients).fetch_index(index_digest)
-    digests = {index_digest, *index.list_digests(range(index.chunk_count))}
+    run, digests = get_run(state.cell), set[bytes]()
+    for file in (run.description.problems, *(added.prompts for added in run.list_additions())):
+        index = await create_file_source(clients).fetch_index(file.index_digest)
+        digests.update([file.index_digest], index.list_digests(range(index.chunk_count)))
     for pinned in (*state.root.artifacts, *state.root.evidence_artifacts.values()):
         digests.update(digest for digest, _ in pinned.blobs)
     return digests

@@ -36,7 +36,7 @@ async def reproduce_ban(clients: Clients, worker_id: int) -> Verdict:
     [payload] = await cell.blobs.get_blobs([sample.payload_digest], timeout_s=ADMIN_TIMEOUT_S)
     if payload is None:
         raise CorruptDataError(f"no store holds the payload of sample {sample.sample_id}")
-    problems = await fetch_problems(clients, view)
+    problems = (await fetch_problems(clients, view)).problems
     runner = await ProcessRunner.start(run.policy, run.environment, run.sampling, PoolOptions())
     try:
         if await runner.compute_fingerprint() != run.fingerprint:

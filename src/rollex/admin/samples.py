@@ -11,6 +11,7 @@ from msgspec import Struct
 from rollex.admin.cells import find_cell
 from rollex.admin.listing import get_run_view, get_worker
 from rollex.cluster.clients import Clients
+from rollex.environments.stored import StoredProblems
 from rollex.ledger.client.cells import CellClients
 from rollex.ledger.client.samples import read_retained_payloads, read_samples
 from rollex.plugins import PluginError
@@ -21,11 +22,9 @@ from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.pages import REDUCED_SEED
 from rollex.protocol.payloads import decode_payload
 from rollex.protocol.queries import RunView, WorkerSummary
-from rollex.protocol.run import Problem, decode_problems
 from rollex.protocol.samples import Sample
 from rollex.protocol.segments import Segment
 from rollex.weights.cache.sources import BlobSource
-from rollex.weights.files import fetch_file
 
 # Files can be gigabytes, but are read a few chunks at a time.
 _CHUNK_TIMEOUT_S = 60.0
@@ -75,19 +74,19 @@ def create_file_source(clients: Clients) -> BlobSource:
     return BlobSource(partial(clients.blobs.get_blobs, is_bulk=True, timeout_s=_CHUNK_TIMEOUT_S))
 
 
-async def fetch_problems(clients: Clients, view: RunView) -> list[Problem]:
-    return decode_problems(await fetch_file(create_file_source(clients), view.run.problems))
+async def fetch_problems(clients: Clients, view: RunView) -> StoredProblems:
+    return await StoredProblems.fetch_all(clients.ledger, create_file_source(clients), view.run)
 
 
 class SampleReporter:
     """Holds a run's problems and tokenizer. Construct it with `open`."""
 
     def __init__(
-        self, clients: Clients, view: RunView, problems: list[Problem], policy: Policy | None
+        self, clients: Clients, view: RunView, stored: StoredProblems, policy: Policy | None
     ) -> None:
         self._clients = clients
         self._view = view
-        self._problems = problems
+        self._stored = stored
         self._policy = policy
 
     @classmethod
@@ -113,6 +112,7 @@ class SampleReporter:
     ) -> list[SampleReport]:
         """`workers`, by ID, saves a query for each worker that it has."""
         payloads = await read_retained_payloads(cell.ledger, cell.blobs, samples)
+        await self._stored.fetch_missing(sample.problem_index for sample in samples)
         reports = []
         for sample, payload in zip(samples, payloads, strict=True):
             worker_id = sample.worker_id
@@ -152,7 +152,7 @@ class SampleReporter:
             max_tokens=sampling.max_tokens,
             temperature=sampling.temperature,
             top_p=sampling.top_p,
-            prompt=self._problems[sample.problem_index].prompt,
+            prompt=self._stored.problems[sample.problem_index].prompt,
         )
 
     def _add_payload(self, report: SampleReport, data: bytes) -> None:

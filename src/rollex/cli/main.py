@@ -83,6 +83,7 @@ _COMMANDS: dict[str, dict[str, Callable[..., None]]] = {
         "backup create": backups.create_backup,
         "backup restore": backups.restore_backup,
         "run change": task_changes.change_task,
+        "run add-set": task_changes.add_problem_set,
         "run new": runs.start_new_run,
         "weights export": runs.export_weights,
         "sample show": samples.show_sample,

@@ -1,12 +1,12 @@
 """The bans of all cells in one order, so that a page costs one short read from each cell."""
 
 from collections import defaultdict
-from collections.abc import Collection, Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from rollex.admin.bans import BanSummary, summarize_ban
 from rollex.ledger.client.cells import CellClients
-from rollex.protocol.queries import GetPosition, ListBans
+from rollex.protocol.queries import ListBans, Status
 
 
 class _Entry(NamedTuple):
@@ -20,26 +20,25 @@ class BanIndex:
 
     def __init__(self, cells: Sequence[CellClients]) -> None:
         self._cells = cells
-        self._run_id = b""
+        self._run_id = ""
         self._entries: list[_Entry] = []
         self._summaries: defaultdict[int, list[BanSummary]] = defaultdict(list)
 
     async def read_bans(
-        self, cell_indexes: Collection[int], offset: int, limit: int
+        self, statuses: Mapping[int, Status], offset: int, limit: int
     ) -> tuple[list[BanSummary], int]:
         """Return up to `limit` bans after the `offset` newest, and the count of all bans.
 
-        The bans of a cell that is not in `cell_indexes` are as last read.
+        The bans of a cell that is not in `statuses` are as last read.
         """
-        run_id = (await self._cells[0].ledger.query(GetPosition())).run_id
-        if run_id != self._run_id:
+        if (run_id := statuses[0].run_id) != self._run_id:
             # A restore from a backup removes bans.
             self._run_id, self._entries, self._summaries = run_id, [], defaultdict(list)
-        for index in cell_indexes:
+        for index in statuses:
             await self._add_new_bans(index)
         self._entries.sort(reverse=True)
         entries = self._entries[offset : offset + limit]
-        for index in cell_indexes:
+        for index in statuses:
             if ban_indexes := [entry.ban_index for entry in entries if entry.cell_index == index]:
                 start, count = min(ban_indexes), len(ban_indexes)
                 bans = await self._cells[index].ledger.query(ListBans(start, count))

@@ -23,7 +23,7 @@ from rollex.protocol.cells import SAMPLE_IDS_PER_CELL
 from rollex.protocol.errors import RollexError
 from rollex.protocol.history import HistoryPoint
 from rollex.protocol.merging import merge_histories, merge_statuses, merge_steps
-from rollex.protocol.queries import GetHistory, GetPosition, ListSteps, Status
+from rollex.protocol.queries import GetHistory, ListSteps, Status
 from rollex.protocol.records import Account, StepSummary
 from rollex.protocol.samples import SampleState
 
@@ -70,7 +70,7 @@ class Monitor:
         self.overview = CachedDocument(self._build_overview)
         self.get_ban_page = lru_cache(_CACHED_BAN_PAGE_COUNT)(self._create_ban_page)
         self._clients = clients
-        self._run_id = b""
+        self._run_id = ""
         self._reporter: SampleReporter | None = None
         self._bans = BanIndex(clients.cells)
         self._ban_read_lock = asyncio.Lock()
@@ -152,8 +152,7 @@ class Monitor:
         }
 
     async def _refresh_sections(self, runs: dict[int, Status]) -> None:
-        run_id = (await self._clients.ledger.query(GetPosition())).run_id
-        if run_id != self._run_id:
+        if (run_id := runs[0].run_id) != self._run_id:
             self._run_id, self._reporter, self._readings, self._versions = run_id, None, {}, []
             self._sections = {"run": None, "samples": None}
         for index, cell_status in runs.items():

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Sequence
+from itertools import islice
 from typing import Any
 
 import msgspec
@@ -15,7 +16,7 @@ from rollex.protocol.run import PluginSpec, Problem, ProblemSet, Weight
 MAX_SET_COUNT = 32
 
 
-class _SetOptions(PluginSpec, frozen=True, forbid_unknown_fields=True):
+class SetOptions(PluginSpec, frozen=True, forbid_unknown_fields=True):
     weight: Weight = 1.0
     is_held_out: bool = False
 
@@ -29,7 +30,7 @@ class MixEnvironment:
     def __init__(self, **sets: Any) -> None:
         if not 1 <= len(sets) <= MAX_SET_COUNT:
             raise ValueError(f"there are {len(sets)} sets; expected 1 to {MAX_SET_COUNT}")
-        self._sets = msgspec.convert(dict(sorted(sets.items())), dict[str, _SetOptions])
+        self._sets = msgspec.convert(dict(sorted(sets.items())), dict[str, SetOptions])
         self._environments = {name: load_environment(spec) for name, spec in self._sets.items()}
         self._scorers = {name: bind_scorer(each) for name, each in self._environments.items()}
         self.runs_code = any(each.runs_code for each in self._environments.values())
@@ -54,17 +55,12 @@ class MixEnvironment:
         counts = Counter(problem.reference[0] for problem in problems)
         if not any(spec.weight and not spec.is_held_out for spec in self._sets.values()):
             raise ConfigError("every training set of run.environment has weight 0")
-        trained = {p.prompt for p in problems if not self._sets[p.reference[0]].is_held_out}
-        for problem in problems:
-            if self._sets[problem.reference[0]].is_held_out and problem.prompt in trained:
-                raise ConfigError(
-                    f"held-out set {problem.reference[0]!r} shares a prompt with a training set: "
-                    f"{problem.prompt[:100]!r}"
-                )
-        return tuple(
+        sets = tuple(
             ProblemSet(name, counts[name], spec.weight, spec.is_held_out)
             for name, spec in self._sets.items()
         )
+        check_held_out_sets(sets, problems)
+        return sets
 
     def score_completion(
         self, problem: Problem, completion: str, final_text: str | None = None
@@ -75,6 +71,21 @@ class MixEnvironment:
         if self._environments[name].is_deterministic:
             return score
         return msgspec.structs.replace(score, is_reproducible=False)
+
+
+def check_held_out_sets(sets: Sequence[ProblemSet], problems: Sequence[Problem]) -> None:
+    """Refuse a prompt that is both held out and trained on. `problems` are those of `sets`."""
+    sets_by_prompt: dict[str, ProblemSet] = {}
+    remaining = iter(problems)
+    for problem_set in sets:
+        for problem in islice(remaining, problem_set.problem_count):
+            first_set = sets_by_prompt.setdefault(problem.prompt, problem_set)
+            if first_set.is_held_out != problem_set.is_held_out:
+                name = first_set.name if first_set.is_held_out else problem_set.name
+                raise ConfigError(
+                    f"held-out set {name!r} shares a prompt with a training set: "
+                    f"{problem.prompt[:100]!r}"
+                )
 
 
 def _wrap_problems(set_name: str, problems: Sequence[Problem]) -> list[Problem]:

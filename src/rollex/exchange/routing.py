@@ -168,6 +168,7 @@ _HOST_HANDLERS: _Handlers[State] = {
     commands.CreateRun: hosting.create_run,
     commands.OpenSession: hosting.open_session,
     commands.ChangeTask: task_changes.change_task,
+    commands.AddProblemSet: task_changes.add_problem_set,
     commands.SetProblemWeights: task_changes.set_problem_weights,
     commands.SealBatch: hosting.seal_batch,
     commands.CommitBatch: hosting.commit_prepared_batch,

@@ -1,25 +1,35 @@
-"""Changes of the task and of problem weights. The root stores them, and every cell follows."""
+"""Changes of the task and of its problems. The root stores them, and every cell follows."""
 
 from itertools import compress
+from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from rollex.exchange.hosting import update_host_cell
 from rollex.exchange.root.learner import check_epoch
 from rollex.exchange.root.state import RootState
 from rollex.exchange.state import State
-from rollex.protocol.commands import ChangeTask, SetProblemWeights
+from rollex.exchange.uploads import check_uploads, pin_uploads
+from rollex.protocol.commands import AddProblemSet, ChangeTask, SetProblemWeights
 from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.run import PluginSpec, ProblemSet
 from rollex.protocol.task_changes import (
     TaskChange,
     TaskSchedule,
+    TaskSettings,
+    merge_tables,
     quantize_weight,
     resolve_task_settings,
 )
 
-_MAX_CHANGE_COUNT = 64
+_MAX_CHANGE_COUNT = 256
+# Each update of a cell has a copy of their descriptions.
+_MAX_SET_COUNT = 128
 # Each sample's record has a copy.
 _MAX_ENVIRONMENT_BYTES = 2048
+# The name that the problems of a run without sets get once a set is added.
+_INITIAL_SET_NAME = "initial"
 
 
 def change_task(state: State, command: ChangeTask) -> None:
@@ -30,12 +40,36 @@ def change_task(state: State, command: ChangeTask) -> None:
     changes = _merge_change(root, change)
     if len(changes) > _MAX_CHANGE_COUNT:
         raise RefusedError(Reason.OVERSIZED, f"at most {_MAX_CHANGE_COUNT} changes can be stored")
-    _check_drawable(state, changes, {})
-    schedule = root.task_schedule
-    largest_max_tokens = max(schedule.largest_max_tokens, change.max_tokens or 0)
-    root.task_schedule = TaskSchedule(schedule.revision + 1, changes, largest_max_tokens)
-    root.revision += 1
-    update_host_cell(state)
+    tasks = _resolve_schedule(root, changes)
+    _check_drawable(state, tasks, {})
+    if change.environment_options or change.set_options:
+        for task in tasks.values():
+            _check_environment_sizes(root, task.list_environments(root.get_run()[0]))
+    _update_schedule(state, changes, change.max_tokens or 0)
+
+
+def add_problem_set(state: State, command: AddProblemSet) -> None:
+    root, new_set = state.root, command.problem_set
+    if command.epoch is not None:
+        check_epoch(root, command.epoch)
+    run, _ = root.get_run()
+    sets = run.problem_sets or (ProblemSet(_INITIAL_SET_NAME, run.problem_count, 1.0),)
+    if new_set in sets:
+        return
+    if new_set.added is None or new_set.problem_count < 1:
+        raise RefusedError(Reason.MALFORMED, f"problem set {new_set.name!r} has no problems")
+    if any(each.name == new_set.name for each in sets):
+        raise RefusedError(Reason.CONFLICT, f"the run has another problem set {new_set.name!r}")
+    if command.first_index != run.problem_count:
+        raise RefusedError(Reason.CONFLICT, "another set was added meanwhile; repeat the call")
+    if len(sets) >= _MAX_SET_COUNT:
+        raise RefusedError(Reason.OVERSIZED, f"a run has at most {_MAX_SET_COUNT} problem sets")
+    _check_environment_sizes(root, [new_set.added.environment])
+    check_uploads(state.cell, command.uploads)
+    pin_uploads(state.cell, command.uploads)
+    problem_count = run.problem_count + new_set.problem_count
+    root.run = replace(run, problem_count=problem_count, problem_sets=(*sets, new_set))
+    _update_schedule(state, root.task_schedule.changes, 0)
 
 
 def set_problem_weights(state: State, command: SetProblemWeights) -> None:
@@ -47,11 +81,19 @@ def set_problem_weights(state: State, command: SetProblemWeights) -> None:
             Reason.NOT_FOUND, f"problem index is {last_index}; expected below {run.problem_count}"
         )
     weights = {index: quantize_weight(weight) for index, weight in command.weights.items()}
-    _check_drawable(state, root.task_schedule.changes, weights)
+    _check_drawable(state, _resolve_schedule(root, root.task_schedule.changes), weights)
     for index, weight in weights.items():
         root.weight_sequence += 1
         root.problem_weights.pop(index, None)
         root.problem_weights[index] = root.weight_sequence, weight
+    update_host_cell(state)
+
+
+def _update_schedule(state: State, changes: tuple[TaskChange, ...], max_tokens: int) -> None:
+    root, schedule = state.root, state.root.task_schedule
+    largest_max_tokens = max(schedule.largest_max_tokens, max_tokens)
+    root.task_schedule = TaskSchedule(schedule.revision + 1, changes, largest_max_tokens)
+    root.revision += 1
     update_host_cell(state)
 
 
@@ -65,33 +107,59 @@ def _check_change(root: RootState, change: TaskChange) -> None:
             "which this run was created with",
         )
     names = [problem_set.name for problem_set in run.problem_sets]
-    if unknown_names := sorted(task.set_weights.keys() - names):
+    if unknown_names := sorted({*task.set_weights, *task.set_options}.difference(names)):
         raise RefusedError(
-            Reason.NOT_FOUND, f"set_weights has {unknown_names}; the problem sets are {names}"
+            Reason.NOT_FOUND, f"the change names {unknown_names}; the problem sets are {names}"
         )
-    size = len(msgspec.msgpack.encode(task.environment))
-    if change.environment_options and size > _MAX_ENVIRONMENT_BYTES:
-        raise RefusedError(
-            Reason.OVERSIZED,
-            f"the environment's options take {size} bytes; the limit is {_MAX_ENVIRONMENT_BYTES}",
-        )
+
+
+def _check_environment_sizes(root: RootState, specs: list[PluginSpec]) -> None:
+    for spec in specs:
+        size = 0 if spec == root.settings.environment else len(msgspec.msgpack.encode(spec))
+        if size > _MAX_ENVIRONMENT_BYTES:
+            raise RefusedError(
+                Reason.OVERSIZED,
+                f"the environment's options take {size} bytes; limit {_MAX_ENVIRONMENT_BYTES}",
+            )
 
 
 def _merge_change(root: RootState, added: TaskChange) -> tuple[TaskChange, ...]:
     """Return the schedule with `added`, and without the values that can no longer take effect."""
-    ordered = sorted((*root.task_schedule.changes, added), key=lambda change: change.from_version)
-    later_names: dict[int, set[str]] = {}
+    values_by_version: dict[int, dict[str, Any]] = {}
+    for change in (*root.task_schedule.changes, added):
+        earlier = values_by_version.get(change.from_version, {})
+        values_by_version[change.from_version] = merge_tables(earlier, change.get_values())
+    in_effect: dict[str, Any] = {}
     merged = []
-    for change in reversed(ordered):
-        names = later_names.setdefault(max(change.from_version, root.version), set())
-        if values := {key: value for key, value in change.get_values().items() if key not in names}:
-            merged.append(TaskChange(change.from_version, **values))
-            names.update(values)
+    for version, values in sorted(values_by_version.items(), reverse=True):
+        if remaining := _omit_overridden(values, in_effect):
+            merged.append(TaskChange(version, **remaining))
+        if version <= root.version:
+            in_effect = merge_tables(remaining, in_effect)
     return tuple(reversed(merged))
 
 
+def _omit_overridden(values: dict[str, Any], overrides: dict[str, Any]) -> dict[str, Any]:
+    remaining = {
+        key: _omit_overridden(value, overrides.get(key, {})) if isinstance(value, dict) else value
+        for key, value in values.items()
+        if isinstance(overrides.get(key, {}), dict)
+    }
+    return {key: value for key, value in remaining.items() if value != {}}
+
+
+def _resolve_schedule(root: RootState, changes: tuple[TaskChange, ...]) -> dict[int, TaskSettings]:
+    """Return the settings at the current version, and at each later one that changes them."""
+    run, _ = root.get_run()
+    later = (change.from_version for change in changes if change.from_version > root.version)
+    return {
+        version: resolve_task_settings(run, root.settings, changes, version)
+        for version in (root.version, *later)
+    }
+
+
 def _check_drawable(
-    state: State, changes: tuple[TaskChange, ...], new_weights: dict[int, int]
+    state: State, tasks: dict[int, TaskSettings], new_weights: dict[int, int]
 ) -> None:
     root, weights = state.root, state.cell.problem_weights
     run, _ = root.get_run()
@@ -100,10 +168,9 @@ def _check_drawable(
         + sum(new - weights.get_weight(key) for key, new in new_weights.items() if key in indexes)
         for indexes in run.list_set_ranges()
     ]
-    for version in (root.version, *(max(root.version, change.from_version) for change in changes)):
-        set_weights = resolve_task_settings(run, root.settings, changes, version).set_weights
+    for version, task in tasks.items():
         is_trained = [
-            set_weights[problem_set.name] > 0 and not problem_set.is_held_out
+            task.set_weights[problem_set.name] > 0 and not problem_set.is_held_out
             for problem_set in run.problem_sets
         ]
         if not any(compress(totals, is_trained or [True])):

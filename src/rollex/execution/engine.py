@@ -175,7 +175,8 @@ class Engine:
         ]
 
 
-@lru_cache(maxsize=8)
+# Each problem set may have its own.
+@lru_cache(maxsize=256)
 def _load_scorer(encoded_environment: bytes) -> Scorer:
     return bind_scorer(load_environment(msgpack.decode(encoded_environment, type=PluginSpec)))
 

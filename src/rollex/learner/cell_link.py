@@ -8,11 +8,12 @@ import asyncio
 import contextlib
 import itertools
 import logging
-from collections.abc import Awaitable, Callable, Coroutine, Sequence
+from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
+from rollex.environments.stored import StoredProblems
 from rollex.learner.batches import TrainingSample
 from rollex.learner.reading import SampleReader
 from rollex.ledger.client.cells import CellClients
@@ -20,7 +21,6 @@ from rollex.protocol.batches import BatchContents, BatchId, SampleCounts, Sample
 from rollex.protocol.commands import ClaimSamples, PrepareBatch, ReleaseSamples, SealRequest
 from rollex.protocol.errors import Reason, RefusedError, RollexError
 from rollex.protocol.queries import CountReadySamples, GetBatch, GetStatus
-from rollex.protocol.run import Problem
 
 logger = logging.getLogger(__name__)
 
@@ -38,7 +38,7 @@ class CellLink:
         self,
         index: int,
         clients: CellClients,
-        problems: Sequence[Problem],
+        problems: StoredProblems,
         epoch: int,
         list_current_cells: Callable[[], Awaitable[list[int]]],
     ) -> None:

@@ -7,6 +7,7 @@ from itertools import chain
 
 from msgspec.structs import replace
 
+from rollex.environments.stored import StoredProblems
 from rollex.learner.batches import TrainingSample
 from rollex.learner.cell_link import CALL_TIMEOUT_S, CellLink
 from rollex.learner.supply import ReplayedSamples
@@ -23,7 +24,6 @@ from rollex.protocol.cells import CELL_TIMEOUT_MS, get_sample_cell_index
 from rollex.protocol.commands import ClaimSamples, ClaimScope, CommitBatch, SealRequest
 from rollex.protocol.errors import RollexError
 from rollex.protocol.queries import CountReadySamples, ListBatches, ListCurrentCells
-from rollex.protocol.run import Problem
 
 _POLL_INTERVAL_S = 0.05
 # A claim visits every cell for one kind of group before it takes the next kind from any.
@@ -37,7 +37,7 @@ class MultiCellSupply:
     """A `SampleSupply`. `cells[0]` also holds the root."""
 
     def __init__(
-        self, cells: Sequence[CellClients], problems: Sequence[Problem], epoch: int, rank: int
+        self, cells: Sequence[CellClients], problems: StoredProblems, epoch: int, rank: int
     ) -> None:
         self._root = cells[0].ledger
         self._epoch = epoch

@@ -26,6 +26,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 from prometheus_client import Counter, Gauge
 
+from rollex.environments.stored import StoredProblems
 from rollex.learner.batches import (
     Batch,
     Claim,
@@ -45,7 +46,11 @@ from rollex.learner.ranks import enter_session, wait_for_phase, wait_for_run
 from rollex.learner.read_ahead import ReadAhead
 from rollex.learner.steps import StepOptions, StepPlanner
 from rollex.learner.supply import SampleSupply, SingleCellSupply
-from rollex.learner.task_changes import build_task_change, submit_problem_weights
+from rollex.learner.task_changes import (
+    build_task_change,
+    submit_problem_set,
+    submit_problem_weights,
+)
 from rollex.learner.threads import LoopOwner, iterate_on_own_loop, run_on_own_loop
 from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.cells import CellClients
@@ -311,13 +316,25 @@ class LearnerClient(LoopOwner):
         """
         self._get_buffer()
         view = await wait_for_run(self._ledger)
-        change = await build_task_change({"from_version": self.step, **values}, view, self._source)
+        change = await build_task_change({"from_version": self.step, **values}, view, self._stored)
         await self._ledger.submit(ChangeTask(change, self.epoch))
+
+    @run_on_own_loop
+    async def add_problem_set(self, set_name: str, /, **values: object) -> None:
+        """Append a set to `problems`. The keys are those of a set in a mix.
+
+        A repeated call with the same problems has no effect.
+        """
+        self._get_buffer()
+        run = (await wait_for_run(self._ledger)).run
+        await submit_problem_set(self._cells[0], self._stored, run, set_name, values, self.epoch)
+        await self._stored.fetch_added_sets((await wait_for_run(self._ledger)).run)
 
     @run_on_own_loop
     async def set_problem_weights(self, weights: Mapping[int, float]) -> None:
         """Set, by problem index, how often new groups get a problem. The default is 1."""
         self._get_buffer()
+        await self._stored.fetch_missing(weights)
         await submit_problem_weights(self._ledger, self.epoch, weights, len(self.problems))
 
     @run_on_own_loop
@@ -354,8 +371,8 @@ class LearnerClient(LoopOwner):
 
     def _create_supply(self) -> SampleSupply:
         if len(self._cells) == 1:
-            return SingleCellSupply(self._cells[0], self.problems)
-        return MultiCellSupply(self._cells, self.problems, self.epoch, self._rank.index)
+            return SingleCellSupply(self._cells[0], self._stored)
+        return MultiCellSupply(self._cells, self._stored, self.epoch, self._rank.index)
 
     async def _load_run(self, create_initial_state: Callable[[], TrainerState] | None) -> RunView:
         environment, view = self.settings.environment, await self._ledger.query(GetRun())
@@ -376,6 +393,8 @@ class LearnerClient(LoopOwner):
             view = view or await wait_for_run(self._ledger)
             self.problems = await reload_problems(environment, view.run, self._source)
         check_problems(self.problems, view.run)
+        self._stored = StoredProblems(self._ledger, self._source, view.run, self.problems)
+        await self._stored.fetch_added_sets(view.run)
         return view
 
     @contextlib.asynccontextmanager

@@ -1,16 +1,18 @@
-"""Loads the problems of a new run, and checks those of an existing one."""
+"""Loads and stores new problems, and checks those of an existing run."""
 
 import asyncio
 
 from rollex.environments import load_environment
 from rollex.environments.interface import ResumableEnvironment
 from rollex.environments.mix import MixEnvironment
-from rollex.protocol.blobs import compute_digest
+from rollex.learner.staging import Uploader
+from rollex.protocol.blobs import Upload, compute_digest
 from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.manifests import StoredFile
 from rollex.protocol.records import Run
 from rollex.protocol.run import PluginSpec, Problem, ProblemSet, decode_problems, encode_problems
 from rollex.weights.cache.sources import BlobSource
-from rollex.weights.files import fetch_file
+from rollex.weights.files import fetch_file, store_file
 
 
 def load_problems(spec: PluginSpec) -> list[Problem]:
@@ -26,6 +28,20 @@ async def reload_problems(spec: PluginSpec, run: Run, source: BlobSource) -> lis
         return list(await asyncio.to_thread(environment.load_problems))
     stored = decode_problems(await fetch_file(source, run.problems))
     return list(await asyncio.to_thread(environment.reload_problems, stored))
+
+
+async def store_problems(
+    uploader: Uploader, problems: list[Problem], *, is_private: bool
+) -> tuple[StoredFile, StoredFile, list[Upload]]:
+    """Return the workers' file, without references if `is_private`, and the complete one."""
+    encoded = public = encode_problems(problems)
+    if is_private:
+        public = encode_problems([Problem(problem.prompt) for problem in problems])
+    public_file, uploads = await store_file(uploader.put_public, public)
+    if encoded == public:
+        return public_file, public_file, uploads
+    private_file, private_uploads = await store_file(uploader.put_private, encoded)
+    return public_file, private_file, uploads + private_uploads
 
 
 def describe_problem_sets(spec: PluginSpec, problems: list[Problem]) -> tuple[ProblemSet, ...]:

@@ -3,15 +3,13 @@
 import asyncio
 import logging
 import secrets
-from collections.abc import Awaitable, Callable
 from functools import cached_property
-from typing import Any
 
 from msgspec import Struct
 
 from rollex.learner.batches import ExternalCheckpoint, TrainerState
-from rollex.learner.problems import describe_problem_sets
-from rollex.learner.staging import Uploader, open_uploader
+from rollex.learner.problems import describe_problem_sets, store_problems
+from rollex.learner.staging import Uploader, submit_with_uploads
 from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.policies import load_policy
@@ -19,18 +17,16 @@ from rollex.policies.interface import Policy, ValidatingPolicy, check_sampling
 from rollex.protocol.blobs import Upload, compute_digest
 from rollex.protocol.commands import (
     AddSnapshot,
-    Command,
     CreateRun,
     Publication,
     PublishVersion,
     StoredArtifact,
 )
-from rollex.protocol.errors import Reason, RefusedError, RollexError
+from rollex.protocol.errors import RollexError
 from rollex.protocol.manifests import Manifest, Weights
 from rollex.protocol.records import Checkpoint, Run, RunDescription
 from rollex.protocol.run import PluginSpec, Problem, encode_problems
 from rollex.protocol.settings import RunSettings
-from rollex.transport.backoff import Backoff
 from rollex.weights.files import store_file
 from rollex.weights.publisher import load_weights, store_delta, store_snapshot
 
@@ -63,16 +59,11 @@ class Publisher:
         await asyncio.to_thread(self._check_weights, weights)
         fingerprint = await asyncio.to_thread(self._policy.compute_fingerprint)
         sets = await asyncio.to_thread(describe_problem_sets, settings.environment, problems)
-        encoded = public = encode_problems(problems)
-        if settings.keep_references_private:
-            public = encode_problems([Problem(problem.prompt) for problem in problems])
 
         async def build_command(uploader: Uploader) -> CreateRun:
-            public_file, uploads = await store_file(uploader.put_public, public)
-            private_file = public_file
-            if settings.keep_references_private:
-                private_file, private_uploads = await store_file(uploader.put_private, encoded)
-                uploads += private_uploads
+            public_file, private_file, uploads = await store_problems(
+                uploader, problems, is_private=settings.keep_references_private
+            )
             description = RunDescription(
                 secrets.token_bytes(16),
                 settings.policy,
@@ -81,11 +72,12 @@ class Publisher:
                 fingerprint,
                 public_file,
             )
-            run = Run(description, private_file, compute_digest(encoded), len(problems), sets)
+            problems_hash = compute_digest(encode_problems(problems))
+            run = Run(description, private_file, problems_hash, len(problems), sets)
             publication = await self._store_version(uploader, None, weights, initial)
             return CreateRun(run, uploads, settings, secrets.token_bytes(32), publication)
 
-        await self._submit_with_uploads(build_command)
+        await submit_with_uploads(self._ledger, self._blobs, build_command)
         return weights
 
     async def publish_version(
@@ -98,7 +90,7 @@ class Publisher:
                 epoch, seal_count, await self._store_version(uploader, base, weights, state)
             )
 
-        await self._submit_with_uploads(build_command)
+        await submit_with_uploads(self._ledger, self._blobs, build_command)
 
         is_due = weights.version - self._snapshot_version >= self._options.snapshot_every_versions
         if is_due and (self._snapshot_task is None or self._snapshot_task.done()):
@@ -118,7 +110,7 @@ class Publisher:
             return AddSnapshot(epoch, await self._store_artifact(uploader, None, weights))
 
         try:
-            await self._submit_with_uploads(build_command)
+            await submit_with_uploads(self._ledger, self._blobs, build_command)
             self._snapshot_version = weights.version
         except RollexError as error:
             logger.warning("no snapshot of version %d: %s", weights.version, error)
@@ -130,22 +122,6 @@ class Publisher:
     def _check_weights(self, weights: Weights) -> None:
         if isinstance(self._policy, ValidatingPolicy):
             self._policy.check_weights(weights)
-
-    async def _submit_with_uploads(
-        self, build_command: Callable[[Uploader], Awaitable[Command[Any]]]
-    ) -> None:
-        """Submit a command, and upload again if a store restarted before it committed."""
-        backoff = Backoff()
-        while True:
-            try:
-                async with open_uploader(self._ledger, self._blobs) as uploader:
-                    await self._ledger.submit(await build_command(uploader))
-                return
-            except RefusedError as error:
-                if error.reason is not Reason.INVALID_RECEIPT:
-                    raise
-                logger.warning("repeating an upload: %s", error)
-                await backoff.sleep()
 
     async def _store_version(
         self, uploader: Uploader, base: Weights | None, weights: Weights, state: TrainerState

@@ -2,18 +2,23 @@
 
 import asyncio
 import contextlib
+import logging
 import secrets
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from typing import Any
 
 from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.protocol.blobs import BULK_RECEIPT_LIFETIME_MS, Upload
-from rollex.protocol.commands import EndStaging, StageUploads
-from rollex.protocol.errors import RollexError
+from rollex.protocol.commands import Command, EndStaging, StageUploads
+from rollex.protocol.errors import Reason, RefusedError, RollexError
+from rollex.transport.backoff import Backoff
 
 # An upload that is faster than this costs no extra command.
 STAGING_INTERVAL_S = BULK_RECEIPT_LIFETIME_MS / 1000 / 10
 _END_TIMEOUT_S = 2.0
+
+logger = logging.getLogger(__name__)
 
 
 class Uploader:
@@ -54,3 +59,22 @@ async def open_uploader(ledger: LedgerClient, blobs: BlobClient) -> AsyncIterato
         if is_staged:
             with contextlib.suppress(RollexError):
                 await ledger.submit(EndStaging(staging_id), timeout_s=_END_TIMEOUT_S)
+
+
+async def submit_with_uploads(
+    ledger: LedgerClient,
+    blobs: BlobClient,
+    build_command: Callable[[Uploader], Awaitable[Command[Any]]],
+) -> None:
+    """Submit a command, and upload again if a store restarted before it committed."""
+    backoff = Backoff()
+    while True:
+        try:
+            async with open_uploader(ledger, blobs) as uploader:
+                await ledger.submit(await build_command(uploader))
+            return
+        except RefusedError as error:
+            if error.reason is not Reason.INVALID_RECEIPT:
+                raise
+            logger.warning("repeating an upload: %s", error)
+            await backoff.sleep()

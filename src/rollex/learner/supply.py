@@ -1,8 +1,8 @@
 """`SampleSupply`: the calls by which a rank gets samples, and their form for one cell."""
 
-from collections.abc import Sequence
 from typing import NamedTuple, Protocol
 
+from rollex.environments.stored import StoredProblems
 from rollex.learner.batches import TrainingSample
 from rollex.learner.reading import SampleReader
 from rollex.ledger.client.cells import CellClients
@@ -15,7 +15,6 @@ from rollex.protocol.batches import (
 )
 from rollex.protocol.commands import ClaimSamples, SealBatch, SealRequest
 from rollex.protocol.queries import CountReadySamples, GetBatch, GetStatus
-from rollex.protocol.run import Problem
 from rollex.protocol.samples import GroupStatistics
 
 
@@ -50,7 +49,7 @@ class SampleSupply(Protocol):
 class SingleCellSupply:
     """Cell 0 shares the root's log, so it is never behind, and a seal is one entry."""
 
-    def __init__(self, cell: CellClients, problems: Sequence[Problem]) -> None:
+    def __init__(self, cell: CellClients, problems: StoredProblems) -> None:
         self._ledger = cell.ledger
         self._reader = SampleReader(cell.ledger, cell.blobs, problems)
 

@@ -141,4 +141,7 @@ def check_sampling(policy: Policy, sampling: SamplingParameters) -> None:
     """Refuse a parameter that `policy` would silently ignore."""
     for name, is_used in (("top_p", sampling.top_p < 1), ("stop", bool(sampling.stop))):
         if is_used and name not in getattr(policy, "sampling_options", ()):
-            raise ConfigError(f"run.policy does not implement the sampling parameter {name}")
+            raise ConfigError(
+                f"run.policy does not implement the sampling parameter {name}; "
+                "of the built-in policies, only 'huggingface' does"
+            )

@@ -31,7 +31,7 @@ from rollex.protocol.manifests import Artifact
 from rollex.protocol.operations import Operation, OperationResult
 from rollex.protocol.records import Account, Ban, Checkpoint, Invite, RestartPoint, Run
 from rollex.protocol.roles import Role
-from rollex.protocol.run import Weight
+from rollex.protocol.run import ProblemSet, Weight
 from rollex.protocol.samples import Sample
 from rollex.protocol.settings import RunSettings
 from rollex.protocol.task_changes import TaskChange
@@ -62,7 +62,7 @@ class Command(Struct, Generic[R], tag=True, array_like=True):
         however late it first arrives.
         """
         return self.role is Role.OPERATOR or isinstance(
-            self, CreateRun | OpenSession | ChangeTask | SetProblemWeights
+            self, CreateRun | OpenSession | ChangeTask | AddProblemSet | SetProblemWeights
         )
 
 
@@ -409,6 +409,17 @@ class ChangeTask(Command[None]):
     role = Role.LEARNER
 
     change: TaskChange
+    epoch: int | None = None
+
+
+class AddProblemSet(Command[None]):
+    """Appends a set to a run of `first_index` problems. An operator sends it without an `epoch`."""
+
+    role = Role.LEARNER
+
+    problem_set: ProblemSet
+    first_index: int
+    uploads: list[Upload]
     epoch: int | None = None
 
 

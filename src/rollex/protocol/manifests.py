@@ -40,6 +40,8 @@ class Manifest(Struct, frozen=True):
     step_duration_s: float = math.inf
     # How many versions below `min_version` a sample's first tokens may be from, as context.
     context_version_count: int = 0
+    # The files of problems that follow `RunDescription.problems`. It only grows.
+    added_problems: tuple[StoredFile, ...] = ()
 
     @property
     def min_context_version(self) -> int:

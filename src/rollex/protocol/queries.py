@@ -134,6 +134,8 @@ class Status(Struct):
     # What new groups get, and the changes for later versions.
     task: TaskSettings | None = None
     pending_changes: list[TaskChange] = []
+    # In hexadecimal. Empty before the run is created.
+    run_id: str = ""
 
 
 class GetStatus(Query[Status]):

@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from rollex.protocol.limits import Digest
 from rollex.protocol.manifests import Artifact, Manifest, StoredFile
-from rollex.protocol.run import PluginSpec, ProblemSet, SamplingParameters
+from rollex.protocol.run import AddedProblems, PluginSpec, ProblemSet, SamplingParameters
 from rollex.protocol.samples import Sample
 
 
@@ -31,9 +31,13 @@ class Run(Struct, frozen=True):
     description: RunDescription
     problems: StoredFile
     problems_hash: Digest
+    # Including those of added sets, which have their own files.
     problem_count: int
-    # Empty unless the environment is a mix.
+    # Empty unless the environment is a mix or a set was added.
     problem_sets: tuple[ProblemSet, ...] = ()
+
+    def list_additions(self) -> list[AddedProblems]:
+        return [each.added for each in self.problem_sets if each.added is not None]
 
     def list_set_ranges(self) -> list[range]:
         """Return the problem indexes of each set. Without sets, all problems form one range."""

@@ -9,8 +9,10 @@ from msgspec import Meta, Struct, field
 from rollex.protocol.decoding import decode_message
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import MAX_TOKENS_PER_SAMPLE
+from rollex.protocol.manifests import StoredFile
 
 PROBLEMS_FORMAT = 1
+MIX_ENVIRONMENT_NAME = "mix"
 
 MaxTokens = Annotated[int, Meta(ge=1, le=MAX_TOKENS_PER_SAMPLE)]
 Temperature = Annotated[float, Meta(gt=0, le=100)]
@@ -45,14 +47,23 @@ class Problem(Struct, frozen=True, array_like=True):
     reference: Any = None
 
 
+class AddedProblems(Struct, frozen=True):
+    """A set that was added during the run. Workers get only its `prompts`, and score nothing."""
+
+    environment: PluginSpec
+    problems: StoredFile
+    prompts: StoredFile
+
+
 class ProblemSet(Struct, frozen=True):
-    """Consecutive problems of a run. `weight` is the one that the run was created with."""
+    """Consecutive problems of a run. `weight` is the one that the set was created with."""
 
     name: str
     problem_count: int
     weight: Weight
     # Its samples are verified and counted, and never trained on.
     is_held_out: bool = False
+    added: AddedProblems | None = None
 
 
 def check_token_count(token_count: int, max_tokens: int) -> None:

@@ -8,8 +8,10 @@ from msgspec import Meta, Struct, structs
 from rollex.protocol.limits import Natural
 from rollex.protocol.records import Run
 from rollex.protocol.run import (
+    MIX_ENVIRONMENT_NAME,
     MaxTokens,
     PluginSpec,
+    ProblemSet,
     SamplingParameters,
     StopStrings,
     Temperature,
@@ -25,7 +27,7 @@ UNIT_WEIGHT = 2**20
 class TaskChange(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """New values for the groups that are opened from `from_version` on. None changes nothing.
 
-    The keys that a table omits have the values that the run was created with.
+    A table changes only the keys that it has, at any depth.
     """
 
     from_version: Natural
@@ -36,6 +38,7 @@ class TaskChange(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=
     group_size: Annotated[int, Meta(ge=1)] | None = None
     environment_options: dict[str, Any] | None = None
     set_weights: dict[str, Weight] | None = None
+    set_options: dict[str, dict[str, Any]] | None = None
 
     def get_values(self) -> dict[str, Any]:
         fields = structs.asdict(self) | {"from_version": None}
@@ -57,6 +60,21 @@ class TaskSettings(Struct, frozen=True):
     group_size: int
     # In the order of `Run.problem_sets`.
     set_weights: dict[str, float]
+    # Only those that were changed.
+    set_options: dict[str, dict[str, Any]] = {}
+
+    def list_environments(self, run: Run) -> list[PluginSpec]:
+        """Return the environment that scores each of `run.list_set_ranges()`."""
+        return list(map(self.build_set_environment, run.problem_sets)) or [self.environment]
+
+    def build_set_environment(self, problem_set: ProblemSet) -> PluginSpec:
+        name, added = problem_set.name, problem_set.added
+        spec = self.environment if added is None else added.environment
+        if not (options := self.set_options.get(name)):
+            return spec
+        if spec.name != MIX_ENVIRONMENT_NAME:
+            return PluginSpec(spec.name, merge_tables(spec.options, options))
+        return PluginSpec(spec.name, {name: merge_tables(spec.options[name], {"options": options})})
 
 
 class WeightUpdates(Struct, frozen=True):
@@ -74,16 +92,25 @@ def resolve_task_settings(
     values: dict[str, Any] = {}
     for change in changes:
         if change.from_version <= version:
-            values |= change.get_values()
+            values = merge_tables(values, change.get_values())
     sampling = {key: values[key] for key in SamplingParameters.__struct_fields__ if key in values}
-    options = settings.environment.options | values.get("environment_options", {})
+    options = merge_tables(settings.environment.options, values.get("environment_options", {}))
     set_weights = {problem_set.name: problem_set.weight for problem_set in run.problem_sets}
     return TaskSettings(
         structs.replace(settings.sampling, **sampling),
         PluginSpec(settings.environment.name, options),
         values.get("group_size", settings.group_size),
         set_weights | values.get("set_weights", {}),
+        values.get("set_options", {}),
     )
+
+
+def merge_tables(base: dict[str, Any], overrides: dict[str, Any]) -> dict[str, Any]:
+    merged = base | overrides
+    for key, value in overrides.items():
+        if isinstance(value, dict) and isinstance(base.get(key), dict):
+            merged[key] = merge_tables(base[key], value)
+    return merged
 
 
 def quantize_weight(weight: float) -> int:

@@ -14,6 +14,7 @@ from pathlib import Path
 
 from prometheus_client import Counter
 
+from rollex.environments.stored import StoredProblems
 from rollex.execution.interface import Runner
 from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.replicas import LedgerClient
@@ -26,7 +27,6 @@ from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import decode_accepted_payload
 from rollex.protocol.queries import RunView
 from rollex.protocol.records import RunDescription
-from rollex.protocol.run import Problem, decode_problems
 from rollex.protocol.samples import Sample
 from rollex.transport.batcher import Batcher
 from rollex.verifier.prefixes import PrefixBudget
@@ -40,7 +40,6 @@ from rollex.verifier.verdicts import (
 )
 from rollex.verifier.weights import VerifierWeights
 from rollex.weights.cache.sources import BlobSource
-from rollex.weights.files import fetch_file
 
 logger = logging.getLogger(__name__)
 
@@ -80,14 +79,14 @@ async def run_verifier(
         runner = await create_runner(view.run.description)
         try:
             source = BlobSource(partial(root_blobs.get_blobs, is_bulk=True))
-            problems = decode_problems(await fetch_file(source, view.run.problems))
-            self_test = SelfTest(runner, problems, view.run.description.fingerprint)
+            stored = await StoredProblems.fetch_all(ledger, source, view.run)
+            self_test = SelfTest(runner, stored.problems, view.run.description.fingerprint)
             await self_test.check_fingerprint()
             weights = VerifierWeights(
                 root_blobs, view, options.cache_directory, updates_in_place=runner.is_stepwise
             )
             await weights.load()
-            await _Verifier(ledger, blobs, runner, problems, weights, self_test).run(views)
+            await _Verifier(ledger, blobs, runner, stored, weights, self_test).run(views)
         except* MachineFaultError as group:
             raise group.exceptions[0] from None
         finally:
@@ -100,19 +99,20 @@ class _Verifier:
         ledger: LedgerClient,
         blobs: BlobClient,
         runner: Runner,
-        problems: list[Problem],
+        stored: StoredProblems,
         weights: VerifierWeights,
         self_test: SelfTest,
     ) -> None:
         self._ledger = ledger
         self._blobs = blobs
         self._runner = runner
-        self._problems = problems
+        self._stored = stored
+        self._problems = stored.problems
         self._weights = weights
         self._self_test = self_test
         self._verifier_id = secrets.randbits(63)
         self._slots = VerifierSlots(runner.slot_count)
-        self._prefix_budget = PrefixBudget(problems, secrets.SystemRandom())
+        self._prefix_budget = PrefixBudget(stored.problems, secrets.SystemRandom())
         self._spare_audit_ids: set[int] = set()
         # Checks taken and not finished, keyed by `is_audit`.
         self._open_counts = {False: 0, True: 0}
@@ -126,6 +126,7 @@ class _Verifier:
                 tasks.create_task(self._verdicts.run())
             tasks.create_task(self._take_checks(tasks))
             async for view in views:
+                tasks.create_task(self._stored.fetch_added_sets(view.run))
                 await self._weights.update_manifest(view.manifest)
 
     async def _take_checks(self, tasks: asyncio.TaskGroup) -> None:
@@ -147,6 +148,9 @@ class _Verifier:
             wait_s = _BUSY_POLL_S if any(self._open_counts.values()) else _IDLE_POLL_S
             next_take_at = time.monotonic() + _COMMAND_INTERVAL_S
             checks = await self._ledger.submit(command, wait_s=wait_s)
+            await self._stored.fetch_missing(
+                s.problem_index for s in (*checks.rescores, *checks.audits)
+            )
             self._prefix_budget.record_checks(checks, command.audit_count)
             if checks.spare_count and self._runner.is_stepwise:
                 self._spare_audit_ids |= {s.sample_id for s in checks.audits[-checks.spare_count :]}

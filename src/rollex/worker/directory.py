@@ -121,11 +121,14 @@ class DirectoryDisk:
     def save_problems(self, file: StoredFile, data: bytes) -> Sequence[Problem]:
         problems = decode_problems(data)
         with self._tolerate_write_error():
-            for path in list(self._directory.iterdir()):
-                if _PROBLEMS_NAME.fullmatch(path.name):
-                    path.unlink()
             self._get_problems_path(file).write_bytes(encode_record(data))
         return problems
+
+    def delete_other_problems(self, kept_files: Sequence[StoredFile]) -> None:
+        with contextlib.suppress(OSError):
+            for path in {*self._directory.iterdir()} - {*map(self._get_problems_path, kept_files)}:
+                if _PROBLEMS_NAME.fullmatch(path.name):
+                    path.unlink()
 
     def _get_trust_path(self, operator_key: bytes) -> Path:
         return self._directory / f"rollex-{operator_key.hex()}.trust"

@@ -39,6 +39,8 @@ class WorkerDisk(Protocol):
     def save_problems(self, file: StoredFile, data: bytes) -> Sequence[Problem]:
         """Cache the downloaded content of `file` and return it decoded."""
 
+    def delete_other_problems(self, kept_files: Sequence[StoredFile]) -> None: ...
+
 
 class MemoryDisk:
     """A `WorkerDisk` for one run that outlives a `Worker` but not its process.
@@ -77,3 +79,6 @@ class MemoryDisk:
         if file not in self._problem_sets:
             self._problem_sets[file] = decode_problems(data)
         return self._problem_sets[file]
+
+    def delete_other_problems(self, kept_files: Sequence[StoredFile]) -> None:
+        """Other workers may still use them."""

@@ -2,8 +2,9 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -12,7 +13,7 @@ from nacl.signing import SigningKey
 from rollex.execution.interface import GenerationRunner, Output
 from rollex.protocol.errors import RefusedError, RollexError, UnavailableError
 from rollex.protocol.limits import MAX_LEASES_PER_SESSION
-from rollex.protocol.manifests import Manifest, Weights
+from rollex.protocol.manifests import Manifest, StoredFile, Weights
 from rollex.protocol.messages import (
     Acknowledged,
     Announcement,
@@ -24,6 +25,7 @@ from rollex.protocol.messages import (
     Welcome,
 )
 from rollex.protocol.records import RunDescription
+from rollex.protocol.run import Problem
 from rollex.protocol.samples import Lease
 from rollex.protocol.swarm import SwarmNotice
 from rollex.transport.backoff import Backoff
@@ -99,6 +101,8 @@ class Participant:
         self._min_installed_version = self._highest_version
         self._manifest: Manifest | None = None
         self._has_new_manifest = asyncio.Event()
+        self._problem_files = [description.problems]
+        self._has_new_problems = asyncio.Event()
         self._was_attached = asyncio.Event()
         self._is_outbox_empty = asyncio.Event()
         if submissions:
@@ -219,6 +223,9 @@ class Participant:
             raise UnavailableError(f"the gateway sent an invalid manifest: {error}") from error
         if manifest.run_id != self.description.run_id:
             raise UnavailableError("the gateway sent the manifest of another run")
+        if new_files := manifest.added_problems[len(self._problem_files) - 1 :]:
+            self._problem_files += new_files
+            self._has_new_problems.set()
         newest_version = self._manifest.version if self._manifest else self._highest_version
         if manifest.version >= newest_version:
             self._manifest = manifest
@@ -251,21 +258,31 @@ class Participant:
             self._scheduler.request_update()
 
     async def _download_problems(self) -> None:
+        """Load the description's problems, and then each set that a manifest adds."""
         await self._was_attached.wait()
-        file = self.description.problems
+        constraints, files = self._constraints, self._problem_files
+        problems = constraints.problems or await self._load_problems(files[0])
+        for index in itertools.count(1):
+            constraints.problems = problems
+            self._scheduler.request_update()
+            while index == len(files):
+                self._has_new_problems.clear()
+                await self._has_new_problems.wait()
+            problems = [*problems, *await self._load_problems(files[index])]
+
+    async def _load_problems(self, file: StoredFile) -> Sequence[Problem]:
         disk = self._machine.disk
         backoff = Backoff(0.2, MAX_PROBLEMS_RETRY_DELAY_S)
-        while (problems := self._constraints.problems or disk.load_problems(file)) is None:
+        while (problems := disk.load_problems(file)) is None:
             try:
                 data = await self._follower.fetch_file(file)
             except RollexError as error:
                 logger.warning("cannot download the problem set: %s", error)
                 await backoff.sleep()
             else:
-                problems = disk.save_problems(file, data)
-                break
-        self._constraints.problems = problems
-        self._scheduler.request_update()
+                disk.delete_other_problems(self._problem_files)
+                return disk.save_problems(file, data)
+        return problems
 
 
 def _cancel_until_done(task: asyncio.Task[None]) -> None:

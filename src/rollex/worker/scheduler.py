@@ -81,6 +81,8 @@ class Scheduler:
         self._failure_backoff = Backoff(1.0, MAX_FAILURE_DELAY_S)
         self._failing_until = 0.0
         self._is_closed = False
+        # Of the returned leases since the last manifest. Demand waits for its set.
+        self._max_problem_index = 0
         self.demander = Demander()
         # Set once the worker is stopping and no lease is left.
         self.drained = asyncio.Event()
@@ -112,6 +114,7 @@ class Scheduler:
     def handle_manifest(self, manifest: Manifest) -> None:
         """Stop the leases that `manifest` makes stale."""
         self._prefetcher.step_duration_s = manifest.step_duration_s
+        self._max_problem_index = 0
         constraints = self._constraints
         constraints.min_version = max(manifest.min_version, constraints.min_version)
         min_version = manifest.min_context_version if self._is_stepwise else manifest.min_version
@@ -180,6 +183,7 @@ class Scheduler:
             and self._slots.lease_count < MAX_LEASES_PER_SESSION
         )
         if not is_usable:
+            self._max_problem_index = max(self._max_problem_index, lease.problem_index)
             self._observer.on_lease_ended(lease, LeaseEnd.RETURNED, "")
             self._send_release([lease.sample_id], is_failure=False)
             return
@@ -232,7 +236,7 @@ class Scheduler:
             return IdleReason.PAUSED
         if constraints.version is None or constraints.version < constraints.min_version:
             return IdleReason.NO_WEIGHTS
-        if constraints.problems is None:
+        if self._max_problem_index >= len(constraints.problems or ()):
             return IdleReason.NO_PROBLEMS
         if (
             len(self._submitter.entries) >= self._options.max_unacknowledged_samples

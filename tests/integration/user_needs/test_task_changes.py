@@ -1,6 +1,7 @@
 """An operator and a trainer change the task while the same workers keep generating."""
 
 import asyncio
+import json
 from collections import Counter
 
 import pytest
@@ -59,7 +60,7 @@ async def test_every_group_keeps_its_settings_through_changes_in_two_cells(tmp_p
 
         version = client.step + 2
         values = ["max_tokens=60", "temperature=0.5", "group_size=2", f"--from-version={version}"]
-        values.append('environment_options.lengths={name="constant", options={reward=3}}')
+        values.append("set_options.lengths.reward=3")
         result = await run_rollex("run", "change", *values, *flags)
         assert f"from version {version}: max_tokens=60" in result.stdout
         samples += await train_until(client, lambda _: client.step == version)
@@ -87,16 +88,68 @@ async def test_every_group_keeps_its_settings_through_changes_in_two_cells(tmp_p
             client, lambda new: has_both_cells(s for s in new if s.record.reward == 1)
         )
         assert {s.record.problem_index for s in samples if s.record.reward <= 1} == {0}
+
+        with pytest.raises(ConfigError, match="cannot change a mix"):
+            await client.change_task(environment_options={"hashes": {"is_held_out": True}})
+        first_index = len(client.problems)
+        for _ in range(2):
+            await client.add_problem_set("new", name="constant", options={"reward": 6}, weight=0)
+        assert len(client.problems) == first_index + 1024
+        await client.change_task(set_weights={"new": 9}, set_options={"new": {"reward": 7}})
+        samples = await train_until(
+            client, lambda new: has_both_cells(s for s in new if s.record.reward == 7)
+        )
+        assert all((s.record.reward == 7) == (s.problem.reference[0] == "new") for s in samples)
         for ledger in (cluster.ledger, cluster.clients.remote_cells[0].ledger):
             status = await ledger.query(GetStatus())
             assert status.ban_count == status.sample_counts["rejected"] == 0
+
+
+async def test_operator_adds_training_and_held_out_sets_to_a_running_run(tmp_path):
+    path = tmp_path / "sums.jsonl"
+    async with (
+        open_cluster(tmp_path / "run") as cluster,
+        connect_learner(cluster.config_path) as client,
+    ):
+
+        async def add_set(name, question, *flags, exit_code=0):
+            path.write_text(json.dumps({"question": question, "answer": "271828"}))
+            arguments = [name, "math", f"path={path}", *flags, "--config", cluster.directory]
+            result = await run_rollex("run", "add-set", *arguments, exit_code=exit_code)
+            path.unlink()
+            return result
+
+        await client.open_session(lambda: build_trainer_state(0))
+        await start_worker(cluster, "laptop", "ana")
+        await train_until(client, bool)
+        assert "initial=1.0 sums=1.0" in (await add_set("sums", "First?")).stdout
+        await add_set("exam", "Second?", "--held-out")
+        assert "'exam' shares a prompt" in (await add_set("leak", "Second?", exit_code=2)).stderr
+        samples = await train_until(
+            client, lambda new: sum(s.record.problem_index == 1024 for s in new) > 40
+        )
+
+        added = [sample for sample in samples if sample.record.problem_index >= 1024]
+        assert all(s.problem.prompt.startswith("First?") and s.record.reward == 0 for s in added)
+        report = await run_rollex_json(
+            "sample", "show", added[0].record.sample_id, "-c", cluster.directory
+        )
+        assert report["prompt"] == added[0].problem.prompt
+        status = await wait_for_status(cluster, lambda status: status.totals.held_out_counts)
+        assert status.ban_count == status.sample_counts["rejected"] == 0
+        cached = b"".join(file.read_bytes() for file in cluster.directory.rglob("*.problems"))
+        assert all(prompt in cached for prompt in (b"problem 0", b"First?", b"Second?"))
+        assert b"271828" not in cached
+        await client.open_session(None)
+        assert len(client.problems) == 1026
 
 
 async def test_ban_is_reproduced_under_the_settings_of_its_lease(tmp_path):
     async with open_cluster(tmp_path, **LONG_POLICY) as cluster:
         flags = ["--config", cluster.directory]
         await train_steps(cluster.config_path, 0)
-        await run_rollex("run", "change", "max_tokens=60", *flags)
+        await run_rollex("run", "add-set", "sums", "arithmetic", "problem_count=9", *flags)
+        await run_rollex("run", "change", "max_tokens=60", "set_weights.initial=0", *flags)
         await start_worker(cluster, "forger", "mallory", cheat="forge-tokens")
         await wait_for_status(cluster, lambda status: status.ban_count)
         await run_rollex("run", "change", "max_tokens=30", *flags)
@@ -116,7 +169,7 @@ async def test_invalid_change_is_refused_and_has_no_effect(tmp_path):
             ({"temprature": 1}, "unknown field"),
             ({"max_tokens": 9, "group_size": 3}, "at most 2"),
             ({"set_weights": {"math": 1}}, "math"),
-            ({"environment_options": {"problem_count": 5}}, "needs a new run"),
+            ({"environment_options": {"problem_count": 5}}, "needs a new problem set"),
         ]:
             with pytest.raises((ConfigError, RefusedError), match=message):
                 await client.change_task(**values)

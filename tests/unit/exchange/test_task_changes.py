@@ -3,28 +3,35 @@
 from collections import Counter
 from random import Random
 
+import msgspec
 import pytest
+from nacl.signing import SigningKey
 
 from rollex.exchange.cell.problems import ProblemWeights
+from rollex.exchange.cell.tasks import open_group
 from rollex.exchange.machine import Exchange
 from rollex.exchange.root.versions import get_root_view
+from rollex.ledger.replica.access import create_gateway_view
 from rollex.protocol.commands import AddBan, ChangeTask, SetProblemWeights
 from rollex.protocol.errors import RefusedError
 from rollex.protocol.pages import decode_page, encode_page
-from rollex.protocol.queries import GetStatus
-from rollex.protocol.run import ProblemSet, SamplingParameters
+from rollex.protocol.queries import GetRun, GetStatus
+from rollex.protocol.run import PluginSpec, ProblemSet, SamplingParameters
 from rollex.protocol.settings import VerificationSettings
+from rollex.protocol.signing import Signer
 from rollex.protocol.task_changes import TaskChange, WeightUpdates
-from tests.support.exchange import Harness
+from tests.support.exchange import Harness, create_set_addition
 
 
 def test_reopened_task_keeps_the_settings_of_its_group():
-    harness = Harness(group_size=2)
+    harness = Harness(group_size=2, environment=PluginSpec("arithmetic", {"held_out_count": 1}))
     volunteer = harness.add_volunteer()
     change = TaskChange(0, max_tokens=50, environment_options={"held_out_count": 5})
     harness.apply(ChangeTask(change))
     first = volunteer.take_lease()
-    harness.apply(ChangeTask(TaskChange(0, max_tokens=200, environment_options={})))
+    harness.apply(
+        ChangeTask(TaskChange(0, max_tokens=200, environment_options={"held_out_count": 1}))
+    )
     volunteer.release(first)
     harness.advance_time(5)
 
@@ -54,6 +61,42 @@ def test_changes_apply_in_order_of_version_and_superseded_ones_are_dropped():
     assert len(harness.root.task_schedule.changes) == 2
 
 
+def test_change_of_one_entry_keeps_the_other_entries_of_its_table():
+    sets = (ProblemSet("a", 500, 1.0), ProblemSet("b", 500, 1.0))
+    environment = PluginSpec("math", {"rewards": {"correctness": 1, "brevity": 0}})
+    harness = Harness(problem_sets=sets, environment=environment)
+    harness.apply(ChangeTask(TaskChange(0, set_weights={"a": 0})))
+    for version in range(300):
+        options = {"rewards": {"brevity": version}}
+        harness.apply(
+            ChangeTask(TaskChange(version, environment_options=options, set_weights={"b": 2}))
+        )
+        harness.publish()
+    task = harness.exchange.query(GetStatus()).task
+    assert task.set_weights == {"a": 0, "b": 2}
+    assert task.environment.options == {"rewards": {"correctness": 1, "brevity": 299}}
+
+
+def test_added_set_is_drawn_beside_problems_whose_weights_were_set_before():
+    harness = Harness(problem_count=3)
+    harness.apply(SetProblemWeights(harness.root.epoch, {0: 0, 2: 0}))
+    command = create_set_addition("new", 3, 3)
+    for _ in range(2):
+        harness.apply(command)
+    for conflicting in (create_set_addition("new", 6, 4), create_set_addition("late", 3, 3)):
+        with pytest.raises(RefusedError, match="another"):
+            harness.apply(conflicting)
+    harness.apply(SetProblemWeights(harness.root.epoch, {4: 0}))
+    groups = [open_group(harness.state) for _ in range(100)]
+    drawn = {(group.problem_index, bool(group.encoded_environment)) for group in groups}
+    assert drawn == {(1, False), (3, True), (5, True)}
+
+    added = command.problem_set.added
+    view = create_gateway_view(harness.exchange.query(GetRun()), Signer(SigningKey.generate()))
+    assert view.manifest.added_problems == (added.prompts,)
+    assert added.problems.index_digest not in msgspec.msgpack.encode(view)
+
+
 def test_fenced_learner_changes_nothing():
     harness = Harness()
     epoch = harness.root.epoch
@@ -68,9 +111,7 @@ def test_each_problem_gets_exactly_its_weight_of_the_draws(problem_count):
     random, tree = Random(0), ProblemWeights()
     for sequence in range(50):
         weights = {index: random.randrange(4) for index in range(problem_count)}
-        tree.apply_updates(
-            WeightUpdates(sequence, sequence + 1, (*weights.items(),)), problem_count
-        )
+        tree.apply_updates(WeightUpdates(sequence, sequence + 1, (*weights.items(),)))
         indexes = range(*sorted(random.sample(range(problem_count + 1), 2)))
         draws = range(tree.sum_weights(indexes))
         counts = Counter(tree.choose_problem(indexes, draw) for draw in draws)
@@ -88,7 +129,7 @@ def test_cell_gets_every_weight_from_late_repeated_and_partial_updates():
             harness.apply(SetProblemWeights(harness.root.epoch, weights))
         sent.append(get_root_view(harness.root, 1, tree.sequence).weight_updates)
         for updates in (sent[-1], *sent):
-            tree.apply_updates(updates, problem_count)
+            tree.apply_updates(updates)
     expected = harness.state.problem_weights
     assert tree.sequence == expected.sequence
     assert all(tree.get_weight(key) == expected.get_weight(key) for key in range(problem_count))

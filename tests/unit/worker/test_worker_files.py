@@ -61,11 +61,13 @@ async def test_outbox_and_highest_version_are_kept_per_run(tmp_path):
     assert DirectoryDisk(tmp_path).open_run(RUN_ID) == (7, [])
 
 
-def test_only_the_newest_problem_set_is_cached(tmp_path):
+def test_only_the_kept_problem_sets_stay_cached(tmp_path):
     disk, problems = DirectoryDisk(tmp_path), [Problem("prompt", 1)]
     old_file, new_file = StoredFile(bytes(32), 1), StoredFile(b"x" * 32, 1)
     for file in (old_file, new_file):
         assert disk.save_problems(file, encode_problems(problems)) == problems
+    assert disk.load_problems(old_file) == problems
+    disk.delete_other_problems([new_file])
     assert (disk.load_problems(old_file), disk.load_problems(new_file)) == (None, problems)
 
 

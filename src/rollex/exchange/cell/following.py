@@ -24,11 +24,13 @@ _KEPT_STEP_SUMMARIES = 512
 def follow_root(state: CellState, view: RootView) -> None:
     # First, so that no prepared sample is released or goes stale.
     resolve_batches(state, view)
-    state.problem_weights.apply_updates(view.weight_updates, view.run.problem_count)
+    state.problem_weights.apply_updates(view.weight_updates)
     if has_new_schedule := view.task_schedule.revision > state.task_schedule.revision:
         state.task_schedule = view.task_schedule
     if is_newer := (view.epoch, view.version) > (state.epoch, state.version):
         _follow_learner(state, view)
+    elif has_new_schedule:
+        state.run = view.run
     if (has_new_schedule or is_newer) and (state.task_schedule.changes or view.run.problem_sets):
         state.group_template = _build_group_template(state)
 
@@ -36,12 +38,15 @@ def follow_root(state: CellState, view: RootView) -> None:
 def _build_group_template(state: CellState) -> GroupTemplate:
     settings, changes = state.settings, state.task_schedule.changes
     task = resolve_task_settings(get_run(state), settings, changes, state.version)
-    has_first_rewards = task.environment == settings.environment
+    environments = task.list_environments(get_run(state))
     return GroupTemplate(
         None if task.sampling == settings.sampling else task.sampling,
-        b"" if has_first_rewards else msgspec.msgpack.encode(task.environment),
         task.group_size,
-        tuple(task.set_weights.values()),
+        tuple(task.set_weights.values()) or (1.0,),
+        tuple(
+            b"" if spec == settings.environment else msgspec.msgpack.encode(spec)
+            for spec in environments
+        ),
     )
 
 

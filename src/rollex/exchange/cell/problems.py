@@ -9,6 +9,9 @@ from msgspec import Struct
 from rollex.protocol.records import Run
 from rollex.protocol.task_changes import UNIT_WEIGHT, WeightUpdates, quantize_weight
 
+# The tree covers this many problems from the start, so that adding a set changes no node.
+_CAPACITY = 2**30
+
 
 class ProblemWeights(Struct):
     """A sparse Fenwick tree of the differences from `UNIT_WEIGHT`, as of the root's `sequence`."""
@@ -16,14 +19,14 @@ class ProblemWeights(Struct):
     sequence: int = 0
     nodes: dict[int, int] = {}
 
-    def apply_updates(self, updates: WeightUpdates, problem_count: int) -> None:
+    def apply_updates(self, updates: WeightUpdates) -> None:
         if not updates.base_sequence <= self.sequence < updates.sequence:
             return
         self.sequence = updates.sequence
         for problem_index, weight in updates.weights:
             node = problem_index + 1
             difference = weight - self.get_weight(problem_index)
-            while difference and node <= problem_count:
+            while difference and node <= _CAPACITY:
                 self.nodes[node] = self.nodes.get(node, 0) + difference
                 node += node & -node
 

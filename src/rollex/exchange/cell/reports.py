@@ -63,6 +63,7 @@ def get_status(state: CellState, _query: GetStatus) -> Status:
         totals=state.totals,
         cell_index=state.cell_index,
         cell_count=state.cell_count,
+        run_id=state.run_id.hex(),
     )
 
 

@@ -131,9 +131,10 @@ class GroupTemplate(Struct, frozen=True):
     """The `TaskSettings` in effect. A default stands for the value that created the run."""
 
     sampling: SamplingParameters | None = None
-    encoded_environment: bytes = b""
     task_count: int | None = None
-    set_weights: tuple[float, ...] = ()
+    # For each of `Run.list_set_ranges`.
+    set_weights: tuple[float, ...] = (1.0,)
+    encoded_environments: tuple[bytes, ...] = (b"",)
 
 
 class Group(Struct, array_like=True, gc=False):

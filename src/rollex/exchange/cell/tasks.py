@@ -21,7 +21,8 @@ def open_group(state: CellState) -> Group:
     template, first_task_id = state.group_template, group_id * state.settings.group_size
     size = template.task_count or state.settings.group_size
     task_ids = list(range(first_task_id, first_task_id + size))
-    problem_index, held_out_set_name = _draw_problem(state, group_id, state.problem_weights)
+    problem_index, set_index = _draw_problem(state, group_id, state.problem_weights)
+    sets = get_run(state).problem_sets
     group = state.groups[group_id] = Group(
         group_id,
         problem_index,
@@ -32,8 +33,8 @@ def open_group(state: CellState) -> Group:
         statistics=GroupStatistics(),
         holder_ids=[0] * size,
         sampling=template.sampling,
-        encoded_environment=template.encoded_environment,
-        held_out_set_name=held_out_set_name,
+        encoded_environment=template.encoded_environments[set_index],
+        held_out_set_name=sets[set_index].name if sets and sets[set_index].is_held_out else None,
     )
     state.unfinished_task_count += size
     state.waiting_group_flags.append(0)
@@ -112,22 +113,17 @@ def trim_group_flags(state: CellState) -> None:
     state.first_flagged_group_id = first_id
 
 
-def _draw_problem(
-    state: CellState, group_id: int, weights: ProblemWeights
-) -> tuple[int, str | None]:
-    """Return a problem index, and the name of its set if that is held out."""
+def _draw_problem(state: CellState, group_id: int, weights: ProblemWeights) -> tuple[int, int]:
+    """Return the indexes of a problem and of its set."""
     run, draw = get_run(state), state.draw_integer(b"problem", group_id)
     if not (run.problem_sets or weights.nodes):
-        return draw % run.problem_count, None
-    set_weights = state.group_template.set_weights or (1.0,)
+        return draw % run.problem_count, 0
+    set_weights = state.group_template.set_weights
     set_index = weights.choose_set(run, set_weights, state.draw_integer(b"set", group_id))
     if set_index is None:
         # Possible only in a cell that has received a part of the root's weights so far.
         return _draw_problem(state, group_id, ProblemWeights())
-    problem_index = weights.choose_problem(run.list_set_ranges()[set_index], draw)
-    if run.problem_sets and run.problem_sets[set_index].is_held_out:
-        return problem_index, run.problem_sets[set_index].name
-    return problem_index, None
+    return weights.choose_problem(run.list_set_ranges()[set_index], draw), set_index
 
 
 def _remove_open_task(state: CellState, group: Group, task_id: int) -> None:

@@ -93,6 +93,7 @@ def get_run_view(state: RootState, step_duration_ms: int) -> RunView | None:
         [pinned.artifact for pinned in state.artifacts],
         step_duration_ms / 1000,
         state.min_version - state.min_context_version,
+        tuple(added.prompts for added in state.run.list_additions()),
     )
     gateway_key = derive_gateway_key(state.secret)
     return RunView(

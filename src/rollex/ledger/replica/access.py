@@ -64,7 +64,12 @@ def create_gateway_view(view: RunView, signer: Signer) -> RunView:
     description = view.run.description
     return replace(
         view,
-        run=replace(view.run, problems=description.problems, problems_hash=bytes(DIGEST_BYTES)),
+        run=replace(
+            view.run,
+            problems=description.problems,
+            problems_hash=bytes(DIGEST_BYTES),
+            problem_sets=(),
+        ),
         signed_documents=(signer.sign_document(description), signer.sign_document(view.manifest)),
     )
 
