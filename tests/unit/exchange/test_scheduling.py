@@ -193,8 +193,8 @@ def test_flood_of_new_accounts_waits_alone():
     harness = Harness(verification=VerificationSettings(), max_batch_samples=10_000)
     harness.import_account("veteran", 1)
     harness.take_checks(capacity=5)
-    grants = [harness.add_volunteer().request_grant(1) for _ in range(30)]
-    assert sum(len(grant.leases) for grant in grants) == 20
+    grants = [harness.add_volunteer().request_grant(1) for _ in range(50)]
+    assert sum(len(grant.leases) for grant in grants) == 40
     assert grants[-1].wait_reason is WaitReason.PROBATION_QUEUE
     assert len(harness.add_volunteer(account="veteran").request_grant(50).leases) == 50
 

@@ -6,9 +6,9 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import astuple
 
-from rollex.exchange.cell.state import RELEASED_RULES_VERSION
+from rollex.exchange.cell.state import RELEASED_RULES_VERSION, RULES_VERSION
 from rollex.exchange.cell.trust import compute_audit_rate, earn_credit, forfeit_credit
-from rollex.protocol.commands import AddBan, Outcome, RemoveBan
+from rollex.protocol.commands import AddBan, Intake, Outcome, RemoveBan
 from rollex.protocol.messages import Demand, WaitReason
 from rollex.protocol.operations import RequestLeases
 from rollex.protocol.records import Trust
@@ -158,3 +158,37 @@ def test_undrawn_sample_of_a_newcomer_is_scored_only_after_the_earlier_audits():
     check_invariants(harness.state)
     harness.report_verdicts(checks.audits, True)
     assert len(harness.take_checks().rescores) == 60
+
+
+def test_late_leases_of_newcomers_are_reclaimed_only_once_verifiers_lack_work():
+    harness = Harness(verification=TRUST_ONLY, max_batch_samples=16)
+    harness.take_checks(capacity=1)
+    first, slow, waiting = (harness.add_volunteer() for _ in range(3))
+    first.submit_samples(1)
+    slow.request_grant(64)
+    harness.advance_time(2)
+    assert waiting.request_grant(64).wait_reason is WaitReason.PROBATION_QUEUE
+    assert harness.state.totals.lost_lease_counts == {}
+    harness.take_checks()
+    waiting.request_grant(64)
+    assert harness.state.totals.lost_lease_counts["reclaimed"] > 0
+
+
+@pytest.mark.parametrize(
+    ("rules_version", "reputation", "expected_reason"),
+    [
+        (RULES_VERSION, 20, WaitReason.PROBATION_QUEUE),
+        (RULES_VERSION, 1000, None),
+        (RELEASED_RULES_VERSION, 20, None),
+    ],
+)
+def test_full_audit_queue_stops_workers_above_the_floor(rules_version, reputation, expected_reason):
+    harness = Harness(verification=VerificationSettings())
+    harness.import_account("recent", 1, SCALE)
+    harness.import_account("tested", 1, reputation)
+    recent, tested = (harness.add_volunteer(account=name) for name in ("recent", "tested"))
+    for lease in recent.request_grant(30).leases:
+        recent.submit(lease)
+    request = RequestLeases(tested.worker_id, tested.session_id, Demand(0, 1, 0))
+    [grant] = harness.exchange.apply(Intake([request]), 0, rules_version)
+    assert grant.wait_reason is expected_reason

@@ -3,8 +3,8 @@
 from rollex.exchange.cell.lifecycle import COMMITTED, LEASED, VERIFIED
 from rollex.exchange.cell.state import AuditKind, CellState
 from rollex.exchange.cell.task_limit import adapt_task_limit, is_task_limit_reached
+from rollex.exchange.released_rules import admission as released_admission
 from rollex.exchange.released_rules import retention as released_retention
-from rollex.exchange.released_rules.admission import update_samples_per_step
 from rollex.protocol.messages import WaitReason
 
 # The rest of `disk_limit_mb` is for the log, snapshots and garbage that awaits collection.
@@ -14,6 +14,8 @@ _RETAINED_SHARE_OF_BLOBS = 0.5
 # Verified samples may wait for the rest of their groups within this share.
 _WAITING_SHARE_OF_BLOBS = 0.125
 _MIN_VERIFICATION_DELAY_MS = 5_000
+# Generating takes longer than re-executing, so verifiers need more leases than queued audits.
+_LEASES_PER_QUEUED_AUDIT = 2
 
 
 def find_admission_block(state: CellState) -> WaitReason | None:
@@ -34,13 +36,16 @@ def compute_probation_capacity(state: CellState) -> int:
     Most such samples need a re-execution. With a budget of their own, a flood of new accounts
     waits for verifiers and delays nobody else.
     """
-    return max(0, compute_audit_headroom(state) - state.probation_lease_count)
+    if state.has_released_rules:
+        return released_admission.compute_probation_capacity(state)
+    lease_limit = _LEASES_PER_QUEUED_AUDIT * compute_audit_headroom(state)
+    return max(0, lease_limit - state.probation_lease_count)
 
 
 def compute_audit_headroom(state: CellState) -> int:
     """Return how many more audits above the floor may be queued."""
     capacity = sum(verifier.capacity for verifier in state.verifiers.values())
-    budget = max(4 * capacity, 2 * state.audits_per_step, 4 * state.settings.group_size)
+    budget = max(4 * capacity, state.audits_per_step, 4 * state.settings.group_size)
     return budget - len(state.audit_queues[AuditKind.PROBATION])
 
 
@@ -82,7 +87,7 @@ def update_pace(state: CellState, total_count: int) -> None:
     elapsed_ms = state.time_ms - step.started_at_ms
     state.audits_per_step = step.audit_count
     if state.has_released_rules:
-        update_samples_per_step(state)
+        released_admission.update_samples_per_step(state)
     else:
         adapt_task_limit(state, total_count)
         # After one long step, a queue of its audits would outlast the version window.

@@ -19,7 +19,7 @@ from rollex.exchange.cell.shares import (
     compute_newcomer_capacity,
     record_contention,
 )
-from rollex.exchange.cell.state import CellState, Group, Session
+from rollex.exchange.cell.state import AuditKind, CellState, Group, Session
 from rollex.exchange.cell.task_limit import count_backlog, is_on_standby
 from rollex.exchange.cell.tasks import open_group, take_open_task
 from rollex.exchange.cell.throttling import count_allowed_leases, is_reliable
@@ -138,7 +138,9 @@ def _limit_demand(state: CellState, session: Session, count: int) -> tuple[int, 
     if allowed_count < count:
         count, wait_reason = allowed_count, WaitReason.THROTTLED
     if worker.probation_remaining:
-        if (missing_count := count - _count_newcomer_leases(state, is_restricted)) > 0:
+        missing_count = count - _count_newcomer_leases(state, is_restricted)
+        # While newcomers' audits are queued, their late leases leave no verifier idle.
+        if missing_count > 0 and not state.audit_queues[AuditKind.PROBATION]:
             reclaim_leases(state, session, missing_count, only_newcomers=True)
         if (capacity := _count_newcomer_leases(state, is_restricted)) < count:
             count, wait_reason = capacity, WaitReason.PROBATION_QUEUE

@@ -34,4 +34,6 @@ def is_above_floor(state: CellState, worker: Worker) -> bool:
     """Return whether a sample of the worker's mean length is drawn more often than the floor."""
     settings = state.settings.verification
     scale = settings.probation_count
-    return scale > 0 and compute_audit_rate(worker.trust, scale, 0) > settings.min_audit_rate
+    if scale == 0 or state.has_released_rules:
+        return False
+    return compute_audit_rate(worker.trust, scale, 0) > settings.min_audit_rate

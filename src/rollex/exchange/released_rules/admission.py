@@ -1,6 +1,14 @@
 """The task limit was a fixed number of steps, of a size that followed the learner."""
 
-from rollex.exchange.cell.state import CellState
+from rollex.exchange.cell.state import AuditKind, CellState
+
+
+def compute_probation_capacity(state: CellState) -> int:
+    """A lease counted as much as a queued audit."""
+    capacity = sum(verifier.capacity for verifier in state.verifiers.values())
+    budget = max(4 * capacity, 2 * state.audits_per_step, 4 * state.settings.group_size)
+    backlog = len(state.audit_queues[AuditKind.PROBATION]) + state.probation_lease_count
+    return max(0, budget - backlog)
 
 
 def update_samples_per_step(state: CellState) -> None:
