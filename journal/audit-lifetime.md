@@ -15,6 +15,7 @@ is never banned.
 - A failing verdict carries its evidence, so it bans however late it comes.
 - An audit that ends without a result (three errors, a doubtful margin, or four more versions) puts
   the worker on probation for one pass. That also covers a payload built to crash the verifier.
+  One pass proved too cheap: it now [forfeits all credit](gradual-trust.md).
 
 The cost is some re-execution of samples that will not be trained on: 5% of those that expire.
 
