@@ -2,7 +2,8 @@
 
 Writer processes put payloads as gateways do. The main process stands in for the ledger, the
 verifier and the learner: it reads each payload at once and again when its group is complete,
-unpins it at the next checkpoint, and retains it by the ledger's rule.
+unpins it at the next checkpoint, and retains it by the ledger's rule. Delta readers fetch
+a delta's pieces at the start of each step, as gateway processes do.
 """
 
 import argparse
@@ -19,6 +20,7 @@ import ssl
 import statistics
 import tempfile
 import time
+from functools import partial
 from multiprocessing.connection import Connection
 from multiprocessing.process import BaseProcess
 from pathlib import Path
@@ -37,9 +39,17 @@ from rollex.ledger.blob_feed import FeedRequest
 from rollex.ledger.blobstore.server import StoreOptions, run_store
 from rollex.ledger.client.blobs import BlobClient
 from rollex.protocol.blobs import compute_digest
+from rollex.protocol.swarm import Priority
 from rollex.transport.batcher import Batcher
 from rollex.transport.security import Security
 from rollex.transport.server import Request
+from rollex.weights.cache.sources import BlobSource
+from rollex.weights.format.index import (
+    DELTA_PIECE_COUNT,
+    INDEX_FORMAT,
+    SMALL_CHUNK_BYTES,
+    FileIndex,
+)
 from tests.support.stores import NODE_INDEXES, SECURITY, StoreCluster
 
 REGISTRY_STEP_S = 30
@@ -47,6 +57,9 @@ SAMPLES_PER_CLAIM = 8192
 CLAIMS_PER_STEP = 16
 RETAINED_SHARE_OF_DISK = 0.4
 DEFAULT_RETAINED_BYTES = 2 * 10**9
+# A delta of 21 MB.
+DELTA_CHUNK_COUNT = 320
+DELTA_READERS_PER_PROCESS = 11
 
 
 def load_security(arguments: argparse.Namespace) -> Security:
@@ -73,7 +86,7 @@ def serve_store(options: StoreOptions, arguments: argparse.Namespace, pipe: Conn
 
     def send_metrics() -> None:
         pipe.recv()
-        names = ("compacted_bytes_total", "disk_bytes")
+        names = ("compacted_bytes_total", "disk_bytes", "read_bytes_total")
         pipe.send([REGISTRY.get_sample_value(f"rollex_store_{name}") or 0 for name in names])
 
     reduce_garbage_collection()
@@ -115,6 +128,32 @@ def run_writer(
     uvloop.run(write_payloads(addresses, arguments, pin_socket))
 
 
+async def read_deltas(
+    addresses: list[str], arguments: argparse.Namespace, index: FileIndex, pipe: Connection
+) -> None:
+    """Send `pipe` the seconds until the process's last reader has the delta, in each step."""
+    security = load_security(arguments)
+    clients = [BlobClient(addresses, security) for _ in range(DELTA_READERS_PER_PROCESS)]
+    sources = [BlobSource(partial(c.get_blobs, is_bulk=True, public_only=True)) for c in clients]
+    pieces = [index.get_piece(number, DELTA_PIECE_COUNT) for number in range(DELTA_PIECE_COUNT)]
+
+    async def read_piece(source: BlobSource, chunks: range) -> None:
+        runs = [run async for run in source.stream_chunks(b"", index, chunks, Priority.NEWEST)]
+        assert sum(map(len, runs)) == index.count_bytes(chunks)
+
+    while True:
+        await asyncio.sleep(-time.monotonic() % arguments.step_s)
+        started_at = time.monotonic()
+        await asyncio.gather(*[read_piece(source, piece) for piece in pieces for source in sources])
+        pipe.send(time.monotonic() - started_at)
+
+
+def run_delta_readers(
+    addresses: list[str], arguments: argparse.Namespace, index: FileIndex, pipe: Connection
+) -> None:
+    uvloop.run(read_deltas(addresses, arguments, index, pipe))
+
+
 class Ledger(StoreCluster):
     """Its time runs faster than real time by REGISTRY_STEP_S / `step_s`."""
 
@@ -130,10 +169,31 @@ class Ledger(StoreCluster):
 
     async def add_resident_blobs(self, count: int) -> None:
         for _ in range(count // 1000):
-            upload = await self.client.put_blobs([os.urandom(16) for _ in range(1000)])
-            for table in self.tables:
-                for digest, size in upload.blobs:
-                    table.keep_forever(digest, size)
+            await self._add_permanent_blobs(1000, 16)
+
+    async def start_delta_readers(self, pipe: Connection) -> list[BaseProcess]:
+        count = DELTA_CHUNK_COUNT
+        digests = await self._add_permanent_blobs(count, SMALL_CHUNK_BYTES, is_chunk=True)
+        index = FileIndex(INDEX_FORMAT, count * SMALL_CHUNK_BYTES, SMALL_CHUNK_BYTES, digests)
+        readers = [
+            multiprocessing.get_context("spawn").Process(
+                target=run_delta_readers,
+                args=(self.addresses, self._arguments, index, pipe),
+                daemon=True,
+            )
+            for _ in range(self._arguments.delta_reader_count // DELTA_READERS_PER_PROCESS)
+        ]
+        for reader in readers:
+            reader.start()
+        return readers
+
+    async def _add_permanent_blobs(self, count: int, size: int, *, is_chunk: bool = False) -> bytes:
+        blobs = [os.urandom(size) for _ in range(count)]
+        upload = await self.client.put_blobs(blobs, is_bulk=is_chunk, is_public=is_chunk)
+        for table in self.tables:
+            for digest, _ in upload.blobs:
+                table.keep_forever(digest, size)
+        return b"".join(digest for digest, _ in upload.blobs)
 
     async def pin_payloads(self, pin_socket: socket.socket) -> None:
         reader, _writer = await asyncio.open_connection(sock=pin_socket)
@@ -223,6 +283,8 @@ async def measure_stores(arguments: argparse.Namespace) -> dict[str, float]:
     stores = [start_store(index) for index in NODE_INDEXES]
     writers = []
     await ledger.add_resident_blobs(arguments.resident_count)
+    delta_results, delta_pipe = context.Pipe()
+    readers = await ledger.start_delta_readers(delta_pipe)
     jobs = [ledger.verify_payloads(), ledger.consume_payloads(), ledger.release_payloads()]
     for _ in range(arguments.writer_count):
         pin_socket, writer_socket = socket.socketpair()
@@ -244,7 +306,7 @@ async def measure_stores(arguments: argparse.Namespace) -> dict[str, float]:
             "reader_cores": count_cpu_s([None]),
             "payload_mb_s": ledger.payload_bytes / 1e6,
             "compacted_mb_s": read_store_metrics()[0] / 1e6,
-            "accounted_mb_s": psutil.Process(stores[0].pid).io_counters().write_bytes / 1e6,
+            "read_mb_s": read_store_metrics()[2] / 1e6,
             "puts_per_s": ledger.put_count,
             "samples_per_s": len(ledger.latencies_s),
         }
@@ -256,6 +318,8 @@ async def measure_stores(arguments: argparse.Namespace) -> dict[str, float]:
         await asyncio.to_thread(shutil.rmtree, ledger.directories[-1])
         stores[-1] = start_store(NODE_INDEXES[-1])
     ledger.latencies_s.clear()
+    while delta_results.poll():
+        delta_results.recv()
     before = read_counters()
     peak_bytes = 0.0
     for _ in range(arguments.duration_s):
@@ -265,11 +329,13 @@ async def measure_stores(arguments: argparse.Namespace) -> dict[str, float]:
     for task in tasks:
         if not task.cancel():
             task.result()
-    for process in (*writers, *stores):
+    for process in (*writers, *readers, *stores):
         process.kill()
         process.join()
     quantiles = statistics.quantiles([1000 * s for s in ledger.latencies_s], n=1000)
     result.update(p50_ms=quantiles[499], p99_ms=quantiles[989], p999_ms=quantiles[998])
+    while delta_results.poll():
+        result["delta_max_s"] = max(result.get("delta_max_s", 0), delta_results.recv())
     return {name: round(value, 3) for name, value in result.items()} | {
         "peak_disk_mb": peak_bytes // 1e6
     }
@@ -281,6 +347,7 @@ def main() -> None:
     parser.add_argument("--writer-count", type=int, default=2)
     parser.add_argument("--write-interval-ms", type=float, default=6, help="of each writer")
     parser.add_argument("--concurrent-writes", type=int, default=2, help="of each writer")
+    parser.add_argument("--delta-reader-count", type=int, default=0, help="a multiple of 11")
     parser.add_argument("--tls", action="store_true")
     parser.add_argument("--resident-count", type=int, default=0, help="small permanent blobs")
     parser.add_argument("--step-s", type=float, default=REGISTRY_STEP_S)
