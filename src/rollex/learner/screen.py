@@ -120,5 +120,6 @@ class SeededScreen:
 
 def _fit_lag_offset(lags: NDArray[np.float64], gaps: NDArray[np.float64]) -> float:
     """Return the offset that leaves `gaps` the least relative spread, or the smallest of a tie."""
-    spreads = np.log((gaps + _MIN_THRESHOLD) / (lags + _LAG_OFFSETS)).var(axis=0)
+    scaled_gaps = (gaps + _MIN_THRESHOLD) / (lags + _LAG_OFFSETS)
+    spreads = scaled_gaps.std(axis=0) / scaled_gaps.mean(axis=0)
     return float(_LAG_OFFSETS[spreads.round(6).argmin()])
