@@ -290,6 +290,6 @@ def run_reconciler(cluster: Cluster) -> Process:
     while not world.is_healed:
         update = yield from ledger.call(GetCellUpdate(0))
         yield world.draw_duration(2000)
-        if isinstance(update, CellUpdate) and update.view.epoch:
+        if isinstance(update, CellUpdate) and update.view and update.view.epoch:
             yield from ledger.call(commands.FollowRoot(update))
-            yield from ledger.call(commands.ReportCell(CellReport(1), []))
+            yield from ledger.call(commands.ReportCell(CellReport(1, series=update.series), []))

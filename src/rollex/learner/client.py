@@ -42,7 +42,7 @@ from rollex.learner.claims import ClaimBuffer
 from rollex.learner.group_comparison import GroupComparison
 from rollex.learner.problems import check_problems, load_problems, reload_problems
 from rollex.learner.publishing import Publisher, PublisherOptions
-from rollex.learner.ranks import enter_session, wait_for_phase, wait_for_run
+from rollex.learner.ranks import enter_session, fetch_run, wait_for_phase, wait_for_run
 from rollex.learner.read_ahead import ReadAhead
 from rollex.learner.steps import StepOptions, StepPlanner
 from rollex.learner.supply import SampleSupply, SingleCellSupply
@@ -315,7 +315,7 @@ class LearnerClient(LoopOwner):
         Changes apply in order of `from_version`, so a replayed step may repeat its call.
         """
         self._get_buffer()
-        view = await wait_for_run(self._ledger)
+        view = await fetch_run(self._ledger)
         change = await build_task_change({"from_version": self.step, **values}, view, self._stored)
         await self._ledger.submit(ChangeTask(change, self.epoch))
 
@@ -326,9 +326,9 @@ class LearnerClient(LoopOwner):
         A repeated call with the same problems has no effect.
         """
         self._get_buffer()
-        run = (await wait_for_run(self._ledger)).run
+        run = (await fetch_run(self._ledger)).run
         await submit_problem_set(self._cells[0], self._stored, run, set_name, values, self.epoch)
-        await self._stored.fetch_added_sets((await wait_for_run(self._ledger)).run)
+        await self._stored.fetch_added_sets((await fetch_run(self._ledger)).run)
 
     @run_on_own_loop
     async def set_problem_weights(self, weights: Mapping[int, float]) -> None:
@@ -387,8 +387,7 @@ class LearnerClient(LoopOwner):
             self._base_weights = await self._publisher.create_run(
                 self.settings, self.problems, initial
             )
-            if (view := await self._ledger.query(GetRun())) is None:
-                raise RefusedError(Reason.FENCED, "the operator has ended the run")
+            view = await fetch_run(self._ledger)
         else:
             view = view or await wait_for_run(self._ledger)
             self.problems = await reload_problems(environment, view.run, self._source)
@@ -427,7 +426,7 @@ class LearnerClient(LoopOwner):
             self._weights_hashes[self.step],
         ):
             return held
-        manifest = (await wait_for_run(self._ledger)).manifest
+        manifest = (await fetch_run(self._ledger)).manifest
         async with self._check_epoch_on_error():
             return await fetch_weights(self._source, manifest, self.step)
 

@@ -21,6 +21,13 @@ async def wait_for_run(ledger: LedgerClient) -> RunView:
     return view
 
 
+async def fetch_run(ledger: LedgerClient) -> RunView:
+    """Return a run that is known to have been created."""
+    if (view := await ledger.query(GetRun())) is None:
+        raise RefusedError(Reason.FENCED, "the operator has ended the run")
+    return view
+
+
 async def enter_session(
     ledger: LedgerClient, settings: RunSettings, rank: Rank, cell_count: int
 ) -> Resumption:
