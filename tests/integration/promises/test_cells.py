@@ -3,14 +3,15 @@
 import asyncio
 import time
 
+from rollex.admin.backup import write_backup
 from rollex.bench.history.records import OperatorBan
+from rollex.cluster.clients import open_clients
 from rollex.protocol import messages
 from rollex.protocol.cells import get_worker_cell_index
 from rollex.protocol.commands import AddBan, MoveAccounts
 from rollex.protocol.queries import GetStatus
+from tests.integration.promises.cell_races import BAN_KINDS, RESTARTS, TWO_CELLS, Race
 from tests.support.scenario import build_fault, open_loaded_scenario, poll_until
-
-TWO_CELLS = {"environment.ledger_node_count": 6, "environment.gateway_count": 2}
 
 
 async def wait_for_increase(scenario, cell_index, get_count):
@@ -64,7 +65,7 @@ async def test_cell_acknowledges_and_bans_without_the_root_and_a_new_learner_rep
         assert (coverage.learner_count, coverage.caught_worker_count) == (2, 1)
 
 
-async def test_moved_worker_repeats_its_reveal_and_its_ban_stops_no_step(tmp_path):
+async def test_moved_worker_repeats_its_reveal_and_its_ban_stops_no_step_and_is_backed_up(tmp_path):
     fault = build_fault("partition", "cell:1", peers="cell:0")
     async with open_loaded_scenario(tmp_path, [fault], **TWO_CELLS) as scenario:
         root = scenario.system.ledger
@@ -84,3 +85,15 @@ async def test_moved_worker_repeats_its_reveal_and_its_ban_stops_no_step(tmp_pat
         async with scenario.apply_fault(fault):
             await root.submit(AddBan(old_id, "test"))
             await scenario.wait_for_versions(3)
+            async with open_clients(config := scenario.system.config) as clients:
+                states = await write_backup(config, clients, tmp_path / "backup.tar", 1)
+        assert states[1].cell.workers[worker.worker_id].ban_index is not None
+
+
+async def test_bans_moves_and_a_learner_restart_race_each_other(tmp_path):
+    overrides = TWO_CELLS | {"learner.checkpoint_every_steps": 4}
+    async with open_loaded_scenario(tmp_path, RESTARTS, **overrides) as scenario:
+        race = Race(scenario, seed=0)
+        await race.run_round([*BAN_KINDS, *BAN_KINDS, None])
+        coverage = await race.check_promises()
+        assert (coverage.learner_count, coverage.caught_worker_count) == (2, 6)

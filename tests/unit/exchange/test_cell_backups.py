@@ -6,9 +6,9 @@ import pytest
 from rollex.admin.backup import _replay_remote_cell
 from rollex.admin.replica_copy import ReplicaCopy, SourceChangedError
 from rollex.consensus.log import Entry
-from rollex.exchange.backups import reconcile_cell
+from rollex.exchange.backups import begin_restored_run, reconcile_cell, reduce_to_backup
 from rollex.exchange.machine import Exchange
-from rollex.protocol.commands import FollowRoot, RecordBackup
+from rollex.protocol.commands import AddBan, FollowRoot, MoveAccounts, RecordBackup, Tick
 from rollex.protocol.envelopes import Envelope
 from rollex.protocol.queries import GetCellUpdate, LocateAccount
 from tests.unit.exchange.test_cells import TwoCells
@@ -38,6 +38,21 @@ def test_backup_has_the_enrollments_before_its_start_and_no_later_update():
     cells.reconcile_cell()
     with pytest.raises(SourceChangedError):
         _replay_remote_cell(ReplicaCopy(cells.remote, copy.entries), state.root.backup_count)
+
+
+def test_backup_has_the_credit_and_the_ban_of_an_account_between_two_cells():
+    cells = TwoCells()
+    cells.add_credited_accounts(lab=2)
+    for command in (MoveAccounts(["lab"], 1), Tick(), AddBan(0, ""), RecordBackup(1, 1, False)):
+        cells.apply(command)
+    state, remote = cells.exchange.state, cells.remote.state
+    assert not remote.cell.accounts
+    reconcile_cell(state, remote, 1, ["https://1"])
+    reduce_to_backup(state, [remote])
+    begin_restored_run(state, b"restored run ID.", 0, [remote])
+    cells.reconcile_cell()
+    assert (cells.enroll_key("lab", "lab"), cells.list_credits()) == (1, {"lab": 2})
+    assert [worker.ban_index for worker in remote.cell.workers.values()] == [0]
 
 
 def test_account_is_located_only_once_its_cell_has_its_machines():
