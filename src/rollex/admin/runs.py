@@ -1,7 +1,6 @@
 """End a run, and export the weights of a version."""
 
 import asyncio
-import contextlib
 import shutil
 from pathlib import Path
 
@@ -11,7 +10,7 @@ from rollex.admin.samples import create_file_source
 from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
 from rollex.policies import load_policy
 from rollex.protocol.commands import EndRun
-from rollex.protocol.errors import RollexError, UnavailableError
+from rollex.protocol.errors import Reason, RefusedError, RollexError, UnavailableError
 from rollex.protocol.queries import GetRun, ListRestartPoints
 from rollex.protocol.records import RestartPoint
 from rollex.storage.atomic_files import write_atomically
@@ -38,15 +37,9 @@ async def end_run(clients: Clients, start_version: int | None) -> list[int]:
     start = None if start_version is None else points[start_version]
     command = EndRun(view.manifest.run_id if view else b"", start)
     await clients.ledger.submit(command, timeout_s=ADMIN_TIMEOUT_S)
-    pending_indexes = set(range(1, len(clients.cells)))
-
-    async def end_run_in_cell(index: int) -> None:
-        with contextlib.suppress(UnavailableError):
-            await update_cell(clients, index)
-            pending_indexes.remove(index)
-
-    await asyncio.gather(*map(end_run_in_cell, pending_indexes))
-    return sorted(pending_indexes)
+    indexes = range(1, len(clients.cells))
+    results = await asyncio.gather(*(_end_run_in_cell(clients, index) for index in indexes))
+    return [index for index, has_ended in zip(indexes, results, strict=True) if not has_ended]
 
 
 async def export_weights(clients: Clients, path: Path, version: int | None) -> int:
@@ -75,3 +68,15 @@ async def export_weights(clients: Clients, path: Path, version: int | None) -> i
     finally:
         shutil.rmtree(partial_directory, ignore_errors=True)
     return version
+
+
+async def _end_run_in_cell(clients: Clients, cell_index: int) -> bool:
+    try:
+        await update_cell(clients, cell_index)
+    except RefusedError as error:
+        # With this reason, the cell's own leader was faster.
+        if error.reason is not Reason.OTHER_RUN:
+            raise
+    except UnavailableError:
+        return False
+    return True

@@ -104,14 +104,14 @@ class Exchange:
 
     def _find_result(self, command: Command[Any], origin: Origin) -> Result | None:
         """Return the answer to a call that must not run, or None if it must."""
-        if origin.run_id not in (b"", self.state.cell.run_id) and not command.outlives_run:
+        if origin.run_id not in (b"", self.state.cell.run_id):
             # Unlike the other roles, a learner must not restart: it would fence its successor.
             reason = Reason.FENCED if command.role is Role.LEARNER else Reason.OTHER_RUN
             return reason, describe_other_run(origin.run_id, self.state.cell.run_id)
         return self.state.clients.find_result(origin)
 
     def _apply_call(self, command: Command[R], origin: Origin, time_ms: int) -> R:
-        if origin.run_id != self.state.cell.run_id and not command.outlives_run:
+        if origin.run_id != self.state.cell.run_id:
             raise RefusedError(Reason.SUPERSEDED, "the run was created after the call began")
         if command.is_conditional:
             self.state.clients.admit_conditional_command(origin)

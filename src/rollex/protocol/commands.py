@@ -51,8 +51,6 @@ class Command(Struct, Generic[R], tag=True, array_like=True):
     result_type: ClassVar[Any] = None
     # The kind of process that sends it.
     role: ClassVar[Role] = Role.OPERATOR
-    # Whether it names its run itself, so that its client need not belong to the current one.
-    outlives_run: ClassVar[bool] = False
 
     @property
     def is_conditional(self) -> bool:
@@ -124,7 +122,6 @@ class FollowRoot(Command[CellReport]):
 
     role = Role.LEDGER
     result_type = CellReport
-    outlives_run = True
 
     update: CellUpdate
 
@@ -133,7 +130,6 @@ class ReportCell(Command[None]):
     """In the root: the cell is up, and updates need not repeat what it has applied."""
 
     role = Role.LEDGER
-    outlives_run = True
 
     report: CellReport
     gateway_urls: list[str]

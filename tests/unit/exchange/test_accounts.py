@@ -38,7 +38,7 @@ def test_ban_leaves_its_accounts_audits_to_ticks_and_seals(is_verdict):
 
 
 def test_leaderboard_is_exact_although_it_tracks_few_accounts(monkeypatch):
-    monkeypatch.setattr(accounts, "MAX_SAMPLES_PER_COMMAND", 5)
+    monkeypatch.setattr(accounts, "RANKED_ACCOUNT_COUNT", 5)
     monkeypatch.setattr(accounts, "_LEADERBOARD_MARGIN", 2)
     harness, rng = Harness(), random.Random(0)
     volunteers = [harness.add_volunteer() for _ in range(30)]

@@ -96,6 +96,10 @@ class LedgerClient:
         self._sequencer.observe_query_result(result)
         return result
 
+    def leave_run(self) -> None:
+        """Let later commands belong to the run that this client sees next."""
+        self._sequencer = CallSequencer(secrets.randbits(63))
+
     async def get_node_statuses(self) -> list[NodeStatus | None]:
         """Ask every node once. Raises RefusedError if nodes refuse this client and none answers.
 

@@ -6,7 +6,7 @@ import logging
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.protocol.cells import CELL_REPORT_INTERVAL_S, CellReport
 from rollex.protocol.commands import FollowRoot, ReportCell
-from rollex.protocol.errors import RefusedError
+from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import GetCellUpdate
 
 logger = logging.getLogger(__name__)
@@ -28,6 +28,11 @@ async def run_reconciler(
             report = await cell.submit(FollowRoot(update))
             await root.submit(ReportCell(report, gateway_urls))
         except RefusedError as error:
-            logger.error("cell %d cannot follow the root: %s", cell_index, error)
-            await asyncio.sleep(_RETRY_DELAY_S)
+            if error.reason is Reason.OTHER_RUN:
+                # This is safe, because updates and reports name their own run.
+                root.leave_run()
+                cell.leave_run()
+            else:
+                logger.error("cell %d cannot follow the root: %s", cell_index, error)
+                await asyncio.sleep(_RETRY_DELAY_S)
         await asyncio.sleep(_MIN_INTERVAL_S)
