@@ -21,41 +21,73 @@ def test_steps_fill_although_a_group_takes_most_of_the_version_window(simulate_f
 
 def test_oversupply_lowers_the_lag_and_does_not_shorten_the_samples(simulate_fleet):
     result = simulate_fleet("--supply-ratio 2")
+    baseline = simulate_fleet("--supply-ratio 0.5 --warmup-steps 4 --steps 6")
     assert result["batch_fill"] > 0.97
-    assert (
-        result["mean_lag"]
-        < simulate_fleet("--supply-ratio 0.5 --warmup-steps 4 --steps 6")["mean_lag"]
-    )
+    assert result["mean_token_lag"] < baseline["mean_token_lag"]
     assert result["relative_length"] > 0.98
 
 
-def create_fleet(ready_count):
-    """Return a run after a step of up to 8 samples, with a fast and a slow worker."""
+def test_fast_sessions_shorten_the_steps_of_a_learner_that_waits_for_its_batch(simulate_fleet):
+    flags = "--step-s 10 --group-size 32 --claim-mode per_step --fixed-batch"
+    # With no preference for fast sessions, a step takes about 50 s.
+    assert simulate_fleet(f"{flags} --warmup-steps 6 --steps 8")["step_s"] < 40
+
+
+def create_fleet(task_count):
+    """The first step ends with `task_count` unfinished tasks of 20 allowed. Then 14 remain."""
     harness = Harness(max_batch_samples=8)
     fast, slow = harness.add_volunteer(), harness.add_volunteer()
-    fast.submit_samples(ready_count - 1)
+    fast.submit_samples(7)
     lease = slow.take_lease()
     harness.advance_time(1)
     slow.submit(lease)
     harness.verify_all()
     harness.consume(max_count=8)
+    fast.submit_samples(task_count)
+    harness.verify_all()
     harness.publish()
-    fast.request_grant(14 - harness.state.unfinished_task_count)
+    harness.consume(max_count=task_count - 14)
     return harness, fast, slow
 
 
-@pytest.mark.parametrize(("ready_count", "expected_reason"), [(16, WaitReason.STANDBY), (6, None)])
-def test_slow_session_is_on_standby_only_if_the_learner_left_samples(ready_count, expected_reason):
-    _, fast, slow = create_fleet(ready_count)
+@pytest.mark.parametrize(("task_count", "expected_reason"), [(20, WaitReason.STANDBY), (16, None)])
+def test_slow_session_is_on_standby_only_if_a_step_ended_at_the_limit(task_count, expected_reason):
+    _, fast, slow = create_fleet(task_count)
     assert slow.request_grant(1).wait_reason is expected_reason
     assert fast.request_grant(1).leases
 
 
 def test_standby_ends_when_the_fast_sessions_leave_and_the_step_is_overdue():
-    harness, fast, slow = create_fleet(16)
+    harness, fast, slow = create_fleet(20)
     harness.apply_operation(DetachSession(fast.worker_id, fast.session_id))
     harness.advance_time(25)
     assert len(slow.request_grant(2).leases) == 2
+
+
+def test_standby_ends_when_the_fast_sessions_leave_and_steps_end_on_time():
+    harness, fast, slow = create_fleet(20)
+    harness.apply_operation(DetachSession(fast.worker_id, fast.session_id))
+    for _ in range(3):
+        harness.consume(max_count=4)
+        harness.publish()
+    for _ in range(20):
+        wait_reason = slow.request_grant(1).wait_reason
+    assert wait_reason is WaitReason.LEARNER_BUSY
+
+
+@pytest.mark.parametrize(("step_count", "expected_limit"), [(1, 20), (2, 26)])
+def test_shortfall_raises_the_limit_except_in_the_first_step(step_count, expected_limit):
+    harness = Harness(max_batch_samples=8)
+    volunteer = harness.add_volunteer()
+    for _ in range(step_count):
+        for lease in volunteer.request_grant(32).leases[:2]:
+            volunteer.submit(lease)
+        harness.add_volunteer().request_grant(1)
+        harness.verify_all()
+        harness.consume()
+        harness.publish()
+        volunteer = harness.add_volunteer()
+    assert harness.state.task_limit == expected_limit
 
 
 @pytest.mark.parametrize("max_lag", [1, 4])

@@ -309,7 +309,8 @@ class CellState(StoreState, Struct):
     # Admission control.
     # 0 until the first step under the current settings has ended.
     task_limit: int = 0
-    has_oversupply: bool = False
+    # Sessions below this share of `mean_tokens_per_ms`, the standby speed, have a lower limit.
+    standby_speed_ratio: float = 0.0
     # The released rules adapted this instead. Otherwise it is `max_batch_samples`.
     samples_per_step: int = 0
     step_duration_ms: int = 30_000

@@ -1,7 +1,8 @@
 """The limit on unfinished tasks: as many as fill the learner's steps, and no queue that ages.
 
 By Little's law the right number is a step's samples times the steps that a group takes. That
-depends on the fleet, so the limit follows what the learner lacks or leaves (journal/task-limit.md).
+depends on the fleet, so the limit follows what the learner lacks or leaves. A second
+controller gives those tasks to the fastest sessions that can take them all (journal/task-limit.md).
 """
 
 import math
@@ -9,16 +10,18 @@ import math
 from rollex.exchange.cell.lifecycle import CLAIMED, CONSUMED
 from rollex.exchange.cell.state import CellState, Session
 
-# The share of a step that should stay ready, which absorbs the supply's variance.
-_BACKLOG_SHARE = 0.1
+# The share of a step that may stay ready. A step that is not full gets the higher share, so that
+# samples that arrive during its last seal are not taken for an oversupply.
+_BACKLOG_SHARE, _FULL_STEP_BACKLOG_SHARE = 0.1, 0.02
 # The share of the backlog's error that is corrected in the time that a group takes.
 _BACKLOG_GAIN = 0.5
 # In version windows' worth of samples. A task that goes stale is repeated, so it exceeds one.
 _MAX_WINDOW_COUNT = 2
-# An oversupply ends with a step that is less full than this.
-_MIN_FILL = 0.9
-# In an oversupply, a session of half the mean speed or less has this much lower a limit.
+_MIN_FULL_STEP_FILL = 0.97
+# A session of half the standby speed or less has this much lower a limit.
 _SLOW_SESSION_MARGIN = 0.5
+# The standby speed is adapted until this share of the limit is unused at the end of a step.
+_TARGET_UNUSED_SHARE = 0.05
 # A step is overdue once it takes this much longer than usual.
 _OVERDUE_STEP_FACTOR = 1.5
 _SPEED_WEIGHT = 1 / 512
@@ -71,11 +74,10 @@ def is_on_standby(state: CellState, session: Session) -> bool:
 
     Speed is per token and a task is drawn without regard to it, so short samples gain nothing.
     """
-    if not (state.has_oversupply and 0 < session.tokens_per_ms < state.mean_tokens_per_ms):
+    standby_tokens_per_ms = state.standby_speed_ratio * state.mean_tokens_per_ms
+    if not 0 < session.tokens_per_ms < standby_tokens_per_ms or _is_step_overdue(state):
         return False
-    if _is_step_overdue(state):
-        return False
-    slowness = min(1.0, state.mean_tokens_per_ms / session.tokens_per_ms - 1)
+    slowness = min(1.0, standby_tokens_per_ms / session.tokens_per_ms - 1)
     limit = state.task_limit * (1 - _SLOW_SESSION_MARGIN * slowness)
     # Open tasks do not count: with every session on standby, they would stay open.
     return sum(state.state_counts[:CONSUMED]) >= max(limit, state.settings.min_batch_samples)
@@ -83,7 +85,7 @@ def is_on_standby(state: CellState, session: Session) -> bool:
 
 def reset_task_limit(state: CellState) -> None:
     state.samples_per_step = state.settings.max_batch_samples
-    state.task_limit, state.has_oversupply = 0, False
+    state.task_limit, state.standby_speed_ratio = 0, 0.0
 
 
 def adapt_task_limit(state: CellState, total_count: int) -> None:
@@ -93,15 +95,16 @@ def adapt_task_limit(state: CellState, total_count: int) -> None:
     limit, consumed_count = compute_task_limit(state), sum(step.lag_counts)
     if step.min_backlog is None or consumed_count == 0:
         return
+    _adapt_standby_speed(state, limit)
     spare_count, fill = step.min_backlog, total_count / capacity
     if total_count < settings.min_batch_samples + settings.group_size:
         # If this is negative, the learner had to wait for that many samples.
         spare_count = min(spare_count, step.initial_backlog - consumed_count)
     # The limit's effect comes with a delay of limit / consumed_count steps.
     gain = _BACKLOG_GAIN * min(1.0, consumed_count / limit)
-    correction = gain * (_BACKLOG_SHARE * consumed_count - spare_count)
+    backlog_share = _FULL_STEP_BACKLOG_SHARE if fill >= _MIN_FULL_STEP_FILL else _BACKLOG_SHARE
+    correction = gain * (backlog_share * consumed_count - spare_count)
     if correction < 0:
-        state.has_oversupply = True
         # An earlier reduction must take effect first.
         if state.unfinished_task_count < limit + settings.group_size:
             limit += correction
@@ -109,17 +112,27 @@ def adapt_task_limit(state: CellState, total_count: int) -> None:
         running_count = state.unfinished_task_count - count_backlog(state)
         queue_limit = _compute_initial_limit(state) * consumed_count / capacity
         limit = min(limit, queue_limit + running_count / (1 - _SLOW_SESSION_MARGIN))
-    else:
-        state.has_oversupply &= min(fill, 1 + spare_count / consumed_count) >= _MIN_FILL
-        if step.is_limited:
-            # A learner that waits for its minimum steps faster with more supply, which raises the
-            # lag in proportion. So only a step that is not full passes the initial limit.
-            increase = correction + max(0, -spare_count)
-            limit += max(0, min(increase, _compute_initial_limit(state) - limit))
-            limit += max(0, consumed_count / fill - consumed_count)
+    # The run's first step lacks samples at any limit, because its groups have only just started.
+    elif step.is_limited and state.version > 0:
+        # A learner that waits for its minimum steps faster with more supply, which raises the
+        # lag in proportion. So only a step that is not full passes the initial limit.
+        increase = correction + max(0, -spare_count)
+        limit += max(0, min(increase, _compute_initial_limit(state) - limit))
+        limit += max(0, consumed_count / fill - consumed_count)
     max_limit = _MAX_WINDOW_COUNT * (settings.context_lag_limit + 1) * capacity
     min_limit = math.ceil(max(settings.min_batch_samples, consumed_count) / state.cell_count)
     state.task_limit = max(min_limit, round(min(limit, max_limit)))
+
+
+def _adapt_standby_speed(state: CellState, limit: float) -> None:
+    """Raise the standby speed while faster sessions fill `limit`, and lower it otherwise."""
+    ratio, unused_share = state.standby_speed_ratio, 1 - state.unfinished_task_count / limit
+    if unused_share > 0:
+        ratio += _TARGET_UNUSED_SHARE - unused_share
+    else:
+        # The size of the excess demand is unknown. If it took only one step, it is large.
+        ratio = (1 + ratio) / 2 if state.version > 0 else 1.0
+    state.standby_speed_ratio = min(1.0, max(0.0, ratio))
 
 
 def _is_step_overdue(state: CellState) -> bool:
