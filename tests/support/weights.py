@@ -39,7 +39,7 @@ class CountingBlobs(MemoryBlobs):
         self.is_readable.set()
         self.source = BlobSource(self.get_blobs)
 
-    async def get_blobs(self, digests: Sequence[bytes]) -> list[bytes | None]:
+    async def get_blobs(self, digests: Sequence[bytes], **_options: object) -> list[bytes | None]:
         await asyncio.sleep(0)
         await self.is_readable.wait()
         self.read_counts.update(digests)

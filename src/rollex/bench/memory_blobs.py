@@ -14,5 +14,5 @@ class MemoryBlobs:
         self.blobs |= by_digest
         return Upload([(digest, len(blob)) for digest, blob in by_digest.items()], [])
 
-    async def get_blobs(self, digests: Sequence[bytes]) -> list[bytes | None]:
+    async def get_blobs(self, digests: Sequence[bytes], **_options: object) -> list[bytes | None]:
         return [self.blobs.get(digest) for digest in digests]

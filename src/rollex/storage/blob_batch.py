@@ -15,6 +15,8 @@ from msgspec import Struct
 from rollex.protocol.errors import Reason, RefusedError
 
 MAX_BLOB_BYTES = 64 * 2**20
+# Bounds the size of a reply, and the time that one read blocks the event loop.
+MAX_READ_BYTES = 512 * 2**10
 
 # Gateways may serve the blob to anyone who knows its digest.
 PUBLIC_FLAG = 1

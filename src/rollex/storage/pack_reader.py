@@ -5,13 +5,11 @@ from collections.abc import Callable, Sequence
 
 from msgspec import Struct
 
-from rollex.storage.blob_batch import Blob
+from rollex.storage.blob_batch import MAX_READ_BYTES, Blob
 from rollex.storage.pack_directory import PackDirectory
 from rollex.storage.pack_file import Location
 from rollex.storage.page_cache import PageCacheReader
 
-# Bounds the size of a reply, and the time that one read blocks the event loop.
-MAX_READ_BYTES = 512 * 2**10
 # A cached blob up to this size is read on the event loop, which costs less than a thread switch.
 MAX_INLINE_BLOB_BYTES = 128 * 2**10
 

@@ -4,6 +4,7 @@ import dataclasses
 import os
 import shutil
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -50,6 +51,22 @@ async def test_blobs_round_trip(cluster: StoreCluster, is_bulk: bool) -> None:
     found = await cluster.client.get_blobs([*digests, bytes(32), b"short"], is_bulk=is_bulk)
 
     assert found == [*blobs, None, None]
+
+
+@pytest.mark.parametrize(("blob_bytes", "expected_count"), [(100, 8), (2**17, 4), (2**19, 2)])
+async def test_bulk_read_asks_for_more_blobs_if_they_are_small(
+    cluster: StoreCluster, blob_bytes: int, expected_count: int
+) -> None:
+    blobs = create_blobs(10, blob_bytes)
+    digests = cluster.pin_upload(await cluster.client.put_blobs(blobs, is_bulk=True))
+
+    with mock.patch.object(
+        cluster.client, "_read_store", wraps=cluster.client._read_store
+    ) as read_store:
+        found = await cluster.client.get_blobs(digests, is_bulk=True, max_blob_bytes=blob_bytes)
+
+    assert found == blobs
+    assert max(len(call.args[1]) for call in read_store.call_args_list) == expected_count
 
 
 async def test_blob_stored_under_a_wrong_digest_is_not_returned(cluster: StoreCluster) -> None:

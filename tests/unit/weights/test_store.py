@@ -145,7 +145,9 @@ async def test_disk_gets_deltas_and_a_rare_snapshot(
 async def test_directory_that_is_deleted_during_a_download_is_rebuilt(
     chain: VersionChain, tmp_path: Path
 ) -> None:
-    async def delete_and_get_blobs(digests: Sequence[bytes]) -> list[bytes | None]:
+    async def delete_and_get_blobs(
+        digests: Sequence[bytes], **_options: object
+    ) -> list[bytes | None]:
         shutil.rmtree(tmp_path / "cache", ignore_errors=True)
         return await chain.get_blobs(digests)
 
@@ -195,7 +197,7 @@ async def test_cap_below_one_snapshot_is_reported(chain: VersionChain) -> None:
 async def test_restart_resumes_a_partial_download(
     chain: VersionChain, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    async def get_first_blobs(digests: Sequence[bytes]) -> list[bytes | None]:
+    async def get_first_blobs(digests: Sequence[bytes], **_options: object) -> list[bytes | None]:
         if chain.read_counts.total() > 100:
             raise UnavailableError("the link is down")
         return await chain.get_blobs(digests)

@@ -24,6 +24,7 @@ from rollex.protocol.errors import Reason, RefusedError, RollexError, Unavailabl
 from rollex.storage.blob_batch import (
     BULK_FLAG,
     MAX_BLOB_BYTES,
+    MAX_READ_BYTES,
     PUBLIC_FLAG,
     Blob,
     create_blob,
@@ -37,6 +38,7 @@ MAX_PUT_BYTES = 2 * 2**20
 # Samples of the usual size then fit in one reply.
 SAMPLE_DIGESTS_PER_READ = 26
 BULK_DIGESTS_PER_READ = 2
+SMALL_BULK_DIGESTS_PER_READ = 8
 MAX_CONCURRENT_READS_PER_CALL = 16
 # A read also goes to the next store once it has taken this multiple of that store's latency.
 HEDGE_LATENCY_FACTOR = 4
@@ -103,11 +105,15 @@ class BlobClient:
         *,
         is_bulk: bool = False,
         public_only: bool = False,
+        max_blob_bytes: int = MAX_BLOB_BYTES,
         timeout_s: float | None = None,
     ) -> list[bytes | None]:
-        """Return each blob, checked against its digest, or None if every store lacks it."""
+        """Return each blob, checked against its digest, or None if every store lacks it.
+
+        `max_blob_bytes` is a hint, with which small bulk blobs need fewer requests.
+        """
         distinct = [digest for digest in dict.fromkeys(digests) if len(digest) == DIGEST_BYTES]
-        step = BULK_DIGESTS_PER_READ if is_bulk else SAMPLE_DIGESTS_PER_READ
+        step = _count_digests_per_bulk_read(max_blob_bytes) if is_bulk else SAMPLE_DIGESTS_PER_READ
         offsets = range(0, len(distinct), step)
         batches = (distinct[offset : offset + step] for offset in offsets)
         found: dict[bytes, bytes] = {}
@@ -269,6 +275,12 @@ def _split_blobs(blobs: list[Blob]) -> Iterator[list[Blob]]:
         batch.append(blob)
         batch_bytes += size
     yield batch
+
+
+def _count_digests_per_bulk_read(max_blob_bytes: int) -> int:
+    """A read that needs many replies would be hedged although its store is responsive."""
+    count_per_reply = MAX_READ_BYTES // max_blob_bytes
+    return min(max(count_per_reply, BULK_DIGESTS_PER_READ), SMALL_BULK_DIGESTS_PER_READ)
 
 
 def _find_stale_receipts(

@@ -2,18 +2,15 @@
 
 import itertools
 from abc import ABC, abstractmethod
-from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Iterator, Sequence
 from contextlib import aclosing
-from typing import Protocol, TypeAlias
+from typing import Protocol
 
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.swarm import Priority
 from rollex.weights.cache.download import Download
-from rollex.weights.format.index import FileIndex, decode_index
+from rollex.weights.format.index import MAX_INDEX_BYTES, FileIndex, decode_index
 from rollex.weights.parallel import Bytes
-
-# Returns each blob, checked against its digest, or None if it does not exist.
-GetBlobs: TypeAlias = Callable[[Sequence[bytes]], Awaitable[Sequence[bytes | None]]]
 
 MAX_BLOB_BATCH_BYTES = 4 * 1024 * 1024
 _MAX_RUN_BYTES = 1024 * 1024
@@ -27,6 +24,13 @@ def iterate_run_lengths(index: FileIndex, chunks: range) -> Iterator[int]:
     """
     for divisor in itertools.chain((16, 8), itertools.repeat(4)):
         yield max(1, min(len(chunks) // divisor, _MAX_RUN_BYTES // index.chunk_size))
+
+
+class GetBlobs(Protocol):
+    def __call__(
+        self, digests: Sequence[bytes], *, max_blob_bytes: int
+    ) -> Awaitable[Sequence[bytes | None]]:
+        """Return each blob, checked against its digest, or None if it does not exist."""
 
 
 class FileSource(Protocol):
@@ -73,17 +77,18 @@ class BlobSource(ChunkSource):
         self._get_blobs = get_blobs
 
     async def fetch_index(self, index_digest: bytes) -> FileIndex:
-        return decode_index(await self._fetch_joined([index_digest]), index_digest)
+        return decode_index(await self._fetch_joined([index_digest], MAX_INDEX_BYTES), index_digest)
 
     async def stream_chunks(
         self, index_digest: bytes, index: FileIndex, chunks: range, priority: Priority
     ) -> AsyncGenerator[Bytes, None]:
         for run in index.split_chunks(chunks, MAX_BLOB_BATCH_BYTES):
-            yield await self._fetch_joined([index.get_digest(chunk_index) for chunk_index in run])
+            yield await self._fetch_joined(index.list_digests(run), index.chunk_size)
 
-    async def _fetch_joined(self, digests: list[bytes]) -> bytes:
+    async def _fetch_joined(self, digests: Sequence[bytes], max_blob_bytes: int) -> bytes:
+        found = await self._get_blobs(digests, max_blob_bytes=max_blob_bytes)
         blobs = []
-        for digest, blob in zip(digests, await self._get_blobs(digests), strict=True):
+        for digest, blob in zip(digests, found, strict=True):
             if blob is None:
                 raise RefusedError(Reason.NOT_FOUND, f"blob {digest.hex()} is not stored")
             blobs.append(blob)
