@@ -34,7 +34,34 @@ and cannot hold a million of them.
 
 A group's ID is its task IDs divided by `run.group_size`, in the ledger, the learner and every
 archive page. A smaller group leaves IDs unused, which needed no other change. A larger one would
-need a stored group ID in every record, and was left out.
+need a stored group ID in every record, or a stride of 1,024 that lengthens every task ID. Either costs
+each sample something, and the learner also sizes its claims and its ranks' shares by `run.group_size`. It
+was left out: a run can be created with a larger size and lowered at once.
+
+## Tables
+
+At first a changed table replaced the earlier one. On a running cluster, `set_weights.hashes=0` followed
+by `set_weights.train=2` silently turned `hashes` back on. Tables now merge by key at every depth. A mix
+also accepted `is_held_out = true` in `environment_options`, showed it in status, and kept training on the
+set. That key now refuses a mix, and `set_options` reaches only a set's environment.
+
+## Adding problems
+
+| Option | Outcome |
+|---|---|
+| Replace the problem file and the description | Every worker downloads all problems again, and a description that changes needs its own ordering |
+| Send the prompt in the lease | The ledger or the gateway must hold all prompts, and they would be unsigned |
+| Append a file, which the signed manifest lists | Chosen. Indexes never change, so old records and evidence stay valid |
+
+An added set is scored as changed rewards are: its groups carry its environment, and workers claim no
+score. So they need neither its references nor its plug-in, and a sample has no new field. A verifier or
+learner that meets an unknown index fetches the set. A worker returns that lease, and stops asking until it
+has the set; otherwise it would get the same task back at once. The Fenwick tree used to stop at the last
+problem, which would have left the new nodes without the earlier weights, so it now has a fixed capacity.
+
+The first trial added 20 prompts outside the built-in model's vocabulary, at weight 0.1. Failed tasks are
+offered first and a failing worker backs off, so the one worker delivered 88 of a step's 256 samples in 39 s,
+with 56 failed leases. The call now has the policy check every prompt.
 
 ## `top_p` with inexact logits
 

@@ -76,7 +76,7 @@ def add_problem_set(
     async def submit_set(clients: "Clients") -> "Status":
         view = await get_run_view(clients.ledger)
         stored = await fetch_problems(clients, view)
-        await submit_problem_set(clients, stored, view.run, name, values)
+        await submit_problem_set(clients, stored, view, name, values)
         return await clients.ledger.query(GetStatus(), timeout_s=ADMIN_TIMEOUT_S)
 
     print_fields(describe_task(call_cluster(load_command_config(config_path), submit_set)))

@@ -104,7 +104,7 @@ def _check_change(root: RootState, change: TaskChange) -> None:
         raise RefusedError(
             Reason.CONFLICT,
             f"group_size is {task.group_size}; expected at most {root.settings.group_size}, "
-            "which this run was created with",
+            "which this run was created with; a larger one needs `rollex run new --from-version`",
         )
     names = [problem_set.name for problem_set in run.problem_sets]
     if unknown_names := sorted({*task.set_weights, *task.set_options}.difference(names)):

@@ -326,8 +326,8 @@ class LearnerClient(LoopOwner):
         A repeated call with the same problems has no effect.
         """
         self._get_buffer()
-        run = (await fetch_run(self._ledger)).run
-        await submit_problem_set(self._cells[0], self._stored, run, set_name, values, self.epoch)
+        view = await fetch_run(self._ledger)
+        await submit_problem_set(self._cells[0], self._stored, view, set_name, values, self.epoch)
         await self._stored.fetch_added_sets((await fetch_run(self._ledger)).run)
 
     @run_on_own_loop

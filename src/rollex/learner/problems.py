@@ -49,14 +49,11 @@ def describe_problem_sets(spec: PluginSpec, problems: list[Problem]) -> tuple[Pr
     return environment.describe_sets(problems) if isinstance(environment, MixEnvironment) else ()
 
 
-def has_run_problems(problems: list[Problem], run: Run) -> bool:
-    return compute_digest(encode_problems(problems)) == run.problems_hash
-
-
 def check_problems(problems: list[Problem], run: Run) -> None:
-    if not has_run_problems(problems, run):
+    if compute_digest(encode_problems(problems)) != run.problems_hash:
+        count = run.problem_count - sum(s.problem_count for s in run.problem_sets if s.added)
         raise RefusedError(
             Reason.CONFLICT,
-            f"the problems of run.environment differ from the {run.problem_count} that "
+            f"the problems of run.environment differ from the {count} that "
             "this run was created with; restore them, or start a new run",
         )

@@ -18,12 +18,11 @@ from rollex.learner.staging import Uploader, submit_with_uploads
 from rollex.ledger.client.cells import CellClients
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.policies import load_policy
-from rollex.policies.interface import check_sampling
+from rollex.policies.interface import GenerationRequest, RequestCheckingPolicy, check_sampling
 from rollex.protocol.commands import AddProblemSet, SetProblemWeights
 from rollex.protocol.errors import ConfigError
 from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
 from rollex.protocol.queries import RunView
-from rollex.protocol.records import Run
 from rollex.protocol.run import (
     MIX_ENVIRONMENT_NAME,
     AddedProblems,
@@ -33,6 +32,7 @@ from rollex.protocol.run import (
     Weight,
     encode_problems,
 )
+from rollex.protocol.settings import RunSettings
 from rollex.protocol.task_changes import TaskChange, resolve_task_settings
 
 T = TypeVar("T")
@@ -67,13 +67,13 @@ async def build_task_change(
 async def submit_problem_set(
     cell: CellClients,
     stored: StoredProblems,
-    run: Run,
+    view: RunView,
     set_name: str,
     values: Mapping[str, Any],
     epoch: int | None = None,
 ) -> None:
-    """Load a set and add it to `run`. `values` has the keys of a set in a mix."""
-    entry = _convert_values(values, SetOptions)
+    """Load a set and add it to the run. `values` has the keys of a set in a mix."""
+    entry, run = _convert_values(values, SetOptions), view.run
     if not _SET_NAME.fullmatch(set_name):
         raise ConfigError(
             f"the set's name is {set_name!r}; expected 1 to 64 letters, digits, _ or -"
@@ -84,6 +84,7 @@ async def submit_problem_set(
     if run.description.environment.name == MIX_ENVIRONMENT_NAME:
         spec = PluginSpec(MIX_ENVIRONMENT_NAME, {set_name: msgspec.structs.asdict(spec)})
     problems = await asyncio.to_thread(load_problems, spec)
+    await asyncio.to_thread(_check_prompts, view.settings, problems)
     new_set = ProblemSet(set_name, len(problems), entry.weight, entry.is_held_out)
     await stored.fetch_added_sets(run)
     sets = run.problem_sets or (ProblemSet("", run.problem_count, 1.0),)
@@ -112,6 +113,18 @@ async def submit_problem_weights(
     for start in range(0, len(items), MAX_SAMPLES_PER_COMMAND):
         part = dict(items[start : start + MAX_SAMPLES_PER_COMMAND])
         await ledger.submit(SetProblemWeights(epoch, part))
+
+
+def _check_prompts(settings: RunSettings, problems: list[Problem]) -> None:
+    """Workers back off after repeated failures, so unusable prompts would stall every set."""
+    if isinstance(policy := load_policy(settings.policy), RequestCheckingPolicy):
+        for number, problem in enumerate(problems, start=1):
+            try:
+                policy.check_request(GenerationRequest(problem.prompt, 0, settings.sampling))
+            except ValueError as error:
+                raise ConfigError(
+                    f"run.policy refuses problem {number} of the set: {error}"
+                ) from error
 
 
 def _check_unchanged_problems(spec: PluginSpec, stored: list[Problem]) -> None:

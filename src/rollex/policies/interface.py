@@ -122,6 +122,12 @@ class ValidatingPolicy(Protocol):
 
 
 @runtime_checkable
+class RequestCheckingPolicy(Protocol):
+    def check_request(self, request: GenerationRequest) -> None:
+        """Raise `ValueError` if no weights could complete `request`. It runs on each added set."""
+
+
+@runtime_checkable
 class GumbelPolicy(Protocol):
     """For a policy that picks the token with the largest log-probability plus seeded noise."""
 

@@ -90,8 +90,11 @@ class WeightFollower:
                     retry_delay_s = backoff.draw_delay()
         finally:
             peering.cancel()
-            await asyncio.wait([peering])
-            await self._transport.close()
+            # After a ban, the worker's task group cancels this task a second time.
+            try:
+                await asyncio.wait([peering])
+            finally:
+                await self._transport.close()
 
     def connect(self, gateway_url: str, token: str, send: Callable[[SwarmRequest], None]) -> None:
         """Use a new connection and its download token. `send` must neither block nor raise."""

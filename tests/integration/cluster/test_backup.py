@@ -38,6 +38,7 @@ async def test_a_restore_continues_with_the_same_workers_credit_and_evidence(clu
     await wait_for_status(cluster, lambda status: status.banned_worker_count)
     await start_worker(cluster, "laptop", "ana")
     await train_steps(cluster.config_path, 2)
+    await run_rollex("run", "add-set", "sums", "arithmetic", "problem_count=9", *flags)
     await run_rollex("backup", "create", backup, "--index=1", *flags)
     assert backup.stat().st_mode & 0o077 == 0
     await train_steps(cluster.config_path, 6)
@@ -93,6 +94,7 @@ async def test_backup_and_export_work_with_one_ledger_node_down(tmp_path):
         await cluster.stop_process("ledger-2")
 
         await run_rollex("export", tmp_path / "after.jsonl", *flags)
+        await run_rollex("run", "add-set", "sums", "arithmetic", "problem_count=9", *flags)
         await run_rollex("backup", "create", backup, "--index=0", *flags)
 
         rows = msgspec.json.Decoder().decode_lines((tmp_path / "after.jsonl").read_bytes())

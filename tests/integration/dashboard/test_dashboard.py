@@ -122,6 +122,9 @@ async def test_held_out_set_is_charted_and_never_trained_on(page, tmp_path, monk
         url = await start_dashboard(cluster)
         await page.goto(f"{url}#token={load_admin_token(cluster.config)}")
         await expect(page.locator("#learning-chart")).to_contain_text("held-out exam")
+        await expect(page.locator(".figure", has_text="exam").locator("strong")).to_have_text(
+            "0.75"
+        )
         response = await page.wait_for_event("response", lambda each: "overview" in each.url)
         overview = await response.json()
         assert {mean for _, mean in overview["held_out"]["exam"]} == {0.75}

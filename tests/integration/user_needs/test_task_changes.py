@@ -8,6 +8,7 @@ import pytest
 
 from rollex import ConfigError, RefusedError, SamplingParameters, TrainerState, connect_learner
 from rollex.cluster.local.processes import LocalCluster
+from rollex.policies.transformer.tensors import build_fixed_weights
 from rollex.protocol.cells import get_sample_cell_index
 from rollex.protocol.payloads import decode_payload
 from rollex.protocol.queries import GetStatus
@@ -159,9 +160,13 @@ async def test_ban_is_reproduced_under_the_settings_of_its_lease(tmp_path):
 
 
 async def test_invalid_change_is_refused_and_has_no_effect(tmp_path):
-    async with open_cluster(tmp_path) as cluster, connect_learner(cluster.config_path) as client:
-        await client.open_session(lambda: build_trainer_state(0))
+    async with (
+        open_cluster(tmp_path, **{"run.policy": {"name": "transformer"}}) as cluster,
+        connect_learner(cluster.config_path) as client,
+    ):
+        await client.open_session(lambda: TrainerState(build_fixed_weights().buffer, b"state"))
         expected = (await wait_for_status(cluster, bool)).task
+        await check_long_prompt_is_refused(client, tmp_path)
         for values, message in [
             ({"temperature": 0}, "temperature"),
             ({"top_p": 0.9}, "does not implement"),
@@ -182,6 +187,13 @@ async def test_invalid_change_is_refused_and_has_no_effect(tmp_path):
         assert (await wait_for_status(cluster, bool)).task == expected
 
 
+async def check_long_prompt_is_refused(client, directory):
+    path = directory / "long.jsonl"
+    path.write_text(json.dumps({"question": "1+" * 5000, "answer": "1"}))
+    with pytest.raises(ConfigError, match="refuses problem 1 "):
+        await client.add_problem_set("long", name="math", options={"path": str(path)})
+
+
 async def test_language_model_is_verified_under_changed_top_p_and_stop_strings(tmp_path):
     pytest.importorskip("transformers")
     from tests.unit.policies.test_huggingface import create_policy, create_weights
@@ -194,6 +206,7 @@ async def test_language_model_is_verified_under_changed_top_p_and_stop_strings(t
         connect_learner(cluster.config_path, {"run.verification.min_audit_rate": 1.0}) as client,
     ):
         await client.open_session(lambda: TrainerState(weights.buffer, b"checkpoint"))
+        await check_long_prompt_is_refused(client, tmp_path)
         await run_rollex(
             "run", "change", "top_p=0.8", 'stop=["b", "c", "f"]', "-c", cluster.directory
         )

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import shutil
+import subprocess
 import sys
 from collections.abc import AsyncIterator, Sequence
 from functools import partial
@@ -24,6 +25,7 @@ from rollex.weights.swarm.relay import RelayOptions, RelayService
 from rollex.weights.swarm.server import SENT_BYTES
 from rollex.weights.swarm.tokens import create_token
 from rollex.weights.swarm.transport import HttpTransport
+from tests.support.namespaces import skip_without_namespaces
 from tests.support.weights import LOOPBACK, VersionChain, fetch_status, open_swarm, serve_routes
 
 NGINX_CONFIG = Path(__file__).parents[3] / "deploy" / "nginx-relay.conf"
@@ -85,6 +87,17 @@ def build_command(kind: str, port: int, upstream_url: str, directory: Path) -> l
         f"http {{ access_log off; {paths}\n{site} }}"
     )
     return [nginx, "-e", "stderr", "-c", str(directory / "nginx.conf")]
+
+
+def test_nginx_accepts_the_shipped_file_in_the_system_configuration():
+    skip_without_namespaces()
+    directories = ["/etc/nginx/conf.d", "/var/lib/nginx", "/var/log/nginx", "/run"]
+    if not all(Path(directory).is_dir() for directory in directories):
+        pytest.skip("Debian's nginx is not installed")
+    mounts = "".join(f"mount -t tmpfs tmpfs {directory}; " for directory in directories)
+    script = mounts + 'cp "$0" /etc/nginx/conf.d; nginx -T'
+    command = ["unshare", "--mount", "--net", "sh", "-ec", script, NGINX_CONFIG]
+    assert NGINX_CONFIG.read_text() in subprocess.check_output(command, text=True)
 
 
 def get_sent_bytes() -> float:

@@ -1,7 +1,10 @@
+import asyncio
 import shutil
+import ssl
 from functools import partial
 
 import pytest
+from aiohttp import web
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from nacl.signing import SigningKey
@@ -10,6 +13,7 @@ from rollex.cluster.config import reloading
 from rollex.cluster.config.credentials import (
     Credential,
     create_signer_loader,
+    load_certificate,
     load_secret,
     load_security,
 )
@@ -27,6 +31,7 @@ from rollex.protocol.invites import decode_invite
 from rollex.protocol.roles import Role
 from rollex.protocol.run import PluginSpec
 from rollex.protocol.signing import Delegation, Signer
+from rollex.transport.http import serve_http
 from rollex.transport.security import MAX_SECRET_COUNT
 from rollex.worker.directory import DirectoryDisk
 from rollex.worker.disk import MemoryDisk
@@ -79,14 +84,30 @@ def test_a_copy_of_a_replaced_signing_key_works_only_on_workers_that_missed_that
     assert open_as_worker(tmp_path / "misled", build_invite(config), retired) == DOCUMENT
 
 
-def test_the_first_invite_leads_to_only_the_newest_authority(tmp_path):
+async def test_clients_refuse_a_certificate_once_they_know_that_its_authority_is_retired(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(reloading, "CHECK_INTERVAL_S", 0)
     config = create_local_cluster(tmp_path, {"tls": True, "gateway.urls": ["https://localhost"]})
     trust = OperatorTrust(build_invite(config), MemoryDisk())
-    first_authorities = trust.list_authorities()
+    client_contexts = [trust.create_ssl_context(), load_security(config).client_context]
+    paths = [config.credentials_directory / name for name in ("certificate.pem", "key.pem")]
+
+    async def connect_client(client_context, server_context):
+        async with serve_http(web.Application(), "127.0.0.1", 0, server_context) as port:
+            _, writer = await asyncio.open_connection("127.0.0.1", port, ssl=client_context)
+            writer.transport.abort()
+
+    old_context = load_certificate(*paths)
+    for context in client_contexts:
+        await connect_client(context, old_context)
     replace_root(tmp_path)
     _, retired = replace_root(tmp_path)
     trust.open_document(retired.sign_document(DOCUMENT), PluginSpec)
-    assert trust.list_authorities() == [build_invite(config).ca_certificate] != first_authorities
+    for context in client_contexts:
+        await connect_client(context, load_certificate(*paths))
+        with pytest.raises(ssl.SSLCertVerificationError):
+            await connect_client(context, old_context)
 
 
 def test_a_worker_refuses_a_manifest_key_once_it_has_seen_its_retirement(tmp_path):

@@ -23,7 +23,7 @@ from rollex.protocol.queries import GetBatch
 from rollex.protocol.run import ProblemSet
 from rollex.protocol.settings import VerificationSettings
 from rollex.protocol.task_changes import TaskChange
-from tests.support.exchange import Harness, check_invariants
+from tests.support.exchange import Harness, check_invariants, create_set_addition
 
 
 def check_lag(sample, step, settings):
@@ -184,6 +184,9 @@ class ChangingTaskHistory(RandomHistory):
         super().act_as_clock()
         draw = self.rng.randint
         self.apply(SetProblemWeights(self.epoch, {draw(0, 4): draw(0, 2) / 2}))
+        self.apply(
+            create_set_addition(f"set-{self.state.version % 8}", self.state.run.problem_count, 2)
+        )
         version = self.state.version + draw(0, 2)
         self.apply(ChangeTask(TaskChange(version, draw(100, 200), group_size=draw(1, 4))))
 

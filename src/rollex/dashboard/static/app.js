@@ -80,7 +80,7 @@ function renderOverview({ state, stall_cause, cell_problems, data_age_s, nodes, 
   document.body.classList.toggle("has-run", supply !== undefined);
   if (supply === undefined) return;
   renderSupply(run, supply, data_age_s);
-  renderFigures(run, fleet.at(-1).shares);
+  renderFigures(run, held_out, fleet.at(-1).shares);
   renderLearning(learning, held_out);
   renderFleet(fleet);
   renderLag(supply.lag_counts);
@@ -107,11 +107,14 @@ function renderSupply(run, supply, dataAge) {
   ]);
 }
 
-function renderFigures(run, shares) {
+function renderFigures(run, heldOutSets, shares) {
   const { totals } = run;
   const auditShare = totals.acknowledged_count ? totals.reexecuted_count / totals.acknowledged_count : null;
   renderCards("figures", [
     ["Held-out accuracy", formatPercent(run.latest_metrics.accuracy), `from ${formatPercent(run.initial_metrics.accuracy)}`],
+    ...Object.entries(heldOutSets).map(([name, points]) => (
+      [`Held-out ${name}`, points.at(-1)[1].toFixed(2), `mean reward, from ${points[0][1].toFixed(2)}`]
+    )),
     ["Token efficiency", formatPercent(shares?.trained), `${formatPercent(shares?.idle)} not generating`],
     ["Samples trained on", formatCount(run.sample_counts.consumed), `${formatCompact(totals.consumed_token_count)} tokens`],
     ["Re-executed", formatPercent(auditShare), `verifiers online: ${run.verifier_count}`],

@@ -90,6 +90,9 @@ class HuggingFacePolicy:
             generation, max_length, vocabulary_size, self.files.stop_ids, is_stopped
         )
 
+    def check_request(self, request: GenerationRequest) -> None:
+        self._encode_request(request)
+
     def check_weights(self, weights: Weights) -> None:
         self.network.check_weights(weights)
 

@@ -83,6 +83,9 @@ class TransformerPolicy:
         max_length = compute_step_limit(request)
         return find_impossibility(generation, max_length, VOCABULARY_SIZE, [END_TOKEN])
 
+    def check_request(self, request: GenerationRequest) -> None:
+        compute_step_limit(request)
+
     def check_weights(self, weights: Weights) -> None:
         decode_tensors(weights.buffer[:])
 
