@@ -9,7 +9,8 @@ command would have given a plausible and wrong answer. [Backups](backup-and-rest
 
 Sums over the cells that answer, with a warning, were the first idea, and were not built. A script ignores the warning,
 and Prometheus takes a counter that falls for a restart and its return for a burst. So lists fail and name the cell, and
-status shows each cell but no sums. The price is a dashboard whose charts stand still while training continues.
+status shows each cell but no sums. The dashboard first did the same, and its charts stood still while training continued.
+It now counts such a cell as it last read it, so no sum falls, and its banner names the cell.
 A command about one worker, account or sample finds its cell first, so a ban does not wait for an unrelated cell.
 
 The root knows how many cells the learner reads. A `rollex.toml` that lists fewer is refused for the same reason.
@@ -30,4 +31,4 @@ other versions. The root now stores the route itself.
 ## Pages of bans
 
 Merging the newest bans of every cell for page p reads p pages from each, and a visitor chooses p. The dashboard instead
-keeps the time and position of each ban, and reads only the records of one page.
+keeps a summary of each ban, and rereads only the records of one page.

@@ -18,5 +18,28 @@ the same reason, all three at once, so they follow the first run's ID until a re
 a checkpoint together with the artifacts of its weights, and `open_session` publishes both as version 0. The
 trainer sees an ordinary resume. The cost is a snapshot and its deltas for each kept checkpoint, hence only two.
 
-**Cells are refused.** Each cell would have to end the run at the same point, and a cell that is down
-could not. That protocol is not built.
+## Several cells
+
+At first a cluster with cells refused the command, on the belief that all cells must end the run at the same point. They need
+not. The only thing of the old run that survives is credit, and the root already knows which batches it has committed.
+
+| Option | Verdict |
+|---|---|
+| Require every cell to be up, and end the run in each | Not built: a failure halfway leaves two runs, and needs the next option anyway |
+| The root ends the run; each cell does so with its next update | Chosen |
+
+Updates and reports name the series' first run and the number of ended runs. A cell thus tells a later run, which it follows,
+from a restored cluster, which it refuses, and may miss any number of runs. Until it reports, the root keeps the IDs of its
+unconfirmed batches. Updates also flow while there is no run, so that moves and forwarded bans finish.
+
+I first exempted updates and reports from the rule that a command runs only in its client's run. The ledger's simulator
+checks that rule and failed in 2 of 6 seeds. The rule stayed, and the reconciler joins the next run instead.
+
+Adding new runs to the cell simulator, and reading for it, found four faults in code that one cell uses too:
+
+| Fault | Found by | Fix |
+|---|---|---|
+| A learner that waited for samples was told "unavailable", not "fenced". With cells it waited for ever | 33 of 300 seeds stalled | Ending a run raises the epoch |
+| A learner that needed its base weights waited for a run that only it could create | 2 of 700 seeds | It is fenced |
+| Between two runs, the long poll for the run returned at once, so roles polled without a pause | Reading | It waits |
+| Once a leader had archived a page, its client belonged to that run, so it could archive no page of the next | Reading | An archiver for each run |
