@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from concurrent import futures
 
@@ -11,7 +12,7 @@ from rollex.consensus.log import Snapshot
 from rollex.consensus.messages import FetchReply, Message, SnapshotChunk
 from rollex.ledger.replica import metrics
 from rollex.ledger.replica.applier_client import ApplierClient, read_snapshot_chunks
-from rollex.ledger.replica.core import ReplicaCore
+from rollex.ledger.replica.core import MAX_SNAPSHOT_DEFERRAL, ReplicaCore
 from rollex.protocol.errors import CorruptDataError
 from rollex.storage.snapshot_files import CHUNK_BYTES, SnapshotFiles
 
@@ -22,6 +23,10 @@ RETRY_INTERVAL_S = 2.0
 EARLY_SNAPSHOT_LOG_BYTES = 4 * 2**20
 MIN_EARLY_SNAPSHOT_PAUSE_S = 10.0
 MAX_EARLY_SNAPSHOT_TIME_SHARE = 0.05
+# A fork slows an applier with a large state for seconds, and only the leader's delays clients. So
+# a leader defers snapshots for this long, which also bounds the log that a restart applies.
+LARGE_SNAPSHOT_BYTES = 16 * 2**20
+LEADER_SNAPSHOT_PAUSE_S = 30.0
 
 _logger = logging.getLogger(__name__)
 
@@ -45,6 +50,7 @@ class Snapshots:
         self._min_interval_bytes = min_interval_bytes
         self._corrupt_snapshot: Snapshot | None = None
         self._early_snapshot_at = time.monotonic() + MIN_EARLY_SNAPSHOT_PAUSE_S
+        self._written_at = -math.inf
 
     @property
     def snapshot_bytes(self) -> int:
@@ -73,16 +79,23 @@ class Snapshots:
                 _logger.error("cannot write a snapshot: %s", error)
                 await asyncio.sleep(RETRY_INTERVAL_S)
 
-    async def _update_snapshot(self) -> None:
-        core, leader = self._core, self._core.node.leader
+    def _compute_log_limit_bytes(self) -> int:
         # In proportion to the snapshot's size, which bounds write amplification.
         limit_bytes = max(self._min_interval_bytes, self.snapshot_bytes)
-        due_bytes = limit_bytes
-        is_sending_snapshot = leader is not None and leader.is_sending_snapshot
-        if time.monotonic() >= self._early_snapshot_at and not is_sending_snapshot:
-            due_bytes = min(limit_bytes, EARLY_SNAPSHOT_LOG_BYTES)
+        leader, now = self._core.node.leader, time.monotonic()
+        if leader is not None and leader.is_sending_snapshot:
+            return limit_bytes
+        is_large = self.snapshot_bytes >= LARGE_SNAPSHOT_BYTES
+        if leader is not None and is_large and now < self._written_at + LEADER_SNAPSHOT_PAUSE_S:
+            return MAX_SNAPSHOT_DEFERRAL * limit_bytes
+        if now >= self._early_snapshot_at:
+            return min(limit_bytes, EARLY_SNAPSHOT_LOG_BYTES)
+        return limit_bytes
+
+    async def _update_snapshot(self) -> None:
+        core = self._core
         is_corrupt = self._corrupt_snapshot == self._state.log.snapshot
-        if not core.is_snapshot_due(0 if is_corrupt else due_bytes):
+        if not core.is_snapshot_due(0 if is_corrupt else self._compute_log_limit_bytes()):
             return
         started_at = time.monotonic()
         chunks = read_snapshot_chunks(self._applier.open_snapshot_pipe())
@@ -91,8 +104,9 @@ class Snapshots:
         chunk_count = await asyncio.get_running_loop().run_in_executor(
             self._executor, self._files.write_snapshot, snapshot.index, chunks
         )
-        pause_s = (time.monotonic() - started_at) / MAX_EARLY_SNAPSHOT_TIME_SHARE
-        self._early_snapshot_at = time.monotonic() + max(pause_s, MIN_EARLY_SNAPSHOT_PAUSE_S)
+        self._written_at = time.monotonic()
+        pause_s = (self._written_at - started_at) / MAX_EARLY_SNAPSHOT_TIME_SHARE
+        self._early_snapshot_at = self._written_at + max(pause_s, MIN_EARLY_SNAPSHOT_PAUSE_S)
         self._state.compact_log(replace(snapshot, chunk_count=chunk_count))
 
     def _read_chunk(self, snapshot: Snapshot, chunk_index: int) -> bytes | None:
