@@ -5,7 +5,10 @@ distributions and need no floating-point function that could differ between repl
 (journal/placement.md).
 """
 
-from rollex.exchange.cell.state import CellState, Group, Session
+from bisect import bisect_left, insort
+from collections.abc import Iterable
+
+from rollex.exchange.cell.state import CellState, Group, RecentValues, Session
 from rollex.protocol.samples import Sample, SampleState
 
 _RANKED_COUNT = 64
@@ -36,14 +39,15 @@ def compute_pool_size(state: CellState) -> int:
     return min(group_count, _MAX_POOL_SIZE) if group_count > 1 else 0
 
 
-def sort_by_fit(state: CellState, session: Session, groups: list[Group]) -> None:
+def sort_by_fit(state: CellState, session: Session, groups: list[Group]) -> Iterable[Group]:
     """Put first the groups whose length ranks as the session's speed does, or that are old."""
     speed_rank = _record_and_rank(state.recent_speeds, session.tokens_per_ms)
     for group in groups:
         if group.length_rank < 0:
             group.length_rank = _record_and_rank(state.recent_lengths, group.expected_token_count)
     ms_per_rank = state.step_duration_ms
-    groups.sort(key=lambda g: abs(g.length_rank - speed_rank) * ms_per_rank + g.opened_at_ms)
+    keys = [abs(g.length_rank - speed_rank) * ms_per_rank + g.opened_at_ms for g in groups]
+    return map(groups.__getitem__, sorted(range(len(keys)), key=keys.__getitem__))
 
 
 def are_samples_long(state: CellState) -> bool:
@@ -75,10 +79,13 @@ def count_length(state: CellState, token_count: int, *, is_trained: bool) -> Non
         counts[limit] = counts.get(limit, 0) + 1
 
 
-def _record_and_rank(recent_values: list[float], value: float) -> float:
+def _record_and_rank(recent_values: RecentValues, value: float) -> float:
     """Return the share of `recent_values` below `value`, or a half for 0, which means unknown."""
     if not value:
         return 0.5
-    recent_values.append(value := float(value))
-    del recent_values[:-_RANKED_COUNT]
-    return (sum(map(value.__gt__, recent_values)) + 0.5) / len(recent_values)
+    by_age, by_value = recent_values.by_age, recent_values.by_value
+    by_age.append(value := float(value))
+    insort(by_value, value)
+    if len(by_age) > _RANKED_COUNT:
+        del by_value[bisect_left(by_value, by_age.pop(0))]
+    return (bisect_left(by_value, value) + 0.5) / len(by_value)

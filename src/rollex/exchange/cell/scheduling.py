@@ -1,6 +1,6 @@
 """Chooses the tasks that a session gets."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable
 from itertools import islice
 
 from rollex.exchange.cell.admission import (
@@ -159,23 +159,23 @@ def _lease_open_tasks(
     state: CellState, session: Session, version: int, count: int, leases: list[Lease]
 ) -> int:
     """Lease from reopened groups first: the rest of each is already waiting, and aging."""
-    leased_count = 0
-    for group in _iterate_suitable_groups(state, session, count + _MAX_SKIPPED_GROUPS):
-        leased_count += _lease_from(state, session, version, group, count - leased_count, leases)
-        if leased_count == count:
-            break
-    return leased_count
+    missing_count, pool_size = count, compute_pool_size(state)
+    for group in _find_open_groups(state, session, pool_size, count + _MAX_SKIPPED_GROUPS):
+        if _is_suitable(state, session, group, pool_size > 0):
+            missing_count -= _lease_from(state, session, version, group, missing_count, leases)
+            if not missing_count:
+                break
+    return count - missing_count
 
 
-def _iterate_suitable_groups(state: CellState, session: Session, limit: int) -> Iterator[Group]:
-    pool_size = compute_pool_size(state)
+def _find_open_groups(
+    state: CellState, session: Session, pool_size: int, limit: int
+) -> Iterable[Group]:
     while len(state.open_group_ids) < pool_size and find_admission_block(state) is None:
         open_group(state)
     group_ids = [*islice(state.reopened_group_ids, limit), *islice(state.open_group_ids, limit)]
     groups = [state.groups[group_id] for group_id in group_ids]
-    if pool_size:
-        sort_by_fit(state, session, groups)
-    return (group for group in groups if _is_suitable(state, session, group, bool(pool_size)))
+    return sort_by_fit(state, session, groups) if pool_size else groups
 
 
 def _lease_from(

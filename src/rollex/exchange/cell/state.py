@@ -209,6 +209,13 @@ class AbortAction(IntEnum):
     EXCLUDE = 2
 
 
+class RecentValues(Struct, array_like=True):
+    """The same values in two orders."""
+
+    by_age: list[float] = []
+    by_value: list[float] = []
+
+
 class OpenStep(Struct):
     """The totals of the step in progress."""
 
@@ -302,8 +309,8 @@ class CellState(StoreState, Struct):
     problem_token_counts: dict[int, int] = {}
     # Unlike `mean_lease_ms`, it weights every sample equally, so it adapts with few accounts too.
     mean_sample_ms: float = 0.0
-    recent_lengths: list[float] = []
-    recent_speeds: list[float] = []
+    recent_lengths: RecentValues = field(default_factory=RecentValues)
+    recent_speeds: RecentValues = field(default_factory=RecentValues)
     closed_tasks: list[tuple[int, int]] = []
 
     # Admission control.
