@@ -19,7 +19,7 @@ from rollex.exchange.cell.lifecycle import (
     consume_members,
     verify_sample,
 )
-from rollex.exchange.cell.placement import count_length
+from rollex.exchange.cell.placement import count_lengths
 from rollex.exchange.cell.rewards import compute_baseline, is_split, record_rewards
 from rollex.exchange.cell.state import AbortAction, AuditKind, CellState, Group, increment_count
 from rollex.exchange.cell.task_limit import record_backlog
@@ -133,21 +133,22 @@ def select_batch(state: CellState, request: SealRequest) -> BatchContents:
         _remove_flagged_samples(state, claimed, request)
     if state.probation_queue:
         start_probation_audits(state, [s for s in claimed if s.worker_id in state.probation_queue])
-    batch = BatchContents([], {})
+    selected: list[Sample] = []
+    statistics = {}
     for group, members in _group_samples(state, [s for s in claimed if s.state is CLAIMED]):
         baseline = compute_baseline(state, group, members)
         if is_split(group, baseline) and not request.allow_partial and _can_wait(state, members):
             for sample in members:
                 verify_sample(state, sample)
         else:
-            batch.sample_ids += [sample.sample_id for sample in members]
-            batch.statistics[group.group_id] = baseline
-            batch.context_token_counts |= {
-                sample.sample_id: count_tokens_below(sample.segments, state.min_version)
-                for sample in members
-                if sample.version < state.min_version
-            }
-    return batch
+            selected += members
+            statistics[group.group_id] = baseline
+    context_token_counts = {
+        sample.sample_id: count_tokens_below(sample.segments, state.min_version)
+        for sample in selected
+        if sample.version < state.min_version
+    }
+    return BatchContents([s.sample_id for s in selected], statistics, context_token_counts)
 
 
 def consume_batch(state: CellState, batch: BatchContents) -> None:
@@ -222,10 +223,13 @@ def _can_wait(state: CellState, members: list[Sample]) -> bool:
 def _credit_samples(state: CellState, samples: list[Sample]) -> None:
     """Add consumed samples to the totals of the step, the run, their workers and their accounts."""
     step, totals = state.step, state.totals
-    token_count, reward_sum = 0, step.reward_sum
+    token_counts = [sample.token_count for sample in samples]
+    count_lengths(state, token_counts, is_trained=True)
+    token_count, reward_sum = sum(token_counts), step.reward_sum
     for sample in samples:
         lag = state.version - sample.version
         if sample.context_token_count:
+            token_count -= sample.context_token_count
             totals.max_observed_context_lag = max(totals.max_observed_context_lag, lag)
             versions = (segment.version for segment in sample.segments)
             lag = state.version - next(v for v in versions if v >= state.min_version)
@@ -233,8 +237,6 @@ def _credit_samples(state: CellState, samples: list[Sample]) -> None:
             step.lag_counts += [0] * (lag + 1 - len(step.lag_counts))
             totals.max_observed_lag = max(totals.max_observed_lag, lag)
         step.lag_counts[lag] += 1
-        token_count += sample.token_count - sample.context_token_count
-        count_length(state, sample.token_count, is_trained=True)
         reward_sum += sample.reward or 0.0
         worker = state.workers[sample.worker_id]
         worker.consumed_count += 1

@@ -81,7 +81,9 @@ def describe_samples(state: CellState, samples: list[Sample]) -> list[SampleReco
             sample.token_count,
             sample.reward or 0.0,
             sample.is_reexecuted,
-            min(sample.newest_version + max_lag, sample.version + max_context_lag),
+            min(sample.newest_version + max_lag, sample.version + max_context_lag)
+            if max_context_lag != max_lag
+            else sample.version + max_lag,
             sample.segments,
             sample.context_token_count,
             sample.sampling or state.settings.sampling,
@@ -119,7 +121,7 @@ def _select_samples(state: CellState, command: ClaimSamples) -> list[tuple[Group
         selected[group.group_id] = group, members
         selected_count += len(members)
         if free_bytes is not None:
-            free_bytes -= sum(sample.payload_size for sample in members)
+            free_bytes -= sum([sample.payload_size for sample in members])
             if free_bytes <= 0:
                 break
     return list(selected.values())

@@ -6,7 +6,7 @@ from rollex.exchange.cell.audits import advance_worker, remove_hold
 from rollex.exchange.cell.enrollment_pacing import charge_failed_key
 from rollex.exchange.cell.lifecycle import ABANDONED, ACKNOWLEDGED, EXPIRED, set_sample_state
 from rollex.exchange.cell.losses import attribute_loss
-from rollex.exchange.cell.placement import count_length, record_unfinished_length
+from rollex.exchange.cell.placement import count_lengths, record_unfinished_length
 from rollex.exchange.cell.state import CellState, LeaseLoss, Session, increment_count
 from rollex.exchange.cell.tasks import reopen_task
 from rollex.protocol.limits import MAX_LEASES_PER_SESSION
@@ -82,7 +82,7 @@ def discard_sample(
     remove_hold(state, sample.sample_id)
     cancel_volunteer_check(state, sample.sample_id)
     increment_count(state.totals.lost_token_counts, target.name.lower(), sample.token_count)
-    count_length(state, sample.token_count, is_trained=False)
+    count_lengths(state, [sample.token_count], is_trained=False)
     reopen_task(state, sample.task_id, sample.worker_id, failure_weight=float(is_failure))
 
 

@@ -6,9 +6,10 @@ distributions and need no floating-point function that could differ between repl
 """
 
 from bisect import bisect_left, insort
+from collections import Counter
 from collections.abc import Iterable
 
-from rollex.exchange.cell.state import CellState, Group, RecentValues, Session
+from rollex.exchange.cell.state import CellState, Group, RecentValues, Session, increment_count
 from rollex.protocol.samples import Sample, SampleState
 
 _RANKED_COUNT = 64
@@ -69,14 +70,14 @@ def record_unfinished_length(state: CellState, sample: Sample, token_count: int)
     group.length_rank = -1.0
     if token_count:
         max_tokens = (sample.sampling or state.settings.sampling).max_tokens
-        count_length(state, min(token_count, max_tokens), is_trained=False)
+        count_lengths(state, [min(token_count, max_tokens)], is_trained=False)
 
 
-def count_length(state: CellState, token_count: int, *, is_trained: bool) -> None:
+def count_lengths(state: CellState, token_counts: list[int], *, is_trained: bool) -> None:
     if not state.has_released_rules:
         counts = state.totals.trained_lengths if is_trained else state.totals.lost_lengths
-        limit = 1 << token_count.bit_length()
-        counts[limit] = counts.get(limit, 0) + 1
+        for bit_count, count in Counter(map(int.bit_length, token_counts)).items():
+            increment_count(counts, 1 << bit_count, count)
 
 
 def _record_and_rank(recent_values: RecentValues, value: float) -> float:

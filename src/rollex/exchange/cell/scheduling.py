@@ -200,7 +200,7 @@ def _describe_lease(sample: Sample) -> Lease:
         sample.seed,
         sample.version,
         sample.sampling,
-        bool(sample.encoded_environment),
+        sample.encoded_environment != b"",
     )
 
 

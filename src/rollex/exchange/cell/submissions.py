@@ -74,7 +74,8 @@ def reveal_sample(state: CellState, operation: RevealSample) -> None:
     if sample.state is LEASED:
         raise RefusedError(Reason.NOT_COMMITTED, f"sample {sample.sample_id} has no commitment")
     _check_commitment(sample, operation.commitment)
-    _check_segments(state, sample, operation.segments)
+    if operation.segments or sample.version < state.min_version:
+        _check_segments(state, sample, operation.segments)
     if state.task_schedule.largest_max_tokens:
         # A gateway knows only the largest limit of any lease.
         max_tokens = (sample.sampling or state.settings.sampling).max_tokens
@@ -161,7 +162,6 @@ def _complete_lease(state: CellState, worker: Worker, sample: Sample, generation
     )
     if not state.has_released_rules:
         record_speed(state, session)
-    if not state.has_released_rules:
         record_duration(state, elapsed_ms)
         count_delivery(state, worker, elapsed_ms)
 
