@@ -196,13 +196,14 @@ class BlobTable(Struct, dict=True):
     def _evict_payloads(self, max_bytes: int, cutoff_ms: int, limit: int) -> int:
         while limit and self.retention_segments:
             key, segment = next(iter(self.retention_segments.items()))
-            evicted_digests = []
+            evicted_digests, retained_bytes = [], self.retained_bytes
             for digest, (size, since_ms) in islice(segment.items(), limit):
-                if self.retained_bytes <= max_bytes and since_ms >= cutoff_ms:
+                if retained_bytes <= max_bytes and since_ms >= cutoff_ms:
                     break
-                self.retained_bytes -= size
-                self.retained_count -= 1
+                retained_bytes -= size
                 evicted_digests.append(digest)
+            self.retained_bytes = retained_bytes
+            self.retained_count -= len(evicted_digests)
             for digest in evicted_digests:
                 del segment[digest], self.retained.get_shard(digest)[digest]
                 self._record_change(digest, self.get_state(digest))

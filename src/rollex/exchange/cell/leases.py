@@ -133,14 +133,14 @@ def expire_overdue_leases(state: CellState, limit: int) -> bool:
     window_ms = (state.settings.context_lag_limit + 1) * state.step_duration_ms
     cutoff_ms = state.time_ms - max(2 * window_ms, _MIN_OVERDUE_MS)
     last_id = min(state.overdue_cursor + limit, state.last_sample_id)
-    for sample_id in range(state.overdue_cursor + 1, last_id + 1):
-        sample = state.samples.get(sample_id)
-        if sample is not None and sample.state < ACKNOWLEDGED:
+    for sample in state.samples.iterate_range(state.overdue_cursor + 1, last_id):
+        if sample.state < ACKNOWLEDGED:
             if sample.leased_at_ms > cutoff_ms:
+                state.overdue_cursor = sample.sample_id - 1
                 return False
             if sample.session_id:
                 lose_lease(state, sample, LeaseLoss.OVERDUE)
-        state.overdue_cursor = sample_id
+    state.overdue_cursor = last_id
     return last_id < state.last_sample_id
 
 

@@ -23,13 +23,12 @@ def mark_late_leases(state: CellState, limit: int) -> bool:
     cutoff_ms = state.time_ms - max(late_ms, _MIN_LATE_MS)
     cursor = max(state.late_cursor, state.overdue_cursor)
     last_id = min(cursor + limit, state.last_sample_id)
-    for sample_id in range(cursor + 1, last_id + 1):
-        sample = state.samples.get(sample_id)
-        if sample is not None and sample.leased_at_ms > cutoff_ms:
-            state.late_cursor = sample_id - 1
+    for sample in state.samples.iterate_range(cursor + 1, last_id):
+        if sample.leased_at_ms > cutoff_ms:
+            state.late_cursor = sample.sample_id - 1
             return False
-        if sample is not None and sample.session_id:
-            state.late_lease_ids[sample_id] = None
+        if sample.session_id:
+            state.late_lease_ids[sample.sample_id] = None
     state.late_cursor = last_id
     return last_id < state.last_sample_id
 
