@@ -86,6 +86,9 @@ class StepPlanner:
             self._read_next_step()
             await self._sleep_until(self._ends_at)
             return None
+        # A step that fills early would leave all later arrivals to age until the next one.
+        free_share = 1 - self._sealed_count / self._max_count
+        await self._sleep_until(self._ends_at - free_share * self._duration_s)
         buffer, free_count = self._buffer, self._max_count - self._sealed_count
         missing_count = max(0, self._min_count - self._sealed_count)
         self._read_ahead.set_target(free_count, self._max_bytes)

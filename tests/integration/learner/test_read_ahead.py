@@ -164,6 +164,14 @@ async def test_step_of_fixed_length_takes_samples_as_they_arrive_until_its_end(m
     assert sample_counts == [4, 8, 8, 8, 8]
 
 
+async def test_step_of_fixed_length_spreads_its_samples_over_duration_s():
+    harness = await create_harness(64, min_batch_samples=4)
+    batches = harness.learner.stream_batches(duration_s=4000)
+    assert len((await anext(batches)).samples) == 4
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(anext(batches), 0.2)
+
+
 async def test_step_of_fixed_length_still_waits_for_min_batch_samples():
     harness = await create_harness(16)
     step = asyncio.create_task(harness.collect_samples(duration_s=0.01))
