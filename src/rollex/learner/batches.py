@@ -6,9 +6,10 @@ from pathlib import Path
 
 import numpy as np
 from msgspec import Struct, field
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from rollex.protocol.batches import SampleRecord
+from rollex.protocol.batches import BatchContents, SampleRecord
 from rollex.protocol.errors import ConfigError
 from rollex.protocol.limits import MAX_RANK_COUNT
 from rollex.protocol.payloads import Generation
@@ -142,6 +143,16 @@ class ResumePoint(Struct, frozen=True):
     latest_version: int
     checkpoint: bytes | ExternalCheckpoint
     max_lag_start_step: int
+
+
+def apply_seal(claimed: dict[int, TrainingSample], contents: BatchContents) -> list[TrainingSample]:
+    """Return the sealed samples, with the record fields that can change after a claim."""
+    for sample_id, count in contents.context_token_counts.items():
+        claimed[sample_id].record = replace(claimed[sample_id].record, context_token_count=count)
+    for sample in map(claimed.__getitem__, contents.reexecuted_ids):
+        if not sample.record.is_reexecuted:
+            sample.record = replace(sample.record, is_reexecuted=True)
+    return [claimed[sample_id] for sample_id in contents.sample_ids]
 
 
 def create_batch(

@@ -23,18 +23,17 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
-from msgspec.structs import replace
 from prometheus_client import Counter, Gauge
 
 from rollex.environments.stored import StoredProblems
 from rollex.learner.batches import (
     Batch,
     Claim,
-    ExternalCheckpoint,
     Rank,
     ResumePoint,
     TrainerState,
     TrainingSample,
+    apply_seal,
     create_batch,
 )
 from rollex.learner.cells import MultiCellSupply
@@ -52,33 +51,25 @@ from rollex.learner.task_changes import (
     submit_problem_weights,
 )
 from rollex.learner.threads import LoopOwner, iterate_on_own_loop, run_on_own_loop
+from rollex.learner.versions import VersionChain
 from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.cells import CellClients
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.protocol.batches import BatchId, StepPhase, assign_batches
-from rollex.protocol.commands import (
-    ChangeTask,
-    ClaimScope,
-    FinishStep,
-    SealRequest,
-)
+from rollex.protocol.commands import ChangeTask, ClaimScope, FinishStep, SealRequest
 from rollex.protocol.errors import ConfigError, Reason, RefusedError, RollexError
 from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
-from rollex.protocol.manifests import Weights
 from rollex.protocol.queries import (
     GetRun,
     GetStepPhase,
     IsCheckpointDue,
     ListBatches,
     ListNeededCheckpoints,
-    ListRestartPoints,
     RunView,
 )
-from rollex.protocol.records import Checkpoint
 from rollex.protocol.run import Problem
 from rollex.protocol.settings import RunSettings
 from rollex.weights.cache.sources import BlobSource
-from rollex.weights.files import fetch_file, fetch_weights
 from rollex.weights.publisher import load_weights
 
 logger = logging.getLogger(__name__)
@@ -116,19 +107,18 @@ class LearnerClient(LoopOwner):
         self._ledger = ledger
         self._cells = [CellClients(ledger, blobs), *remote_cells]
         self._source = BlobSource(partial(blobs.get_blobs, is_bulk=True))
-        self._publisher = Publisher(ledger, blobs, settings.policy, options or PublisherOptions())
+        publisher = Publisher(ledger, blobs, settings.policy, options or PublisherOptions())
+        self._versions = VersionChain(ledger, self._source, publisher)
         self._buffer: ClaimBuffer | None = None
         self._seal_sequences = itertools.count()
         self._comparison = GroupComparison()
         # For `step` and each published version after it. See `Resumption`.
         self._seal_counts: dict[int, int] = {}
-        self._weights_hashes: dict[int, bytes] = {}
-        self._base_weights: Weights | None = None
 
     @property
     def is_replaying(self) -> bool:
         """Whether the step in progress was published before, and so takes no new samples."""
-        return self.step + 1 in self._weights_hashes
+        return self.step < self._versions.latest_version
 
     @run_on_own_loop
     async def open_session(
@@ -152,8 +142,7 @@ class LearnerClient(LoopOwner):
         self.epoch, self.step = resumption.epoch, checkpoint.version
         _VERSION.set(self.step)
         self._seal_counts = dict(enumerate(resumption.seal_counts, self.step))
-        self._weights_hashes = dict(enumerate(resumption.weights_hashes, self.step))
-        self._publisher.record_last_snapshot(view.manifest)
+        self._versions.resume_session(resumption, view.manifest)
         self._supply = self._create_supply()
         self._buffer = ClaimBuffer(self._supply, self.epoch, self._rank.index)
         self._wait_for_phase = partial(wait_for_phase, self._ledger, self._rank, self.epoch)
@@ -162,19 +151,19 @@ class LearnerClient(LoopOwner):
             self._buffer, self.settings, self._rank.count, wait_until_filled
         )
         async with self._check_epoch_on_error():
-            content = await self._fetch_checkpoint(checkpoint)
+            content = await self._versions.fetch_checkpoint(checkpoint)
         await self._supply.wait_for_cells()
         start_step = await self._supply.find_max_lag_start_step()
         if start_step > self.step:
             logger.warning("run.max_lag has changed, and holds from step %d on", start_step)
         if self.settings.group_size == 1:
             logger.warning("run.group_size is 1, so every advantage is 0 and gives no gradient")
-        return ResumePoint(self.step, max(self._weights_hashes), content, start_step)
+        return ResumePoint(self.step, self._versions.latest_version, content, start_step)
 
     @run_on_own_loop
     async def confirm_weights(self, weights: bytes | Path) -> None:
         """Check restored weights against the ledger. Optional; it saves downloading them."""
-        self._base_weights = self._check_weights(await load_weights(self.step, weights))
+        self._versions.confirm_weights(await load_weights(self.step, weights))
 
     @iterate_on_own_loop
     async def stream_batches(
@@ -271,12 +260,7 @@ class LearnerClient(LoopOwner):
         async with self._check_epoch_on_error():
             sealed = await self._supply.seal_batch(request)
         self._seal_counts[self.step] += 1
-        samples = [by_id[sample_id] for sample_id in sealed.contents.sample_ids]
-        for sample_id, count in sealed.contents.context_token_counts.items():
-            by_id[sample_id].record = replace(by_id[sample_id].record, context_token_count=count)
-        for sample in map(by_id.__getitem__, sealed.contents.reexecuted_ids):
-            if not sample.record.is_reexecuted:
-                sample.record = replace(sample.record, is_reexecuted=True)
+        samples = apply_seal(by_id, sealed.contents)
         _SEALED_SAMPLES.inc(len(samples))
         return create_batch(self.step, sealed.index, samples, sealed.contents.statistics)
 
@@ -300,7 +284,6 @@ class LearnerClient(LoopOwner):
             )
             await self._wait_for_phase(StepPhase.PUBLISHED, self.step)
         del self._seal_counts[self.step]
-        self._weights_hashes.pop(self.step, None)
         self.step += 1
         self._seal_counts.setdefault(self.step, 0)
         buffer.discard_stale_samples(self.step)
@@ -362,7 +345,7 @@ class LearnerClient(LoopOwner):
             self._read_ahead.close()
             self._buffer.close()
             self._supply.close()
-        await self._publisher.close()
+        await self._versions.close()
 
     def _get_buffer(self) -> ClaimBuffer:
         if self._buffer is None:
@@ -378,15 +361,7 @@ class LearnerClient(LoopOwner):
         environment, view = self.settings.environment, await self._ledger.query(GetRun())
         if view is None and self._rank.index == 0 and create_initial_state:
             self.problems = await asyncio.to_thread(load_problems, environment)
-            if start := (await self._ledger.query(ListRestartPoints())).start:
-                weights = await fetch_weights(self._source, start.manifest, start.manifest.version)
-                checkpoint = await self._fetch_checkpoint(start.checkpoint)
-                initial = TrainerState(bytes(weights.buffer), checkpoint)
-            else:
-                initial = await asyncio.to_thread(create_initial_state)
-            self._base_weights = await self._publisher.create_run(
-                self.settings, self.problems, initial
-            )
+            await self._versions.create_run(self.settings, self.problems, create_initial_state)
             view = await fetch_run(self._ledger)
         else:
             view = view or await wait_for_run(self._ledger)
@@ -411,40 +386,13 @@ class LearnerClient(LoopOwner):
     async def _publish_state(self, state: TrainerState) -> None:
         weights = await load_weights(self.step + 1, state.weights)
         if self.is_replaying:
-            self._check_weights(weights)
-        else:
-            base, seal_count = await self._get_base_weights(), self._seal_counts[self.step]
-            await self._wait_for_phase(StepPhase.FINISHED, self.step)
-            await self._publisher.publish_version(self.epoch, seal_count, base, weights, state)
-            self._weights_hashes[weights.version] = weights.weights_hash
-        self._base_weights = weights
-
-    async def _get_base_weights(self) -> Weights:
-        held = self._base_weights
-        if held and (held.version, held.weights_hash) == (
-            self.step,
-            self._weights_hashes[self.step],
-        ):
-            return held
-        manifest = (await fetch_run(self._ledger)).manifest
+            self._versions.confirm_weights(weights)
+            return
         async with self._check_epoch_on_error():
-            return await fetch_weights(self._source, manifest, self.step)
-
-    async def _fetch_checkpoint(self, checkpoint: Checkpoint) -> bytes | ExternalCheckpoint:
-        if isinstance(checkpoint.location, str):
-            return ExternalCheckpoint(checkpoint.location, checkpoint.digest)
-        return await fetch_file(self._source, checkpoint.location)
-
-    def _check_weights(self, weights: Weights) -> Weights:
-        expected = self._weights_hashes[weights.version]
-        if weights.weights_hash != expected:
-            raise RefusedError(
-                Reason.CONFLICT,
-                f"version {weights.version} was recomputed as {weights.weights_hash.hex()} but "
-                f"published as {expected.hex()}; a trainer that is not deterministic must "
-                "checkpoint with every version",
-            )
-        return weights
+            base = await self._versions.fetch_base_weights(self.step)
+        seal_count = self._seal_counts[self.step]
+        await self._wait_for_phase(StepPhase.FINISHED, self.step)
+        await self._versions.publish_version(self.epoch, seal_count, base, weights, state)
 
 
 async def _measure_wait(call: Awaitable[T]) -> T:

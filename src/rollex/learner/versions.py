@@ -1,0 +1,84 @@
+"""`VersionChain`: the versions that a learner restores, recomputes and extends."""
+
+import asyncio
+from collections.abc import Callable
+
+from rollex.learner.batches import ExternalCheckpoint, TrainerState
+from rollex.learner.publishing import Publisher
+from rollex.learner.ranks import fetch_run
+from rollex.ledger.client.replicas import LedgerClient
+from rollex.protocol.commands import Resumption
+from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.manifests import Manifest, Weights
+from rollex.protocol.queries import ListRestartPoints
+from rollex.protocol.records import Checkpoint
+from rollex.protocol.run import Problem
+from rollex.protocol.settings import RunSettings
+from rollex.weights.cache.sources import BlobSource
+from rollex.weights.files import fetch_file, fetch_weights
+
+
+class VersionChain:
+    def __init__(self, ledger: LedgerClient, source: BlobSource, publisher: Publisher) -> None:
+        self._ledger = ledger
+        self._source = source
+        self._publisher = publisher
+        # The versions that the session resumed with, or else the one that it published last.
+        self._weights_hashes: dict[int, bytes] = {}
+        # The base of the next delta, unless a new session has gone back to another version.
+        self._held_weights: Weights | None = None
+
+    @property
+    def latest_version(self) -> int:
+        return next(reversed(self._weights_hashes), 0)
+
+    async def create_run(
+        self,
+        settings: RunSettings,
+        problems: list[Problem],
+        create_initial_state: Callable[[], TrainerState],
+    ) -> None:
+        """A restart point that the operator has chosen replaces `create_initial_state`."""
+        if start := (await self._ledger.query(ListRestartPoints())).start:
+            weights = await fetch_weights(self._source, start.manifest, start.manifest.version)
+            checkpoint = await self.fetch_checkpoint(start.checkpoint)
+            initial = TrainerState(bytes(weights.buffer), checkpoint)
+        else:
+            initial = await asyncio.to_thread(create_initial_state)
+        self._held_weights = await self._publisher.create_run(settings, problems, initial)
+
+    def resume_session(self, resumption: Resumption, manifest: Manifest) -> None:
+        first_version = resumption.checkpoint.version
+        self._weights_hashes = dict(enumerate(resumption.weights_hashes, first_version))
+        self._publisher.record_last_snapshot(manifest)
+
+    async def fetch_checkpoint(self, checkpoint: Checkpoint) -> bytes | ExternalCheckpoint:
+        if isinstance(checkpoint.location, str):
+            return ExternalCheckpoint(checkpoint.location, checkpoint.digest)
+        return await fetch_file(self._source, checkpoint.location)
+
+    async def fetch_base_weights(self, version: int) -> Weights:
+        held = self._held_weights
+        if held and (held.version, held.weights_hash) == (version, self._weights_hashes[version]):
+            return held
+        return await fetch_weights(self._source, (await fetch_run(self._ledger)).manifest, version)
+
+    def confirm_weights(self, weights: Weights) -> None:
+        expected = self._weights_hashes[weights.version]
+        if weights.weights_hash != expected:
+            raise RefusedError(
+                Reason.CONFLICT,
+                f"version {weights.version} was recomputed as {weights.weights_hash.hex()} but "
+                f"published as {expected.hex()}; a trainer that is not deterministic must "
+                "checkpoint with every version",
+            )
+        self._held_weights = weights
+
+    async def publish_version(
+        self, epoch: int, seal_count: int, base: Weights, weights: Weights, state: TrainerState
+    ) -> None:
+        await self._publisher.publish_version(epoch, seal_count, base, weights, state)
+        self._weights_hashes, self._held_weights = {weights.version: weights.weights_hash}, weights
+
+    async def close(self) -> None:
+        await self._publisher.close()
