@@ -13,6 +13,7 @@ from rollex.ledger.replica.reconciler import run_reconciler
 from rollex.protocol.cells import get_sample_cell_index, get_worker_cell_index
 from rollex.protocol.commands import AddBan, CreateInvite, EndRun, MoveAccounts
 from rollex.protocol.roles import Role
+from rollex.protocol.samples import SampleState
 from rollex.protocol.settings import RunSettings, VerificationSettings
 from tests.simulation.cells.learners import LEARNER, Launch
 from tests.simulation.cells.logs import Log, ProcessLoop
@@ -69,6 +70,7 @@ class System:
         self.invite_ids = [world.random.randbytes(32) for _ in range(3)]
         self.sample_ids_by_weights = {}
         self.idle_cell_indexes = set()
+        self._has_several_runs = world.draw_chance(0.5)
         self._loops = []
         self.faults_end_at = FAULT_DURATION_MS
         self._loop = self.create_loop()
@@ -106,7 +108,7 @@ class System:
         faults = [
             *(self._stop_log, self._pause_log, self._stop_stores, self._restart_reconciler),
             *(partial(self._cut_link, address) for address in (0, 0, LEARNER)),
-            *(self._replace_learner, self._pause_rank, self._ban_moved_worker, self._end_run),
+            *(self._replace_learner, self._pause_rank, self._end_run),
         ]
         while self.world.now < FAULT_DURATION_MS:
             self._run_for(self.world.draw_duration(4000))
@@ -149,11 +151,18 @@ class System:
         while self.world.now < end:
             self.world.run_for(20)
             self._check_new_steps()
-            root = self.logs[0].exchange.state.root
-            if root.unconfirmed_batch_ids and self.world.draw_chance(0.01):
-                self._end_run(self.logs[min(root.unconfirmed_batch_ids)])
+            if not self.world.is_healed:
+                self._disturb_short_states(self.world.random.choice(self.logs[1:]))
             if self._launch.has_ended:
                 self._launch = Launch(self)
+
+    def _disturb_short_states(self, log):
+        """Faults at random times seldom meet these states."""
+        has_unconfirmed_batch = log.index in self.logs[0].exchange.state.root.unconfirmed_batch_ids
+        if has_unconfirmed_batch and self.world.draw_chance(0.02):
+            self._end_run(log)
+        elif self.world.draw_chance(0.2):
+            self._ban_moved_worker(log)
 
     def _check_new_steps(self):
         root = self.logs[0].exchange.state.root
@@ -166,7 +175,7 @@ class System:
         """If `log` is not the root's, it hears of this only later."""
         exchange, counters = self.logs[0].exchange, self.world.counters
         root = exchange.state.root
-        if root.run is None or self.world.is_healed:
+        if root.run is None or self.world.is_healed or not self._has_several_runs:
             return
         self._check_new_steps()
         open_count = sum(batch.sample_count for batch in root.batches[root.version])
@@ -177,8 +186,8 @@ class System:
         counters["run missed by a cell"] += log.exchange.state.cell.run != root.run
         self._cut_link(0, log)
         exchange.apply(EndRun(exchange.state.cell.run_id, None), self.world.now)
-        if self.world.draw_chance(0.2):
-            self.world.schedule(self.world.draw_duration(1000), self._end_run, log)
+        if self.world.draw_chance(0.5):
+            self.world.schedule(self.world.draw_duration(2000), self._end_run, log)
 
     def _schedule_recovery(self, action, *arguments):
         duration_ms = self.world.draw_duration(MAX_OUTAGE_MS)
@@ -221,11 +230,13 @@ class System:
             self._schedule_recovery(self._reconcilers[log].close)
             self._reconcilers[log] = self._start_reconciler(log)
 
-    def _ban_moved_worker(self, _log):
-        """The root cannot tell the worker's new cell."""
-        for worker_id in self.volunteers.accounts:
-            if self.volunteers.get_first_worker_id(worker_id) != worker_id:
-                self._cut_link(0, self.logs[get_worker_cell_index(worker_id)])
+    def _ban_moved_worker(self, log):
+        """The worker has a verified sample in `log`, which the root cannot tell of the ban."""
+        state = log.exchange.state.cell
+        for worker_id in state.previous_worker_ids:
+            samples = state.samples.find_all([*state.workers[worker_id].sample_ids])
+            if any(sample.state is SampleState.VERIFIED for sample in samples):
+                self._cut_link(0, log)
                 self._loop.create_task(self._ban_worker(worker_id))
 
     async def _move_account(self):
