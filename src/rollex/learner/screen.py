@@ -36,7 +36,9 @@ _INITIAL_THRESHOLDS = Deviation(margin=0.5, corrected_margin=0.1, log_odds_gap=0
 _MIN_THRESHOLD = 0.005
 # Each statistic's share of the honest samples that are flagged.
 _FLAG_SHARES = Deviation(margin=0.35, corrected_margin=0.5, log_odds_gap=0.15)
-_MIN_CALIBRATION_COUNT = 32
+# Samples needed to raise the initial thresholds, and those above lag 0 needed to lower them.
+_MIN_RAISING_COUNT = 32
+_MIN_LOWERING_COUNT = 200
 _MAX_CALIBRATION_COUNT = 2048
 _MAX_CALIBRATIONS_PER_CLAIM = 32
 
@@ -105,8 +107,9 @@ class SeededScreen:
 
     def _compute_thresholds(self, lags: NDArray[np.float64]) -> NDArray[np.float64]:
         """Return [sample, statistic] for `lags` [sample, 1]."""
-        if len(self._honest_rows) < _MIN_CALIBRATION_COUNT:
-            return np.outer(lags + _LAG_OFFSETS[0], _INITIAL_THRESHOLDS)
+        initial = np.outer(lags + _LAG_OFFSETS[0], _INITIAL_THRESHOLDS)
+        if len(self._honest_rows) < _MIN_RAISING_COUNT:
+            return initial
         honest_lags, deviations = np.hsplit(np.array(self._honest_rows), [1])
         offset = _fit_lag_offset(honest_lags, deviations[:, -1:])
         columns = (deviations / (honest_lags + offset)).T
@@ -115,7 +118,8 @@ class SeededScreen:
             np.quantile(column, 1 - self._honest_flag_rate * share, method="weibull")
             for column, share in zip(columns, _FLAG_SHARES, strict=True)
         ]
-        return np.outer(lags + offset, quantiles).clip(min=_MIN_THRESHOLD)
+        can_lower = np.count_nonzero(honest_lags) >= _MIN_LOWERING_COUNT
+        return np.outer(lags + offset, quantiles).clip(min=_MIN_THRESHOLD if can_lower else initial)
 
 
 def _fit_lag_offset(lags: NDArray[np.float64], gaps: NDArray[np.float64]) -> float:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 
 from rollex import Rank, TrainerState, connect_learner, create_screen
 from rollex.cluster.local.processes import LocalCluster
@@ -66,17 +67,19 @@ async def test_forgeries_are_withheld_false_alarms_ban_nobody_and_steps_replay(t
         async with start_trainer(cluster.config_path, 1) as trainer:
             await start_worker(cluster, "first", "ana")
             await start_worker(cluster, "second", "ben")
-            await start_worker(cluster, "forger", "mallory", "forge-tokens")
-            while not await list_bans(cluster):
-                await trainer.train_step()
-
-            trainer.logit_scale, cleared_cell_indexes = -1, set()
+            # The thresholds would adapt to any finite error, but NaN flags every sample.
+            trainer.logit_scale, cleared_cell_indexes = math.nan, set()
             while cleared_cell_indexes != {0, 1}:
                 await trainer.train_step()
                 for record in (sample.record for sample in trainer.samples[-16:]):
                     assert record.is_reexecuted
                     if record.was_withheld:
                         cleared_cell_indexes.add(get_sample_cell_index(record.sample_id))
+
+            trainer.logit_scale = 1
+            await start_worker(cluster, "forger", "mallory", "forge-tokens")
+            while not await list_bans(cluster):
+                await trainer.train_step()
 
         [ban] = await list_bans(cluster)
         assert ban.account == "mallory"

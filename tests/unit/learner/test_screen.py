@@ -82,14 +82,22 @@ def calibrate_screen(deviations, samples):
 
 def test_neither_suspects_that_another_rank_withheld_nor_nan_raise_the_thresholds():
     samples = [create_sample(key, is_reexecuted=True, was_withheld=key > 60) for key in range(80)]
-    screen = calibrate_screen([1.0] * 60 + [np.nan] + [2.0] * 19, samples)
+    screen = calibrate_screen([5.0] * 60 + [np.nan] + [10.0] * 19, samples)
     assert screen.select_suspects([create_sample(key) for key in (59, 60, 61)], 4) == [60, 61]
 
 
 @pytest.mark.parametrize("growth_per_lag", [0, 4])
 def test_the_thresholds_grow_with_lag_only_as_honest_deviations_do(growth_per_lag):
-    honest = [1 + growth_per_lag * (key % 5) for key in range(50)]
+    honest = [5 * (1 + growth_per_lag * (key % 5)) for key in range(50)]
     deviations = honest + [factor * value for factor in (0.8, 1.3) for value in honest[:5]]
     samples = [create_sample(key, version=4 - key % 5, is_reexecuted=key < 50) for key in range(60)]
     screen = calibrate_screen(deviations, samples[:50])
     assert screen.select_suspects(samples[50:], 4) == [*range(55, 60)]
+
+
+@pytest.mark.parametrize(("count", "lag", "expected"), [(100, 1, []), (300, 0, []), (300, 1, [0])])
+def test_only_many_samples_above_lag_0_lower_the_thresholds(count, lag, expected):
+    screen = calibrate_screen(
+        [0.1, 0], [create_sample(1, version=4 - lag, is_reexecuted=True)] * count
+    )
+    assert screen.select_suspects([create_sample(0, version=3)], 4) == expected
