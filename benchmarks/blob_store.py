@@ -10,6 +10,7 @@ import argparse
 import asyncio
 import dataclasses
 import heapq
+import itertools
 import json
 import multiprocessing
 import os
@@ -141,9 +142,8 @@ async def read_deltas(
         runs = [run async for run in source.stream_chunks(b"", index, chunks, Priority.NEWEST)]
         assert sum(map(len, runs)) == index.count_bytes(chunks)
 
-    while True:
-        await asyncio.sleep(-time.monotonic() % arguments.step_s)
-        started_at = time.monotonic()
+    for started_at in itertools.count(arguments.first_delta_at, arguments.step_s):
+        await asyncio.sleep(started_at - time.monotonic())
         await asyncio.gather(*[read_piece(source, piece) for piece in pieces for source in sources])
         pipe.send(time.monotonic() - started_at)
 
@@ -175,6 +175,7 @@ class Ledger(StoreCluster):
         count = DELTA_CHUNK_COUNT
         digests = await self._add_permanent_blobs(count, SMALL_CHUNK_BYTES, is_chunk=True)
         index = FileIndex(INDEX_FORMAT, count * SMALL_CHUNK_BYTES, SMALL_CHUNK_BYTES, digests)
+        self._arguments.first_delta_at = time.monotonic() + self._arguments.warmup_s + 2
         readers = [
             multiprocessing.get_context("spawn").Process(
                 target=run_delta_readers,
@@ -318,8 +319,6 @@ async def measure_stores(arguments: argparse.Namespace) -> dict[str, float]:
         await asyncio.to_thread(shutil.rmtree, ledger.directories[-1])
         stores[-1] = start_store(NODE_INDEXES[-1])
     ledger.latencies_s.clear()
-    while delta_results.poll():
-        delta_results.recv()
     before = read_counters()
     peak_bytes = 0.0
     for _ in range(arguments.duration_s):
@@ -334,8 +333,10 @@ async def measure_stores(arguments: argparse.Namespace) -> dict[str, float]:
         process.join()
     quantiles = statistics.quantiles([1000 * s for s in ledger.latencies_s], n=1000)
     result.update(p50_ms=quantiles[499], p99_ms=quantiles[989], p999_ms=quantiles[998])
+    result["delta_count"] = result["delta_max_s"] = 0
     while delta_results.poll():
-        result["delta_max_s"] = max(result.get("delta_max_s", 0), delta_results.recv())
+        result["delta_count"] += DELTA_READERS_PER_PROCESS
+        result["delta_max_s"] = max(result["delta_max_s"], delta_results.recv())
     return {name: round(value, 3) for name, value in result.items()} | {
         "peak_disk_mb": peak_bytes // 1e6
     }
