@@ -10,6 +10,7 @@ import pytest
 
 from rollex.ledger.blobstore import maintenance as store_maintenance
 from rollex.ledger.client import store_connection
+from rollex.ledger.client.blobs import MAX_UNANSWERED_PUBLIC_READS
 from rollex.ledger.client.store_connection import StoreConnection
 from rollex.protocol.blobs import SAMPLE_RECEIPT_LIFETIME_MS, compute_digest
 from rollex.protocol.errors import Reason, RefusedError, UnavailableError
@@ -67,6 +68,32 @@ async def test_bulk_read_asks_for_more_blobs_if_they_are_small(
 
     assert found == blobs
     assert max(len(call.args[1]) for call in read_store.call_args_list) == expected_count
+
+
+async def test_public_reads_are_bounded_and_absent_blobs_do_not_block_them(
+    cluster: StoreCluster,
+) -> None:
+    requested_digests: set[bytes] = set()
+    may_answer = asyncio.Event()
+
+    async def answer_only_first_request(_store, digests, *_arguments) -> bool:
+        is_first = digests[0] not in requested_digests
+        requested_digests.update(digests)
+        return await (may_answer if is_first else asyncio.Event()).wait()
+
+    digests = [compute_digest(blob) for blob in create_blobs(10, 16)]
+    with mock.patch.object(cluster.client, "_read_store", answer_only_first_request):
+        reads = [
+            asyncio.create_task(cluster.client.get_blobs([digest], is_bulk=True, public_only=True))
+            for digest in digests
+        ]
+        await wait_until(lambda: len(requested_digests) >= MAX_UNANSWERED_PUBLIC_READS)
+        assert len(requested_digests) == MAX_UNANSWERED_PUBLIC_READS
+        may_answer.set()
+        await wait_until(lambda: requested_digests == set(digests))
+        for read in reads:
+            read.cancel()
+        await asyncio.wait(reads)
 
 
 async def test_blob_stored_under_a_wrong_digest_is_not_returned(cluster: StoreCluster) -> None:

@@ -1,6 +1,7 @@
 """The client of the three blob stores: writes to all, reads from any."""
 
 import asyncio
+import contextlib
 import copy
 import logging
 import random
@@ -40,6 +41,9 @@ SAMPLE_DIGESTS_PER_READ = 26
 BULK_DIGESTS_PER_READ = 2
 SMALL_BULK_DIGESTS_PER_READ = 8
 MAX_CONCURRENT_READS_PER_CALL = 16
+# All gateway processes read a new delta at once. Unbounded, their requests would time out in the
+# stores' queues, and the retries would multiply the load (journal/stage-rooflines.md).
+MAX_UNANSWERED_PUBLIC_READS = 3
 # A read also goes to the next store once it has taken this multiple of that store's latency.
 HEDGE_LATENCY_FACTOR = 4
 MIN_HEDGE_DELAY_S = 0.02
@@ -70,6 +74,7 @@ class BlobClient:
             }
             for _ in range(2)
         )
+        self._public_read_slots = asyncio.Semaphore(MAX_UNANSWERED_PUBLIC_READS)
         self._last_error: Exception | None = None
 
     async def put_blobs(
@@ -158,6 +163,9 @@ class BlobClient:
         self, digests: list[bytes], is_bulk: bool, required_flags: int, found: dict[bytes, bytes]
     ) -> bool:
         """Ask one store after another. Return whether every digest now has a final answer."""
+        slot = contextlib.AsyncExitStack()
+        if required_flags & PUBLIC_FLAG:
+            await slot.enter_async_context(self._public_read_slots)
         stores = _rank_stores(self._readers[is_bulk])
         running: set[asyncio.Task[bool]] = set()
         unanswered_count = len(stores)
@@ -170,9 +178,13 @@ class BlobClient:
                 running -= done
                 unanswered_count -= sum(task.result() for task in done)
                 digests = [digest for digest in digests if digest not in found]
+                # The read of an absent blob waits for every store, and must not delay others.
+                if any(task.result() for task in done):
+                    await slot.aclose()
         finally:
             for task in running:
                 task.cancel()
+            await slot.aclose()
         return not digests or unanswered_count == 0
 
     async def _read_store(
