@@ -3,6 +3,7 @@
 import pytest
 
 from benchmarks import admission
+from rollex.exchange.cell.task_limit import adapt_task_limit
 from rollex.protocol.messages import WaitReason
 from rollex.protocol.operations import DetachSession
 from tests.support.exchange import Harness
@@ -87,6 +88,17 @@ def test_shortfall_raises_the_limit_except_in_the_first_step(step_count, expecte
         harness.consume()
         harness.publish()
         volunteer = harness.add_volunteer()
+    assert harness.state.task_limit == expected_limit
+
+
+@pytest.mark.parametrize(("total_count", "expected_limit"), [(8, 160), (16, 80), (64, 40)])
+def test_cells_divide_the_initial_limit_by_their_shares_of_a_step(total_count, expected_limit):
+    harness = Harness(max_batch_samples=64, max_lag=4)
+    harness.add_volunteer().submit_samples(8)
+    harness.verify_all()
+    harness.consume()
+    harness.state.cell_count = 4
+    adapt_task_limit(harness.state, total_count)
     assert harness.state.task_limit == expected_limit
 
 

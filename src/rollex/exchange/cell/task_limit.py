@@ -95,6 +95,9 @@ def adapt_task_limit(state: CellState, total_count: int) -> None:
     limit, consumed_count = compute_task_limit(state), sum(step.lag_counts)
     if step.min_backlog is None or consumed_count == 0:
         return
+    if not state.task_limit:
+        # Every cell starts with the whole initial limit, since its share of the fleet is unknown.
+        limit *= max(consumed_count / total_count, 1 / state.cell_count)
     _adapt_standby_speed(state, limit)
     spare_count, fill = step.min_backlog, total_count / capacity
     if total_count < settings.min_batch_samples + settings.group_size:
