@@ -125,6 +125,7 @@ def test_account_moves_with_its_credit_once_its_samples_have_ended():
     assert cells.exchange.query(GetLeaderboard()) == []
     assert [account.consumed_count for account in cells.remote.query(GetLeaderboard())] == [2]
     assert cells.remote.query(ListWorkers())[0].passed_audit_count == 7
+    assert cells.remote.state.cell.workers[WORKER_IDS_PER_CELL].trust.token_count == 200
 
 
 def test_ban_cancels_a_move():

@@ -8,7 +8,7 @@ from msgspec.structs import astuple
 
 from rollex.exchange.cell.state import RELEASED_RULES_VERSION, RULES_VERSION
 from rollex.exchange.cell.trust import compute_audit_rate, earn_credit, forfeit_credit
-from rollex.protocol.commands import AddBan, Intake, Outcome, RemoveBan
+from rollex.protocol.commands import AddBan, EndRun, Intake, Outcome, RemoveBan
 from rollex.protocol.messages import Demand, WaitReason
 from rollex.protocol.operations import RequestLeases
 from rollex.protocol.records import Trust
@@ -192,3 +192,12 @@ def test_full_audit_queue_stops_workers_above_the_floor(rules_version, reputatio
     request = RequestLeases(tested.worker_id, tested.session_id, Demand(0, 1, 0))
     [grant] = harness.exchange.apply(Intake([request]), 0, rules_version)
     assert grant.wait_reason is expected_reason
+
+
+def test_end_of_a_run_keeps_the_credit_of_a_worker_with_a_pending_audit():
+    harness = Harness(verification=VerificationSettings(1, 1))
+    harness.import_account("veteran", 1, 1000)
+    volunteer = harness.add_volunteer(account="veteran")
+    volunteer.submit_samples(1)
+    harness.apply(EndRun(bytes(16), None))
+    assert get_trust(volunteer) == Trust(1000, 1, 100)

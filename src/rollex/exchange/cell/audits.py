@@ -100,9 +100,8 @@ def end_audit(state: CellState, sample_id: int) -> None:
 
 
 def start_probation(state: CellState, worker: Worker) -> None:
-    """Re-execute everything of the worker's that is unconsumed, and forfeit its credit."""
+    """Re-execute everything of the worker's that is unconsumed; its next pass ends this."""
     worker.probation_remaining = max(worker.probation_remaining, 1)
-    forfeit_credit(worker)
     start_probation_audits(state, state.samples.find_all(worker.sample_ids))
 
 

@@ -33,7 +33,8 @@ def end_work_in_flight(cell: CellState, committed_ids: Container[BatchId] = ()) 
     for session in list(iterate_sessions(cell)):
         end_session(cell, session, LeaseLoss.CANCELLED)
     cell.min_version = cell.min_context_version = cell.version + 1
-    drop_audits_below(cell, cell.min_version)
+    # No worker can cause this, and the fastest ones nearly always have an audit pending.
+    drop_audits_below(cell, cell.min_version, keeps_credit=True)
     expire_stale_samples(cell, sys.maxsize)
     cell.min_version = cell.min_context_version = cell.version
     release_covered_batches(cell, sys.maxsize)

@@ -17,6 +17,7 @@ from rollex.exchange.cell.enrollment_pacing import refund_working_key
 from rollex.exchange.cell.leases import discard_sample
 from rollex.exchange.cell.lifecycle import ACKNOWLEDGED, EXPIRED, REJECTED
 from rollex.exchange.cell.state import AuditKind, CellState, Verifier, increment_count
+from rollex.exchange.cell.trust import forfeit_credit
 from rollex.protocol.commands import Checks, Outcome, ReportVerdicts, TakeChecks, Verdict
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.records import BanCause
@@ -98,10 +99,10 @@ def expire_verifiers(state: CellState) -> None:
                 state.audit_queues[state.audits[sample_id].kind][sample_id] = state.time_ms
 
 
-def drop_audits_below(state: CellState, version: int) -> None:
+def drop_audits_below(state: CellState, version: int, *, keeps_credit: bool = False) -> None:
     """Give up the audits of samples older than `version`, whose weights are no longer kept."""
     for sample_id in [key for key, audit in state.audits.items() if audit.sample.version < version]:
-        _drop_audit(state, sample_id)
+        _drop_audit(state, sample_id, keeps_credit=keeps_credit)
 
 
 def _pop_oldest(queue: dict[int, int], count: int) -> list[int]:
@@ -201,7 +202,7 @@ def _can_retry(state: CellState, verdict: Verdict) -> bool:
     return verdict.outcome is _ERROR and error_count < _MAX_CHECK_ERRORS
 
 
-def _drop_audit(state: CellState, sample_id: int) -> None:
+def _drop_audit(state: CellState, sample_id: int, *, keeps_credit: bool = False) -> None:
     """End an inconclusive audit. A forger may have caused that, so it costs the credit."""
     worker = state.workers[state.audits[sample_id].sample.worker_id]
     end_audit(state, sample_id)
@@ -210,5 +211,7 @@ def _drop_audit(state: CellState, sample_id: int) -> None:
         discard_sample(state, sample, REJECTED, is_failure=True)
     elif sample is not None:
         discard_sample(state, sample, EXPIRED)
+    if not keeps_credit:
+        forfeit_credit(worker)
     start_probation(state, worker)
     advance_worker(state, worker)
