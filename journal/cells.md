@@ -74,3 +74,32 @@ One check was itself wrong. It demanded a sample from every cell while others fi
 failed in 4 of 2,000 seeds. It now idles the cells that have supplied, so each must fill a step alone.
 
 Four of the eight faults came from moves, the smallest feature: a second ID for one machine touches every promise.
+
+## Bans, moves and restarts that race
+
+`tests/integration/promises/cell_races.py` runs two cells of real processes. In each round it kills the learner, moves seven
+machines and bans six of them, all at random times. The history checker first had to learn that a moved machine's two IDs are one.
+
+18 runs, with 60 to 200 load workers, acknowledged 231,256 samples at 70 to 560 a second. They had 72 restarts and 432 bans, with no
+violation, no lost ban, and credit equal to the sealed samples.
+
+| Ban | The machine stayed in cell 0 | It moved |
+|---|---|---|
+| Of its ID in cell 0 | 47 | 97 |
+| Of its account | 51 | 93 |
+| By a verifier, for a forgery | 21 | 123 |
+
+With a step interval of 1 s, steps took 1.15 s at the median, 3.7 s at p99 and 5.1 s at most. Across a restart, they took up to
+14.6 s. The machine's 32 cores had a load of 30 to 127; in the last two runs, with the least load, those maximums were 1.05 and 2.8 s.
+A nineteenth run was still making steps at the scenario's limit of 300 s, and so had no final check.
+
+Writing the race, and reading for it, found these:
+
+| Fault | Fix |
+|---|---|
+| A slow restart of the learner cancelled moves after the command had reported success | The command waits, and fails if a move is cancelled |
+| Only a cell's report ended moves, so with the destination down the machines idled until it returned | Ticks end moves, and cancel those to a cell that is down |
+| A ban of an account between two cells was refused, although the command already waits for that account's cell | The refusal is deleted |
+
+Moves out of other cells stay unbuilt. They need a departure in two logs, bans that follow a chain of IDs, and gateways that read
+any cell's archive.
