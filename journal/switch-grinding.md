@@ -18,6 +18,10 @@ report where they switched. A worker can lie about that, or try several position
 The gain is small here because the seed fixes the noise, and neighbouring versions rarely disagree within 23 tokens. That does
 not carry over: after the first differing token, two long samples are different samples. I did not measure a long one.
 
+Those grinders waited two steps for newer versions. Once standby idled slow machines more strictly, they got few leases, and only
+0.25 altered samples each were trained on; halving the fleet gave 0.42. The benchmark's grinder now takes as long as an honest
+worker, and gets 4.7.
+
 ## Options, none of which is built
 
 | Design | Cost |

@@ -24,8 +24,6 @@ STEP_MS = 4000
 _SLOT_COUNT = 6
 _BURST_SLOT_COUNT = 64
 _BURST_PERIOD_MS = 2 * STEP_MS
-# A grinder waits for newer versions to switch to.
-_GRINDER_DELAY_MS = 2 * STEP_MS
 # Generation time is log-normal.
 _MEDIAN_GENERATION_MS = 0.75 * STEP_MS
 _GENERATION_SIGMA = 0.5
@@ -137,6 +135,4 @@ class Fleet:
         time_ms = self._ledger.time_ms
         if volunteer.kind is ForgerKind.BURST:
             return time_ms + _BURST_PERIOD_MS - time_ms % _BURST_PERIOD_MS
-        if volunteer.kind is ForgerKind.SWITCH_GRINDER:
-            return time_ms + _GRINDER_DELAY_MS
         return time_ms + _MEDIAN_GENERATION_MS * self._random.lognormvariate(0, _GENERATION_SIGMA)
