@@ -125,6 +125,11 @@ def open_delegation(key: VerifyKey, signed: SignedDocument) -> Delegation | None
     return _verify_document(key, signed.delegation, Delegation)
 
 
+def open_succession(key: VerifyKey, signed: SignedDocument) -> TrustRoot:
+    """Accept no delegation: a manifest key, even a retired one, could otherwise replace `key`."""
+    return _verify_document(key, signed, TrustRoot)
+
+
 def _verify_document(key: VerifyKey, signed: SignedDocument, document_type: type[T]) -> T:
     prefix = _get_document_prefix(document_type)
     _verify_signature(key, prefix + signed.body, signed.signature, document_type.__name__)

@@ -15,6 +15,7 @@ from rollex.protocol.signing import (
     TrustRoot,
     open_delegation,
     open_document,
+    open_succession,
 )
 from rollex.transport.security import DelegatingContext
 from rollex.worker.disk import TrustState, WorkerDisk
@@ -65,7 +66,7 @@ class OperatorTrust:
         for signed in successions:
             later_roots, min_generations = self._state
             with contextlib.suppress(RefusedError):
-                root = open_document(VerifyKey([*min_generations][-1]), signed, TrustRoot)
+                root = open_succession(VerifyKey([*min_generations][-1]), signed)
                 self._set_state((*later_roots, root), min_generations | {root.operator_key: 0})
 
     def _apply_delegation(self, operator_key: bytes, delegation: Delegation) -> None:

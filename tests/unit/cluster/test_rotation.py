@@ -7,6 +7,7 @@ import pytest
 from aiohttp import web
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
+from msgspec.structs import replace
 from nacl.signing import SigningKey
 
 from rollex.cluster.config import reloading
@@ -30,7 +31,7 @@ from rollex.protocol.errors import ConfigError, RefusedError
 from rollex.protocol.invites import decode_invite
 from rollex.protocol.roles import Role
 from rollex.protocol.run import PluginSpec
-from rollex.protocol.signing import Delegation, Signer
+from rollex.protocol.signing import Delegation, Signer, TrustRoot
 from rollex.transport.http import serve_http
 from rollex.transport.security import MAX_SECRET_COUNT
 from rollex.worker.directory import DirectoryDisk
@@ -124,6 +125,23 @@ def test_a_worker_refuses_a_manifest_key_once_it_has_seen_its_retirement(tmp_pat
     own_delegation = old.sign_document(Delegation(bytes(old.key.verify_key), 2**62, 0))
     with pytest.raises(RefusedError, match="Delegation is invalid"):
         restart_and_open(Signer(old.key, own_delegation))
+
+
+def test_a_manifest_key_cannot_name_a_successor_of_the_operator_key(tmp_path):
+    config = create_local_cluster(tmp_path)
+    restart_and_open = partial(open_as_worker, tmp_path / "worker", build_invite(config))
+    retired = create_signer_loader(config)()
+    rotate_credentials(tmp_path / "rollex.toml", None)
+    retire_credentials(tmp_path / "rollex.toml")
+    current = create_signer_loader(config)()
+    assert restart_and_open(current) == DOCUMENT
+
+    key = SigningKey.generate()
+    succession = retired.sign_document(TrustRoot(bytes(key.verify_key), None))
+    delegation = Signer(key).sign_document(Delegation(bytes(key.verify_key), 1, 1))
+    with pytest.raises(RefusedError):
+        restart_and_open(Signer(key, replace(delegation, successions=(succession,))))
+    assert restart_and_open(current) == DOCUMENT
 
 
 def test_a_process_keeps_its_secrets_while_their_file_is_incomplete(tmp_path, monkeypatch):
