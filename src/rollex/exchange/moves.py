@@ -17,7 +17,7 @@ from rollex.protocol.commands import MoveAccounts, RemoveBan
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.records import Account, Ban
 
-_MOVES_PER_REPORT = 256
+_MOVES_PER_TICK = 256
 _STALLED_STEP_FACTOR = 4
 _MIN_STALLED_STEP_MS = 30_000
 
@@ -47,7 +47,7 @@ def finish_moves(state: State) -> None:
     cell, moves = state.cell, state.root.moves
     usable_cells = find_usable_cells(state.root, cell.time_ms)
     stall_ms = max(_STALLED_STEP_FACTOR * cell.step_duration_ms, _MIN_STALLED_STEP_MS)
-    for name in list(islice(moves, _MOVES_PER_REPORT)):
+    for name in list(islice(moves, _MOVES_PER_TICK)):
         index, account = moves.pop(name), cell.accounts[name]
         if account.has_bans or index not in usable_cells:
             continue

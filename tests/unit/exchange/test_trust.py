@@ -194,10 +194,11 @@ def test_full_audit_queue_stops_workers_above_the_floor(rules_version, reputatio
     assert grant.wait_reason is expected_reason
 
 
-def test_end_of_a_run_keeps_the_credit_of_a_worker_with_a_pending_audit():
+def test_end_of_a_run_keeps_the_trust_of_a_worker_with_a_pending_audit():
     harness = Harness(verification=VerificationSettings(1, 1))
     harness.import_account("veteran", 1, 1000)
     volunteer = harness.add_volunteer(account="veteran")
     volunteer.submit_samples(1)
     harness.apply(EndRun(bytes(16), None))
     assert get_trust(volunteer) == Trust(1000, 1, 100)
+    assert harness.state.workers[volunteer.worker_id].probation_remaining == 0

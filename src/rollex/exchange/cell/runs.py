@@ -34,7 +34,7 @@ def end_work_in_flight(cell: CellState, committed_ids: Container[BatchId] = ()) 
         end_session(cell, session, LeaseLoss.CANCELLED)
     cell.min_version = cell.min_context_version = cell.version + 1
     # No worker can cause this, and the fastest ones nearly always have an audit pending.
-    drop_audits_below(cell, cell.min_version, keeps_credit=True)
+    drop_audits_below(cell, cell.min_version, keeps_trust=True)
     expire_stale_samples(cell, sys.maxsize)
     cell.min_version = cell.min_context_version = cell.version
     release_covered_batches(cell, sys.maxsize)

@@ -99,10 +99,10 @@ def expire_verifiers(state: CellState) -> None:
                 state.audit_queues[state.audits[sample_id].kind][sample_id] = state.time_ms
 
 
-def drop_audits_below(state: CellState, version: int, *, keeps_credit: bool = False) -> None:
+def drop_audits_below(state: CellState, version: int, *, keeps_trust: bool = False) -> None:
     """Give up the audits of samples older than `version`, whose weights are no longer kept."""
     for sample_id in [key for key, audit in state.audits.items() if audit.sample.version < version]:
-        _drop_audit(state, sample_id, keeps_credit=keeps_credit)
+        _drop_audit(state, sample_id, keeps_trust=keeps_trust)
 
 
 def _pop_oldest(queue: dict[int, int], count: int) -> list[int]:
@@ -202,8 +202,8 @@ def _can_retry(state: CellState, verdict: Verdict) -> bool:
     return verdict.outcome is _ERROR and error_count < _MAX_CHECK_ERRORS
 
 
-def _drop_audit(state: CellState, sample_id: int, *, keeps_credit: bool = False) -> None:
-    """End an inconclusive audit. A forger may have caused that, so it costs the credit."""
+def _drop_audit(state: CellState, sample_id: int, *, keeps_trust: bool = False) -> None:
+    """End an inconclusive audit. A forger may have caused that, so it costs the trust."""
     worker = state.workers[state.audits[sample_id].sample.worker_id]
     end_audit(state, sample_id)
     sample = _find_unverified_sample(state, sample_id)
@@ -211,7 +211,7 @@ def _drop_audit(state: CellState, sample_id: int, *, keeps_credit: bool = False)
         discard_sample(state, sample, REJECTED, is_failure=True)
     elif sample is not None:
         discard_sample(state, sample, EXPIRED)
-    if not keeps_credit:
+    if not keeps_trust:
         forfeit_credit(worker)
-    start_probation(state, worker)
+        start_probation(state, worker)
     advance_worker(state, worker)
