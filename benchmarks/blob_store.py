@@ -39,7 +39,7 @@ from rollex.cluster.provisioning.certificates import generate_authority, issue_c
 from rollex.ledger.blob_feed import FeedRequest
 from rollex.ledger.blobstore.server import StoreOptions, run_store
 from rollex.ledger.client.blobs import BlobClient
-from rollex.protocol.blobs import compute_digest
+from rollex.protocol.blobs import Upload, compute_digest
 from rollex.protocol.swarm import Priority
 from rollex.transport.batcher import Batcher
 from rollex.transport.security import Security
@@ -60,7 +60,7 @@ RETAINED_SHARE_OF_DISK = 0.4
 DEFAULT_RETAINED_BYTES = 2 * 10**9
 # A delta of 21 MB.
 DELTA_CHUNK_COUNT = 320
-DELTA_READERS_PER_PROCESS = 11
+DELTA_READERS_PER_PROCESS = 6
 
 
 def load_security(arguments: argparse.Namespace) -> Security:
@@ -97,7 +97,7 @@ def serve_store(options: StoreOptions, arguments: argparse.Namespace, pipe: Conn
 async def write_payloads(
     addresses: list[str], arguments: argparse.Namespace, pin_socket: socket.socket
 ) -> None:
-    """Send a line of (latency, blobs) to `pin_socket` for each put."""
+    """Send a line of (latency, upload) to `pin_socket` for each put."""
     client = BlobClient(addresses, load_security(arguments))
     _, pin_writer = await asyncio.open_connection(sock=pin_socket)
     content = os.urandom(2**17)
@@ -107,7 +107,7 @@ async def write_payloads(
         digests = [compute_digest(payload) for payload in payloads]
         started_at = time.monotonic()
         upload = await client.put_blobs(payloads, digests=digests)
-        pin_writer.write(msgspec.json.encode((time.monotonic() - started_at, upload.blobs)) + b"\n")
+        pin_writer.write(msgspec.json.encode((time.monotonic() - started_at, upload)) + b"\n")
 
     batcher = Batcher(put_payloads, 256, arguments.write_interval_ms / 1000)
     async with asyncio.TaskGroup() as tasks:
@@ -198,12 +198,15 @@ class Ledger(StoreCluster):
 
     async def pin_payloads(self, pin_socket: socket.socket) -> None:
         reader, _writer = await asyncio.open_connection(sock=pin_socket)
-        decoder = msgspec.json.Decoder(tuple[float, list[tuple[bytes, int]]])
+        decoder = msgspec.json.Decoder(tuple[float, Upload])
         async for line in reader:
-            latency_s, blobs = decoder.decode(line)
-            self.latencies_s += [latency_s] * len(blobs)
+            latency_s, upload = decoder.decode(line)
+            self.latencies_s += [latency_s] * len(upload.blobs)
             self.put_count += 1
-            for digest, size in blobs:
+            # A ledger refuses an expired receipt, since the stores may have deleted its blobs.
+            if any(receipt.expires_at_ms < self.time_ms for receipt in upload.receipts):
+                continue
+            for digest, size in upload.blobs:
                 self.payload_bytes += size
                 for table in self.tables:
                     table.pin(digest, size)
@@ -348,7 +351,7 @@ def main() -> None:
     parser.add_argument("--writer-count", type=int, default=2)
     parser.add_argument("--write-interval-ms", type=float, default=6, help="of each writer")
     parser.add_argument("--concurrent-writes", type=int, default=2, help="of each writer")
-    parser.add_argument("--delta-reader-count", type=int, default=0, help="a multiple of 11")
+    parser.add_argument("--delta-reader-count", type=int, default=0, help="a multiple of 6")
     parser.add_argument("--tls", action="store_true")
     parser.add_argument("--resident-count", type=int, default=0, help="small permanent blobs")
     parser.add_argument("--step-s", type=float, default=REGISTRY_STEP_S)

@@ -30,7 +30,7 @@ The first run with 8 cells and 32 ranks gave 235 to 10,570 samples/s. I had expe
 each rank's long poll recomputed the step's phase after every entry, at ranks × ranks × batches. Storing the phase, and
 nothing else, gave 46,939, against 47,591 for eight independent clusters on the same 48 machines.
 
-The goal of 60,000 is missed by the speed of one cell, not by the partitioning. The stores were not profiled.
+The goal of 60,000 is missed by the speed of one cell, not by the partitioning. A later profile showed that [the applier limits a cell before its stores do](stage-rooflines.md).
 An earlier pair of cells gave 8,040 against 4,019 + 6,194, which later pairs (101%, 97%) did not repeat. Each size ran
 once or twice, so differences of a tenth are noise.
 
@@ -46,8 +46,8 @@ That is 5% less in all, and 13% less in the worst pair.
 ## Fleets
 
 A tenth of `surge` in two cells met every criterion: token efficiency 0.951, mean lag 1.41, step rate 0.961. The run is
-void, because four load machines were too few (scheduling delay 83 ms at p99). Each ledger node wrote 21 to 24 GB for about
-7.6 GB of payloads; the difference is not accounted for.
+void, because four load machines were too few (scheduling delay 83 ms at p99). Each ledger node seemed to write 21 to 24 GB for about
+7.6 GB of payloads, which was [an error of the counter](written-bytes.md).
 
 With three cells and one killed for 60 s, the other two supplied 39,737 and 36,815 samples in the two steps, against
 37,440 in the step before. The longest step took 31.7 s.
