@@ -8,6 +8,7 @@ selects samples for re-execution; it never convicts.
     client.stream_batches(screen)
 """
 
+import logging
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
@@ -41,6 +42,10 @@ _MIN_RAISING_COUNT = 32
 _MIN_LOWERING_COUNT = 200
 _MAX_CALIBRATION_COUNT = 2048
 _MAX_CALIBRATIONS_PER_CLAIM = 32
+# In nats per version. A language model's logits of the wrong positions have a gap above 10.
+_MAX_HONEST_MEDIAN_GAP = 1.0
+
+logger = logging.getLogger(__name__)
 
 
 def create_screen(
@@ -88,6 +93,7 @@ class SeededScreen:
         self._honest_flag_rate = honest_flag_rate
         # Each row is a lag and then a `Deviation`.
         self._honest_rows: deque[list[float]] = deque(maxlen=_MAX_CALIBRATION_COUNT)
+        self._has_reported_wrong_logits = False
 
     def select_suspects(self, samples: Sequence[TrainingSample], step: int) -> list[int]:
         """Return the sample IDs to withhold from the seal of the step with base version `step`."""
@@ -111,6 +117,7 @@ class SeededScreen:
         if len(self._honest_rows) < _MIN_RAISING_COUNT:
             return initial
         honest_lags, deviations = np.hsplit(np.array(self._honest_rows), [1])
+        self._report_wrong_logits(float(np.median(deviations[:, -1:] / (honest_lags + 1))))
         offset = _fit_lag_offset(honest_lags, deviations[:, -1:])
         columns = (deviations / (honest_lags + offset)).T
         # With this method a new sample exceeds the quantile at the stated rate, on average.
@@ -120,6 +127,17 @@ class SeededScreen:
         ]
         can_lower = np.count_nonzero(honest_lags) >= _MIN_LOWERING_COUNT
         return np.outer(lags + offset, quantiles).clip(min=_MIN_THRESHOLD if can_lower else initial)
+
+    def _report_wrong_logits(self, median_gap: float) -> None:
+        """The thresholds adapt to any error of the trainer, and then let forgeries pass."""
+        if median_gap > _MAX_HONEST_MEDIAN_GAP and not self._has_reported_wrong_logits:
+            self._has_reported_wrong_logits = True
+            logger.error(
+                "the screen cannot detect forgeries: the logits differ from honest samples by "
+                "%.1f nats per version. Compute them with the current weights on "
+                "sample.build_sequence(prompt_ids).input_ids, with no padding on the right",
+                median_gap,
+            )
 
 
 def _fit_lag_offset(lags: NDArray[np.float64], gaps: NDArray[np.float64]) -> float:

@@ -101,3 +101,12 @@ def test_only_many_samples_above_lag_0_lower_the_thresholds(count, lag, expected
         [0.1, 0], [create_sample(1, version=4 - lag, is_reexecuted=True)] * count
     )
     assert screen.select_suspects([create_sample(0, version=3)], 4) == expected
+
+
+@pytest.mark.parametrize(("large_gap_count", "expected_count"), [(15, 0), (40, 1)])
+def test_logits_that_contradict_most_honest_samples_are_reported_once(
+    large_gap_count, expected_count, caplog
+):
+    samples = [create_sample(key, is_reexecuted=True) for key in range(40)]
+    calibrate_screen([14.0] * large_gap_count + [1.0] * 40, samples)
+    assert caplog.text.count("input_ids") == expected_count
