@@ -3,15 +3,12 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import AsyncIterator
 from typing import NamedTuple, TypeVar
 
 from rollex.protocol.errors import Reason, RefusedError, UnavailableError
-from rollex.protocol.invites import InviteCode
 from rollex.protocol.messages import Challenge, GatewayMessage, Refusal, decode_gateway_message
 from rollex.protocol.records import RunDescription
 from rollex.worker.channel import receive_message
-from rollex.worker.disk import MemoryDisk
 from rollex.worker.link import Connection, Link, RetryAfterError, UntrustedCertificateError
 from rollex.worker.trust import OperatorTrust
 
@@ -52,19 +49,6 @@ async def connect_gateway(
     # TCP and the upgrade take two round trips at least.
     round_trip_s = (time.monotonic() - started_at) / 2
     return Handshake(gateway_url, connection, challenge.nonce, run, round_trip_s)
-
-
-@contextlib.asynccontextmanager
-async def open_gateway(
-    link: Link, gateway_url: str, invite: InviteCode, timeout_s: float
-) -> AsyncIterator[tuple[Connection, bytes, RunDescription]]:
-    """Connect, and yield the connection, its nonce and the run that the operator signed."""
-    trust = OperatorTrust(invite, MemoryDisk())
-    handshake = await connect_gateway(link, gateway_url, trust, timeout_s)
-    try:
-        yield handshake.connection, handshake.nonce, handshake.run
-    finally:
-        await handshake.connection.close()
 
 
 def expect_message(message: GatewayMessage, message_type: type[T]) -> T:

@@ -16,6 +16,7 @@ from rollex.bench.fleet.raw_session import (
     SESSION_ERRORS,
     RawSession,
     create_session_id,
+    open_gateway,
     open_session,
 )
 from rollex.bench.workload.adversaries import SLEEPING_PAYLOAD, AdversaryKind
@@ -23,7 +24,6 @@ from rollex.protocol.invites import InviteCode
 from rollex.protocol.limits import MAX_LEASES_PER_SESSION, MAX_SESSIONS_PER_WORKER
 from rollex.protocol.messages import Release
 from rollex.weights.swarm.http_source import PATH_PREFIX
-from rollex.worker.handshake import open_gateway
 from rollex.worker.link import Link
 from rollex.worker.submission import build_submission
 

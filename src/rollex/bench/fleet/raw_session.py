@@ -15,12 +15,15 @@ from rollex.protocol.errors import RefusedError, UnavailableError
 from rollex.protocol.invites import InviteCode
 from rollex.protocol.limits import MAX_LEASES_PER_SESSION
 from rollex.protocol.manifests import Manifest
+from rollex.protocol.records import RunDescription
 from rollex.protocol.samples import Lease
 from rollex.protocol.signing import open_document, sign_challenge
 from rollex.worker.channel import receive_message
-from rollex.worker.handshake import open_gateway
+from rollex.worker.disk import MemoryDisk
+from rollex.worker.handshake import connect_gateway
 from rollex.worker.link import Connection, Link
 from rollex.worker.submission import Submission
+from rollex.worker.trust import OperatorTrust
 
 M = TypeVar("M")
 
@@ -79,6 +82,19 @@ class RawSession:
 
 def create_session_id() -> int:
     return 1 + secrets.randbelow(2**63 - 1)
+
+
+@contextlib.asynccontextmanager
+async def open_gateway(
+    link: Link, gateway_url: str, invite: InviteCode, timeout_s: float
+) -> AsyncIterator[tuple[Connection, bytes, RunDescription]]:
+    """Connect, and yield the connection, its nonce and the run that the operator signed."""
+    trust = OperatorTrust(invite, MemoryDisk())
+    handshake = await connect_gateway(link, gateway_url, trust, timeout_s)
+    try:
+        yield handshake.connection, handshake.nonce, handshake.run
+    finally:
+        await handshake.connection.close()
 
 
 @contextlib.asynccontextmanager
