@@ -1,5 +1,7 @@
 # The task limit and standby
 
+The first design is described first; [the second](#second-design-where-the-age-accrues) is the current one.
+
 **Problem.** Admission allowed (K + 1) / 2 steps' worth of unfinished tasks, however long a group took. With 15 s steps
 and groups of 32, steps were 69% full while a third of the fleet idled with `learner_busy`. With 30 s steps and twice the
 supply, the same limit kept a queue that only aged. Reading ahead also removed the old rule's one signal, whether a claim
@@ -61,3 +63,92 @@ learner's capacity, 9% of the fleet still idled, down from 33%.
 
 A learner that always waits for its minimum keeps the old limit as its maximum. By Little's law more work would shorten
 its steps and raise its lag in the same proportion. I did not measure that alternative.
+
+## Second design: where the age accrues
+
+The model now has audits, 1,024 problems and segments, so its lag is a token lag, and it splits a token's age by stage.
+With the rule above, 30 s steps and twice the supply, in seconds:
+
+| Groups, steps | Until its sample ends | Until its group's last sample ends | Until the seal | Lag |
+|---|---|---|---|---|
+| 8, no oversupply | 14.7 | 17.9 | 5.7 | 1.42 |
+| 8, steps 6 to 18 | 10.7 | 13.1 | 28.8 | 1.90 |
+| 8, steps 16 to 36 | 10.7 | 12.8 | 12.1 | 1.33 |
+| 32, no oversupply | 14.4 | 36.4 | 8.6 | 2.09 |
+| 32, steps 6 to 18 | 11.4 | 29.7 | 29.7 | 2.50 |
+| 32, steps 16 to 36 | 10.6 | 26.5 | 14.4 | 1.86 |
+
+Histories of real runs gave the same split. The traces showed five causes:
+
+1. The first step is short at any limit, and raised the limit from 2.5 to 3.4 steps. That queue took 15 steps to drain.
+2. A tenth of a step as the *smallest* backlog is a fifth at a step's end.
+3. Only a backlog started standby. Groups of 32 with 10 s steps are split before they complete, so it never started
+   where it matters most. Nor did it for a learner that waits for a fixed batch.
+4. Every cell kept the whole initial limit. I saw that only in a real run with two cells, at a lag of 3.3.
+5. A trainer faster than `max_batch_samples` per `duration_s` empties the backlog early in each step. Admission then sees
+   no excess, and keeps a whole step ready in advance. The benchmark's trainer runs at exactly that rate, which hid it.
+
+### Options
+
+Each by itself against the rule above; one seed, steps 6 to 18 (12 to 36 at 10 s); fill and lag.
+
+| Change | 30 s, 8 | 30 s, 32 | 10 s, 32, and its lost tokens |
+|---|---|---|---|
+| None | 0.998, 1.90 | 0.993, 2.50 | 0.975, 3.13, 46% |
+| Gain 1, less the reductions still in flight (a first-order Smith predictor) | 0.923, 1.72 | 0.902, 2.37 | 0.979, 3.14, 46% |
+| A shortfall counts less the increases still in flight | 0.998, 1.51 | 0.894, 2.52 | 0.886, 2.95, 30% |
+| A target backlog of 3% | 0.998, 1.82 | 0.991, 2.45 | 0.976, 3.22, 36% |
+| Standby also after a full step that refused a demand | 0.998, 1.83 | 0.991, 2.27 | 0.978, 3.24, 33% |
+
+The predictor undershot at a gain of 0.5 too.
+The last two rows together, with no increase in the first step, looked right, until I ran fleets that only
+just suffice: with 15 s steps and groups of 32, fill fell from 0.969 to 0.910. Both failures have one cause. Standby was a
+flag, and setting it left about a sixth of the limit unused, which the limit's controller then had to rediscover by
+starving the learner.
+
+**Chosen: a second controller.** Sessions below a *standby speed* have the lower limit. That speed rises while the limit
+is reached at the end of a step, and falls while over 5% of it is unused. So one controller decides how many tasks there
+are and the other who gets them, and neither needs to know whether there is an oversupply. Both run once a step. Beside it,
+the first step raises no limit, a full step aims at a backlog of 2%, cells divide the initial limit after their first step,
+and `stream_batches` paces a step of fixed length.
+
+| Change, with the others in place | Case | Without | With |
+|---|---|---|---|
+| Standby speed instead of the flag that full steps set | 15 s, 32, equal supply: fill | 0.910 | 0.990 |
+| No increase in the first step | 30 s, 8, steps 6 to 22: lag | 1.72 | 1.44 |
+| Backlog of 2% | 30 s, 8, three seeds: lag | 1.27 to 1.32 | 1.18 to 1.25 |
+| | Its cost in fill | 0.996 to 1.000 | 0.986 to 0.997 |
+| Pacing | 30 s, 8, a trainer that takes no time: lag | 2.24 | 1.26 |
+| Divided initial limit | Two real cells, samples of 60 to 360 s: lag | 3.38* | 1.85 |
+
+| All of them, steps 10 to 26 | Before | After |
+|---|---|---|
+| 30 s, 8, three seeds: lag | 1.35 to 1.37 | 1.18 to 1.25 |
+| 30 s, 32, three seeds: lag | 2.00 to 2.04 | 1.83 to 1.87 |
+| 10 s, 32, three seeds: lost tokens | 42 to 49% | 21 to 30% |
+| The same: lag, which rises because more long samples survive | 3.07 to 3.12 | 3.24 to 3.26 |
+| A fixed batch, 10 s, 32, two seeds: seconds per step | 50 to 55 | 31 to 32 |
+| The same: lag | 2.09 | 2.27 to 2.28 |
+| A fixed batch, 30 s, 8, two seeds: seconds per step | 30.2 | 30.4 to 30.8 |
+
+### Real processes
+
+1,000 workers, one run each, measured from 180 to 480 s (120 to 300 s with 10 s steps). The machine was overloaded: a star
+marks a void run, with a scheduling delay of 85 to 760 ms. Versions then arrived later, which adds lag.
+
+| Step, group | Fill before, after | Lag before, after | Long-sample yield before, after |
+|---|---|---|---|
+| 30 s, 8 | 0.996*, 0.993* | 1.67*, 1.40* | 0.996*, 0.996* |
+| 30 s, 32 | 0.983*, 0.993* | 2.61*, 2.02* | 0.937*, 0.995* |
+| 10 s, 32 | 0.976*, 0.977* | 3.08*, 3.13* | 0.21*, 0.39* |
+| `slow-learner` | 0.998, 0.992 | 2.43, 2.24 | 0.975, 0.980 |
+
+The first run with 30 s and 32 had the worst delay, so that row overstates the gain. With 10 s and 32, the share of samples
+in whole groups fell from 0.21 to 0.17, although the model predicts a rise. `slow-learner` lost 1.4% of its goodput.
+`exhaustion` passed with a token efficiency of 0.966.
+
+**Missed: groups of 32 cannot have the lag of `beacon`'s groups of 8.** On the fastest half of the fleet, a token waits
+37 s for its group's longest sample. With 4 s for a version to arrive, that is a lag of 1.37 before any verification or
+queue. Only splitting groups or dropping long samples would shorten it. For that reason I did not build newest-first
+claims, which leave the mean unchanged unless old groups are dropped, nor second leases for stragglers, which start again
+from the first token on a machine that is hardly faster.
