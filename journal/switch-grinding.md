@@ -16,18 +16,35 @@ report where they switched. A worker can lie about that, or try several position
   Three seeds cannot separate those.
 
 The gain is small here because the seed fixes the noise, and neighbouring versions rarely disagree within 23 tokens. That does
-not carry over: after the first differing token, two long samples are different samples. I did not measure a long one.
+not carry over: after the first differing token, two long samples are different samples.
 
 Those grinders waited two steps for newer versions. Once standby idled slow machines more strictly, they got few leases, and only
 0.25 altered samples each were trained on; halving the fleet gave 0.42. The benchmark's grinder now takes as long as an honest
 worker, and gets 4.7.
 
-## Options, none of which is built
+## Two bounds, measured on SmolLM2
 
-| Design | Cost |
-|---|---|
-| The ledger fixes the switch positions | A worker would idle, or hold old versions, until each sequence reached its position |
-| A switch only at multiples of some token count | It divides the choices by that count, but the sequences of a batch are at different positions, so it needs two versions in memory |
-| Compare each worker's rewards with its groups' | It cannot justify a ban, and needs many samples of each worker |
+`python benchmarks/switch_grinding.py train.jsonl --learning-rate 2e-5 --tasks 16` generates each task with one switch between
+adjacent versions at 17 positions. Samples have up to 192 tokens, and 134 on average. A gain is the best candidate's reward less the
+candidates' mean, in standard deviations over seeds. Each design is measured as the set of candidates that it leaves; neither is built.
 
-So grinding is limited only by the grinder's compute within the version window, and the threat model says so.
+| Design | Distinct samples | Gain | Cost to an honest worker |
+|---|---|---|---|
+| Today, tried at every 12th position | 2.8 | 0.50 ± 0.14 | |
+| A switch only at multiples of 48 tokens | 2.4 | 0.40 ± 0.10 | Each sequence idles for half that interval per version, or the worker holds two versions |
+| The same with 96 | 2.1 | 0.37 ± 0.10 | |
+| No switch, but a choice of the first version | 1.9 | 0.30 ± 0.06 | Long samples go stale |
+| The worker commits to the position, and then gets a new seed | 2, independent | 0.55 ± 0.12 | A ledger write per worker and version |
+| For comparison, the best of 6 seeds | 6 | 1.53 ± 0.22 | |
+
+I expected 17 positions to be worth nearly 17 seeds. They are worth about two, at 17 times the compute: with the noise fixed, most
+positions give the same sample. In the first versions of a run, where rounding undoes most updates, 6 tasks had 1.3 distinct samples
+and a gain of 0.03. Coarse positions remove a fifth of the gain. A new seed removes none, because it makes the two
+candidates independent. It does bound them at one per version, so it could win for thousands of tokens, which I did not measure.
+
+## Detection
+
+A grinder's mean advantage is its gain. By calculation, a gain of 0.5 reaches 4.5 standard errors after 81 samples. I did not build that test. It cannot justify
+a ban, an honest slow worker's surviving samples are short and so have other rewards, and a grinder that selects on anything but the reward passes it.
+
+So grinding stays limited only by the grinder's compute within the version window. The threat model states the worst case.
