@@ -134,7 +134,7 @@ and `stream_batches` paces a step of fixed length.
 ### Real processes
 
 1,000 workers, one run each, measured from 180 to 480 s (120 to 300 s with 10 s steps). The machine was overloaded: a star
-marks a void run, with a scheduling delay of 85 to 760 ms. Versions then arrived later, which adds lag.
+marks a void run, with a scheduling delay of 85 to 760 ms. These runs precede the pacing.
 
 | Step, group | Fill before, after | Lag before, after | Long-sample yield before, after |
 |---|---|---|---|
@@ -145,7 +145,10 @@ marks a void run, with a scheduling delay of 85 to 760 ms. Versions then arrived
 
 The first run with 30 s and 32 had the worst delay, so that row overstates the gain. With 10 s and 32, the share of samples
 in whole groups fell from 0.21 to 0.17, although the model predicts a rise. `slow-learner` lost 1.4% of its goodput.
-`exhaustion` passed with a token efficiency of 0.966.
+`exhaustion` passed with a token efficiency of 0.966. Two cells with no oversupply had 0.980, and no slot idled for the
+limit. A valid run of the final code with 30 s and 8 had a fill of 0.989 and a lag of 1.41, or 1.31 from step 12 on. So
+that case also misses `beacon`'s 1.28, narrowly: the initial limit still takes 12 steps to drain. Its two steps after the
+drain were 93 and 94% full.
 
 **Missed: groups of 32 cannot have the lag of `beacon`'s groups of 8.** On the fastest half of the fleet, a token waits
 37 s for its group's longest sample. With 4 s for a version to arrive, that is a lag of 1.37 before any verification or
