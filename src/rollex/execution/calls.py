@@ -44,6 +44,12 @@ class ComputeFingerprint(Request):
     """Gives one reply, of bytes."""
 
 
+class GetRunsCode(Request):
+    """Gives one reply: `runs_code` of the environment that `Job.encoded_environment` names."""
+
+    encoded_environment: bytes
+
+
 class DecodeSteps(Request):
     """Gives one reply: the result of `Engine.decode_steps`, whose payloads have no scores."""
 
@@ -79,7 +85,13 @@ class CheckSegment(Request):
 
 
 AnyRequest = (
-    ComputeFingerprint | DecodeSteps | ClaimScores | ScorePayloads | VerifyPayloads | CheckSegment
+    ComputeFingerprint
+    | GetRunsCode
+    | DecodeSteps
+    | ClaimScores
+    | ScorePayloads
+    | VerifyPayloads
+    | CheckSegment
 )
 
 

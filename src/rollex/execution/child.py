@@ -13,7 +13,7 @@ import msgspec
 
 from rollex.environments import load_environment
 from rollex.execution import calls
-from rollex.execution.engine import Engine
+from rollex.execution.engine import Engine, load_job_environment
 from rollex.execution.interface import Failure, build_failure
 from rollex.policies import load_policy
 from rollex.policies.interface import StepwisePolicy
@@ -37,6 +37,11 @@ class _Server:
         match request:
             case calls.ComputeFingerprint():
                 yield engine.policy.compute_fingerprint()
+            case calls.GetRunsCode(encoded_environment):
+                try:
+                    yield load_job_environment(encoded_environment).runs_code
+                except RollexError as error:
+                    yield build_failure(error)
             case calls.DecodeSteps() | calls.CheckSegment() | calls.VerifyPayloads():
                 yield from self._answer_with_weights(request)
             case calls.ClaimScores(jobs, payloads):

@@ -177,8 +177,13 @@ class Engine:
 
 # Each problem set may have its own.
 @lru_cache(maxsize=256)
+def load_job_environment(encoded_environment: bytes) -> Environment:
+    return load_environment(msgpack.decode(encoded_environment, type=PluginSpec))
+
+
+@lru_cache(maxsize=256)
 def _load_scorer(encoded_environment: bytes) -> Scorer:
-    return bind_scorer(load_environment(msgpack.decode(encoded_environment, type=PluginSpec)))
+    return bind_scorer(load_job_environment(encoded_environment))
 
 
 def _run_batch(

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import time
 from collections.abc import AsyncIterator, Callable, Sequence
+from functools import partial
 from typing import Self, TypeVar
 
 import msgspec
@@ -25,6 +26,7 @@ T = TypeVar("T")
 # Builds the request for a range of a call's jobs.
 _RequestBuilder = Callable[[slice], calls.Request]
 
+_bool_decoder = msgspec.msgpack.Decoder(calls.Reply[bool])
 _score_decoder = msgspec.msgpack.Decoder(calls.Reply[Score])
 _comparison_decoder = msgspec.msgpack.Decoder(calls.Reply[Comparison])
 
@@ -132,10 +134,8 @@ class ProcessRunner:
         self.is_stepwise = capabilities.is_stepwise
         self._options = options
         self._pool = pool
-        # A sandbox enforces its own timeout, and a program that reaches it must score 0.
-        self._rescore_timeout_s = (
-            options.score_timeout_s if self.runs_code else options.min_rescore_timeout_s
-        )
+        self._rescore_timeout_s = options.min_rescore_timeout_s
+        self._runs_code_by_environment = {b"": self.runs_code}
         self._probe = ChildProcess(pool.setup, options.thread_count)
         self._probe_task: asyncio.Task[None] | None = None
 
@@ -164,7 +164,7 @@ class ProcessRunner:
         only slow, that raises the timeout for its retry: journal/hung-scorers.md.
         """
         async with self._pool.reserve_child() as child:
-            timeout_s = min(self._rescore_timeout_s, self._options.score_timeout_s)
+            timeout_s = await self._select_rescore_timeout(child, jobs)
             results = await self._rescore_jobs(child, jobs, payloads, timeout_s)
             needs_probe = not child.is_ready and timeout_s < self._options.score_timeout_s
             if needs_probe and (self._probe_task is None or self._probe_task.done()):
@@ -206,6 +206,20 @@ class ProcessRunner:
         """Kill the children. Cancel the running calls first."""
         tasks = [self._probe_task] if self._probe_task else []
         await asyncio.gather(self._pool.close(), _cancel_and_kill(tasks, [self._probe]))
+
+    async def _select_rescore_timeout(self, child: ChildProcess, jobs: Sequence[Job]) -> float:
+        """A sandbox enforces its own timeout, and a program that reaches it must score 0."""
+        full_timeout_s, runs_code = self._options.score_timeout_s, self._runs_code_by_environment
+        environments = {job.encoded_environment for job in jobs}
+        for environment in environments - runs_code.keys():
+            build_request = partial(calls.GetRunsCode, environment)
+            result = await run_call(child, build_request, _bool_decoder, full_timeout_s)
+            # If the environment does not load, scoring its jobs reports the error.
+            if not isinstance(result, Failure):
+                runs_code[environment] = result
+        if any(map(runs_code.get, environments)):
+            return full_timeout_s
+        return min(self._rescore_timeout_s, full_timeout_s)
 
     async def _rescore_jobs(
         self, child: ChildProcess, jobs: Sequence[Job], payloads: Sequence[bytes], timeout_s: float

@@ -5,6 +5,7 @@ import os
 import time
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -31,6 +32,10 @@ pytestmark = pytest.mark.timeout(120)
 class SleepingEnvironment(SyntheticEnvironment):
     """Sleeps for a numeric reference, and for ever while the file `HANG_PATH` exists."""
 
+    def __init__(self, runs_code=False):
+        super().__init__()
+        self.runs_code = runs_code
+
     def score_completion(self, problem, completion):
         if Path(os.environ["HANG_PATH"]).exists():
             time.sleep(1e6)
@@ -51,8 +56,8 @@ async def runner(tmp_path, monkeypatch):
     await runner.close()
 
 
-async def score_durations(runner, *durations_s):
-    jobs = [Job(0, 0, Problem("", float(duration_s)), 0) for duration_s in durations_s]
+async def score_durations(runner, *durations_s, **fields):
+    jobs = [Job(0, 0, Problem("", float(duration_s)), 0, **fields) for duration_s in durations_s]
     return await runner.score_payloads(jobs, [encode_payload(Payload(GENERATION, 1))] * len(jobs))
 
 
@@ -67,6 +72,13 @@ async def test_a_slow_score_succeeds_once_its_duration_is_known(runner):
     while isinstance(result, Failure):
         [result] = await score_durations(runner, 1)
     assert await score_durations(runner, 1) == [Score(1.0)]
+
+
+@pytest.mark.parametrize(("runs_code", "expected_type"), [(True, Score), (False, Failure)])
+async def test_an_added_set_has_the_full_timeout_if_it_runs_code(runner, runs_code, expected_type):
+    environment = msgspec.msgpack.encode(PluginSpec("sleeping", {"runs_code": runs_code}))
+    [result] = await score_durations(runner, 1, encoded_environment=environment)
+    assert type(result) is expected_type
 
 
 async def test_a_verifier_whose_scorer_always_hangs_leaves_its_checks_to_another(runner, tmp_path):
