@@ -84,7 +84,9 @@ class Attacker:
         self._request_interval_s = 1 / adversary.requests_per_s
         self._session_id = create_session_id()
         self._run_id = b""
-        self._defects = itertools.cycle(("nan_score", "future_version", "cut_off", "oversized"))
+        self._defects = itertools.cycle(("sample", "sample", "cut_off", "oversized"))
+        # A separate cycle, so that a demand that gets no lease skips neither defect.
+        self._sample_defects = itertools.cycle(("nan_score", "future_version"))
         self._previous: tuple[Submission, Provenance] | None = None
         self._queue: asyncio.Queue[tuple[Submission, Provenance]] = asyncio.Queue(
             MAX_QUEUED_SUBMISSIONS
@@ -151,9 +153,9 @@ class Attacker:
             request = GenerationRequest("", lease.seed, SAMPLING)
             generation = build_generation(b"", request, SamplePlan(_SLOW_FRAME_BYTES // 8, False))
             payload = encode_payload(Payload(generation, math.nan))
-            if defect == "future_version":
+            weights_hash = session.weights_hashes.get(lease.version, session.manifest.weights_hash)
+            if next(self._sample_defects) == "future_version":
                 lease = msgspec.structs.replace(lease, version=lease.version + _FUTURE_VERSION_STEP)
-            weights_hash = session.manifest.weights_hash
             submission = build_submission(self._key, self._run_id, lease, weights_hash, payload)
             await session.submit_sample(self._log, submission, Provenance(True, 0, lease.version))
             session.send(messages.Release([lease.sample_id], is_failure=False))

@@ -37,6 +37,7 @@ class RawSession:
     def __init__(self, connection: Connection, operator_key: bytes, run_id: bytes) -> None:
         self.connection = connection
         self.manifest = Manifest(run_id, 0, 0, bytes(32), [])
+        self.weights_hashes: dict[int, bytes] = {}
         self._last_sample_id = 0
         self._operator_key = VerifyKey(operator_key)
 
@@ -52,6 +53,7 @@ class RawSession:
                     raise RefusedError(message.reason, message.detail, message.gateway_urls)
                 if isinstance(message, messages.Announcement):
                     self.manifest = open_document(self._operator_key, message.manifest, Manifest)
+                    self.weights_hashes[self.manifest.version] = self.manifest.weights_hash
                 if isinstance(message, reply_type):
                     return message
 
