@@ -248,6 +248,7 @@ async def run_load(workload, directory):
         started_at = time.monotonic() + START_DELAY_S
         stack.callback(asyncio.create_task(system.run_faults(started_at)).cancel)
         await measure_appliers(system, started_at)
+        await asyncio.sleep(started_at + workload.duration_s - time.monotonic())
     print_steps(read_history(system.history_directory, "learner"))
 
 
