@@ -22,13 +22,6 @@ _MAX_PROBES = 512
 _UNMEASURED_SPEED_FACTOR = 3
 # One in this many turns of the probation list goes by arrival, so that no session waits forever.
 _ARRIVAL_TURN_INTERVAL = 8
-# Reasons that end for many workers at once. The others end with an event of the worker's own.
-_SHARED_REASONS = (
-    WaitReason.LEARNER_BUSY,
-    WaitReason.VERIFIERS_BUSY,
-    WaitReason.DISK_FULL,
-    WaitReason.PROBATION_QUEUE,
-)
 
 
 class WaitingList:
@@ -57,14 +50,18 @@ class WaitingList:
 class ProbationList(WaitingList):
     """Serves the fastest sessions first: earning trust costs every machine the same audits.
 
-    Speed is measured, never declared (journal/gradual-trust.md).
+    Speed is measured, never declared (journal/gradual-trust.md). No session is served while
+    `priority_list` has one, so new keys cannot starve workers that have left probation.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, priority_list: WaitingList) -> None:
         super().__init__()
+        self._priority_list = priority_list
         self._turns = cycle(range(_ARRIVAL_TURN_INTERVAL))
 
     def select_trackers(self, count: int) -> list["DemandTracker"]:
+        if self._priority_list.trackers:
+            return []
         if next(self._turns) == 0:
             return super().select_trackers(count)
         speeds = [speed for tracker in self.trackers if (speed := tracker.meter.tokens_per_s)]
@@ -81,12 +78,19 @@ class ProbationList(WaitingList):
 class WaitingLists:
     def __init__(self) -> None:
         self.admission = WaitingList()
-        self.probation = ProbationList()
+        self.audit = WaitingList()
+        self.probation = ProbationList(self.audit)
+        # These reasons end for many workers at once. The others end with a worker's own event.
+        self._lists_by_reason: dict[WaitReason | None, WaitingList] = {
+            WaitReason.LEARNER_BUSY: self.admission,
+            WaitReason.VERIFIERS_BUSY: self.admission,
+            WaitReason.DISK_FULL: self.admission,
+            WaitReason.AUDIT_QUEUE: self.audit,
+            WaitReason.PROBATION_QUEUE: self.probation,
+        }
 
     def find_list(self, reason: WaitReason | None) -> WaitingList | None:
-        if reason not in _SHARED_REASONS:
-            return None
-        return self.probation if reason is WaitReason.PROBATION_QUEUE else self.admission
+        return self._lists_by_reason.get(reason)
 
 
 class DemandTracker:

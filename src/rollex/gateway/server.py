@@ -137,6 +137,7 @@ class _Gateway:
             tasks.create_task(self._intake.run())
             tasks.create_task(self._screening.run())
             tasks.create_task(self._waiting_lists.admission.run())
+            tasks.create_task(self._waiting_lists.audit.run())
             tasks.create_task(self._waiting_lists.probation.run())
             tasks.create_task(self._isolation.run(self._refuse_all_connections))
             tasks.create_task(self._close_idle_connections())

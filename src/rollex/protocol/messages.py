@@ -166,6 +166,7 @@ class WaitReason(StrEnum):
     STANDBY = "standby"
     VERIFIERS_BUSY = "verifiers_busy"
     PROBATION_QUEUE = "probation_queue"
+    AUDIT_QUEUE = "audit_queue"
     DISK_FULL = "disk_full"
     OLD_VERSION = "old_version"
     THROTTLED = "throttled"

@@ -32,6 +32,7 @@ _WAIT_DESCRIPTIONS: dict[IdleReason | WaitReason, str] = {
     WaitReason.STANDBY: "on standby, while faster machines supply all that the learner takes",
     WaitReason.VERIFIERS_BUSY: "waiting for the verifiers to catch up",
     WaitReason.PROBATION_QUEUE: "waiting for the verifiers, which check most work of new machines",
+    WaitReason.AUDIT_QUEUE: "waiting for the verifiers, while this machine still earns trust",
     WaitReason.DISK_FULL: "waiting for the operator's servers, which are out of disk space",
     WaitReason.OLD_VERSION: "waiting for newer weights",
     WaitReason.THROTTLED: "waiting: this machine is at its limit of unfinished leases",

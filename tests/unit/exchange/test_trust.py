@@ -177,7 +177,7 @@ def test_late_leases_of_newcomers_are_reclaimed_only_once_verifiers_lack_work():
 @pytest.mark.parametrize(
     ("rules_version", "reputation", "expected_reason"),
     [
-        (RULES_VERSION, 20, WaitReason.PROBATION_QUEUE),
+        (RULES_VERSION, 20, WaitReason.AUDIT_QUEUE),
         (RULES_VERSION, 1000, None),
         (RELEASED_RULES_VERSION, 20, None),
     ],

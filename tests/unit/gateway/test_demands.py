@@ -7,6 +7,8 @@ import pytest
 from rollex.gateway.demands import DemandTracker, WaitingLists
 from rollex.gateway.speed import TRIAL_LEASE_COUNT
 from rollex.protocol.messages import Demand, Grant, WaitReason
+from rollex.protocol.settings import VerificationSettings
+from tests.support.exchange import Harness
 
 
 def test_grant_after_a_cancelled_connection_does_not_block_the_waiting_list():
@@ -92,3 +94,47 @@ def test_speed_counts_the_time_with_an_undelivered_lease_but_not_the_time_withou
 def test_request_is_out_of_turn_only_while_others_wait_for_verifiers():
     waiting_lists = WaitingLists()
     assert [Newcomer(waiting_lists).request.is_out_of_turn for _ in range(2)] == [False, True]
+
+
+class HarnessIntake:
+    """Applies each operation to a real `Exchange`."""
+
+    is_shedding_leases = False
+
+    def __init__(self, harness):
+        self._harness = harness
+
+    def submit_operation(self, operation, handle_result):
+        handle_result(self._harness.apply_operation(operation))
+
+
+def request_lease(harness, waiting_lists, volunteer):
+    """Return the list to which the granted lease will be appended."""
+    leases = []
+    channel = Mock(is_closed=False, send_message=lambda grant: leases.extend(grant.leases))
+    identifiers = volunteer.worker_id, volunteer.session_id
+    tracker = DemandTracker(*identifiers, channel, HarnessIntake(harness), waiting_lists, Mock())
+    tracker.update_demand(Demand(0, 1, 0))
+    return leases
+
+
+async def test_new_keys_wait_behind_a_worker_that_has_left_probation():
+    harness, waiting_lists = Harness(verification=VerificationSettings(0, 0)), WaitingLists()
+    harness.import_account("proven", 2, 12)
+    backlog_owner, proven = (harness.add_volunteer(account="proven") for _ in range(2))
+    for lease in backlog_owner.request_grant(30).leases:
+        backlog_owner.submit(lease)
+    new_leases = [request_lease(harness, waiting_lists, harness.add_volunteer()) for _ in range(20)]
+    proven_leases = request_lease(harness, waiting_lists, proven)
+    assert not any([proven_leases, *new_leases])
+
+    async def probe_each_list():
+        for reason in (WaitReason.PROBATION_QUEUE, WaitReason.AUDIT_QUEUE):
+            for tracker in waiting_lists.find_list(reason).select_trackers(1):
+                await tracker.probe()
+
+    harness.report_verdicts(harness.take_checks().audits, True)
+    await probe_each_list()
+    assert (len(proven_leases), sum(map(len, new_leases))) == (1, 0)
+    await probe_each_list()
+    assert sum(map(len, new_leases)) == 1

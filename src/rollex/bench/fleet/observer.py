@@ -25,6 +25,7 @@ _IDLE_USES: dict[IdleReason | WaitReason | None, SlotUse] = {
     WaitReason.STANDBY: SlotUse.LEARNER_BUSY,
     WaitReason.VERIFIERS_BUSY: SlotUse.VERIFIERS_BUSY,
     WaitReason.PROBATION_QUEUE: SlotUse.PROBATION_QUEUE,
+    WaitReason.AUDIT_QUEUE: SlotUse.PROBATION_QUEUE,
     WaitReason.DISK_FULL: SlotUse.DISK_FULL,
     WaitReason.THROTTLED: SlotUse.THROTTLED,
 }

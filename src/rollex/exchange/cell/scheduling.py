@@ -146,7 +146,7 @@ def _limit_demand(state: CellState, session: Session, count: int) -> tuple[int, 
             count, wait_reason = capacity, WaitReason.PROBATION_QUEUE
     elif is_above_floor(state, worker) and compute_audit_headroom(state) <= 0:
         # Its samples cost fewer audits than a newcomer's, so it is the last to wait.
-        count, wait_reason = 0, WaitReason.PROBATION_QUEUE
+        count, wait_reason = 0, WaitReason.AUDIT_QUEUE
     return count, wait_reason
 
 
