@@ -256,6 +256,14 @@ def test_details_show_each_step_and_the_efficiency_during_a_fault() -> None:
     assert details["step_durations_s"][:3] == [13, 7, 10]
 
 
+def test_efficiency_by_minute_omits_the_incomplete_last_minute() -> None:
+    run = RunBuilder()
+    machine = run.add_machine()
+    run.add_sample(machine, step=6, started_at_s=59.0, token_count=1500)
+    run.add_sample(machine, step=7, started_at_s=61.0, token_count=500)
+    assert run.build_report().details["token_efficiency_by_minute"] == [0.25]
+
+
 def test_forged_shares() -> None:
     run = RunBuilder()
     honest, forger = run.add_machine(), run.add_machine(adversary=FORGER)

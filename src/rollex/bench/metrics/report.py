@@ -177,6 +177,7 @@ def _collect_details(run: Observations) -> dict[str, Any]:
         "true_lag_counts": integrity.count_true_lags(run),
         "reexecuted_share": integrity.compute_reexecuted_share(run),
         "disconnection_count": sum(truth.disconnection_count for truth in run.truth.machines),
+        "token_efficiency_by_minute": tokens.list_efficiency_by_minute(run),
         "token_efficiency_during_faults": {
             name: tokens.compute_token_efficiency(run, span)
             for name, span in timing.find_fault_spans(run).items()

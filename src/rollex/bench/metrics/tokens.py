@@ -6,6 +6,7 @@ from rollex.bench.metrics.observations import Observations, divide
 from rollex.bench.metrics.truth import SampleTruth, SlotUse
 from rollex.bench.workload.machines import Interval
 
+_SECONDS_PER_MINUTE = 60
 _SECONDS_PER_HOUR = 3600
 _LOSSES_BY_FINAL_STATE = {"expired": "aged_out", "excluded": "excluded", "rejected": "rejected"}
 _LOSSES_BY_REFUSAL = {
@@ -35,6 +36,14 @@ def compute_token_efficiency(run: Observations, span: Interval) -> float | None:
         if run.is_trained(sample) and span.contains_time(sample.started_at_s or 0.0)
     )
     return divide(trained, compute_token_capacity(run, span))
+
+
+def list_efficiency_by_minute(run: Observations) -> list[float | None]:
+    """Return the token efficiency of each whole minute of the window."""
+    minute_count = int((run.window.end_s - run.window.start_s) // _SECONDS_PER_MINUTE)
+    starts_s = [run.window.start_s + index * _SECONDS_PER_MINUTE for index in range(minute_count)]
+    spans = [Interval(start_s, start_s + _SECONDS_PER_MINUTE) for start_s in starts_s]
+    return [compute_token_efficiency(run, span) for span in spans]
 
 
 def compute_mean_token_lag(run: Observations) -> float | None:
