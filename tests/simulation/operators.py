@@ -1,5 +1,7 @@
 """The simulated archiver, an uploader, and the operator who bans workers."""
 
+from msgspec.structs import replace
+
 from rollex.protocol import commands
 from rollex.protocol.blobs import compute_digest
 from rollex.protocol.queries import ListBans, ListFinishedPages
@@ -8,6 +10,7 @@ from rollex.protocol.task_changes import TaskChange
 from tests.simulation.cluster import Cluster
 from tests.simulation.ledger_client import LedgerClient
 from tests.simulation.world import Process, World
+from tests.support.exchange import create_set_addition
 
 
 def draw_settings(world: World) -> RunSettings:
@@ -99,4 +102,10 @@ def run_operator(cluster: Cluster) -> Process:
             yield from submit_command(commands.SetProblemWeights(draw(1, 3), {0: draw(0, 4) / 2}))
             # The oracle follows one run, so this names another and must end nothing.
             yield from submit_command(commands.EndRun(b"an earlier run", None))
+        if world.draw_chance(0.03) and (run := cluster.oracle.reference.state.root.run):
+            addition = create_set_addition(f"set {world.now}", run.problem_count, 3)
+            added = addition.problem_set.added
+            digests = [added.problems.index_digest, added.prompts.index_digest]
+            upload = yield from ledger.put_blobs(digests, is_bulk=True)
+            yield from submit_command(replace(addition, uploads=[upload]))
         yield world.draw_duration(150)
