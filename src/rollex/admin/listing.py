@@ -1,6 +1,7 @@
 """Read the ledger's paged lists in full."""
 
 import heapq
+import time
 from collections.abc import Callable
 from itertools import chain
 from typing import TypeVar
@@ -14,6 +15,7 @@ from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
 from rollex.protocol.merging import merge_accounts
 from rollex.protocol.queries import (
     GetRun,
+    GetStatus,
     ListAccounts,
     ListBans,
     ListWorkers,
@@ -43,10 +45,21 @@ async def list_accounts(clients: Clients) -> list[Account]:
     return merge_accounts(await call_cells(clients, lambda c: list_all(c.ledger, ListAccounts)))
 
 
+async def read_time_origin_ms(ledger: LedgerClient) -> int:
+    """Return ledger time 0 on the local monotonic clock. Each cell has another origin."""
+    status = await ledger.query(GetStatus(), timeout_s=ADMIN_TIMEOUT_S)
+    return int(1000 * time.monotonic()) - status.time_ms
+
+
 async def list_bans(clients: Clients) -> list[Ban]:
     """Return the bans of all cells, oldest first."""
-    bans_by_cell = await call_cells(clients, lambda cell: list_all(cell.ledger, ListBans))
-    return list(heapq.merge(*bans_by_cell, key=lambda ban: ban.time_ms))
+
+    async def list_timed_bans(cell: CellClients) -> list[tuple[int, Ban]]:
+        origin_ms = await read_time_origin_ms(cell.ledger)
+        return [(origin_ms + ban.time_ms, ban) for ban in await list_all(cell.ledger, ListBans)]
+
+    bans_by_cell = await call_cells(clients, list_timed_bans)
+    return [ban for _, ban in heapq.merge(*bans_by_cell, key=lambda pair: pair[0])]
 
 
 async def list_workers(clients: Clients, account: str | None) -> list[WorkerSummary]:

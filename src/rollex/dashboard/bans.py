@@ -5,12 +5,13 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from rollex.admin.bans import BanSummary, summarize_ban
+from rollex.admin.listing import read_time_origin_ms
 from rollex.ledger.client.cells import CellClients
 from rollex.protocol.queries import ListBans, Status
 
 
 class _Entry(NamedTuple):
-    time_ms: int
+    local_time_ms: int
     cell_index: int
     ban_index: int
 
@@ -22,6 +23,7 @@ class BanIndex:
         self._cells = cells
         self._run_id = ""
         self._entries: list[_Entry] = []
+        self._origins_ms: dict[int, int] = {}
         self._summaries: defaultdict[int, list[BanSummary]] = defaultdict(list)
 
     async def read_bans(
@@ -48,6 +50,10 @@ class BanIndex:
     async def _add_new_bans(self, cell_index: int) -> None:
         ledger, summaries = self._cells[cell_index].ledger, self._summaries[cell_index]
         while bans := await ledger.query(ListBans(len(summaries))):
-            numbered = enumerate(bans, len(summaries))
-            self._entries += (_Entry(ban.time_ms, cell_index, index) for index, ban in numbered)
+            origin_ms = await read_time_origin_ms(ledger)
+            # Measurement error must not reorder the bans of one cell.
+            origin_ms = max(origin_ms, self._origins_ms.get(cell_index, origin_ms))
+            self._origins_ms[cell_index] = origin_ms
+            for index, ban in enumerate(bans, len(summaries)):
+                self._entries.append(_Entry(origin_ms + ban.time_ms, cell_index, index))
             summaries += map(summarize_ban, bans)
