@@ -22,8 +22,8 @@ from rollex.ledger.client.replica_protocol import DONE, REQUEST_HEADER, Method, 
 from rollex.ledger.client.store_connection import StoreConnection
 from rollex.protocol.blobs import Upload
 from rollex.protocol.commands import RegisterStore
-from rollex.protocol.envelopes import decode_submitted_command
-from rollex.protocol.errors import RollexError
+from rollex.protocol.envelopes import decode_log_command
+from rollex.protocol.errors import Reason, RefusedError, RollexError
 from rollex.protocol.queries import LedgerPosition
 from rollex.storage.disk import Disk
 from rollex.storage.page_cache import PageCacheReader
@@ -105,6 +105,9 @@ class StoreCluster:
     def __init__(self, directory: Path, security: Security = SECURITY) -> None:
         self._security = security
         self.time_ms = 0
+        self.run_id = b""
+        # Replaces `run_id` just after a client has learned that.
+        self.next_run_id = b""
         # How far each node's replica lags in ledger time.
         self.lags_ms = [0 for _ in NODE_INDEXES]
         self.tables = [BlobTable() for _ in NODE_INDEXES]
@@ -197,10 +200,14 @@ class StoreCluster:
         request.reply(msgspec.msgpack.encode(update))
 
     def _report_position(self, request: Request) -> None:
-        request.reply(DONE, msgspec.msgpack.encode(LedgerPosition(b"", 0)))
+        request.reply(DONE, msgspec.msgpack.encode(LedgerPosition(self.run_id, 0)))
+        self.run_id = self.next_run_id
 
     def _register_store(self, request: Request) -> None:
-        command = decode_submitted_command(request.body[REQUEST_HEADER.size :])
+        envelope = decode_log_command(request.body[REQUEST_HEADER.size :])
+        if envelope.origin.run_id != self.run_id:
+            raise RefusedError(Reason.OTHER_RUN, "the run has changed")
+        command = envelope.command
         assert isinstance(command, RegisterStore)
         for table in self.tables:
             table.register_store(command.node_index, command.incarnation)

@@ -36,8 +36,12 @@ class CellStatus(Struct):
             return "this rollex.toml does not list it; use the one that `rollex cell add` wrote"
         if self.run is None:
             return "fewer than two ledger replicas form a quorum"
-        store_count = sum(node is not None and not node.is_store_silent for node in self.nodes)
-        return None if 2 * store_count > len(self.nodes) else "fewer than two blob stores answer"
+        nodes = [node for node in self.nodes if node is not None and not node.is_store_silent]
+        if 2 * len(nodes) <= len(self.nodes):
+            return "fewer than two blob stores answer"
+        if 2 * sum(node.is_store_registered for node in nodes) <= len(self.nodes):
+            return "fewer than two blob stores have registered with the ledger"
+        return None
 
 
 class ClusterStatus(Struct):

@@ -19,6 +19,7 @@ class FeedRequest(Struct, frozen=True, array_like=True):
     completed_check_id: int | None
     # Blobs, pinned or kept, that were missing when the latest check began and still are.
     unrepaired_count: int
+    is_registered: bool = True
 
 
 class FeedUpdate(Struct, frozen=True, array_like=True):

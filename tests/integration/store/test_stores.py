@@ -54,6 +54,16 @@ async def test_blobs_round_trip(cluster: StoreCluster, is_bulk: bool) -> None:
     assert found == [*blobs, None, None]
 
 
+async def test_store_registers_if_the_run_changes_as_it_starts(cluster: StoreCluster) -> None:
+    await cluster.stop_store(0)
+    await cluster.stop_store(1)
+    cluster.run_id, cluster.next_run_id = b"old run", b"new run"
+
+    await cluster.start_store(0)
+
+    assert get_receipt_nodes(await cluster.client.put_blobs(create_blobs(1))) == {0, 2}
+
+
 @pytest.mark.parametrize(("blob_bytes", "expected_count"), [(100, 8), (2**17, 4), (2**19, 2)])
 async def test_bulk_read_asks_for_more_blobs_if_they_are_small(
     cluster: StoreCluster, blob_bytes: int, expected_count: int

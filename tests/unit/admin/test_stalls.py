@@ -1,13 +1,16 @@
 """The cause that `status` and `health` give when training stops."""
 
-from types import SimpleNamespace
-
 from rollex.admin.stalls import explain_stall
 from rollex.admin.status import CellStatus, ClusterStatus
 from rollex.exchange.machine import Exchange
+from rollex.ledger.client.replica_protocol import NodeStatus
 from rollex.protocol.queries import GetStatus
 from rollex.protocol.settings import RetentionSettings
 from tests.support.exchange import Harness
+
+
+def create_node_status(is_store_registered=True):
+    return NodeStatus(0, "follower", is_store_silent=False, is_store_registered=is_store_registered)
 
 
 def explain_after_waiting(harness, volunteer=None, version=None, has_verifier=True):
@@ -17,7 +20,7 @@ def explain_after_waiting(harness, volunteer=None, version=None, has_verifier=Tr
             harness.take_checks(rescore_count=0)
         if volunteer is not None:
             volunteer.request_grant(0, version)
-    nodes = [SimpleNamespace(is_store_silent=False)] * 3
+    nodes = [create_node_status()] * 3
     return ClusterStatus([CellStatus(harness.exchange.query(GetStatus()), nodes)]).stall_cause
 
 
@@ -30,6 +33,15 @@ def test_missing_role_is_named():
     assert "no learner" in explain_stall(Exchange().query(GetStatus()))
     assert "no verifier is online" in explain_after_waiting(Harness(), has_verifier=False)
     assert "for 100 s: no worker is online" in explain_after_waiting(Harness())
+
+
+def test_unregistered_stores_are_no_quorum():
+    run = Harness().exchange.query(GetStatus())
+    registered, unregistered = create_node_status(), create_node_status(is_store_registered=False)
+    assert ClusterStatus([CellStatus(run, [registered, registered, unregistered])]).has_quorum
+    status = ClusterStatus([CellStatus(run, [registered, unregistered, unregistered])])
+    assert not status.has_quorum
+    assert "have registered" in status.stall_cause
 
 
 def test_cause_follows_a_sample_along_its_path():

@@ -116,7 +116,9 @@ class Inventory:
 
     def create_feed_request(self) -> FeedRequest:
         completed_check_id = None if self._pinned_unrepaired_count else self._check_id
-        return FeedRequest(self._position, completed_check_id, self._unrepaired_count)
+        return FeedRequest(
+            self._position, completed_check_id, self._unrepaired_count, self.is_registered
+        )
 
     def apply_update_in_steps(self, update: FeedUpdate, now_s: float) -> Iterator[None]:
         """Apply the answer to the latest `create_feed_request`, a step for each iteration.

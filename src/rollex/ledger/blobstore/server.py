@@ -233,6 +233,9 @@ class _Store:
                         await ledger.submit(command, timeout_s=REGISTRATION_TIMEOUT_S)
                     except (RefusedError, UnavailableError) as error:
                         _logger.debug("registration failed: %s", error)
+                        if isinstance(error, RefusedError) and error.reason is Reason.OTHER_RUN:
+                            # A cell that missed `rollex run new` changes its run as it starts.
+                            ledger.leave_run()
                 await asyncio.sleep(
                     REGISTRATION_CHECK_INTERVAL_S if inventory.is_registered else FEED_INTERVAL_S
                 )

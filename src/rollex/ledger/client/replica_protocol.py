@@ -67,5 +67,7 @@ class NodeStatus(Struct, frozen=True):
     process_id: int = 0
     uptime_s: float = 0.0
     is_store_silent: bool = True
+    # A store accepts no blob until the ledger has its incarnation on record.
+    is_store_registered: bool = False
     # The applier's total time in entries since the process started.
     apply_time_s: float = 0.0

@@ -66,6 +66,7 @@ class ReplicaCore:
         self.is_store_current = False
         # The live blobs, pinned or not, that the node's store has yet to verify or fetch.
         self.unrepaired_blob_count = 0
+        self.is_store_registered = False
         self._store_polled_at_ms = 0
         self._requests: LeaderRequests | None = None
         self._needs_tick = False
@@ -105,6 +106,7 @@ class ReplicaCore:
             responder.refuse(RefusedError(Reason.UNAVAILABLE, "the state differs from a peer's"))
             return
         self.unrepaired_blob_count = request.unrepaired_count
+        self.is_store_registered = request.is_registered
         recovery = self.node.recovery
         is_caught_up = recovery is None or (
             recovery.target is not None and self.jobs.sent_index >= recovery.target.log_index

@@ -331,6 +331,7 @@ class _Replica:
             log_bytes=log.count_bytes(log.snapshot.index, log.last_index),
             snapshot_bytes=self._snapshots.snapshot_bytes,
             is_store_silent=self._core.is_store_silent,
+            is_store_registered=self._core.is_store_registered,
             process_id=os.getpid(),
             uptime_s=time.monotonic() - self._started_at,
             apply_time_s=self._core.jobs.apply_time_s,
