@@ -6,10 +6,13 @@ other by ID, and sets are dicts with None values, whose order is defined.
 
 from msgspec import Struct, field
 
-from rollex.exchange.cell.state import CellState
+from rollex.exchange.blobs import BlobTable
+from rollex.exchange.cell.state import CellState, Group, Session, Share, Worker
 from rollex.exchange.clients import ClientTable
 from rollex.exchange.root.state import RootState
 from rollex.protocol.batches import BatchId
+from rollex.protocol.records import Account, Totals, Trust
+from rollex.protocol.samples import Sample
 
 # The cell whose log also holds the root.
 HOST_CELL_INDEX = 0
@@ -31,3 +34,19 @@ class State(Struct):
     root: RootState = field(default_factory=RootState)
     clients: ClientTable = field(default_factory=ClientTable)
     released_claims: ReleasedClaims = field(default_factory=ReleasedClaims)
+
+
+def _enable_direct_stores(*record_types: type[Struct]) -> None:
+    """Let the interpreter specialize assignments to fields, of which a sample causes about 55.
+
+    msgspec's `__setattr__` prevents that. It only registers a record with the cyclic garbage
+    collector, and these records form no cycles (journal/fleet-cost.md).
+    """
+    for record_type in record_types:
+        for name in ("__setattr__", "__delattr__"):
+            setattr(record_type, name, getattr(object, name))
+
+
+_enable_direct_stores(
+    Account, BlobTable, CellState, Group, Sample, Session, Share, Totals, Trust, Worker
+)
