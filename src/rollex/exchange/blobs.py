@@ -92,32 +92,42 @@ class BlobTable(Struct, dict=True):
         self._record_change(digest, _PINNED)
 
     def unpin(self, digest: bytes, time_ms: int, *, retain: bool) -> None:
-        """Release one pin. With `retain`, the blob stays until `enforce_retention` evicts it."""
-        pinned = self.pinned.get_shard(digest)
-        size = pinned[digest]
-        if retain:
-            self.retain(digest, size, time_ms)
-        if digest not in self.extra_pin_counts:
-            del pinned[digest]
-            self.pinned_bytes -= size
-            self._record_change(digest, _KEPT if retain else self.get_state(digest))
-        elif extra_pin_count := self.extra_pin_counts.pop(digest) - 1:
-            self.extra_pin_counts[digest] = extra_pin_count
+        self.unpin_blobs([digest], time_ms, retain=retain)
 
-    def retain(self, digest: bytes, size: int, time_ms: int) -> None:
-        """Make a live blob the last that `enforce_retention` evicts."""
-        retained, segments = self.retained.get_shard(digest), self.retention_segments
-        if digest in retained:
-            del segments[retained[digest]][digest]
+    def unpin_blobs(self, digests: list[bytes], time_ms: int, *, retain: bool) -> None:
+        """Release one pin each. With `retain`, a blob stays until `enforce_retention` evicts it."""
+        sizes, unpinned_digests, extra_pin_counts = [], [], self.extra_pin_counts
+        for digest, pinned in self.pinned.pair_with_shards(digests):
+            if digest in extra_pin_counts:
+                size = pinned[digest]
+                if extra_pin_count := extra_pin_counts.pop(digest) - 1:
+                    extra_pin_counts[digest] = extra_pin_count
+            else:
+                size = pinned.pop(digest)
+                self.pinned_bytes -= size
+                unpinned_digests.append(digest)
+            sizes.append(size)
+        if retain:
+            self.retain_blobs(digests, sizes, time_ms)
+            self._record_changes(dict.fromkeys(unpinned_digests, _KEPT))
         else:
-            self.retained_bytes += size
-            self.retained_count += 1
-        key = self.last_segment_key
-        if key not in segments or len(segments[key]) >= _SEGMENT_LENGTH:
-            key = self.last_segment_key = key + 1
-            segments[key] = {}
-        segments[key][digest] = (size, time_ms)
-        retained[digest] = key
+            self._record_changes({key: self.get_state(key) for key in unpinned_digests})
+
+    def retain_blobs(self, digests: list[bytes], sizes: list[int], time_ms: int) -> None:
+        """Make live blobs the last that `enforce_retention` evicts."""
+        segments, key = self.retention_segments, self.last_segment_key
+        segment, pairs = segments.get(key), self.retained.pair_with_shards(digests)
+        for (digest, retained), size in zip(pairs, sizes, strict=True):
+            if digest in retained:
+                del segments[retained[digest]][digest]
+            else:
+                self.retained_bytes += size
+                self.retained_count += 1
+            if segment is None or len(segment) >= _SEGMENT_LENGTH:
+                key = self.last_segment_key = key + 1
+                segment = segments[key] = {}
+            segment[digest] = (size, time_ms)
+            retained[digest] = key
 
     def keep_forever(self, digest: bytes, size: int) -> None:
         if digest not in self.permanent:
@@ -180,6 +190,12 @@ class BlobTable(Struct, dict=True):
             if len(changes) > MAX_TRACKED_CHANGES:
                 self._changes = None
 
+    def _record_changes(self, states: dict[bytes, BlobState]) -> None:
+        if self._changes is not None:
+            self._changes |= states
+            if len(self._changes) > MAX_TRACKED_CHANGES:
+                self._changes = None
+
     def _evict_bundles(self, max_bytes: int, cutoff_ms: int, limit: int) -> int:
         """Return what remains of `limit`, as `_evict_payloads` does."""
         while limit and self.bundled_pages:
@@ -204,9 +220,13 @@ class BlobTable(Struct, dict=True):
                 evicted_digests.append(digest)
             self.retained_bytes = retained_bytes
             self.retained_count -= len(evicted_digests)
-            for digest in evicted_digests:
-                del segment[digest], self.retained.get_shard(digest)[digest]
-                self._record_change(digest, self.get_state(digest))
+            for digest, retained in self.retained.pair_with_shards(evicted_digests):
+                del segment[digest], retained[digest]
+            states = dict.fromkeys(evicted_digests, _DELETED)
+            for digest, pinned in self.pinned.pair_with_shards(evicted_digests):
+                if digest in pinned or digest in self.permanent or digest in self.bundles:
+                    states[digest] = self.get_state(digest)
+            self._record_changes(states)
             limit -= len(evicted_digests)
             if segment:
                 break

@@ -74,7 +74,7 @@ def _decode_format_1(body: Raw) -> State:
         state.blobs.pinned.get_shard(digest)[digest] = size
     state.blobs.retained_bytes = 0
     for digest, (size, since_ms) in old.blobs.retained.items():
-        state.blobs.retain(digest, size, since_ms)
+        state.blobs.retain_blobs([digest], [size], since_ms)
     _move_tasks_into_groups(state, old.tasks)
     _count_sessions(state)
     return _split_state(body, _add_format_3_indexes(state))

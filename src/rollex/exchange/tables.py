@@ -75,3 +75,8 @@ class DigestMap(Struct, Generic[_Value], array_like=True):
 
     def get_shard(self, digest: bytes) -> dict[bytes, _Value]:
         return self.shards[digest[0] if digest else 0]
+
+    def pair_with_shards(self, digests: list[bytes]) -> Iterator[tuple[bytes, dict[bytes, _Value]]]:
+        """Like `get_shard` for each digest, without the calls."""
+        shards = self.shards
+        return zip(digests, [shards[key[0] if key else 0] for key in digests], strict=True)

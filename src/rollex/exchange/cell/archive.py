@@ -1,6 +1,7 @@
 """Moves terminal samples out of memory, a page of consecutive IDs at a time."""
 
 from collections.abc import Sequence
+from itertools import groupby
 
 from rollex.exchange.cell.state import CellState
 from rollex.protocol.blobs import Upload
@@ -26,8 +27,19 @@ def release_sample(state: CellState, sample: Sample) -> None:
     if sample.payload_digest:
         is_exportable = sample.state is _CONSUMED
         state.blobs.unpin(sample.payload_digest, state.time_ms, retain=is_exportable)
-    page_index = get_page_index(sample.sample_id)
-    if reference_count := state.page_reference_counts[page_index] - 1:
+    _release_references(state, get_page_index(sample.sample_id), 1)
+
+
+def release_consumed_samples(state: CellState, sample_ids: list[int]) -> None:
+    """Like `release_sample` for each, in order."""
+    digests = [sample.payload_digest for sample in state.samples.find_all(sample_ids)]
+    state.blobs.unpin_blobs(digests, state.time_ms, retain=True)
+    for page_index, repeats in groupby(map(get_page_index, sample_ids)):
+        _release_references(state, page_index, len(list(repeats)))
+
+
+def _release_references(state: CellState, page_index: int, count: int) -> None:
+    if reference_count := state.page_reference_counts[page_index] - count:
         state.page_reference_counts[page_index] = reference_count
     else:
         del state.page_reference_counts[page_index]

@@ -8,7 +8,7 @@ from collections.abc import Container
 
 from rollex.exchange.cell.accounts import trim_leaderboard
 from rollex.exchange.cell.admission import count_excess_waiting_samples
-from rollex.exchange.cell.archive import release_sample
+from rollex.exchange.cell.archive import release_consumed_samples
 from rollex.exchange.cell.audits import start_audit, start_probation_audits
 from rollex.exchange.cell.claims import check_epoch, describe_samples, list_claimed_samples
 from rollex.exchange.cell.leases import discard_sample
@@ -172,8 +172,7 @@ def release_covered_batches(state: CellState, limit: int) -> bool:
         if not remaining_ids:
             del state.covered_batches[0]
         released_count += len(sample_ids)
-        for sample in state.samples.find_all(sample_ids):
-            release_sample(state, sample)
+        release_consumed_samples(state, sample_ids)
     return bool(state.covered_batches)
 
 
