@@ -126,7 +126,7 @@ PLANTED_BUGS = {
     "seal_skips_the_ban": PlantedBug(
         bans._exclude_samples, "        else:", "        elif sample.state.name != 'CLAIMED':"
     ),
-    "seal_skips_the_lag_check": PlantedBug(batches.select_batch, " if state.is_fresh(sample)", ""),
+    "seal_skips_the_lag_check": PlantedBug(batches.select_batch, "state.select_fresh", "list"),
     "unfenced_learner": PlantedBug(learner.check_epoch, "epoch != state.epoch or ", ""),
     "publish_without_a_rank": PlantedBug(
         root_batches.check_step_is_finished, "_list_unfinished_ranks(state)", "[]"

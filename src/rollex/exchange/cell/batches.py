@@ -46,8 +46,8 @@ def prepare_batch(state: CellState, request: SealRequest) -> BatchContents:
             Reason.CONFLICT if batch_id.step < state.version else Reason.UNAVAILABLE,
             f"the batch is for step {batch_id.step}, but the cell's open step is {state.version}",
         )
-    batch = state.prepared_batches[batch_id] = select_batch(state, request)
-    samples = state.samples.find_all(batch.sample_ids)
+    batch, samples = select_batch(state, request)
+    state.prepared_batches[batch_id] = batch
     batch.reexecuted_ids = [sample.sample_id for sample in samples if sample.is_reexecuted]
     batch.forwarded_ban_count = state.forwarded_ban_count
     state.prepared_ids |= dict.fromkeys(batch.sample_ids, AbortAction.RELEASE)
@@ -122,13 +122,13 @@ def get_batch(state: CellState, query: GetBatch) -> StoredBatch:
     )
 
 
-def select_batch(state: CellState, request: SealRequest) -> BatchContents:
+def select_batch(state: CellState, request: SealRequest) -> tuple[BatchContents, list[Sample]]:
     """Return the requested samples that may be trained on. The others stop being claimed."""
     claimed = list_claimed_samples(
         state, [*dict.fromkeys(request.sample_ids + request.unreadable_sample_ids)]
     )
     # Expiry is incremental, so the version is tested here.
-    claimed = [sample for sample in claimed if state.is_fresh(sample)]
+    claimed = state.select_fresh(claimed)
     if request.withheld_sample_ids or request.unreadable_sample_ids:
         _remove_flagged_samples(state, claimed, request)
     if state.probation_queue:
@@ -148,7 +148,8 @@ def select_batch(state: CellState, request: SealRequest) -> BatchContents:
         for sample in selected
         if sample.version < state.min_version
     }
-    return BatchContents([s.sample_id for s in selected], statistics, context_token_counts)
+    sample_ids = [sample.sample_id for sample in selected]
+    return BatchContents(sample_ids, statistics, context_token_counts), selected
 
 
 def consume_batch(state: CellState, batch: BatchContents) -> None:

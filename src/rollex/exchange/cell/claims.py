@@ -110,8 +110,7 @@ def _select_samples(state: CellState, command: ClaimSamples) -> list[tuple[Group
     for group, is_optional in _iterate_candidate_groups(state, command.scope):
         if group.group_id in selected:
             continue
-        verified = state.samples.find_all(group.verified_ids)
-        members = [sample for sample in verified if state.is_fresh(sample)]
+        members = state.select_fresh(state.samples.find_all(group.verified_ids))
         remaining_capacity = command.max_count - selected_count
         # A group is divided only to reach `min_count`.
         would_divide = is_optional or len(members) > remaining_capacity

@@ -66,7 +66,7 @@ def add_live_id(state: CellState, version: int, page_index: int, sample_id: int)
 
 
 def change_version(state: CellState, sample: Sample, version: int) -> None:
-    _remove_live_id(state, sample)
+    _remove_live_ids(state, [sample])
     sample.version = version
     add_live_id(state, version, get_page_index(sample.sample_id), sample.sample_id)
 
@@ -88,7 +88,7 @@ def set_sample_state(state: CellState, sample: Sample, target: SampleState) -> N
         update_completeness(state, group)
 
     if target > CONSUMED:
-        _end_sample(state, sample)
+        _end_samples(state, [sample])
         release_sample(state, sample)
 
 
@@ -138,7 +138,7 @@ def consume_members(state: CellState, group: Group, samples: list[Sample]) -> No
     """
     for sample in samples:
         sample.state, sample.step = CONSUMED, state.version
-        _end_sample(state, sample)
+    _end_samples(state, samples)
     _move_counts(state, CLAIMED, CONSUMED, len(samples))
     group.claimed_count -= len(samples)
     # The group is incomplete for a moment, which puts what is left of it behind the others.
@@ -154,17 +154,20 @@ def _record_evaluation(state: CellState, sample: Sample, set_name: str) -> None:
     increment_count(totals.lost_token_counts, EVALUATED.name.lower(), sample.token_count)
 
 
-def _end_sample(state: CellState, sample: Sample) -> None:
-    sample.signature = sample.salt = b""
-    del state.workers[sample.worker_id].sample_ids[sample.sample_id]
-    _remove_live_id(state, sample)
+def _end_samples(state: CellState, samples: list[Sample]) -> None:
+    for sample in samples:
+        sample.signature = sample.salt = b""
+        del state.workers[sample.worker_id].sample_ids[sample.sample_id]
+    _remove_live_ids(state, samples)
 
 
-def _remove_live_id(state: CellState, sample: Sample) -> None:
-    pages, page_index = state.live_ids_by_version[sample.version], get_page_index(sample.sample_id)
-    del pages[page_index][sample.sample_id]
-    if not pages[page_index]:
-        del pages[page_index]
+def _remove_live_ids(state: CellState, samples: list[Sample]) -> None:
+    for sample in samples:
+        pages = state.live_ids_by_version[sample.version]
+        live_ids = pages[page_index := get_page_index(sample.sample_id)]
+        del live_ids[sample.sample_id]
+        if not live_ids:
+            del pages[page_index]
 
 
 def _move_counts(state: CellState, source: SampleState, target: SampleState, count: int) -> None:

@@ -445,6 +445,10 @@ class CellState(StoreState, Struct):
             and (not sample.payload_digest or sample.newest_version >= self.min_version)
         )
 
+    def select_fresh(self, samples: list[Sample]) -> list[Sample]:
+        min_version = self.min_version
+        return [s for s in samples if s.version >= min_version or self.is_fresh(s)]
+
     def get_group(self, task_id: int) -> Group:
         return self.groups[task_id // self.settings.group_size]
 

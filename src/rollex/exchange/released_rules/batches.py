@@ -93,7 +93,7 @@ def _append_part(state: State, batch_id: BatchId, command: SealPart) -> SealedPa
     request = SealRequest(
         batch_id, sample_ids, command.withheld_sample_ids, unreadable_ids, allow_partial=True
     )
-    batch, part = cell.batches[batch_id], select_batch(cell, request)
+    batch, part = cell.batches[batch_id], select_batch(cell, request)[0]
     consume_batch(cell, part)
     start, stop = len(batch.sample_ids), len(batch.sample_ids) + len(part.sample_ids)
     batch.sample_ids += part.sample_ids
