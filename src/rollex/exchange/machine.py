@@ -61,7 +61,7 @@ class Exchange:
 
     def apply(self, command: Command[R], time_ms: int, rules_version: int = RULES_VERSION) -> R:
         cell = self.state.cell
-        if rules_version != cell.rules_version:
+        if (rules_version == RELEASED_RULES_VERSION) != cell.has_released_rules:
             migration.change_rules(cell, rules_version)
         if time_ms > cell.time_ms:
             cell.totals.offered_slot_ms += cell.slot_count * (time_ms - cell.time_ms)

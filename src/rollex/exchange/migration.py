@@ -93,7 +93,7 @@ DECODERS = {1: _decode_format_1, 2: _decode_format_2, 3: _decode_format_3}
 
 def change_rules(state: CellState, rules_version: int) -> None:
     """Every replica does this at the same log index, whichever snapshot it has migrated."""
-    state.rules_version = rules_version
+    state.has_released_rules = rules_version == RELEASED_RULES_VERSION
     # 0.4.0 pinned a ban's weights before its audits' payloads, and checksums cover a dict's order.
     state.blobs.extra_pin_counts = dict(sorted(state.blobs.extra_pin_counts.items()))
     # 0.4.0 kept no credit. A worker that had left probation starts with the work that it has done.
@@ -141,7 +141,7 @@ def _split_state(body: Raw, cell: CellState) -> State:
 
 
 def _add_format_4_fields(state: CellState) -> CellState:
-    state.rules_version = RELEASED_RULES_VERSION
+    state.has_released_rules = True
     state.state_counts += [0] * (len(SampleState) - len(state.state_counts))
     state.shares = {name: Share() for name in state.accounts}
     for session in state.sessions.values():

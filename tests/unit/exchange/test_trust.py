@@ -131,7 +131,7 @@ def test_upgrade_credits_the_work_of_workers_that_had_left_probation():
     veteran, newcomer = harness.add_volunteer(), harness.add_volunteer()
     count_audits(harness, veteran, 30)
     count_audits(harness, newcomer, 5)
-    harness.state.rules_version = RELEASED_RULES_VERSION
+    harness.state.has_released_rules = True
     harness.advance_time()
     assert [get_trust(volunteer).reputation for volunteer in (veteran, newcomer)] == [30, 0]
 

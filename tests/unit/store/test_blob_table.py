@@ -102,6 +102,6 @@ def test_eviction_order_spans_segments(monkeypatch: pytest.MonkeyPatch) -> None:
 def test_the_count_of_retained_payloads_evicts_none() -> None:
     table = BlobTable()
     for number in range(500_001):
-        table.retain(number.to_bytes(32, "little"), 10, 0)
+        table.retain_blobs([number.to_bytes(32, "little")], [10], 0)
     table.enforce_retention(0, 10**9, 10**9, limit=10)
     assert table.retained_count == 500_001

@@ -17,6 +17,9 @@ REJECTED = SampleState.REJECTED
 EXPIRED = SampleState.EXPIRED
 EXCLUDED = SampleState.EXCLUDED
 EVALUATED = SampleState.EVALUATED
+# The interpreter specializes a list index only if it is a plain `int`.
+_LEASED_INDEX, _COMMITTED_INDEX, _ACKNOWLEDGED_INDEX = map(int, (LEASED, COMMITTED, ACKNOWLEDGED))
+_VERIFIED_INDEX, _CLAIMED_INDEX = int(VERIFIED), int(CLAIMED)
 
 _DISCARDED = {REJECTED, EXPIRED, EXCLUDED}
 # The transitions that lead toward CONSUMED are far more frequent, and have their own functions.
@@ -50,7 +53,7 @@ def create_sample(
         repeated_sample_id,
     )
     sample.sampling, sample.encoded_environment = group.sampling, group.encoded_environment
-    state.state_counts[LEASED] += 1
+    state.state_counts[_LEASED_INDEX] += 1
     state.workers[session.worker_id].sample_ids[sample_id] = None
     page_index = get_page_index(sample_id)
     register_sample(state, sample, page_index)
@@ -92,11 +95,18 @@ def set_sample_state(state: CellState, sample: Sample, target: SampleState) -> N
         release_sample(state, sample)
 
 
-def advance_submission(state: CellState, sample: Sample, target: SampleState) -> None:
-    """Move `sample` from LEASED to COMMITTED, or from COMMITTED to ACKNOWLEDGED."""
-    state.state_counts[sample.state] -= 1
-    state.state_counts[target] += 1
-    sample.state = target
+def mark_committed(state: CellState, sample: Sample) -> None:
+    """Move `sample` from LEASED to COMMITTED."""
+    state.state_counts[_LEASED_INDEX] -= 1
+    state.state_counts[_COMMITTED_INDEX] += 1
+    sample.state = COMMITTED
+
+
+def mark_acknowledged(state: CellState, sample: Sample) -> None:
+    """Move `sample` from COMMITTED to ACKNOWLEDGED."""
+    state.state_counts[_COMMITTED_INDEX] -= 1
+    state.state_counts[_ACKNOWLEDGED_INDEX] += 1
+    sample.state = ACKNOWLEDGED
 
 
 def verify_sample(state: CellState, sample: Sample) -> None:
@@ -113,10 +123,15 @@ def verify_sample(state: CellState, sample: Sample) -> None:
         return
     if sample.state is CLAIMED:
         group.claimed_count -= 1
-    _move_counts(state, sample.state, VERIFIED, 1)
+        state.state_counts[_CLAIMED_INDEX] -= 1
+    else:
+        state.state_counts[_ACKNOWLEDGED_INDEX] -= 1
+    state.state_counts[_VERIFIED_INDEX] += 1
     sample.state = VERIFIED
     group.verified_ids.append(sample.sample_id)
-    update_completeness(state, group)
+    is_still_waiting = 1 < len(group.verified_ids) < group.unfinished_count - group.claimed_count
+    if not is_still_waiting:
+        update_completeness(state, group)
     if state.version - sample.version >= state.settings.max_lag:
         state.searched_page_indexes.pop(get_page_index(sample.sample_id), None)
 

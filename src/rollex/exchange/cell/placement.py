@@ -22,10 +22,10 @@ _MIN_WINDOW_SHARE = 1 / 16
 _LONG_WINDOW_SHARE = 1 / 4
 
 
-def record_duration(state: CellState, duration_ms: int) -> None:
+def record_duration(state: CellState, duration_ms: float) -> None:
     """Outliers are clipped, so only those who deliver most samples can raise the mean much."""
     mean_ms = state.mean_sample_ms or duration_ms
-    deviation_ms = duration_ms - mean_ms if duration_ms < 2 * mean_ms else mean_ms
+    deviation_ms = duration_ms - mean_ms if duration_ms < 2.0 * mean_ms else mean_ms
     state.mean_sample_ms = mean_ms + deviation_ms / _RANKED_COUNT
 
 

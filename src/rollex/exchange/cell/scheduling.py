@@ -174,8 +174,8 @@ def _find_open_groups(
     while len(state.open_group_ids) < pool_size and find_admission_block(state) is None:
         open_group(state)
     group_ids = [*islice(state.reopened_group_ids, limit), *islice(state.open_group_ids, limit)]
-    groups = [state.groups[group_id] for group_id in group_ids]
-    return sort_by_fit(state, session, groups) if pool_size else groups
+    groups = map(state.groups.__getitem__, group_ids)
+    return sort_by_fit(state, session, list(groups)) if pool_size else groups
 
 
 def _lease_from(

@@ -49,14 +49,16 @@ def advance_period(state: CellState) -> None:
         decay_share(state, state.newcomer_share)
 
 
-def count_delivery(state: CellState, worker: Worker, lease_ms: int) -> None:
-    share = get_share(state, worker)
-    share.delivery_count += 1
+def count_delivery(state: CellState, worker: Worker, lease_ms: float) -> None:
+    share = state.shares[worker.account]
+    if share.period != state.share_period:
+        decay_share(state, share)
+    share.delivery_count += 1.0
     # Accounts have equal weight and outliers are clipped, so that one account cannot set the pace.
     mean_ms = state.mean_lease_ms or lease_ms
-    deviation_ms = lease_ms - mean_ms if lease_ms < 2 * mean_ms else mean_ms
+    deviation_ms = lease_ms - mean_ms if lease_ms < 2.0 * mean_ms else mean_ms
     state.mean_lease_ms = mean_ms + _ACCOUNT_WEIGHT * deviation_ms / share.delivery_count
-    state.fleet_delivery_count += 1
+    state.fleet_delivery_count += 1.0
     if worker.probation_remaining:
         state.newcomer_share.delivery_count += 1
 

@@ -236,8 +236,8 @@ class OpenStep(Struct):
 
 
 class CellState(StoreState, Struct):
-    # That of the entry being applied.
-    rules_version: int = RULES_VERSION
+    # Whether the entry being applied has `RELEASED_RULES_VERSION`.
+    has_released_rules: bool = False
     totals: Totals = field(default_factory=Totals)
     cell_index: int = 0
     # Empty until a run has ended. Read `run_series` instead.
@@ -401,10 +401,6 @@ class CellState(StoreState, Struct):
     history: list[HistoryPoint] = []
     initial_metrics: dict[str, float] = {}
     latest_metrics: dict[str, float] = {}
-
-    @property
-    def has_released_rules(self) -> bool:
-        return self.rules_version == RELEASED_RULES_VERSION
 
     @property
     def run_id(self) -> bytes:

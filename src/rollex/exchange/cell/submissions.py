@@ -5,11 +5,10 @@ from rollex.exchange.cell.audits import start_verification
 from rollex.exchange.cell.leases import detach_lease, lose_lease
 from rollex.exchange.cell.lifecycle import (
     ABANDONED,
-    ACKNOWLEDGED,
-    COMMITTED,
     LEASED,
-    advance_submission,
     change_version,
+    mark_acknowledged,
+    mark_committed,
 )
 from rollex.exchange.cell.losses import settle_reported_failures
 from rollex.exchange.cell.placement import record_duration
@@ -62,7 +61,7 @@ def commit_sample(state: CellState, operation: CommitSample) -> None:
             state.totals.max_start_delay = max(state.totals.max_start_delay, start_delay)
             change_version(state, sample, commit.version)
         sample.commitment, sample.signature = commit.commitment, commit.signature
-        advance_submission(state, sample, COMMITTED)
+        mark_committed(state, sample)
 
 
 def reveal_sample(state: CellState, operation: RevealSample) -> None:
@@ -86,7 +85,7 @@ def reveal_sample(state: CellState, operation: RevealSample) -> None:
     sample.payload_digest, sample.payload_size = operation.payload_digest, operation.payload_size
     sample.salt, sample.token_count = operation.salt, operation.token_count
     sample.segments = operation.segments
-    advance_submission(state, sample, ACKNOWLEDGED)
+    mark_acknowledged(state, sample)
     state.mean_payload_size = _update_moving_average(
         state.mean_payload_size, sample.payload_size, _FLEET_WEIGHT
     )
@@ -162,8 +161,8 @@ def _complete_lease(state: CellState, worker: Worker, sample: Sample, generation
     )
     if not state.has_released_rules:
         record_speed(state, session)
-        record_duration(state, elapsed_ms)
-        count_delivery(state, worker, elapsed_ms)
+        record_duration(state, duration_ms := float(elapsed_ms))
+        count_delivery(state, worker, duration_ms)
 
 
 def _take_over_task(state: CellState, sample: Sample) -> None:
@@ -177,7 +176,11 @@ def _record_win(state: CellState, sample: Sample) -> None:
     group = state.get_group(sample.task_id)
     if group.reported_failures:
         settle_reported_failures(state, group, sample.task_id)
-    if state.version - sample.newest_version >= state.settings.max_lag > 0:
+    last_fresh_version = state.version - state.settings.max_lag
+    # The first test is cheaper, and nearly always false.
+    if sample.version <= last_fresh_version and (
+        sample.newest_version <= last_fresh_version < state.version
+    ):
         group.late_winner_ids += (sample.sample_id,)
     known_count = state.problem_token_counts.get(sample.problem_index, 0)
     state.problem_token_counts[sample.problem_index] = int(
