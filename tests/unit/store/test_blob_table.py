@@ -105,3 +105,20 @@ def test_the_count_of_retained_payloads_evicts_none() -> None:
         table.retain_blobs([number.to_bytes(32, "little")], [10], 0)
     table.enforce_retention(0, 10**9, 10**9, limit=10)
     assert table.retained_count == 500_001
+
+
+@pytest.mark.parametrize("retain", [False, True])
+def test_unpinning_a_list_counts_each_repeated_digest(retain):
+    table = BlobTable()
+    for digest in [b"a", b"a", b"b", b"b", b"c"]:
+        table.pin(digest, 10)
+    table.keep_forever(b"c", 10)
+    table.take_changes()
+    table.unpin_blobs([b"a", b"b", b"c", b"a"], 0, retain=retain)
+    assert (list(table.pinned), table.pinned_bytes, table.extra_pin_counts) == ([b"b"], 10, {})
+    assert table.retained_bytes == 30 * retain
+    expected_state = BlobState.KEPT if retain else BlobState.DELETED
+    assert table.take_changes() == {b"a": expected_state, b"c": BlobState.KEPT}
+    table.enforce_retention(0, max_bytes=0, max_age_ms=0, limit=10)
+    expected = {b"a": BlobState.DELETED, b"b": BlobState.PINNED, b"c": BlobState.KEPT}
+    assert table.take_changes() == (expected if retain else {})
