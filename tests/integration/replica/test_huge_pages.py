@@ -1,12 +1,14 @@
-"""`HeapCollapser`, in a process of its own."""
+"""`HeapCollapser`."""
 
 import platform
 import re
 import subprocess
 import sys
+from unittest.mock import Mock
 
 import pytest
 
+from rollex.ledger.replica import huge_pages
 from rollex.ledger.replica.huge_pages import are_huge_pages_allowed
 
 KERNEL_VERSION = tuple(map(int, re.findall(r"\d+", platform.release())[:2]))
@@ -43,3 +45,23 @@ for _ in range(2):
 )
 def test_small_objects_move_into_huge_pages_once_each_forked_child_has_exited():
     subprocess.run([sys.executable, "-c", PROGRAM], check=True, timeout=60)
+
+
+@pytest.mark.parametrize(
+    ("cpu_share", "range_count", "is_collapsed"), [(0.1, 63, False), (0.1, 64, True), (1, 1, True)]
+)
+def test_only_a_busy_or_large_process_is_collapsed(
+    monkeypatch, cpu_share, range_count, is_collapsed
+):
+    clock, libc = Mock(), Mock()
+    monkeypatch.setattr(huge_pages, "time", clock)
+    monkeypatch.setattr(huge_pages, "_libc", libc)
+    monkeypatch.setattr(huge_pages, "are_huge_pages_allowed", lambda: True)
+    monkeypatch.setattr(huge_pages, "_has_child_process", lambda: False)
+    monkeypatch.setattr(huge_pages, "_list_heap_ranges", lambda: [0] * range_count)
+    clock.monotonic.return_value = clock.process_time.return_value = 100
+    collapser = huge_pages.HeapCollapser()
+    clock.monotonic.return_value += 2
+    clock.process_time.return_value += 2 * cpu_share
+    collapser.collapse_next_range()
+    assert libc.madvise.called == is_collapsed

@@ -12,8 +12,9 @@ import time
 from pathlib import Path
 
 HUGE_PAGE_BYTES = 2 * 2**20
-# An applier with a smaller heap has little load, so it would only get the pauses.
+# An applier that reaches neither has little load, so it would only get the pauses.
 MIN_HEAP_BYTES = 128 * 2**20
+MIN_CPU_SHARE = 0.5
 PASS_INTERVAL_S = 1.0
 # Copying one range pauses the process for 1 to 10 ms.
 MAX_TIME_SHARE = 0.2
@@ -27,20 +28,28 @@ class HeapCollapser:
     def __init__(self) -> None:
         self._is_enabled = are_huge_pages_allowed()
         self._addresses: list[int] = []
-        self._due_at = 0.0
+        self._listed_at, self._listed_cpu_s = time.monotonic(), time.process_time()
+        self._due_at = self._listed_at + PASS_INTERVAL_S
 
     def collapse_next_range(self) -> None:
         """Call it between jobs. It does nothing while a child shares the heap's pages."""
         started_at = time.monotonic()
         if not self._is_enabled or started_at < self._due_at or _has_child_process():
             return
-        self._addresses = self._addresses or _list_heap_ranges()
+        self._addresses = self._addresses or self._start_pass(started_at)
         if self._addresses:
             # This never changes the content. If it fails, the pages stay small.
             address = ctypes.c_void_p(self._addresses.pop())
             _libc.madvise(address, ctypes.c_size_t(HUGE_PAGE_BYTES), _MADV_COLLAPSE)
         interval_s = (time.monotonic() - started_at) / MAX_TIME_SHARE
         self._due_at = started_at + (interval_s if self._addresses else PASS_INTERVAL_S)
+
+    def _start_pass(self, now: float) -> list[int]:
+        """Return the ranges to collapse, or none if the load is low."""
+        cpu_s, addresses = time.process_time(), _list_heap_ranges()
+        is_busy = cpu_s - self._listed_cpu_s >= MIN_CPU_SHARE * (now - self._listed_at)
+        self._listed_at, self._listed_cpu_s = now, cpu_s
+        return addresses if is_busy or len(addresses) * HUGE_PAGE_BYTES >= MIN_HEAP_BYTES else []
 
 
 def are_huge_pages_allowed() -> bool:
@@ -68,4 +77,4 @@ def _list_heap_ranges() -> list[int]:
             start, stop = (int(bound, 16) for bound in bounds.split(b"-"))
             start += -start % HUGE_PAGE_BYTES
             addresses += range(start, stop - HUGE_PAGE_BYTES + 1, HUGE_PAGE_BYTES)
-    return addresses if len(addresses) * HUGE_PAGE_BYTES >= MIN_HEAP_BYTES else []
+    return addresses
