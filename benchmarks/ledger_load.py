@@ -108,9 +108,7 @@ class Worker:
         self.gateway.call_later(random.uniform(1, 2) * FIRST_REPORT_DELAY_S, self.query_credit)
 
     def query_credit(self):
-        self.gateway.tasks.create_task(
-            self.gateway.ledger.query(GetCredit(self.worker_id, bytes(32)))
-        )
+        self.gateway.tasks.create_task(self.gateway.ledger.query(GetCredit(self.worker_id)))
         self.gateway.call_later(random.uniform(1, 2) * REPORT_INTERVAL_S, self.query_credit)
 
     def switch_version(self, manifest):
