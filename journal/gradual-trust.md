@@ -1,13 +1,50 @@
-# Gradual trust: built, but not released
+# Gradual trust
 
-Trust ends in a cliff: once probation is over, only the floor and spare capacity audit a worker. Commit 378bdde
-replaces that with an audit rate of c / (c + n), where c is `probation_count` and n the work that the account has
-delivered. A ban forfeits the account's credit, and a doubtful audit the worker's. With c = 12, a forger should get at most one
-forged sample trained on for 11 honest ones.
+## Problem
 
-It was reverted, because that bound is only derived, and no workload or simulation had run with it. It changes
-which samples are trained on, so unit tests are not evidence enough. Before reviving it:
+In 0.4.0 the audit rate fell from 100% to the 5% floor after 20 samples. A forger that the screen cannot see then got about 19
+samples trained on for 20 honest ones, and repeated that under a new key. The same 20 audits made a fleet of new accounts slow.
 
-- Its queue for probation prefers machines with many declared slots, which a worker can lie about.
-- `probation_count` changes its meaning, which needs an upgrade step.
-- Run `collusion`, and a fleet of only new accounts, with and without it.
+## The rate
+
+A sample is now re-executed at the rate c / (c + n), where n is the identity's delivered work. The
+[threat model](../docs/threat-model.md#the-bound-on-forgeries) proves a bound of 1 / (c - 1) forged samples per honest one. 12 is the
+smallest c that is below 0.1. The best strategy in `rollex bench forgery` gets 0.095 ± 0.003, against a bound of 0.091.
+
+- **Credit counts tokens too.** With samples alone, a forger earns credit with short samples and spends it on long ones.
+- **Any audit that does not pass forfeits the credit.** Otherwise a forger whose audits are only doubtful has many attempts.
+- **It costs more audits in all, and fewer early.** Calculated for equal lengths: 12 in the first 20 samples instead of 20, and 36
+  instead of 30 in the 228 that reach the floor.
+
+A first version (378bdde) was reverted before 0.4.0. No workload had run with it, and its queue preferred machines with many
+declared slots, which a worker can lie about.
+
+## Who earns trust first
+
+Trust costs every machine the same audits, so scarce verifiers should go to the machines that deliver most. A gateway measures
+each session's acknowledged tokens over the time in which it holds leases. An unmeasured session ranks as three times the mean,
+so that fast machines are found, and one turn in eight goes by arrival.
+
+That rank had a flaw, which a review found. Workers that had left probation, but not reached the floor, waited in the same list
+when the audit backlog was full, so a stream of new keys could starve them. In a test with the real state machine, the next two leases
+went to new keys. Those workers now have their own wait reason and list, and no newcomer is served from the probation list while one waits there.
+
+## `collusion`
+
+Commit a76ec49, the last before this work, alternated with b93f3ff three times on an idle 32-core AMD EPYC machine. Each time,
+seeds 2029, 1 and 2 ran on 10 cores each, with `--fleet-processes 5`. All 18 runs were valid and met every criterion.
+
+| Seed | Forged samples per million, before | After | Goodput, thousands an hour, before | After |
+|---|---|---|---|---|
+| 2029 | 550, 786, 804 | 376, 437, 563 | 963, 970, 963 | 984, 986, 985 |
+| 1 | 714, 717, 655 | 366, 332, 307 | 950, 947, 960 | 1,012, 1,005, 1,006 |
+| 2 | 684, 741, 535 | 236, 509, 447 | 932, 960, 964 | 991, 989, 989 |
+| Mean | 687 | **397** | 956 | **994** |
+
+- The old commit already met the target of 1,000 per million. The worst step did not improve: 0.0021 before, 0.0022 after.
+- The gain is probably that of [prefix audits](verifier-time.md): two void runs with gradual trust alone gave 600 and 630. Gradual
+  trust limits a forger that first earns trust under a new key, and this workload has none.
+- The commits also differ in how a step's claims are paced, so I do not attribute the goodput to this work.
+- Mean token lag rose from 1.55 to 1.66. Whole re-executions fell from 24% of the samples to 18%, as prefix audits took their time.
+
+Earlier runs of every workload, on a shared machine, were void by their scheduling delay.

@@ -93,7 +93,7 @@ The workloads' verifier charges a prefix audit for its prompt, although the time
 | `collusion`, all runs void by a scheduling delay of 58 to 95 ms | 0.00060, 0.00063 | 0.00044, 0.00034, 0.00026, 0.00038, 0.00042 |
 | `reasoning` at a sixth of its size, one run each | 0.00095 | 0.00030 |
 
-Goodput in `collusion` was 926,000 an hour without, and 920,000 to 950,000 with. Efficiency in `reasoning` was 0.811 and 0.795. The
+Goodput in `collusion` was 926,000 an hour without, and 920,000 to 950,000 with; [valid runs](gradual-trust.md#collusion) agree on the forged share with them. Efficiency in `reasoning` was 0.811 and 0.795. The
 window's edge accounts for that (0.5% and 2.7% of capacity); yield was 0.9975 and 0.9976.
 
 A prefix audit runs between a rescore and its report, on a payload that the verifier already has. As a ledger check it would
