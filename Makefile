@@ -12,8 +12,9 @@ PIP_INSTALL := $(BIN)/pip install --quiet --disable-pip-version-check --constrai
 demo: .venv/runtime-installed
 	$(BIN)/rollex up --temporary --steps 100 --cheat fake-score --cheat forge-tokens $(ARGS)
 
+# Each process gets one test at a time, in the order that tests/conftest.py sets.
 test: .venv/dev-installed
-	$(BIN)/pytest --numprocesses auto --maxprocesses 12 --dist worksteal $(ARGS)
+	$(BIN)/pytest --numprocesses auto --maxprocesses 12 --dist load --maxschedchunk 1 $(ARGS)
 
 lint: .venv/dev-installed
 	$(BIN)/ruff check .

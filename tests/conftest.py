@@ -14,6 +14,13 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 # At a volunteer's priority, a worker would get almost no CPU time beside the other tests.
 os.environ["ROLLEX_DEDICATED"] = "1"
 
+SLOWEST_TEST_PREFIXES = ("tests/simulation/", "tests/unit/forgery/")
+
+
+def pytest_collection_modifyitems(items):
+    """Start the slowest tests first, so that all xdist workers finish at about the same time."""
+    items.sort(key=lambda item: not item.nodeid.startswith(SLOWEST_TEST_PREFIXES))
+
 
 def pytest_xdist_auto_num_workers():
     """The default ignores CPU affinity."""
