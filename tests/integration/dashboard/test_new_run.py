@@ -7,10 +7,12 @@ from rollex.cluster.config.schema import load_config
 from rollex.cluster.local.processes import LocalCluster
 from rollex.dashboard.monitor import Monitor
 from tests.support.cluster import SYNTHETIC_RUN, build_trainer_state, run_rollex, start_worker
+from tests.support.scenario import WAIT_TIMEOUT_S
 
 
 async def test_a_running_dashboard_shows_the_new_runs_prompts_and_steps(tmp_path, monkeypatch):
     monkeypatch.setattr("rollex.dashboard.monitor.DOCUMENT_LIFETIME_S", 0)
+    monkeypatch.setattr("rollex.dashboard.monitor.READ_TIMEOUT_S", WAIT_TIMEOUT_S)
     async with (
         LocalCluster(tmp_path, overrides=SYNTHETIC_RUN, is_restarted=True) as cluster,
         open_clients(load_config(cluster.config_path)) as clients,

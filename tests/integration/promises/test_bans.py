@@ -89,7 +89,11 @@ async def test_lifted_ban_restores_the_worker_but_not_its_samples(tmp_path: Path
             )
         await worker.connect()
         later = await worker.submit_samples(HONEST_SAMPLE_COUNT)
-        await scenario.wait_for_status(lambda s: s.sample_counts["verified"] == HONEST_SAMPLE_COUNT)
+        # The excluded samples' tasks are reissued after a delay, which can end within a group.
+        group_size = (await scenario.get_status()).group_size
+        while len(later) < group_size * len({each.lease.task_id // group_size for each in later}):
+            later += await worker.submit_samples(1)
+        await scenario.wait_for_status(lambda s: s.sample_counts["verified"] == len(later))
         await scenario.start_learner()
         await scenario.wait_for_versions()
         await scenario.check_promises()
