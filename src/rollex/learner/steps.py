@@ -75,14 +75,18 @@ class StepPlanner:
         # What is left of the samples that were ready when the step reached its minimum.
         self._backlog_count = self._count_ready_samples()
         self._has_drained_expiring_groups = False
+        self._rank_count = rank.count
+        # Whether the last claim left less than a batch for each rank.
+        self._is_supply_limited = False
 
     async def take_claim(self) -> Claim | None:
         """Return the samples to seal next, or None when the step is over."""
+        end_margin_s = self._compute_end_margin_s()
         if self._is_drained:
             await self._sleep_until(
                 self._claimed_at + _CLAIM_INTERVAL_SHARE_OF_STEP * self._duration_s
             )
-        if self._is_complete():
+        if self._is_complete(end_margin_s):
             self._read_next_step()
             await self._sleep_until(self._ends_at)
             return None
@@ -111,6 +115,8 @@ class StepPlanner:
         claim = await buffer.take_claim(min_count, max_count, scope)
         claimed_count = len(claim.samples) + len(claim.unreadable_sample_ids)
         self._is_drained = self._is_short_claim(claimed_count, max_count)
+        left_count = buffer.sample_count + buffer.unclaimed.ready_count / self._rank_count
+        self._is_supply_limited = left_count < self._batch_size
         self._backlog_count = (
             self._count_ready_samples() if missing_count else self._backlog_count - claimed_count
         )
@@ -122,8 +128,18 @@ class StepPlanner:
         if self._is_complete():
             self._read_next_step()
 
-    def _is_complete(self) -> bool:
-        has_ended = time.monotonic() >= self._ends_at if self._duration_s else self._is_drained
+    def _compute_end_margin_s(self) -> float:
+        """Return how long before the end of the step no further batch may begin.
+
+        That is the last batch's time to be claimed, read, sealed and trained on. It is 0 for a
+        trainer with a backlog, which must not idle.
+        """
+        batch_duration_s = time.monotonic() - self._claimed_at if self._is_supply_limited else 0.0
+        return min(batch_duration_s, _MAX_BATCH_SHARE_OF_STEP * self._duration_s)
+
+    def _is_complete(self, end_margin_s: float = 0.0) -> bool:
+        is_due = time.monotonic() + end_margin_s >= self._ends_at
+        has_ended = is_due if self._duration_s else self._is_drained
         return self._sealed_count >= (
             self._min_count if has_ended and self._is_final else self._max_count
         )
