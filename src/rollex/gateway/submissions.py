@@ -19,7 +19,7 @@ from rollex.protocol.limits import MAX_LEASES_PER_SESSION
 from rollex.protocol.messages import Acknowledged, Commit, Committed, Refusal, Reveal
 from rollex.protocol.operations import CommitSample, OperationResult, RevealSample
 from rollex.protocol.payloads import decode_payload
-from rollex.protocol.queries import GetPreviousWorkerId
+from rollex.protocol.queries import GetPosition, GetPreviousWorkerId
 from rollex.protocol.run import check_token_count
 from rollex.protocol.samples import Sample, SampleState
 from rollex.protocol.signing import compute_commitment, verify_commitment
@@ -163,6 +163,9 @@ class SubmissionHandler:
                 worker_id = await cell.ledger.query(GetPreviousWorkerId(worker_id))
                 cell = context.host_cell
             [sample] = await read_samples(cell.ledger, cell.blobs, [sample_id])
+            # Queries are not fenced, and the next run uses the same sample IDs.
+            if (await cell.ledger.query(GetPosition())).run_id != context.run.run_id:
+                raise UnavailableError("the run has ended")
         return sample if sample and sample.worker_id == worker_id else None
 
     def _finish_commit(self, commit: Commit, refusal: Refusal | None) -> None:

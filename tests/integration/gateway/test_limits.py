@@ -11,6 +11,7 @@ from nacl.signing import SigningKey
 from rollex.gateway import submissions
 from rollex.gateway.intake import IntakeQueue
 from rollex.ledger.client.replica_protocol import MAX_REQUEST_BYTES
+from rollex.protocol.errors import Reason
 from rollex.protocol.limits import MAX_LEASES_PER_SESSION, MAX_SAMPLES_PER_COMMAND
 from rollex.protocol.messages import (
     SESSION_PATH,
@@ -20,10 +21,12 @@ from rollex.protocol.messages import (
     Hello,
     Ping,
     Pong,
+    Refusal,
     Welcome,
     decode_gateway_message,
 )
 from rollex.protocol.operations import AttachSession
+from rollex.protocol.queries import GetPosition, LedgerPosition
 from rollex.protocol.signing import sign_challenge, sign_commitment
 from tests.support.volunteers import INVITE_TOKEN, cancel_task, open_memory_cluster
 from tests.support.waiting import wait_until
@@ -46,8 +49,9 @@ async def socket(cluster):
 
 async def exchange_message(socket, message, reply_type):
     await socket.send_bytes(msgspec.msgpack.encode(message))
-    while not isinstance(decode_gateway_message(await socket.receive_bytes()), reply_type):
+    while not isinstance(reply := decode_gateway_message(await socket.receive_bytes()), reply_type):
         pass
+    return reply
 
 
 async def attach_worker(cluster, socket, key=None, held_ids=()):
@@ -143,3 +147,22 @@ async def test_one_connection_reads_one_archive_page_at_a_time(cluster, socket, 
     await exchange_message(socket, Demand(0, 0, 0), Grant)
     await wait_until(lambda: read_ids)
     assert read_ids == [1]
+
+
+async def test_retry_is_not_answered_from_the_next_run(cluster, socket, monkeypatch):
+    async def read_from_next_run(ledger, _blobs, _sample_ids):
+        query_ledger = ledger.query
+
+        async def query_next_run(query, **options):
+            if isinstance(query, GetPosition):
+                return LedgerPosition(b"next run", 0)
+            return await query_ledger(query, **options)
+
+        monkeypatch.setattr(ledger, "query", query_next_run)
+        return [None]
+
+    monkeypatch.setattr(submissions, "read_samples", read_from_next_run)
+    cluster.state.archived_pages[0] = digest = bytes(32)
+    signature = sign_commitment(await attach_worker(cluster, socket), digest)
+    refusal = await exchange_message(socket, Commit(1, 0, 0, 0, digest, digest, signature), Refusal)
+    assert refusal.reason is Reason.UNAVAILABLE
