@@ -28,7 +28,7 @@ def run_saturate(
         float, typer.Option(min=0, callback=_check_finite, help="Load before the window.")
     ] = 20,
     identity_count: Annotated[
-        int, typer.Option(min=1, max=100_000, help="Workers, at Zipf-distributed rates.")
+        int, typer.Option(min=1, max=100_000, help="Workers per cell, at Zipf-distributed rates.")
     ] = 1000,
     rate_per_s: Annotated[
         float | None,
@@ -55,26 +55,29 @@ def run_saturate(
     from rollex.bench.driver.cluster import read_hosts
     from rollex.bench.saturate.options import SaturateOptions
     from rollex.bench.saturate.run import run_benchmark, run_benchmark_on_hosts
+    from rollex.cluster.config.schema import LEDGER_NODE_COUNT
     from rollex.runtime import run_event_loop, run_until_signal
     from rollex.subprocesses import count_usable_cores
 
     logging.basicConfig(level=logging.INFO, format="%(message)s")
+    machines = read_hosts(hosts) if hosts else None
+    cell_count = len(machines.ledger) // LEDGER_NODE_COUNT if machines else cells
     options = SaturateOptions(
         duration_s=duration_s,
         warmup_s=warmup_s,
-        identity_count=identity_count,
+        identity_count=identity_count * cell_count,
         rate_per_s=rate_per_s,
         core_count=cores or count_usable_cores(),
         directory=directory.absolute(),
         nats_server_path=compare_nats and compare_nats.absolute(),
-        cell_count=cells,
+        cell_count=cell_count,
     )
-    if hosts is None:
+    if machines is None:
         benchmark = run_benchmark(options)
     elif compare_nats or cores or cells > 1:
         raise typer.BadParameter("--hosts excludes --compare-nats, --cores and --cells")
     else:
-        benchmark = run_benchmark_on_hosts(options, read_hosts(hosts), read_secret())
+        benchmark = run_benchmark_on_hosts(options, machines, read_secret())
     figures = run_event_loop(run_until_signal(benchmark))
     if figures is None:
         raise typer.Exit(_INTERRUPTED_EXIT_CODE)

@@ -46,7 +46,7 @@ async def run_benchmark_on_hosts(
     options: SaturateOptions, hosts: Hosts, secret: str
 ) -> dict[str, Any]:
     """Measure only the intake, with one cell for every three ledger hosts."""
-    cell_count, excess_count = divmod(len(hosts.ledger), LEDGER_NODE_COUNT)
+    cell_count, excess_count = options.cell_count, len(hosts.ledger) % LEDGER_NODE_COUNT
     if excess_count or min(len(hosts.gateway), len(hosts.list_verifiers())) < cell_count:
         raise RollexError("--hosts must list three ledger hosts, a gateway and a verifier per cell")
     with _create_directory(options) as name:
