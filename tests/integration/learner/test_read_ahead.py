@@ -3,11 +3,13 @@
 import asyncio
 import threading
 import time
+from unittest.mock import AsyncMock
 
 import pytest
 
 from rollex.cluster.trainer import connect_learner
 from rollex.learner.reading import SampleReader
+from rollex.learner.steps import StepPlanner
 from rollex.protocol.commands import AddBan
 from rollex.protocol.samples import SampleState
 from rollex.protocol.segments import Segment
@@ -22,6 +24,7 @@ from tests.support.scenario import WAIT_TIMEOUT_S
 from tests.support.waiting import wait_until
 
 PAYLOAD_SIZE = 800
+BATCH_END_TIMES_S = (0, 1000, 2000, 3700, 3900, 4100)
 
 
 async def create_harness(ready_count, **settings):
@@ -162,6 +165,22 @@ async def test_step_of_fixed_length_takes_samples_as_they_arrive_until_its_end(m
         sample_counts.append(len(batch.samples))
         harness.deliver_samples(harness.lease_tasks(8))
     assert sample_counts == [4, 8, 8, 8, 8]
+
+
+@pytest.mark.parametrize(("ready_count", "expected_batch_count"), [(4, 4), (64, 5)])
+async def test_only_a_backlog_starts_a_batch_that_outlasts_the_step(
+    monkeypatch, ready_count, expected_batch_count
+):
+    harness = await create_harness(ready_count, min_batch_samples=4, max_batch_samples=1024)
+    get_time, batch_count = time.monotonic, 0
+    monkeypatch.setattr(time, "monotonic", lambda: get_time() + BATCH_END_TIMES_S[batch_count])
+    async for _ in harness.learner.stream_batches(duration_s=4000, seal_size=8):
+        batch_count += 1
+        harness.deliver_samples(harness.lease_tasks(8))
+        if batch_count == 4:
+            # Skips the wait for the end of the step.
+            monkeypatch.setattr(StepPlanner, "_sleep_until", AsyncMock())
+    assert batch_count == expected_batch_count
 
 
 async def test_step_of_fixed_length_spreads_its_samples_over_duration_s():
