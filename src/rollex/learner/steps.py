@@ -99,9 +99,7 @@ class StepPlanner:
         await self._wait_for_samples(missing_count)
         scope = self._choose_scope()
         self._claimed_at, self._is_final = time.monotonic(), scope is not ClaimScope.COMPLETE
-        full_count = max_count = min(free_count, self._batch_size)
-        if self._duration_s and 4 * buffer.sample_count >= max_count:
-            max_count = min(max_count, buffer.sample_count)
+        max_count = min(free_count, self._batch_size)
         # Otherwise the buffer's own claim has room for the expiring groups, or a later one has.
         is_buffer_full = buffer.sample_count >= (1 if max_count == free_count else max_count)
         if self._is_final and is_buffer_full and buffer.unclaimed.expiring_count:
@@ -116,7 +114,7 @@ class StepPlanner:
         )
         claim = await buffer.take_claim(min_count, max_count, scope)
         claimed_count = len(claim.samples) + len(claim.unreadable_sample_ids)
-        self._is_drained = self._is_short_claim(claimed_count, full_count)
+        self._is_drained = self._is_short_claim(claimed_count, max_count)
         left_count = buffer.sample_count + buffer.unclaimed.ready_count / self._rank_count
         self._is_supply_limited = left_count < self._batch_size
         self._backlog_count = (
