@@ -45,7 +45,7 @@ That is 5% less in all, and 13% less in the worst pair.
 
 ## Fleets
 
-A tenth of `surge` in two cells met every criterion: token efficiency 0.951, mean lag 1.41, step rate 0.961. The run is
+[surge.md](surge.md) has the later and larger runs. A tenth of `surge` in two cells met every criterion: token efficiency 0.951, mean lag 1.41, step rate 0.961. The run is
 void, because four load machines were too few (scheduling delay 83 ms at p99). Each ledger node seemed to write 21 to 24 GB for about
 7.6 GB of payloads, which was [an error of the counter](written-bytes.md).
 
