@@ -5,8 +5,8 @@
 [Cells](cells.md) had carried a saturating load, but no fleet of more than 40,000 workers. `surge` needs 137 virtual machines
 with 8 cores, and about 280 core-hours a run, so each fault had to be found at a smaller size first.
 
-Three limits were the driver's. Its ranks all ran on one machine, which cannot read 290 MB/s through a tunnel, so
-`learner_node_count` spreads them. The fleet's machines were held through the final reads. And the analysis held the history and
+Three limits were the driver's. It ran all ranks on one machine, whatever `learner_node_count` was.
+The fleet's machines were held through the final reads. And the analysis held the history and
 the fleet's truth at once; it now takes 15 minutes on one 32 GB machine.
 
 ## Rehearsals
@@ -31,7 +31,7 @@ The learner's history gives the mean of steps 2 to 11, which took 32.2 s:
 | After the 30 s | Seconds | Whose |
 |---|---|---|
 | Until the last rank's last seal returns | 0.8 | rollex |
-| Training on that batch | 0.45 | Modelled, but rollex chose to begin the batch |
+| Training on that batch, by calculation | 0.45 | Modelled, but rollex chose to begin the batch |
 | Gathering 570,000 sample IDs and digests from the ranks | 0.5 | The driver, in place of an all-reduce |
 | Hashing them into new weights | 0.2 | The driver |
 | Recording them, and storing the version | 0.2 | Both |
@@ -42,7 +42,7 @@ a claim from each cell in turn, the read, the seal and the training. The slowest
 
 ## Ending a step on time
 
-| Design | Seconds beyond 30, in four steps | Seals in a step |
+| Design | Seconds beyond 30, in four steps | Seals of four ranks in a step |
 |---|---|---|
 | Unchanged | 2.48, 1.34, 1.48, 1.29 | 147 to 161 |
 | Seal only what has been read ahead, so that no batch waits for a claim (`d556779`) | 1.09, 0.88, 1.26, 1.04 | 210 to 239 |
