@@ -43,3 +43,18 @@ Adding new runs to the cell simulator, and reading for it, found four faults in 
 | A learner that needed its base weights waited for a run that only it could create | 2 of 700 seeds | It is fenced |
 | Between two runs, the long poll for the run returned at once, so roles polled without a pause | Reading | It waits |
 | Once a leader had archived a page, its client belonged to that run, so it could archive no page of the next | Reading | An archiver for each run |
+
+## Queries that outlast the run
+
+Commands name their run, but queries do not, and the next run reuses sample IDs and step numbers. The independent check found
+one case, a gateway's archive read. Reading every other query found four more, each reproduced by delaying one query until the
+next run exists (`test_new_run.py`):
+
+| Reader | Wrong answer | Fix |
+|---|---|---|
+| `rollex export` | Wrote an incomplete file, and exited with 0 | It checks the run ID after its last read |
+| `rollex sample show` | "There is no sample", or the next run's sample with this run's prompt | The same |
+| `rollex ban report` | Traced the worker through the next run's samples | The same |
+| A learner that replays a step | Got the next run's batches of that step, not "fenced" | `ListBatches` names the epoch |
+
+Fencing every query in the client was not built: the dashboard, `rollex up` and the watchers use one client across runs.

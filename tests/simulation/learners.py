@@ -215,7 +215,8 @@ class Learner(_Rank):
             if offset:
                 weights_hash = self._compute_weights(step - 1, weights_hash)
             require(weights_hash == resumption.weights_hashes[offset], "P3d: the replay diverges")
-            batches = (yield from self._call(ListBatches(step))) if seal_count else []
+            query = ListBatches(resumption.epoch, step)
+            batches = (yield from self._call(query)) if seal_count else []
             for index, batch in enumerate(batches[:seal_count]):
                 stored = yield from self._call(GetBatch(batch.batch_id))
                 self._launch.gradients[step][index] = [

@@ -8,12 +8,14 @@ from msgspec import Struct
 from rollex.admin.cells import find_account_cell, find_worker_cell
 from rollex.admin.history import find_pages, read_page
 from rollex.admin.listing import get_worker, list_all
+from rollex.admin.runs import list_restart_points
 from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
 from rollex.ledger.client.cells import CellClients
+from rollex.ledger.client.run_watcher import check_run_id
 from rollex.protocol.commands import AddBan, RemoveBan, SetAccountBan
 from rollex.protocol.errors import Reason, RefusedError, RollexError
 from rollex.protocol.limits import MAX_BAN_DETAIL_LENGTH, SAMPLES_PER_SHORT_COMMAND
-from rollex.protocol.queries import ListBans
+from rollex.protocol.queries import GetPosition, ListBans
 from rollex.protocol.records import Ban, BanCause
 from rollex.protocol.samples import SampleState
 
@@ -116,6 +118,20 @@ async def lift_ban(clients: Clients, worker_id: int) -> Ban:
     cell = await find_worker_cell(clients, worker_id)
     ban = (await list_worker_bans(cell, worker_id))[-1]
     return await cell.ledger.submit(RemoveBan(worker_id, ban.time_ms), timeout_s=ADMIN_TIMEOUT_S)
+
+
+async def fetch_ban_report(
+    clients: Clients, worker_id: int, step_count: int
+) -> tuple[Ban, WorkerImpact, list[int]]:
+    """Return the worker's latest ban, its impact, and the versions that have a kept checkpoint."""
+    cell = await find_worker_cell(clients, worker_id)
+    position = await cell.ledger.query(GetPosition(), timeout_s=ADMIN_TIMEOUT_S)
+    bans = await list_current_run_bans(cell, worker_id)
+    impact = await trace_worker(cell, bans, step_count)
+    kept_versions = [*await list_restart_points(clients)]
+    # Cell 0 ends a run before any other cell does.
+    await check_run_id(clients.ledger, position.run_id, ADMIN_TIMEOUT_S)
+    return bans[-1], impact, kept_versions
 
 
 async def trace_worker(cell: CellClients, bans: list[Ban], step_count: int) -> WorkerImpact:

@@ -53,6 +53,7 @@ async def export_samples(clients: Clients, path: Path, steps: range) -> ExportCo
 
     with write_atomically(path) as partial_path, open_writer(partial_path) as write_reports:
         await call_cells(clients, lambda cell: export_cell(cell, write_reports))
+        await reporter.check_run()
     return counts
 
 

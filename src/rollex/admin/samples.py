@@ -10,9 +10,10 @@ from msgspec import Struct
 
 from rollex.admin.cells import find_cell
 from rollex.admin.listing import get_run_view, get_worker
-from rollex.cluster.clients import Clients
+from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
 from rollex.environments.stored import StoredProblems
 from rollex.ledger.client.cells import CellClients
+from rollex.ledger.client.run_watcher import check_run_id
 from rollex.ledger.client.samples import read_retained_payloads, read_samples
 from rollex.plugins import PluginError
 from rollex.policies import load_policy
@@ -99,9 +100,14 @@ class SampleReporter:
             policy = None
         return cls(clients, view, await fetch_problems(clients, view), policy)
 
+    async def check_run(self) -> None:
+        """Raise if the run has ended since `open`. Cell 0 ends it before any other cell does."""
+        await check_run_id(self._clients.ledger, self._view.manifest.run_id, ADMIN_TIMEOUT_S)
+
     async def report_sample(self, sample_id: int) -> SampleReport:
         cell = await find_cell(self._clients, get_sample_cell_index(sample_id))
         [sample] = await read_samples(cell.ledger, cell.blobs, [sample_id])
+        await self.check_run()
         if sample is None:
             raise RefusedError(Reason.NOT_FOUND, f"there is no sample {sample_id}")
         [report] = await self.report_samples(cell, [sample], {})

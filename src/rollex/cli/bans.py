@@ -15,7 +15,6 @@ from rollex.cli.output import format_cell, print_fields, print_json, print_table
 from rollex.protocol.limits import MAX_BAN_DETAIL_LENGTH
 
 if TYPE_CHECKING:
-    from rollex.admin.bans import WorkerImpact
     from rollex.cluster.clients import Clients
     from rollex.protocol.records import Ban
 
@@ -107,17 +106,12 @@ def report_ban(
     """Show a ban, the samples that it excluded, and the versions that earlier ones went into."""
     from msgspec.structs import asdict
 
-    from rollex.admin.bans import list_current_run_bans, summarize_ban, trace_worker
-    from rollex.admin.cells import find_worker_cell
-    from rollex.admin.runs import list_restart_points
+    from rollex.admin.bans import fetch_ban_report, summarize_ban
 
-    async def fetch_report(clients: "Clients") -> "tuple[Ban, WorkerImpact, list[int]]":
-        cell = await find_worker_cell(clients, worker_id)
-        bans = await list_current_run_bans(cell, worker_id)
-        impact = await trace_worker(cell, bans, steps)
-        return bans[-1], impact, [*await list_restart_points(clients)]
-
-    ban, impact, kept_versions = call_cluster(load_command_config(config_path), fetch_report)
+    ban, impact, kept_versions = call_cluster(
+        load_command_config(config_path),
+        lambda clients: fetch_ban_report(clients, worker_id, steps),
+    )
     fields = asdict(summarize_ban(ban))
     fields["last_clean_checkpoint"] = impact.find_last_clean_version(kept_versions)
     if is_json:

@@ -11,6 +11,7 @@ from rollex.gateway import metrics
 from rollex.gateway.channel import Channel
 from rollex.gateway.context import GatewayContext, send_refusal
 from rollex.ledger.client.cells import CellClients
+from rollex.ledger.client.run_watcher import check_run_id
 from rollex.ledger.client.samples import read_samples
 from rollex.protocol.blobs import compute_digest
 from rollex.protocol.cells import get_sample_cell_index, get_worker_cell_index
@@ -19,7 +20,7 @@ from rollex.protocol.limits import MAX_LEASES_PER_SESSION
 from rollex.protocol.messages import Acknowledged, Commit, Committed, Refusal, Reveal
 from rollex.protocol.operations import CommitSample, OperationResult, RevealSample
 from rollex.protocol.payloads import decode_payload
-from rollex.protocol.queries import GetPosition, GetPreviousWorkerId
+from rollex.protocol.queries import GetPreviousWorkerId
 from rollex.protocol.run import check_token_count
 from rollex.protocol.samples import Sample, SampleState
 from rollex.protocol.signing import compute_commitment, verify_commitment
@@ -163,9 +164,7 @@ class SubmissionHandler:
                 worker_id = await cell.ledger.query(GetPreviousWorkerId(worker_id))
                 cell = context.host_cell
             [sample] = await read_samples(cell.ledger, cell.blobs, [sample_id])
-            # Queries are not fenced, and the next run uses the same sample IDs.
-            if (await cell.ledger.query(GetPosition())).run_id != context.run.run_id:
-                raise UnavailableError("the run has ended")
+            await check_run_id(cell.ledger, context.run.run_id)
         return sample if sample and sample.worker_id == worker_id else None
 
     def _finish_commit(self, commit: Commit, refusal: Refusal | None) -> None:

@@ -149,7 +149,7 @@ class MultiCellSupply:
         except RollexError:
             # If the rank is fenced, this is refused too.
             index = await self._root.submit(CommitBatch(CommittedBatch(batch_id, (), 0)))
-        committed = await self._root.query(ListBatches(batch_id.step))
+        committed = await self._root.query(ListBatches(self._epoch, batch_id.step))
         return index, not committed[index].cell_indexes
 
     def _divide_records(self, records: list[SampleRecord]) -> dict[CellLink, list[SampleRecord]]:

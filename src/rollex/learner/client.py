@@ -209,8 +209,7 @@ class LearnerClient(LoopOwner):
         self._get_buffer()
         if not self._seal_counts[self.step]:
             return
-        async with self._check_epoch_on_error():
-            committed = await self._ledger.query(ListBatches(self.step))
+        committed = await self._ledger.query(ListBatches(self.epoch, self.step))
         ranges = assign_batches(committed, self.settings, self._rank.index, self._rank.count)
         for index, positions in ranges.items():
             async with self._check_epoch_on_error():

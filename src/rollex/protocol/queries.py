@@ -241,6 +241,7 @@ class ListBatches(Query[list[CommittedBatch]]):
 
     result_type = list[CommittedBatch]
 
+    epoch: int
     step: int
 
 

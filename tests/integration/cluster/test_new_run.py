@@ -1,7 +1,13 @@
 import pytest
 
 from rollex import TrainerState, connect_learner
+from rollex.admin.bans import ban_worker, fetch_ban_report
+from rollex.admin.export import export_samples
+from rollex.admin.samples import SampleReporter
 from rollex.cluster.local.processes import LocalCluster
+from rollex.ledger.client.replicas import LedgerClient
+from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.queries import ListBatches, ReadSamples
 from tests.support.cluster import (
     BATCH_SAMPLE_COUNT,
     SYNTHETIC_RUN,
@@ -13,6 +19,30 @@ from tests.support.cluster import (
     start_worker,
     train_steps,
 )
+
+
+async def create_empty_run(cluster):
+    await train_steps(cluster.config_path, 0)
+
+
+async def seal_first_step(cluster):
+    async with connect_learner(cluster.config_path) as client:
+        await client.open_session(lambda: build_trainer_state(0))
+        assert [batch async for batch in client.stream_batches()]
+
+
+def replace_run_before_query(monkeypatch, cluster, query_type, create_run=create_empty_run):
+    """Delay the next query of `query_type` until another run has replaced the current one."""
+    send_query = LedgerClient.query
+
+    async def send_delayed_query(ledger, query, **options):
+        if isinstance(query, query_type):
+            monkeypatch.setattr(LedgerClient, "query", send_query)
+            await run_rollex("run", "new", "--yes", "--config", cluster.directory)
+            await create_run(cluster)
+        return await send_query(ledger, query, **options)
+
+    monkeypatch.setattr(LedgerClient, "query", send_delayed_query)
 
 
 async def test_new_run_undoes_a_poisoner_and_keeps_workers_credit_and_bans(tmp_path):
@@ -70,3 +100,37 @@ async def test_exported_directory_loads_with_from_pretrained(tmp_path):
         await run_rollex("weights", "export", tmp_path / "model", "--config", cluster.directory)
     model = transformers.AutoModelForCausalLM.from_pretrained(tmp_path / "model")
     assert export_weights(model) == weights
+
+
+@pytest.mark.parametrize("reader", ["export", "sample", "ban"])
+async def test_report_fails_if_the_run_is_replaced_while_it_reads(tmp_path, monkeypatch, reader):
+    async with LocalCluster(
+        tmp_path / "run", overrides=SYNTHETIC_RUN, is_restarted=True
+    ) as cluster:
+        await start_worker(cluster, "laptop", "ana")
+        record = (await train_steps(cluster.config_path, 1))[0].record
+        await ban_worker(cluster.clients, record.worker_id, "poison")
+        replace_run_before_query(monkeypatch, cluster, ReadSamples)
+        path = tmp_path / "samples.jsonl"
+        with pytest.raises(RefusedError, match="the ledger now holds run"):
+            if reader == "export":
+                await export_samples(cluster.clients, path, range(10))
+            elif reader == "sample":
+                await (await SampleReporter.open(cluster.clients)).report_sample(record.sample_id)
+            else:
+                await fetch_ban_report(cluster.clients, record.worker_id, 10)
+        assert not path.exists()
+
+
+async def test_learner_does_not_replay_the_batches_of_the_next_run(tmp_path, monkeypatch):
+    async with LocalCluster(
+        tmp_path / "run", overrides=SYNTHETIC_RUN, is_restarted=True
+    ) as cluster:
+        await start_worker(cluster, "laptop", "ana")
+        await seal_first_step(cluster)
+        async with connect_learner(cluster.config_path) as client:
+            await client.open_session(None)
+            replace_run_before_query(monkeypatch, cluster, ListBatches, seal_first_step)
+            with pytest.raises(RefusedError) as refusal:
+                await anext(client.stream_batches())
+        assert refusal.value.reason is Reason.FENCED

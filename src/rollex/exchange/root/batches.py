@@ -45,6 +45,7 @@ def confirm_batches(state: RootState, cell_index: int, consumed_ids: list[BatchI
 
 
 def list_batches(state: RootState, query: ListBatches) -> list[CommittedBatch]:
+    check_epoch(state, query.epoch)
     if query.step not in state.batches:
         raise RefusedError(
             Reason.CONFLICT, f"step {query.step} is not between the checkpoint and the open step"

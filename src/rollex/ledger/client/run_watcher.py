@@ -6,10 +6,20 @@ from collections.abc import AsyncGenerator
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.protocol.envelopes import describe_other_run
 from rollex.protocol.errors import Reason, RefusedError
-from rollex.protocol.queries import GetRun, ListBanChanges, RunView
+from rollex.protocol.queries import GetPosition, GetRun, ListBanChanges, RunView
 
 _POLL_S = 10.0
 _MIN_BAN_POLL_INTERVAL_S = 0.25
+
+
+async def check_run_id(ledger: LedgerClient, run_id: bytes, timeout_s: float | None = None) -> None:
+    """Raise unless the ledger still holds `run_id`. Call it after the reads that depend on that.
+
+    Queries are not fenced, and the next run uses the same sample IDs.
+    """
+    position = await ledger.query(GetPosition(), timeout_s=timeout_s)
+    if position.run_id != run_id:
+        raise RefusedError(Reason.OTHER_RUN, describe_other_run(run_id, position.run_id))
 
 
 async def watch_run(ledger: LedgerClient) -> AsyncGenerator[RunView, None]:
