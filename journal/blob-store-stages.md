@@ -102,7 +102,8 @@ That run also shows more reserve than the loop's busy share suggests: the same l
 
 ## All changes together
 
-`benchmarks.blob_store --fsync-ms 1`, with three stores, in three pairs of runs. The flags are those of the last two rows in [the documentation](../docs/blob-store.md#performance).
+`benchmarks.blob_store --fsync-ms 1`, with three stores, in three pairs of runs. The flags are
+`--rate 4650 --step-s 6 --disk-mb 1400 --resident-count 400000`, and `--rate 4650 --tls --write-interval-ms 0.3 --concurrent-writes 32 --disk-mb 7000`.
 
 | Put p99, ms | 0.3.0 | Now |
 |---|---|---|

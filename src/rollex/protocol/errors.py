@@ -36,7 +36,7 @@ class Reason(StrEnum):
 
     # A newer learner has opened a session.
     FENCED = "fenced"
-    # The ledger was restored from a backup since the process started.
+    # The run has ended, or was restored from a backup, since the process started.
     OTHER_RUN = "other_run"
 
     # Internal: a ledger client that still waits makes a new call.

@@ -195,7 +195,7 @@ class ListRestartPoints(Query[RestartPoints]):
 
 
 class ListNeededCheckpoints(Query[list[Checkpoint]]):
-    """The run's latest checkpoint, and those that recent backups name."""
+    """The run's latest checkpoint, the kept ones, and those that recent backups name."""
 
     result_type = list[Checkpoint]
 
