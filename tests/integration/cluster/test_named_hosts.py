@@ -45,13 +45,14 @@ async def restart_without_markers(fleet, hosts, first_node_index):
             marker.unlink()
         fleet.start_role(host, "ledger")
 
-    async def list_waiting_nodes():
+    async def has_trust_disk_advice():
         status = await fleet.get_status()
         assert not status["has_quorum"]
         nodes = status["nodes"][first_node_index:][:2]
-        return all(nodes) and nodes
+        return all(node and "--trust-disk" in node["waiting_reason"] for node in nodes)
 
-    assert all("--trust-disk" in n["waiting_reason"] for n in await poll_until(list_waiting_nodes))
+    # A node gives other advice until its running peer has replied.
+    await poll_until(has_trust_disk_advice)
 
 
 async def test_training_runs_over_tls_and_admin_ports_need_the_token(fleet, tmp_path):

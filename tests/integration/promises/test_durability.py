@@ -8,6 +8,7 @@ import pytest
 from rollex.bench.faults.actions import CopyDisk, KillNode, ReplaceDisk, StartNode
 from rollex.bench.faults.topology import LEDGER_NODES
 from rollex.protocol.errors import UnavailableError
+from rollex.protocol.limits import SAMPLES_PER_ARCHIVE_PAGE
 from rollex.protocol.messages import Goodbye
 from rollex.protocol.queries import GetStatus, ReadSamples
 from tests.support.scenario import (
@@ -163,6 +164,8 @@ async def test_archived_sample_survives_an_empty_disk_and_its_retry_is_acknowled
         [submission] = await worker.submit_samples(1)
         await worker.send_message(Goodbye())
         scenario.start_load(24)
+        while scenario.count_acknowledgements() < SAMPLES_PER_ARCHIVE_PAGE:
+            await scenario.wait_for_acknowledgements()
 
         async def is_archived() -> bool:
             [entry] = await scenario.system.ledger.query(ReadSamples([submission.lease.sample_id]))

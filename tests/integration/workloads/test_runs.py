@@ -36,6 +36,8 @@ SHORT_RUN = (
     "samples.tokens={median=1000}",
     "model.snapshot_mb=4",
 )
+# A worker that lost its leases is throttled, and can need most of a short run for its next sample.
+LONG_RUN = (*SHORT_RUN, "duration_s=30")
 
 
 async def run_locally(workload: Workload, directory: Path) -> Observations:
@@ -80,11 +82,11 @@ async def test_machine_events_happen(tmp_path: Path) -> None:
         'kind="flash_crowd", at_s=3, duration_s=1, worker_count=4, cached_share=0',
         'kind="sleep", at_s=4, duration_s=3, share=0.3, select="class:laptop"',
         'kind="disconnect", at_s=4, duration_s=3, share=0.5, select="class:desktop"',
-        'kind="link_slowdown", at_s=0, duration_s=15, select="class:server", factor=0.001',
+        'kind="link_slowdown", at_s=0, duration_s=30, select="class:server", factor=0.001',
         'kind="mass_departure", at_s=11, duration_s=1, share=0.2',
     )
     fleet = ["fleet.worker_count=20", "fleet.account_count=20", "classes.2.concurrency=1"]
-    run = await run_locally(load_quiet_workload(*SHORT_RUN, *fleet, events), tmp_path)
+    run = await run_locally(load_quiet_workload(*LONG_RUN, *fleet, events), tmp_path)
 
     samples = group_samples(run)
     truths = {truth.machine_index: truth for truth in run.truth.machines}
@@ -102,7 +104,7 @@ async def test_machine_events_happen(tmp_path: Path) -> None:
             assert all(sample.link_delay_s > upload_s for sample in acknowledged)
         if machine.original_index is not None:
             assert truths[machine.index].worker_ids == truths[machine.original_index].worker_ids
-        if not machine.has_weights and machine.departs_at_s > 15:
+        if not machine.has_weights and machine.departs_at_s > 30:
             truth = truths[machine.index]
             assert truth.operator_bytes + truth.peer_bytes > 4e6
     for attribute in ("sleeps", "disconnections"):
@@ -142,10 +144,12 @@ async def test_training_events_happen(tmp_path: Path) -> None:
 
 async def test_every_adversary_misbehaves(tmp_path: Path) -> None:
     kinds = [kind for kind in AdversaryKind if kind is not AdversaryKind.HONEST]
+    # While hoarders cause contention, leases left from an honest phase would block new ones.
+    start_times_s = dict.fromkeys(kinds, 3) | {AdversaryKind.MALFORMED: 0}
     # The gateway plans only a few peers as sources, so many must be hostile.
     entries = [
-        f'kind="{kind}", share={0.2 if kind.has_honest_samples else 0.02}, start_s=3, '
-        "requests_per_s=5, identity_lifetime_samples=2"
+        f'kind="{kind}", share={0.2 if kind.has_honest_samples else 0.02}, '
+        f"start_s={start_times_s[kind]}, requests_per_s=5, identity_lifetime_samples=2"
         for kind in kinds
     ]
     fleet = ["fleet.worker_count=50", "fleet.account_count=50", "fleet.new_account_share=0"]
@@ -153,7 +157,7 @@ async def test_every_adversary_misbehaves(tmp_path: Path) -> None:
     peers = ["environment.weight_egress_mbit_s=10", "learner.max_lag=16"]
     peers += [f"classes.{index}.reachable_share=1" for index in range(3)]
     overrides = [*fleet, *peers, "classes.2.concurrency=2", format_entries("adversaries", *entries)]
-    run = await run_locally(load_quiet_workload(*SHORT_RUN, *overrides), tmp_path)
+    run = await run_locally(load_quiet_workload(*LONG_RUN, *overrides), tmp_path)
 
     samples, truths = group_samples(run), defaultdict(list)
     for truth in run.truth.machines:
