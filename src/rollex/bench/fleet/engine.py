@@ -53,7 +53,7 @@ class _SimulatedDecoder:
     def add_sequence(self, sequence_id: int, request: GenerationRequest) -> None:
         context, truth = self._context, self._context.samples[sequence_id]
         plan = context.model.plan_sample(
-            request.prompt, request.seed, self.weights.version, context.clock.get_time_s()
+            request.prompt, request.seed, self.weights.version, truth.started_at_s or 0.0
         )
         truth.token_count, truth.reward = plan.token_count, float(plan.is_correct)
         output = self._misbehavior.choose_output(self.weights, self.jobs[sequence_id], plan)
