@@ -14,7 +14,7 @@ one run are comparable. Every variant that was kept gave the same hash of all re
 | Recording | Load |
 |---|---|
 | Saturated | The leader of `rollex bench saturate --cores 32`, confined to six cores; 262,000 samples after the first 200,000 |
-| 12,000 workers | The leader of `benchmarks.ledger_load` with the registry's 18 gateway processes and four per-step ranks |
+| 12,000 workers | The leader of `benchmarks.ledger_load` with 12 gateway processes and four per-step ranks |
 | 40,000 workers | A follower of the same on six cores. It was overloaded, so its commands are too large, but its state has the real size |
 
 ## Where the time went
@@ -53,7 +53,7 @@ So there is no single cause: time follows instructions, and the release's featur
 | Huge pages for any applier that uses half a core, with the snapshots' forks | 9761686 | 58.7, 62.3, 67.3 | 54.8, 59.4, 63.6 | 5.6% |
 | **All five** | | 65.2, 68.4, 74.1 | 54.8, 59.4, 63.6 | **14%** |
 
-0.4.0 took 48.4, 50.8 and 55.3 µs in the last runs, so **a sample still costs 15% more**. It takes 190,000 instructions.
+0.4.0 took 48.4, 50.8 and 55.3 µs in the last runs, so **a sample still costs 15% more**. It takes 190,000 instructions and 70 calls.
 With 12,000 or 40,000 workers the first four changes together gain 4 to 5%.
 
 **Stores.** `dis` with `adaptive=True` showed that none of a sample's 55 assignments to fields was specialized, because
@@ -85,7 +85,7 @@ Their original measurements were lost, so I reverted each alone from 9bc68b0 and
 | Change | Commit | µs per sample without it | Own gain |
 |---|---|---|---|
 | None reverted | | 169.7, 174.7, 162.5 | |
-| Equal long polls are tested once per job | 1cc24b1 | 188.8, 196.1, 181.4 | 10%; less for more workers with as many gateway processes |
+| Equal long polls are tested once per job | 1cc24b1 | 188.8, 196.1, 181.4 | 10% |
 | Speeds and lengths are ranked by bisection | 93832e0 | 178.0, 178.6, 166.0 | 3% |
 | A seal's bookkeeping per batch | 5b8cd60 | 169.8, 172.8, 166.9 | Within the noise |
 | Leases are scanned a page at a time | a3250a2 | 170.2, 178.1, 160.8 | Within the noise |
@@ -95,3 +95,28 @@ Their original measurements were lost, so I reverted each alone from 9bc68b0 and
 | Huge pages for a large heap | 6c2db1b | 8% with 40,000 workers and no fork: 97.8, 94.1, 91.4 µs against 106.0, 101.2, 99.3. A live run had shown about 16%, but its record is lost |
 | A leader with a large state forks at most every 30 s | a27a488 | Not separated |
 | Fewer writes from many gateway processes | 713822a | Not separated from the [stores' limit on commits](stage-rooflines.md#the-store). Together they save a sixth of the stores' CPU time and a tenth of the gateways', for 8 ms of latency |
+
+## The per-step learner at the registry's load
+
+```
+python -m benchmarks.ledger_load benchmarks/workloads/registry.toml learner.rank_count=4 learner.claim_mode=per_step \
+  environment.ledger_disk_mb=22000 'faults=[]' 'adversaries=[]' measure_from_s=90 measure_until_s=195 duration_s=200
+```
+
+Three alternating pairs on an otherwise idle 32-core machine, at about 4,600 samples a second. a76ec49 precedes every change
+above, and also gradual trust. Means are over steps 1 to 4. In a76ec49's first run the CPUs waited 716 s for their host, and only three steps ended.
+
+| | a76ec49 | 2c60359 |
+|---|---|---|
+| The applier's µs per sample | 209, 196, 193 | 160, 161, 156 |
+| Its cores: mean; p95 of seconds | 0.90 to 0.95; 1.0 | 0.72 to 0.75; 0.96 to 0.99 |
+| A rank's seconds inside seals, per step | 2.3, 1.8, 1.4 | 0.9, 1.2, 2.3 |
+| Its seconds between seals: claims, reads and the benchmark's own work, not separated | 1.6, 1.1, 1.0 | 1.1, 1.1, 1.3 |
+| Step rate | 0.86, 0.91, 0.92 | 0.93, 0.92, 0.89 |
+
+The applier costs 18% less, but **no gain in the step rate is shown, and 0.93 is missed.** The applier still has saturated seconds, presumably
+at the end of each step, when seals queue behind the consumption of earlier ones. Mean seals grew from 24 to 45 ms in step 1 to 43 to 208 ms in
+steps 3 and 4, so a longer run would probably be worse, and so would the registry's faults. I did not find why they grow.
+Next I would defer consumption in ticks until a step's seals have ended.
+
+The same load on six cores was void: its first step took over two minutes.
