@@ -65,6 +65,7 @@ class IntakeResult(msgspec.Struct, frozen=True):
     ack_p50_ms: float
     ack_p99_ms: float
     error_count: int
+    error_counts: dict[str, int]
     ack_max_ms: float
     acknowledged_per_s: float
     slowest_10s_per_s: float | None
@@ -202,12 +203,13 @@ def _summarize_run(
     status: Status,
 ) -> IntakeResult:
     acknowledged, consumed = merge_records(load_logs), merge_records(rank_logs)
-    error_count = (
-        sum(log.error_count for log in load_logs + rank_logs)
-        + count_mismatches(acknowledged, consumed)
-        + sum(status.sample_counts[state] for state in _DISCARDED_STATES)
-        + status.banned_worker_count
-    )
+    error_counts = {
+        "refused_or_failed": sum(log.error_count for log in load_logs),
+        "stale": sum(log.error_count for log in rank_logs),
+        "mismatched": count_mismatches(acknowledged, consumed),
+        **{state: status.sample_counts[state] for state in _DISCARDED_STATES},
+        "banned": status.banned_worker_count,
+    }
     duration_s = end.time_s - start.time_s
     latencies_ms = 1000 * select_window(acknowledged, start.time_s, end.time_s)["latency_s"]
     if len(latencies_ms) == 0:
@@ -219,7 +221,8 @@ def _summarize_run(
         consumed_per_s=round(len(times_s) / duration_s, 1),
         ack_p50_ms=p50_ms,
         ack_p99_ms=p99_ms,
-        error_count=error_count,
+        error_count=sum(error_counts.values()),
+        error_counts=error_counts,
         ack_max_ms=max_ms,
         acknowledged_per_s=round(len(latencies_ms) / duration_s, 1),
         slowest_10s_per_s=int(counts.min()) / 10 if len(counts) else None,
