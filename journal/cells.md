@@ -43,6 +43,23 @@ One cell on one machine, alternating `04261e3` and `0c8df40`, which differ by mo
 
 That is 5% less in all, and 13% less in the worst pair.
 
+## A run with errors
+
+Eight cells gave 50,633 at `0781a79`, without an error. A repeat gave 31,184, because I had left the benchmark's workers at 1,000 in all; they
+are now per cell. The next, on a third set of machines, gave 39,908 and an `error_count` of 33,318, which then was one sum of seven kinds.
+
+It acknowledged 7,000 samples/s more than it consumed. Ranks suspended cells six times, three gateway processes lost their ledger, and the three
+slowest machines of the set ran ranks and verifiers. The logs of the workers and verifiers show no refusal and no failed check. So
+expiry is the likely kind, but I could not confirm it. The benchmark now reports each kind, and these had no error of any:
+
+| Attempt | Steps |
+|---|---|
+| Four cells on one machine, with one rank paused for most of the time | 25 |
+| The same, with random stores and gateways paused too | 26 |
+| Eight cells on 48 machines of 2 or 3 cores, at 23,687 samples/s | 15 |
+
+A stale, repeated or altered sample would break a promise. The history checker found none among `surge`'s 9.5 million.
+
 ## Fleets
 
 [surge.md](surge.md) has the later and larger runs. A tenth of `surge` in two cells met every criterion: token efficiency 0.951, mean lag 1.41, step rate 0.961. The run is
