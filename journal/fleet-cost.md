@@ -64,6 +64,21 @@ msgspec 0.21 and 0.23, and with Python 3.14.
 **Mistake.** I first inlined `get_page_index` in two modules, and the second and third rows were timed so. The simulator shrinks
 pages by patching that constant in the modules that have it, and failed at once. The calls are back.
 
+### The whole path
+
+`rollex bench saturate --duration-s 30 --warmup-s 12`, alternating on two otherwise idle 32-core machines. These are all the runs; none had an error.
+
+| Machine | Version | Consumed samples/s | Median |
+|---|---|---|---|
+| 1 | 0.4.0 | 11,993, 11,199, 16,137, 12,681 | 12,337 |
+| 1 | 2c60359 | 10,449, 11,221, 15,376, 12,485 | 11,853, or 0.96 |
+| 2 | 0.4.0 | 15,099, 16,433, 16,309, 16,697, 13,185 | 16,309 |
+| 2 | 98a7e9b | 13,546, 15,436, 15,942, 14,688, 16,664 | 15,436, or 0.95 |
+
+Before the five changes the ratio was 0.86 to 0.89, in other runs. Both medians are inside 0.4.0's range, but seven of nine pairs
+are slower, so **parity is missed**. Whether a run reaches 15,000 depends on the host. Both versions' appliers are now about 93% busy.
+The gap is smaller than the replays' 15%, which I have not explained.
+
 ## What was not kept
 
 | Design | Result | Why not |
