@@ -566,7 +566,8 @@ The check catches all 48 violations that are planted in a clean history, with on
 | `publish_version` does not wait for the cells | P2d |
 | A payload is acknowledged after one copy | P5a |
 
-[The guarantees](../docs/guarantees.md#the-independent-check) list what it does not cover.
+Not checked: corrupt or full disks, an upgrade, external checkpoints, a cell that is added during a run, held-out
+problems, volunteer checks, the shipped worker, weight downloads, and more than about 300 samples a second.
 
 ### A blind spot in P2d
 
@@ -576,3 +577,85 @@ A repeat at b12d1df found no violation in 40 scenarios, but failed: the checker 
 - The other was a real gap. The checker asked when the *first* version that makes a sample stale had been published, and that
   `publish_version` had never returned. Any later version proves as much. With that rule it caught the plant, and the same 40
   histories, six of which lack such a reply, still had no violation of P2d.
+
+## Gradual trust and new runs
+
+The previous harness was lost, and about 70 commits had landed since its last run. A model that had written none of rollex wrote a new one.
+
+- **Deployment.** Real processes from `rollex init`, with TLS. Each host has a network namespace, and a partition drops packets.
+  Each ledger node has its own ext4, and a power loss is `EXT4_IOC_SHUTDOWN`. There is no proxy, so unlike the earlier checks it cannot
+  delay one chosen command. It also restores no backup.
+- **Clients.** About 17 honest workers and four forgers at a time, with seven kinds of forgery, all speaking `docs/protocol.md`. A trainer of
+  one to three ranks, whose weights are a hash chain over each sample's bytes, target count, reward and advantage. The admin CLI, and a reader
+  that uses the calls behind `sample show` and `ban list`. A policy and an environment record each check inside the shipped verifiers.
+- **Audit draws.** Spare audits would hide a missing draw from a test of rates. So the trainer records the audit key that it creates, and
+  the checker recomputes each draw. It compares the draw with max(0.05, c / (c + n)) for the largest n that the history allows. That formula
+  for the draw is taken from the source.
+- **P5.** Workers hold committed samples back for a second or two before an outage, and reveal them during it. Before a power loss they hold
+  only 40%, so that acknowledgements go on until the fault. Random delays alone gave 21 such reveals in a rehearsal on separate machines,
+  and none during its partition.
+- **Separate machines.** Nine one-core ledger nodes, and every other role and client on a tenth machine with four cores.
+
+### Findings
+
+Both needed `rollex run new`, and neither lost a sample.
+
+| Finding | Fix |
+|---|---|
+| Liveness. A cell that was down during `run new` never acknowledged again. Each store's client had bound itself to the old run just before the cell followed the root, so its registration was refused for ever, and logged only at debug level. `rollex status` called the cell "ok". At least one store was stuck in two of two tries | 278c54a |
+| P1a. The retry of an acknowledged, archived sample got `unknown_lease`, once in 57 new runs. The gateway read the archive after the run had ended, and unlike commands, queries are not fenced by their run | 6bedf45. A review then found four more such queries: f8cebb4 |
+
+### Mistakes in the check
+
+No predicate was relaxed. Each correction had a second reader.
+
+| Mistake | Correction |
+|---|---|
+| Three batches had both sides of a contradiction. In the check's policy, two honest members had shared a fifth token by chance, with different log-probabilities. Both passed re-execution, so the group comparison raised its tolerance above the forger's offset, as documented | A log-probability is now a function of its token. The predicate is unchanged |
+| A copy of rollex without fsync lost its whole run on separate machines. That failed P4b but not P1a, because reads are matched by run | A run that vanishes without `run new` violates P1a |
+| The plant that removes all lifts changed nothing in a history that had none | It needs a sample that was trained on after a lift |
+| The planted bug "a prefix audit reports a pass" showed as only one violation of P4d, and as no missing draw | Audits now stop after 32 tokens |
+
+### Counts
+
+These are all the full passes on one machine, four scenarios at a time on eight cores. One takes about 11 minutes.
+
+| Commit | Scenarios | Acknowledged samples | Failures |
+|---|---|---|---|
+| b93f3ff | 16 | 115,504 | The first finding; the plant without lifts |
+| 278c54a | 19 | 127,386 | None |
+| 9761686 | 23 | 153,437 | The second finding |
+| 4c7096b | 23 | 150,374 | None |
+| 2c60359 | 23 | 148,983 | The check's policy |
+| 9798197 | 23 | 149,229 | None |
+| 832fdb4 | 23 | 155,906 | None |
+
+| | One machine, 832fdb4 | Separate machines, 4c7096b | Separate machines, 832fdb4 |
+|---|---|---|---|
+| Acknowledged; trained | 155,906; 129,916 | 23,761; 18,691 | 44,315; 34,343 |
+| Trained after a floor draw; a draw above the floor; the screen | 6,529; 3,646; 2,207 | 955; 371; 323 | 1,730; 524; 603 |
+| Prefix audits; claims with contradicting members | 42,177; 98 | 3,150; 34 | 6,594; 46 |
+| Bans for forgery; by the operator | 915; 107 | 125; 16 | 223; 33 |
+| Moved workers; replayed steps; new runs | 23; 39; 19 | 1; 8; 0 | 4; 21; 0 |
+| First reveals without a quorum | 1,783 | 21 | 300 |
+| First reveals of a stale sample; acknowledged behind the root | 1,035; 5 | 128; 1 | 234; 3 |
+| Reads of a stale sample as waiting, behind the root | 166 | 211 | 173 |
+| Violations | 0 | 0 | 0 |
+
+In the last run, power losses hit one node four times, a whole cell twice, and all nine nodes three times. Each affected cell had acknowledged
+at least 43 samples in the preceding 3 s. Once, every cell resumed with two nodes after `ledger recover --trust-disk`, and its third returned with an empty disk.
+After a restart that restored a quorum, the first acknowledgement took 9 to 13 s, including the start of the processes on one core. After a partition
+that had removed a quorum, it took 1 s.
+
+Every acknowledged sample of a scenario's last run is read back at the end. Those of its earlier runs are only sampled.
+
+| Bug planted in a copy of 832fdb4 | Reported as |
+|---|---|
+| No `fdatasync` and no `O_DSYNC` | P1a |
+| A payload is acknowledged after one copy | P5a |
+| A ban skips claimed samples | P4a |
+| An audit re-executes only a prefix | P2a, P4d |
+| Credit counts 1.5 times; a ban leaves the account's credit (two bugs) | P2a: a drawn sample was not re-executed |
+| A seal ignores withheld samples; the group comparison is skipped (two bugs) | P2a |
+| Context tokens are delivered as targets | P2c |
+| A replay omits a batch's second part | P3d |
