@@ -50,14 +50,17 @@ are now per cell. The next, on a third set of machines, gave 39,908 and an `erro
 
 It acknowledged 7,000 samples/s more than it consumed. Ranks suspended cells six times, three gateway processes lost their ledger, and the three
 slowest machines of the set ran ranks and verifiers. The logs of the workers and verifiers show no refusal and no failed check. So
-expiry is the likely kind, but I could not confirm it. The benchmark now reports each kind, and these had no error of any:
+expiry is the likely kind. The benchmark now reports each kind, and I tried to reproduce the run:
 
-| Attempt | Steps |
-|---|---|
-| Four cells on one machine, with one rank paused for most of the time | 25 |
-| The same, with random stores and gateways paused too | 26 |
-| Eight cells on 48 machines of 2 or 3 cores, at 23,687 samples/s | 15 |
+| Attempt | Steps | Errors |
+|---|---|---|
+| Four cells on one machine, with one rank paused for most of the time | 25 | 0 |
+| The same, with random stores and gateways paused too | 26 | 0 |
+| Eight cells on 48 machines of 2 or 3 cores, at 23,687 samples/s | 15 | 0 |
+| Four cells, with one cell's verifier paused for most of the time, and at times a rank or a cell's stores | 27 | 50,095, **all expired** |
 
+So my first guess, a slow rank, was wrong. The last attempt also acknowledged more than it consumed, 7,176 a second against 5,220: a cell
+goes on admitting work that its verifiers cannot rescore in time. That fits the run, but does not prove its cause.
 A stale, repeated or altered sample would break a promise. The history checker found none among `surge`'s 9.5 million.
 
 ## Fleets
