@@ -48,3 +48,23 @@ seeds 2029, 1 and 2 ran on 10 cores each, with `--fleet-processes 5`. All 18 run
 - Mean token lag rose from 1.55 to 1.66. Whole re-executions fell from 24% of the samples to 18%, as prefix audits took their time.
 
 Earlier runs of every workload, on a shared machine, were void by their scheduling delay.
+
+## A fleet of new accounts
+
+`beacon` with `--set fleet.new_account_share=1`, on 10 cores of a busy machine. Each row is one valid run. The runs at a third of the
+size have verifiers, egress and batches in proportion, and ran at the same time.
+
+| Size | Source | Token efficiency | Yield | Mean token lag | Worst class's yield |
+|---|---|---|---|---|---|
+| Full | a76ec49 | 0.296 | 0.73 | 3.19 | 0.23 |
+| Full | b93f3ff, seeds 2027 and 1 | **0.570**, 0.578 | 0.996 | 1.91, 1.93 | 0.12 |
+| A third | b93f3ff | 0.569 | 0.995 | 1.99 | 0.12 |
+| A third | The same, with every turn by arrival | 0.387 | 0.991 | 2.06 | 0.22 |
+| A third | The same, without b265483 | 0.468 | 0.978 | 2.74 | 0.17 |
+
+- Serving the fastest first gains 0.18. Slow machines pay for it: the worst class delivers half as much in the window.
+- b265483 gains 0.10. It halved the audit queue, counts a lease as half an audit, and stopped reclaiming newcomers' leases while
+  audits are queued.
+- The list for workers that have left probation changes nothing here: a void run without it gave 0.577. No key in this fleet is hostile.
+- Nearly all the remaining loss, 0.42, is waiting for verifiers. They can re-execute 50 samples of 2,000 tokens a second. The fleet
+  delivered 203 a second with 24% re-executed, so they are saturated, and only a smaller c or a better order can gain more.
