@@ -68,3 +68,16 @@ size have verifiers, egress and batches in proportion, and ran at the same time.
 - The list for workers that have left probation changes nothing here: a void run without it gave 0.577. No key in this fleet is hostile.
 - Nearly all the remaining loss, 0.42, is waiting for verifiers. They can re-execute 50 samples of 2,000 tokens a second. The fleet
   delivered 203 a second with 24% re-executed, so they are saturated, and only a smaller c or a better order can gain more.
+
+Token efficiency in longer runs:
+
+| Minute | 2 | 6 | 11 | 16 | 19 | 21 | 26 |
+|---|---|---|---|---|---|---|---|
+| Full size, void by a scheduling delay of 81 ms | 0.46 | 0.67 | 0.80 | 0.86 | 0.895 | 0.904 | 0.96 |
+| A third, at 832fdb4 | 0.47 | 0.62 | 0.76 | 0.84 | 0.913 | 0.914 | |
+
+## The cost for an established fleet
+
+At 832fdb4, `home` has an efficiency of 0.958 and `beacon` 0.975, against 0.953 to 0.965 and 0.979 before. Their mean token lags rose
+from 1.33 to 1.41 and from 1.28 to 1.35, and that of `exhaustion` from 1.58 to 1.74. These runs did not alternate, and I did not
+isolate the cause.
