@@ -76,7 +76,7 @@ class StepPlanner:
         self._backlog_count = self._count_ready_samples()
         self._has_drained_expiring_groups = False
         self._rank_count = rank.count
-        # Whether the last claim left less than a batch for each rank.
+        # Whether the last claim left less than a batch for each rank, and room for over two.
         self._is_supply_limited = False
 
     async def take_claim(self) -> Claim | None:
@@ -116,7 +116,7 @@ class StepPlanner:
         claimed_count = len(claim.samples) + len(claim.unreadable_sample_ids)
         self._is_drained = self._is_short_claim(claimed_count, max_count)
         left_count = buffer.sample_count + buffer.unclaimed.ready_count / self._rank_count
-        self._is_supply_limited = left_count < self._batch_size
+        self._is_supply_limited = left_count < self._batch_size < (free_count - claimed_count) / 2
         self._backlog_count = (
             self._count_ready_samples() if missing_count else self._backlog_count - claimed_count
         )
