@@ -56,6 +56,10 @@ The third is kept. It gains 0.7 s at the median, which would put the full run at
 A rank idles for half a batch at the end of a step, which costs nothing while supply is the limit. A rank with a backlog keeps the old rule,
 since it would otherwise lose up to a sixteenth of each step.
 
+The first version also cut short a step that was nearly full. With 10 s steps, groups of 32 and twice the supply, fill fell to 0.959 and 0.962,
+below the target of 0.97. The rule now needs room for over two more batches, which gives 0.980. Another seed, in two void runs, gave 0.953 and 0.980.
+`surge`'s steps are under 60% full at the median, so they keep the gain.
+
 ## Left alone
 
 Acknowledgement p99 was 532 ms, for which `surge` has no limit. Leaders transferred their role 59 times, each to a node that
