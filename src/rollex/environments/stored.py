@@ -5,8 +5,7 @@ from collections.abc import Iterable
 from typing import Self
 
 from rollex.ledger.client.replicas import LedgerClient
-from rollex.protocol.envelopes import describe_other_run
-from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.envelopes import check_same_run
 from rollex.protocol.queries import GetRun
 from rollex.protocol.records import Run
 from rollex.protocol.run import Problem, decode_problems
@@ -32,10 +31,8 @@ class StoredProblems:
         await stored.fetch_added_sets(run)
         return stored
 
-    async def fetch_added_sets(self, run: Run | None) -> None:
-        if run is None or run.description.run_id != self._run_id:
-            run_id = b"" if run is None else run.description.run_id
-            raise RefusedError(Reason.OTHER_RUN, describe_other_run(self._run_id, run_id))
+    async def fetch_added_sets(self, run: Run) -> None:
+        check_same_run(self._run_id, run.description.run_id)
         async with self._lock:
             for problem_set, indexes in zip(run.problem_sets, run.list_set_ranges(), strict=False):
                 if problem_set.added is not None and indexes.start == len(self.problems):
@@ -45,4 +42,7 @@ class StoredProblems:
     async def fetch_missing(self, problem_indexes: Iterable[int]) -> None:
         if max(problem_indexes, default=0) >= len(self.problems):
             view = await self._ledger.query(GetRun())
-            await self.fetch_added_sets(view.run if view else None)
+            if view is None:
+                check_same_run(self._run_id, b"")
+            else:
+                await self.fetch_added_sets(view.run)

@@ -54,6 +54,11 @@ def describe_other_run(own_run_id: bytes, run_id: bytes) -> str:
     )
 
 
+def check_same_run(own_run_id: bytes, run_id: bytes) -> None:
+    if run_id != own_run_id:
+        raise RefusedError(Reason.OTHER_RUN, describe_other_run(own_run_id, run_id))
+
+
 def decode_log_command(data: bytes | memoryview) -> LogCommand:
     return decode_message(_decoder, data)
 

@@ -16,8 +16,7 @@ from rollex.exchange.tables import DigestMap
 from rollex.ledger.blob_feed import FeedRequest, FeedUpdate, split_digests
 from rollex.ledger.blobstore.schedule import DIGESTS_PER_BATCH, DigestSchedule
 from rollex.protocol.blobs import DIGEST_BYTES, Receipt, get_receipt_lifetime_ms
-from rollex.protocol.envelopes import describe_other_run
-from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.envelopes import check_same_run
 
 # A blob is often pinned before its third copy has arrived from the writer.
 REPAIR_DELAY_S = 1.0
@@ -126,8 +125,8 @@ class Inventory:
         Any other method may be called between two steps. Until the last step the store deletes
         nothing, and its receipts are those that it would give had the update not yet arrived.
         """
-        if self._run_id and update.run_id not in (b"", self._run_id):
-            raise RefusedError(Reason.OTHER_RUN, describe_other_run(self._run_id, update.run_id))
+        if self._run_id and update.run_id:
+            check_same_run(self._run_id, update.run_id)
         self._may_delete = False
         self._update_number += 1
         due_at_s = now_s + (0 if update.is_complete else REPAIR_DELAY_S)

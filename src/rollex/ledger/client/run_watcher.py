@@ -4,8 +4,7 @@ import asyncio
 from collections.abc import AsyncGenerator
 
 from rollex.ledger.client.replicas import LedgerClient
-from rollex.protocol.envelopes import describe_other_run
-from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.envelopes import check_same_run
 from rollex.protocol.queries import GetPosition, GetRun, ListBanChanges, RunView
 
 _POLL_S = 10.0
@@ -18,8 +17,7 @@ async def check_run_id(ledger: LedgerClient, run_id: bytes, timeout_s: float | N
     Queries are not fenced, and the next run uses the same sample IDs.
     """
     position = await ledger.query(GetPosition(), timeout_s=timeout_s)
-    if position.run_id != run_id:
-        raise RefusedError(Reason.OTHER_RUN, describe_other_run(run_id, position.run_id))
+    check_same_run(run_id, position.run_id)
 
 
 async def watch_run(ledger: LedgerClient) -> AsyncGenerator[RunView, None]:
@@ -28,8 +26,8 @@ async def watch_run(ledger: LedgerClient) -> AsyncGenerator[RunView, None]:
     while True:
         view = await ledger.query(GetRun(revision), wait_s=_POLL_S)
         run_id = b"" if view is None else view.manifest.run_id
-        if own_run_id not in (b"", run_id):
-            raise RefusedError(Reason.OTHER_RUN, describe_other_run(own_run_id, run_id))
+        if own_run_id:
+            check_same_run(own_run_id, run_id)
         if view is not None and (
             view.revision > revision or view.signed_documents != signed_documents
         ):
