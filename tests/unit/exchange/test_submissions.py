@@ -5,6 +5,7 @@ import pytest
 from rollex.protocol.blobs import Receipt
 from rollex.protocol.commands import RegisterStore
 from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.operations import DetachSession
 from rollex.protocol.queries import ReadSamples
 from rollex.protocol.samples import SampleState
 from tests.support.exchange import Harness, check_invariants, hash_text
@@ -89,6 +90,33 @@ def test_first_reveal_wins_even_from_an_expired_lease():
     assert second.request_grant(0).cancelled_sample_ids == [reissued.sample_id]
     with pytest.raises(RefusedError, match=Reason.DUPLICATE):
         second.submit(reissued)
+    check_invariants(harness.state)
+
+
+@pytest.mark.parametrize("other_lease_count", [0, 1])
+def test_reveal_from_a_lost_lease_wins_a_task_of_a_problem_that_many_accounts_fail(
+    other_lease_count,
+):
+    harness = Harness(group_size=4 + other_lease_count, problem_count=2**30)
+    reporters = [harness.add_volunteer() for _ in range(3)]
+    for volunteer in (reporters * 2)[: 4 + other_lease_count]:
+        volunteer.submit_samples(1)
+    first, second = harness.add_volunteer(), harness.add_volunteer()
+    lease, *failed_leases = [volunteer.take_lease() for volunteer in [first, *reporters]]
+    for _ in range(other_lease_count):
+        harness.add_volunteer().take_lease()
+    harness.apply_operation(DetachSession(first.worker_id, first.session_id))
+    reissued = second.take_lease()
+    assert reissued.task_id == lease.task_id
+    group = harness.state.get_group(lease.task_id)
+    for volunteer, failed in zip(reporters, failed_leases, strict=True):
+        volunteer.release(failed, is_failure=True)
+    assert (len(group.failed_accounts), group.unfinished_count) == (3, 1 + other_lease_count)
+
+    first.submit(lease)
+
+    assert harness.get_sample_state(lease) is SampleState.ACKNOWLEDGED
+    assert second.request_grant(0).cancelled_sample_ids == [reissued.sample_id]
     check_invariants(harness.state)
 
 
