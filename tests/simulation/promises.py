@@ -47,6 +47,8 @@ class PromiseChecker:
         self._passed_audit_ids: set[int] = set()
         self._banned_worker_ids: set[int] = set()
         self._excluded_ids: set[int] = set()
+        self._convicted_worker_ids: set[int] = set()
+        self._pardoned_ids: set[int] = set()
         # The latest that succeeded, by public key.
         self._attachments: dict[bytes, AttachSession] = {}
         self._consumed_task_ids: set[int] = set()
@@ -73,7 +75,7 @@ class PromiseChecker:
                 self._record_ban(command.worker_id)
             case commands.RemoveBan():
                 require(result.time_ms == command.ban_time_ms, "P4b: another ban was lifted")
-                self._banned_worker_ids.discard(command.worker_id)
+                self._record_lift(command.worker_id)
             case commands.CreateRun() if self.version < 0:
                 self.version, self._max_lag = 0, command.settings.max_lag
             case commands.OpenSession():
@@ -132,11 +134,12 @@ class PromiseChecker:
         self._counters["sample acknowledged"] += 1
 
     def _record_verdict(self, verdict: commands.Verdict) -> None:
-        if verdict.outcome is Outcome.FAIL and verdict.sample_id in self._excluded_ids:
+        if verdict.outcome is Outcome.FAIL and verdict.sample_id in self._pardoned_ids:
             is_lifted = self._owners[verdict.sample_id] not in self._banned_worker_ids
             self._counters["failed verdict after a lift"] += is_lifted
         elif verdict.outcome is Outcome.FAIL:
             self._record_ban(self._owners[verdict.sample_id])
+            self._convicted_worker_ids.add(self._owners[verdict.sample_id])
         elif verdict.outcome is Outcome.PASS:
             passed_ids = self._passed_audit_ids if verdict.is_audit else self._rescored_ids
             passed_ids.add(verdict.sample_id)
@@ -147,6 +150,13 @@ class PromiseChecker:
             self._counters["ban between claim and seal"] += worker_id in self.claimed_worker_ids
         self._banned_worker_ids.add(worker_id)
         self._excluded_ids.update(key for key, owner in self._owners.items() if owner == worker_id)
+
+    def _record_lift(self, worker_id: int) -> None:
+        """Only the lift of a verdict's ban pardons the worker's earlier samples."""
+        if worker_id in self._convicted_worker_ids:
+            self._pardoned_ids.update(k for k, owner in self._owners.items() if owner == worker_id)
+        self._convicted_worker_ids.discard(worker_id)
+        self._banned_worker_ids.discard(worker_id)
 
     def _check_resumption(self, resumption: commands.Resumption, rank: int) -> None:
         require(resumption.epoch >= self._epoch, "P3e: an older learner regained its session")

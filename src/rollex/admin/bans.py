@@ -16,11 +16,8 @@ from rollex.protocol.commands import AddBan, RemoveBan, SetAccountBan
 from rollex.protocol.errors import Reason, RefusedError, RollexError
 from rollex.protocol.limits import MAX_BAN_DETAIL_LENGTH, SAMPLES_PER_SHORT_COMMAND
 from rollex.protocol.queries import GetPosition, ListBans
-from rollex.protocol.records import Ban, BanCause
+from rollex.protocol.records import ACCOUNT_BAN_PREFIX, Ban, BanCause, is_account_ban
 from rollex.protocol.samples import SampleState
-
-# Begins the detail of the bans that `lift_account_ban` lifts.
-_ACCOUNT_BAN_PREFIX = "account ban: "
 
 
 class BanSummary(Struct):
@@ -86,10 +83,10 @@ async def list_current_run_bans(cell: CellClients, worker_id: int) -> list[Ban]:
     return bans
 
 
-async def ban_worker(clients: Clients, worker_id: int, detail: str) -> Ban:
-    ledger = (await find_worker_cell(clients, worker_id)).ledger
-    command = AddBan(worker_id, detail, audit_limit=SAMPLES_PER_SHORT_COMMAND)
-    return await ledger.submit(command, timeout_s=ADMIN_TIMEOUT_S)
+async def ban_worker(clients: Clients, worker_id: int, reason: str) -> Ban:
+    # The detail decides whether `lift_account_ban` lifts the ban.
+    prefix = "machine ban: " if is_account_ban(BanCause.OPERATOR, reason) else ""
+    return await _submit_ban(clients, worker_id, prefix + reason)
 
 
 async def ban_account(clients: Clients, name: str, reason: str) -> list[Ban]:
@@ -97,8 +94,8 @@ async def ban_account(clients: Clients, name: str, reason: str) -> list[Ban]:
     await _set_enrollment_ban(clients, name, is_banned=True)
     ledger = (await find_account_cell(clients, name)).ledger
     account = await ledger.submit(SetAccountBan(name, is_banned=True), timeout_s=ADMIN_TIMEOUT_S)
-    detail = (_ACCOUNT_BAN_PREFIX + reason)[:MAX_BAN_DETAIL_LENGTH]
-    return [await ban_worker(clients, worker_id, detail) for worker_id in account.worker_ids]
+    detail = ACCOUNT_BAN_PREFIX + reason
+    return [await _submit_ban(clients, worker_id, detail) for worker_id in account.worker_ids]
 
 
 async def lift_account_ban(clients: Clients, name: str) -> list[Ban]:
@@ -106,12 +103,17 @@ async def lift_account_ban(clients: Clients, name: str) -> list[Ban]:
     ledger = (await find_account_cell(clients, name)).ledger
     await ledger.submit(SetAccountBan(name, is_banned=False), timeout_s=ADMIN_TIMEOUT_S)
     await _set_enrollment_ban(clients, name, is_banned=False)
-    return [
-        await ledger.submit(RemoveBan(ban.worker_id, ban.time_ms), timeout_s=ADMIN_TIMEOUT_S)
-        for ban in await list_all(ledger, ListBans)
-        if (ban.account, ban.cause, ban.is_lifted) == (name, BanCause.OPERATOR, False)
-        and ban.detail.startswith(_ACCOUNT_BAN_PREFIX)
-    ]
+    lifted_bans = []
+    for ban in await list_all(ledger, ListBans):
+        if ban.account == name and not ban.is_lifted and is_account_ban(ban.cause, ban.detail):
+            try:
+                command = RemoveBan(ban.worker_id, ban.time_ms)
+                lifted_bans.append(await ledger.submit(command, timeout_s=ADMIN_TIMEOUT_S))
+            except RefusedError as error:
+                # A conflict means that the machine has since got a ban of its own.
+                if error.reason is not Reason.CONFLICT:
+                    raise
+    return lifted_bans
 
 
 async def lift_ban(clients: Clients, worker_id: int) -> Ban:
@@ -162,6 +164,12 @@ async def trace_worker(cell: CellClients, bans: list[Ban], step_count: int) -> W
         dict(sorted(unchecked_counts.items())),
         max(0, unlisted_count),
     )
+
+
+async def _submit_ban(clients: Clients, worker_id: int, detail: str) -> Ban:
+    ledger = (await find_worker_cell(clients, worker_id)).ledger
+    command = AddBan(worker_id, detail[:MAX_BAN_DETAIL_LENGTH], SAMPLES_PER_SHORT_COMMAND)
+    return await ledger.submit(command, timeout_s=ADMIN_TIMEOUT_S)
 
 
 async def _set_enrollment_ban(clients: Clients, name: str, *, is_banned: bool) -> None:

@@ -105,6 +105,18 @@ class BanCause(StrEnum):
     OPERATOR = "operator"
 
 
+# The details of the bans that come from `rollex ban add --account`: the start of those that it
+# submits, and that of a machine whose enrollment it has overtaken.
+ACCOUNT_BAN_PREFIX = "account ban: "
+OVERTAKEN_ENROLLMENT_DETAIL = "its account is banned"
+
+
+def is_account_ban(cause: BanCause, detail: str) -> bool:
+    return cause is BanCause.OPERATOR and (
+        detail.startswith(ACCOUNT_BAN_PREFIX) or detail == OVERTAKEN_ENROLLMENT_DETAIL
+    )
+
+
 class Evidence(Struct):
     """The signed sample behind a ban, and the artifacts that rebuild its weights, in order.
 

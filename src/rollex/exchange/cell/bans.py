@@ -11,7 +11,7 @@ from rollex.protocol.commands import AddBan, RemoveBan
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.manifests import Artifact
 from rollex.protocol.queries import BanChanges, ListBanChanges
-from rollex.protocol.records import Ban, BanCause, Evidence
+from rollex.protocol.records import Ban, BanCause, Evidence, is_account_ban
 from rollex.protocol.samples import Sample
 
 
@@ -23,9 +23,20 @@ def ban_worker(
     sample: Sample | None,
     audit_limit: int | None,
 ) -> Ban:
-    """Ban `worker`, with `sample` as evidence, and put its account's machines on probation."""
+    """Ban `worker`, with `sample` as evidence, and put its account's machines on probation.
+
+    An active ban is replaced only by one of a higher rank, which then survives that ban's lift.
+    """
+    time_ms = state.time_ms
     if worker.ban_index is not None:
-        return state.bans[worker.ban_index]
+        active = state.bans[worker.ban_index]
+        if state.rules_version < 5 or _rank_ban(cause, detail) <= _rank_ban(
+            active.cause, active.detail
+        ):
+            return active
+        active.is_lifted, active.detail = True, f"replaced by a later ban: {active.detail}"
+        # `RemoveBan` identifies a ban by its time.
+        time_ms = max(time_ms, active.time_ms + 1)
     worker.ban_index = len(state.bans)
     ban = Ban(
         worker.worker_id,
@@ -34,7 +45,7 @@ def ban_worker(
         cause,
         detail,
         None,
-        state.time_ms,
+        time_ms,
         state.version,
         excluded_count=0,
         consumed_count=worker.consumed_count,
@@ -47,6 +58,11 @@ def ban_worker(
         if state.blobs.get_state(sample.payload_digest) is not BlobState.DELETED:
             state.blobs.keep_forever(sample.payload_digest, sample.payload_size)
     ban.excluded_count = _exclude_samples(state, worker)
+    if _is_operator_ban(state, ban):
+        # A pending audit may still convict the worker.
+        worker.unverified_ids[:] = [key for key in worker.unverified_ids if key in state.audits]
+    else:
+        _end_audits(state, worker)
 
     account = state.accounts[worker.account]
     account.ban_count += 1
@@ -67,7 +83,9 @@ def remove_ban(state: CellState, command: RemoveBan) -> Ban:
     if command.ban_time_ms not in (None, ban.time_ms):
         raise RefusedError(Reason.CONFLICT, f"worker {worker.worker_id} has been banned again")
     if not (ban.is_lifted or state.has_released_rules):
-        worker.last_exempt_sample_id = state.last_sample_id
+        # Only the lift of a verdict's ban pardons the forgeries before it.
+        if not _is_operator_ban(state, ban):
+            worker.last_exempt_sample_id = state.last_sample_id
         state.unbanned_worker_ids.append(worker.worker_id)
     ban.is_lifted = True
     worker.ban_index = None
@@ -91,6 +109,16 @@ def list_ban_changes(state: CellState, query: ListBanChanges) -> BanChanges:
     return BanChanges(is_banned, len(state.bans), len(state.unbanned_worker_ids))
 
 
+def _rank_ban(cause: BanCause, detail: str) -> int:
+    """A verdict ranks above the operator's ban of a machine, and that above an account's ban."""
+    return 2 if cause is not BanCause.OPERATOR else int(not is_account_ban(cause, detail))
+
+
+def _is_operator_ban(state: CellState, ban: Ban) -> bool:
+    """Rules before version 5 treat the operator's bans as they treat a verdict's."""
+    return ban.cause is BanCause.OPERATOR and state.rules_version >= 5
+
+
 def _exclude_samples(state: CellState, worker: Worker) -> int:
     for session_id in list(worker.session_ids):
         end_session(state, state.sessions[session_id], LeaseLoss.BANNED)
@@ -104,11 +132,14 @@ def _exclude_samples(state: CellState, worker: Worker) -> int:
         else:
             discard_sample(state, sample, EXCLUDED)
             excluded_count += 1
+    worker.deferred_rescore_ids.clear()
+    return excluded_count
+
+
+def _end_audits(state: CellState, worker: Worker) -> None:
     # An audited sample stays in `unverified_ids`, unless it is a check that accuses another.
     for sample_id in [*(state.audits if state.accusation_counts else worker.unverified_ids)]:
         audit = state.audits.get(sample_id)
         if audit is not None and audit.sample.worker_id == worker.worker_id:
             end_audit(state, sample_id)
     worker.unverified_ids.clear()
-    worker.deferred_rescore_ids.clear()
-    return excluded_count

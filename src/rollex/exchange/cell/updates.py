@@ -16,7 +16,7 @@ from rollex.protocol.cells import (
 )
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import SAMPLES_PER_SHORT_COMMAND
-from rollex.protocol.records import BanCause
+from rollex.protocol.records import OVERTAKEN_ENROLLMENT_DETAIL, BanCause
 from rollex.protocol.samples import get_page_index
 
 
@@ -95,4 +95,4 @@ def _apply_enrollment(state: CellState, enrollment: Enrollment) -> None:
             state.leaderboard[account.name] = account.consumed_token_count
     # The account's ban may have overtaken the enrollment.
     if account.is_banned:
-        ban_worker(state, worker, BanCause.OPERATOR, "its account is banned", None, None)
+        ban_worker(state, worker, BanCause.OPERATOR, OVERTAKEN_ENROLLMENT_DETAIL, None, None)
