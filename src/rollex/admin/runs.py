@@ -1,40 +1,44 @@
 """End a run, and export the weights of a version."""
 
 import asyncio
-import shutil
+import contextlib
+import os
+import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 
 from rollex.admin.cells import check_cell_count, update_cell
-from rollex.admin.listing import get_run_view
 from rollex.admin.samples import create_file_source
 from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
+from rollex.ledger.client.run_watcher import check_run_id
 from rollex.policies import load_policy
 from rollex.protocol.commands import EndRun
 from rollex.protocol.errors import Reason, RefusedError, RollexError, UnavailableError
-from rollex.protocol.queries import GetRun, ListRestartPoints
+from rollex.protocol.queries import GetRun, ListRestartPoints, RestartPoints, RunView
 from rollex.protocol.records import RestartPoint
-from rollex.storage.atomic_files import write_atomically
+from rollex.storage.disk import Disk
 from rollex.weights.files import fetch_weights
 
 
 async def list_restart_points(clients: Clients) -> dict[int, RestartPoint]:
     """Return by version the kept checkpoints of the run, or of the last run if it has ended."""
-    points = (await clients.ledger.query(ListRestartPoints(), timeout_s=ADMIN_TIMEOUT_S)).points
-    return {
-        point.checkpoint.version: point
-        for point in points
-        if point.manifest.run_id == points[-1].manifest.run_id
-    }
+    _, restart_points = await _fetch_restart_points(clients)
+    return {point.checkpoint.version: point for point in restart_points.points}
 
 
-async def end_run(clients: Clients, start_version: int | None) -> list[int]:
+async def end_run(
+    clients: Clients, start_version: int | None, can_discard_checkpoint: bool = False
+) -> list[int]:
     """Return the cells that did not answer. Each ends the run when it next reaches the root."""
     await check_cell_count(clients)
-    view = await clients.ledger.query(GetRun(), timeout_s=ADMIN_TIMEOUT_S)
-    points = await list_restart_points(clients)
-    if start_version not in (None, *points):
-        raise RollexError(f"version {start_version} has no kept checkpoint; {[*points]} have one")
-    start = None if start_version is None else points[start_version]
+    view, restart_points = await _fetch_restart_points(clients)
+    if restart_points.lost_version is not None and not can_discard_checkpoint:
+        raise RollexError(
+            f"checkpoint {restart_points.lost_version} cannot be kept, because a release before "
+            "0.6.0 has deleted its weights; let the learner publish one more checkpoint, or pass "
+            "--discard-checkpoint to end the run without it"
+        )
+    start = None if start_version is None else _get_point(restart_points, start_version)
     command = EndRun(view.manifest.run_id if view else b"", start)
     await clients.ledger.submit(command, timeout_s=ADMIN_TIMEOUT_S)
     indexes = range(1, len(clients.cells))
@@ -44,30 +48,70 @@ async def end_run(clients: Clients, start_version: int | None) -> list[int]:
 
 async def export_weights(clients: Clients, path: Path, version: int | None) -> int:
     """Write a safetensors file, or else a model directory. Return the version that it holds."""
-    if path.exists():
-        raise RollexError(f"{path} exists; choose another name")
-    view = await get_run_view(clients.ledger)
-    is_file, policy = path.suffix == ".safetensors", view.run.description.policy
+    _check_absent(path)
+    view, restart_points = await _fetch_restart_points(clients)
+    is_file, policy = path.suffix == ".safetensors", restart_points.policy
+    versions = [point.checkpoint.version for point in restart_points.points]
+    if view is None and not versions:
+        raise RollexError("no learner has created the run yet, and no checkpoint is kept")
     copy_model_files = None if is_file else getattr(load_policy(policy), "copy_model_files", None)
     if not is_file and copy_model_files is None:
         raise RollexError(f"policy {policy.name!r} has no model files; name a .safetensors file")
-    version = view.manifest.version if version is None else version
-    point = (await list_restart_points(clients)).get(version)
-    manifest = point.manifest if point else view.manifest
+    if version is None:
+        version = view.manifest.version if view else versions[-1]
+    if view is None or version in versions:
+        manifest = _get_point(restart_points, version).manifest
+    else:
+        manifest = view.manifest
     weights = await fetch_weights(create_file_source(clients), manifest, version)
-    if copy_model_files is None:
-        with write_atomically(path) as partial_path:
+    with _create_output(path) as partial_path:
+        if copy_model_files is None:
             partial_path.write_bytes(weights.buffer)
-        return version
-    partial_directory = path.with_name(f"{path.name}.partial")
-    partial_directory.mkdir()
-    try:
-        copy_model_files(partial_directory)
-        (partial_directory / "model.safetensors").write_bytes(weights.buffer)
-        partial_directory.rename(path)
-    finally:
-        shutil.rmtree(partial_directory, ignore_errors=True)
+        else:
+            partial_path.mkdir()
+            copy_model_files(partial_path)
+            (partial_path / "model.safetensors").write_bytes(weights.buffer)
     return version
+
+
+async def _fetch_restart_points(clients: Clients) -> tuple[RunView | None, RestartPoints]:
+    """Return the run, if there is one, and the points that belong to it."""
+    view = await clients.ledger.query(GetRun(), timeout_s=ADMIN_TIMEOUT_S)
+    restart_points = await clients.ledger.query(ListRestartPoints(), timeout_s=ADMIN_TIMEOUT_S)
+    await check_run_id(clients.ledger, view.manifest.run_id if view else b"", ADMIN_TIMEOUT_S)
+    return view, restart_points
+
+
+def _get_point(restart_points: RestartPoints, version: int) -> RestartPoint:
+    points = {point.checkpoint.version: point for point in restart_points.points}
+    if version not in points:
+        raise RollexError(f"version {version} has no kept checkpoint; {[*points]} have one")
+    return points[version]
+
+
+def _check_absent(path: Path) -> None:
+    if path.exists():
+        raise RollexError(f"{path} exists; choose another name")
+
+
+@contextlib.contextmanager
+def _create_output(path: Path) -> Iterator[Path]:
+    """Yield a private path for a file or directory, which becomes `path` if the block succeeds."""
+    try:
+        with tempfile.TemporaryDirectory(".partial", f"{path.name}.", path.parent) as directory:
+            yield (partial_path := Path(directory) / path.name)
+            for written_path in Path(directory).rglob("*"):
+                descriptor = os.open(written_path, os.O_RDONLY)
+                try:
+                    os.fsync(descriptor)
+                finally:
+                    os.close(descriptor)
+            # Another export may have finished meanwhile.
+            _check_absent(path)
+            partial_path.rename(path)
+        Disk().sync_directory(path.parent)
+    except OSError as error:
+        raise RollexError(f"cannot write {path}: {error}") from error
 
 
 async def _end_run_in_cell(clients: Clients, cell_index: int) -> bool:

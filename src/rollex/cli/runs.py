@@ -13,6 +13,13 @@ def start_new_run(
         int | None, typer.Option(min=0, help="Start from this version's kept checkpoint.")
     ] = None,
     is_confirmed: Annotated[bool, typer.Option("--yes", help="Do not ask.")] = False,
+    can_discard_checkpoint: Annotated[
+        bool,
+        typer.Option(
+            "--discard-checkpoint",
+            help="End the run although an earlier release has deleted its checkpoint's weights.",
+        ),
+    ] = False,
     config_path: ConfigOption = None,
 ) -> None:
     """End the run. The next learner creates another, with the same accounts, invites and bans."""
@@ -25,7 +32,9 @@ def start_new_run(
             "no kept checkpoint. `rollex backup create` and `rollex export` save them. Continue?",
             abort=True,
         )
-    for index in call_cluster(config, lambda clients: end_run(clients, from_version)):
+    for index in call_cluster(
+        config, lambda clients: end_run(clients, from_version, can_discard_checkpoint)
+    ):
         print(f"Cell {index} does not answer. It ends the run as soon as it reaches cell 0.")
     origin = "scratch" if from_version is None else f"the checkpoint of version {from_version}"
     print(f"The run has ended. Start a learner: it creates the next one from {origin}.")

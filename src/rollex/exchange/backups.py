@@ -7,10 +7,9 @@ from msgspec.structs import replace
 from rollex.exchange.cell.runs import end_work_in_flight
 from rollex.exchange.clients import ClientTable
 from rollex.exchange.hosting import get_cell_update, report_cell, update_host_cell
-from rollex.exchange.root.artifacts import find_route
+from rollex.exchange.root.artifacts import find_checkpoint_route, find_route, retain_artifacts
 from rollex.exchange.runs import follow_series
 from rollex.exchange.state import State
-from rollex.exchange.uploads import unpin_blobs
 from rollex.protocol.cells import CellReport, RunSeries
 from rollex.protocol.commands import ReportCell
 from rollex.protocol.queries import GetCellUpdate
@@ -32,11 +31,8 @@ def reduce_to_backup(state: State, remote_states: Sequence[State] = ()) -> None:
     cell, root = state.cell, state.root
     root.get_run()
     root.min_version = root.min_context_version = root.version
-    route = find_route(root, root.version)
-    for pinned in root.artifacts:
-        if pinned not in route:
-            unpin_blobs(cell, pinned.blobs)
-    root.artifacts = route
+    routes = (*find_checkpoint_route(root), *find_route(root, root.version))
+    retain_artifacts(root, cell, {pinned.artifact for pinned in routes})
     for each in (state, *remote_states):
         end_work_in_flight(each.cell)
 
@@ -55,6 +51,9 @@ def begin_restored_run(
         invite.is_suspended = not invite.is_revoked
     for each in (state, *remote_states):
         _detach_from_run(each)
+    for kept in root.kept_checkpoints:
+        if (manifest := kept.point.manifest).run_id == run.description.run_id:
+            kept.point = replace(kept.point, manifest=replace(manifest, run_id=run_id))
     root.run = replace(run, description=replace(run.description, run_id=run_id))
     root.epoch = max(root.epoch + 1, epoch)
     update_host_cell(state)

@@ -60,5 +60,5 @@ def _collect_leaves(
                 else:
                     window = value[start : start + window_length]
                 _collect_leaves(window, pass_count, _INNER_WINDOW_LENGTH, leaves)
-        else:
+        elif value is not msgspec.UNSET:
             leaves.append(value)

@@ -2,6 +2,7 @@
 
 from itertools import islice
 
+from rollex.exchange import disk_limit
 from rollex.exchange.cell import accounts, checkpoints, ticks
 from rollex.exchange.cell.admission import get_blob_limit_bytes
 from rollex.exchange.cell.bans import set_evidence_route
@@ -18,12 +19,13 @@ from rollex.exchange.root.batches import (
     update_step_phase,
 )
 from rollex.exchange.root.checkpoints import rotate_checkpoints
-from rollex.exchange.root.evidence import keep_evidence_weights, release_excess_evidence
+from rollex.exchange.root.evidence import keep_evidence_weights
 from rollex.exchange.root.state import RemoteCell
 from rollex.exchange.state import HOST_CELL_INDEX, ReleasedClaims, State
 from rollex.protocol.batches import CommittedBatch, SealedBatch
 from rollex.protocol.cells import CellReport, CellUpdate, select_top_counts
 from rollex.protocol.commands import (
+    AddSnapshot,
     CommitBatch,
     CreateRun,
     ImportAccounts,
@@ -40,24 +42,25 @@ from rollex.protocol.queries import (
     GetCellUpdate,
     GetCredit,
     GetRun,
-    IsCheckpointDue,
     ListCurrentCells,
     RunView,
 )
 
-_EVIDENCE_SHARE_OF_DISK = 0.25
-_CHECKPOINT_SHARE_OF_DISK = 0.125
-
 
 def create_run(state: State, command: CreateRun) -> None:
+    if state.cell.rules_version >= 5 and state.root.run is None and command.publication.checkpoint:
+        disk_limit.check_new_run(command)
     versions.create_run(state.root, state.cell, command)
     update_host_cell(state)
 
 
 def open_session(state: State, command: OpenSession) -> Resumption:
+    if state.cell.rules_version >= 5 and command.token not in state.root.learner_tokens:
+        disk_limit.check_new_settings(state, command.settings)
     resumption = learner.open_session(state.root, state.cell, command)
     update_step_phase(state.root)
     update_host_cell(state)
+    _release_excess_files(state)
     if not state.cell.has_released_rules:
         state.released_claims = ReleasedClaims()
     return resumption
@@ -86,12 +89,25 @@ def publish_version(state: State, command: PublishVersion) -> None:
     if versions.check_new_version(state.root, state.cell, command):
         if not state.cell.has_released_rules:
             checkpoints.check_disk_space(state.cell, command.publication)
+            if state.cell.rules_version >= 5:
+                disk_limit.check_publication(state, command.publication)
             record_step_size(state.root)
         versions.apply_publication(state.root, state.cell, command.publication)
         update_host_cell(state)
         if not state.cell.has_released_rules:
-            limit_bytes = get_blob_limit_bytes(state.cell) * _CHECKPOINT_SHARE_OF_DISK
+            limit_bytes = get_blob_limit_bytes(state.cell) * disk_limit.CHECKPOINT_SHARE_OF_DISK
             rotate_checkpoints(state.root, state.cell, limit_bytes)
+        _release_excess_files(state)
+
+
+def add_snapshot(state: State, command: AddSnapshot) -> None:
+    versions.add_snapshot(state.root, state.cell, command)
+    _release_excess_files(state)
+
+
+def _release_excess_files(state: State) -> None:
+    if state.cell.rules_version >= 5:
+        disk_limit.release_excess_files(state)
 
 
 def update_host_cell(state: State) -> None:
@@ -130,7 +146,7 @@ def report_cell(state: State, command: ReportCell) -> None:
         return
     for ban_index, sample in cells.record_report(state.root, command, state.cell.time_ms).items():
         keep_evidence_weights(state.root, state.cell, command.report.cell_index, ban_index, sample)
-        _limit_evidence(state)
+        disk_limit.limit_evidence(state)
 
 
 def apply_tick(state: State, command: Tick) -> bool:
@@ -144,13 +160,6 @@ def list_current_cells(state: State, query: ListCurrentCells) -> list[int]:
     usable_cells = cells.find_usable_cells(state.root, state.cell.time_ms)
     indexes = (key for key, cell in usable_cells.items() if cells.is_cell_current(state.root, cell))
     return [HOST_CELL_INDEX, *indexes]
-
-
-def is_checkpoint_due(state: State, _query: IsCheckpointDue) -> bool:
-    artifact_bytes = sum(pinned.artifact.file.size for pinned in state.root.artifacts[-1:])
-    return checkpoints.is_checkpoint_due(state.cell, artifact_bytes) or any(
-        cell.report.is_checkpoint_due for cell in state.root.remote_cells.values()
-    )
 
 
 def import_accounts(state: State, command: ImportAccounts) -> None:
@@ -170,18 +179,7 @@ def keep_evidence(state: State, ban_index: int) -> None:
         return
     route = keep_evidence_weights(root, cell, HOST_CELL_INDEX, ban_index, evidence.sample)
     set_evidence_route(cell, ban_index, route)
-    _limit_evidence(state)
-
-
-def _limit_evidence(state: State) -> None:
-    cell, root = state.cell, state.root
-    limit_bytes = min(
-        root.settings.retention.evidence_limit_mb * 1e6,
-        get_blob_limit_bytes(cell) * _EVIDENCE_SHARE_OF_DISK,
-    )
-    for released in release_excess_evidence(root, cell, limit_bytes):
-        if released.cell_index == HOST_CELL_INDEX:
-            set_evidence_route(cell, released.ban_index, [])
+    disk_limit.limit_evidence(state)
 
 
 def get_run_view(state: State, _query: GetRun) -> RunView | None:

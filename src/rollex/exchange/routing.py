@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import Any, TypeVar
 
-from rollex.exchange import enrollment, hosting, moves, runs, task_changes, uploads
+from rollex.exchange import disk_limit, enrollment, hosting, moves, runs, task_changes, uploads
 from rollex.exchange.cell import (
     accounts,
     archive,
@@ -19,9 +19,8 @@ from rollex.exchange.cell import (
 )
 from rollex.exchange.cell.state import CellState, get_run
 from rollex.exchange.released_rules import batches as released_batches
-from rollex.exchange.root import backups, cells, evidence, invites, learner, versions
+from rollex.exchange.root import backups, cells, evidence, invites, learner
 from rollex.exchange.root import batches as root_batches
-from rollex.exchange.root.checkpoints import list_restart_points
 from rollex.exchange.root.state import RootState
 from rollex.exchange.state import State
 from rollex.protocol import commands, operations, queries, released_commands
@@ -68,6 +67,8 @@ def is_request_ready(state: State, request: Command[Any] | Query[Any]) -> bool:
         case queries.ListCurrentCells():
             usable_cells = cells.find_usable_cells(root, cell.time_ms).values()
             return all(cells.is_cell_current(root, remote) for remote in usable_cells)
+        case queries.IsCheckpointDue():
+            return cells.are_batches_confirmed(root, cell.time_ms)
         case queries.LocateAccount() | queries.GetEvidenceRoute():
             return handle_request(state, request) is not None
         case queries.GetBatch():
@@ -149,14 +150,12 @@ _ROOT_HANDLERS: _Handlers[RootState] = {
     commands.CreateInvite: invites.create_invite,
     commands.RevokeInvite: invites.revoke_invite,
     commands.ResumeInvites: invites.resume_invites,
-    commands.RecordBackup: backups.record_backup,
     queries.GetStepPhase: root_batches.get_step_phase,
     queries.ListBatches: root_batches.list_batches,
     queries.GetEvidenceRoute: evidence.get_evidence_route,
     queries.ListMoves: lambda state, _query: list(state.moves),
     queries.IsInviteIgnored: invites.is_invite_ignored,
     queries.ListInvites: invites.list_invites,
-    queries.ListRestartPoints: list_restart_points,
     queries.ListNeededCheckpoints: backups.list_needed_checkpoints,
 }
 
@@ -173,8 +172,9 @@ _HOST_HANDLERS: _Handlers[State] = {
     commands.SealBatch: hosting.seal_batch,
     commands.CommitBatch: hosting.commit_prepared_batch,
     commands.PublishVersion: hosting.publish_version,
-    commands.AddSnapshot: lambda state, command: versions.add_snapshot(
-        state.root, state.cell, command
+    commands.AddSnapshot: hosting.add_snapshot,
+    commands.RecordBackup: lambda state, command: backups.record_backup(
+        state.root, command, state.cell.rules_version
     ),
     commands.ImportAccounts: hosting.import_accounts,
     commands.RemoveBan: moves.remove_ban,
@@ -186,7 +186,8 @@ _HOST_HANDLERS: _Handlers[State] = {
     queries.GetPosition: lambda state, _: queries.LedgerPosition(
         state.cell.run_id, state.clients.call_count
     ),
-    queries.IsCheckpointDue: hosting.is_checkpoint_due,
+    queries.IsCheckpointDue: disk_limit.is_checkpoint_due,
+    queries.ListRestartPoints: runs.list_restart_points,
     queries.LocateAccount: enrollment.locate_account,
     queries.ScreenApplicants: enrollment.screen_applicants,
     queries.GetCredit: hosting.get_credit,

@@ -1,8 +1,9 @@
 """Ends a run and keeps its volunteers, so that the next learner can create another."""
 
+from rollex.exchange.cell.checkpoints import describe_disk_use
 from rollex.exchange.cell.runs import end_cell_run
 from rollex.exchange.cell.updates import apply_update, check_update
-from rollex.exchange.root.checkpoints import keep_checkpoint, list_restart_points
+from rollex.exchange.root import checkpoints
 from rollex.exchange.root.state import RemoteCell, RootState
 from rollex.exchange.state import ReleasedClaims, State
 from rollex.exchange.uploads import pin_blobs
@@ -10,20 +11,30 @@ from rollex.protocol.batches import BatchId
 from rollex.protocol.cells import CellReport, CellUpdate, RunSeries
 from rollex.protocol.commands import EndRun
 from rollex.protocol.errors import Reason, RefusedError
-from rollex.protocol.queries import ListRestartPoints
+from rollex.protocol.queries import ListRestartPoints, RestartPoints
+
+
+def list_restart_points(state: State, _query: ListRestartPoints) -> RestartPoints:
+    root = state.root
+    points, lost_version = checkpoints.list_run_points(root), None
+    if root.checkpoint is not None and all(p.checkpoint != root.checkpoint for p in points):
+        lost_version = root.checkpoint.version
+    # Between runs, the cell still has the last run's settings.
+    return RestartPoints(points, root.start_point, state.cell.settings.policy, lost_version)
 
 
 def end_run(state: State, command: EndRun) -> None:
     root, cell = state.root, state.cell
     if command.run_id != cell.run_id:
         raise RefusedError(Reason.CONFLICT, f"run {command.run_id.hex()} has already ended")
-    if (
-        command.start is not None
-        and command.start not in list_restart_points(root, ListRestartPoints()).points
-    ):
+    rules_version = cell.rules_version
+    list_points = checkpoints.list_run_points if rules_version >= 5 else checkpoints.list_all_points
+    if command.start is not None and command.start not in list_points(root):
         raise RefusedError(Reason.NOT_FOUND, "that checkpoint is no longer kept")
     if root.run is not None:
-        keep_checkpoint(root, cell)
+        checkpoints.keep_checkpoint(root, cell)
+        if rules_version >= 5:
+            checkpoints.release_earlier_runs(root, cell)
         series = RunSeries(cell.run_series.first_run_id, cell.run_series.ended_count + 1)
         state.cell, state.released_claims = end_cell_run(cell, series), ReleasedClaims()
         for kept in root.kept_checkpoints:
@@ -41,7 +52,9 @@ def end_run(state: State, command: EndRun) -> None:
             cell_count=root.cell_count,
             kept_checkpoints=root.kept_checkpoints,
             backup_count=root.backup_count,
+            started_backups=root.started_backups if rules_version >= 5 else {},
             complete_backups=root.complete_backups,
+            backup_checkpoints=root.backup_checkpoints,
         )
     state.root.start_point = command.start
 
@@ -54,7 +67,10 @@ def follow_series(state: State, update: CellUpdate) -> CellReport:
         return CellReport(update.cell_index)
     if update.series.ended_count > state.cell.run_series.ended_count:
         state.cell = end_cell_run(state.cell, update.series, update.ended_batch_ids)
-    return apply_update(state.cell, update)
+    report = apply_update(state.cell, update)
+    if state.cell.rules_version >= 5 and state.cell.settings.retention.disk_limit_mb:
+        report.disk_use = describe_disk_use(state.cell)
+    return report
 
 
 def _carry_remote_cell(remote: RemoteCell, unconfirmed_ids: list[BatchId]) -> None:

@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 from itertools import chain
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 from rollex.protocol.batches import BatchId
 from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
@@ -35,6 +35,14 @@ class RunSeries(Struct, frozen=True, array_like=True):
     ended_count: int = 0
 
 
+class StepDeficit(Struct, frozen=True, array_like=True):
+    """The samples that the ranks still lack for their shares of `min_batch_samples`."""
+
+    sample_count: int
+    # Whether some rank has its share already, and so may hold claims that it will not seal.
+    has_filled_rank: bool
+
+
 class RootView(Struct):
     """The root's state at one moment. A cell may get views late, repeatedly or with gaps.
 
@@ -57,6 +65,8 @@ class RootView(Struct):
     cell_count: int
     task_schedule: TaskSchedule
     weight_updates: WeightUpdates
+    # That of the open step. None without `disk_limit_mb`.
+    step_deficit: StepDeficit | None = None
 
 
 class TransferredCounts(Struct, array_like=True):
@@ -118,6 +128,13 @@ class CellUpdate(Struct):
     top_token_counts: list[int] = []
 
 
+class CellDiskUse(Struct, frozen=True, array_like=True):
+    # What no checkpoint releases.
+    required_bytes: int
+    # Whether sealed batches leave no space for another step.
+    is_checkpoint_required: bool
+
+
 class CellReport(Struct):
     """A cell's state after an update. It has consumed the batches of `batch_ids`.
 
@@ -138,6 +155,8 @@ class CellReport(Struct):
     series: RunSeries = RunSeries()
     # Those of this cell's accounts, in answer to a manifest.
     top_token_counts: list[int] = []
+    # Results are stored in the state, so the result of an entry of 0.5.0 must encode without it.
+    disk_use: CellDiskUse | UnsetType = UNSET
 
 
 def get_worker_cell_index(worker_id: int) -> int:

@@ -24,6 +24,7 @@ from rollex.protocol.records import (
     Totals,
     WorkerError,
 )
+from rollex.protocol.run import PluginSpec
 from rollex.protocol.samples import Sample
 from rollex.protocol.settings import RunSettings
 from rollex.protocol.signing import SignedDocument
@@ -184,10 +185,17 @@ class CountReadySamples(Query[SampleCounts]):
 
 
 class RestartPoints(Struct):
-    """`points` is oldest first. `start` is the one that was chosen for the current or next run."""
+    """`points` is oldest first, and has those of the run or, while there is none, of the last run.
+
+    `start` is the one that was chosen for the current or next run.
+    """
 
     points: list[RestartPoint]
     start: RestartPoint | None
+    # That of the run that `points` belong to.
+    policy: PluginSpec
+    # The version of the run's last checkpoint, if 0.5.0 has deleted its weights.
+    lost_version: int | None
 
 
 class ListRestartPoints(Query[RestartPoints]):
@@ -223,6 +231,8 @@ class ListBundles(Query[list[bytes]]):
 
 
 class IsCheckpointDue(Query[bool]):
+    """A long poll waits until every cell that is up has reported its committed batches."""
+
     result_type = bool
 
 

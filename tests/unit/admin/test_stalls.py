@@ -60,7 +60,8 @@ def test_cause_follows_a_sample_along_its_path():
 def test_full_disk_is_named():
     harness = Harness(min_batch_samples=2, retention=RetentionSettings(disk_limit_mb=0.01))
     volunteer = harness.add_volunteer()
-    volunteer.submit(volunteer.take_lease(), token_count=2000)
+    lease, _ = volunteer.request_grant(2).leases
+    volunteer.submit(lease, token_count=2000)
     harness.verify_all()
     assert "disk_limit_mb" in explain_after_waiting(harness, volunteer)
 

@@ -1,6 +1,6 @@
 """Admission control: issue only the work that can be verified, stored and trained on in time."""
 
-from rollex.exchange.cell.lifecycle import COMMITTED, LEASED, VERIFIED
+from rollex.exchange.cell.lifecycle import CLAIMED, COMMITTED, LEASED, VERIFIED
 from rollex.exchange.cell.state import AuditKind, CellState
 from rollex.exchange.cell.task_limit import adapt_task_limit, is_task_limit_reached
 from rollex.exchange.released_rules import admission as released_admission
@@ -26,7 +26,8 @@ def find_admission_block(state: CellState) -> WaitReason | None:
     if state.is_verification_behind:
         return WaitReason.VERIFIERS_BUSY
     if settings.retention.disk_limit_mb and count_free_bytes(state) <= 0:
-        return WaitReason.DISK_FULL
+        # Only a publication frees space, so the open step gets its minimum in any case.
+        return None if _is_step_short_of_tasks(state) else WaitReason.DISK_FULL
     return None
 
 
@@ -104,3 +105,10 @@ def count_free_bytes(state: CellState) -> float:
     blobs = state.blobs
     used_bytes = blobs.pinned_bytes + blobs.permanent_bytes + lease_count * state.mean_payload_size
     return get_blob_limit_bytes(state) - used_bytes
+
+
+def _is_step_short_of_tasks(state: CellState) -> bool:
+    if (deficit := state.step_deficit) is None:
+        return False
+    unusable_count = state.state_counts[CLAIMED] if deficit.has_filled_rank else 0
+    return state.unfinished_task_count - unusable_count < deficit.sample_count

@@ -33,6 +33,11 @@ def follow_root(state: CellState, view: RootView) -> None:
         state.run = view.run
     if (has_new_schedule or is_newer) and (state.task_schedule.changes or view.run.problem_sets):
         state.group_template = _build_group_template(state)
+    if state.rules_version >= 5 and (view.epoch, view.version) == (state.epoch, state.version):
+        known, deficit = None if is_newer else state.step_deficit, view.step_deficit
+        # Views may come in any order, and the deficit of one session's step only shrinks.
+        if known is None or (deficit and deficit.sample_count < known.sample_count):
+            state.step_deficit = deficit
 
 
 def _build_group_template(state: CellState) -> GroupTemplate:

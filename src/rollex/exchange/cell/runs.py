@@ -52,6 +52,7 @@ def _carry_volunteers(cell: CellState, series: RunSeries) -> CellState:
     return CellState(
         time_ms=cell.time_ms,
         blobs=cell.blobs,
+        rules_version=cell.rules_version,
         cell_index=cell.cell_index,
         ended_runs=series,
         # Enrollments that are still in flight get this run's probation.

@@ -1,7 +1,11 @@
 """The record of backups, whose checkpoints a trainer must keep."""
 
+from collections.abc import Iterable
+from itertools import chain
+
 from rollex.exchange.root.state import RootState
 from rollex.protocol.commands import RecordBackup
+from rollex.protocol.envelopes import RULES_VERSION
 from rollex.protocol.queries import ListNeededCheckpoints
 from rollex.protocol.records import Checkpoint
 
@@ -9,8 +13,12 @@ from rollex.protocol.records import Checkpoint
 _MAX_STARTED_BACKUP_COUNT = 8
 
 
-def record_backup(state: RootState, command: RecordBackup) -> None:
-    state.get_run()
+def record_backup(
+    state: RootState, command: RecordBackup, rules_version: int = RULES_VERSION
+) -> None:
+    # A backup may complete after its run has ended.
+    if rules_version < 5 or not command.is_complete:
+        state.get_run()
     started, complete = state.started_backups, state.complete_backups
     if command.is_complete and command.backup_id in started:
         complete[command.backup_id] = started.pop(command.backup_id)
@@ -19,9 +27,35 @@ def record_backup(state: RootState, command: RecordBackup) -> None:
         state.backup_count += 1
         started[command.backup_id] = state.checkpoint
         state.started_backups = dict([*started.items()][-_MAX_STARTED_BACKUP_COUNT:])
+        if rules_version >= 5:
+            kept = (kept.point.checkpoint for kept in state.kept_checkpoints)
+            _add_backup_checkpoints(state, command.backup_id, kept)
+    state.backup_checkpoints = {
+        backup_id: checkpoints
+        for backup_id, checkpoints in state.backup_checkpoints.items()
+        if backup_id in state.started_backups or backup_id in state.complete_backups
+    }
+
+
+def adopt_checkpoints(state: RootState, checkpoints: Iterable[Checkpoint]) -> None:
+    """In a restored state, list `checkpoints` as needed for as long as its own backup is recent."""
+    # A backup of 0.4.0 or earlier has no record of itself.
+    if not state.complete_backups and state.checkpoint is not None:
+        state.complete_backups[0] = state.checkpoint
+    if state.complete_backups:
+        _add_backup_checkpoints(state, next(reversed(state.complete_backups)), checkpoints)
 
 
 def list_needed_checkpoints(state: RootState, _query: ListNeededCheckpoints) -> list[Checkpoint]:
     named = (*state.complete_backups.values(), *state.started_backups.values(), state.checkpoint)
     kept = (kept.point.checkpoint for kept in state.kept_checkpoints)
-    return list(dict.fromkeys(filter(None, (*kept, *named))))
+    others = chain.from_iterable(state.backup_checkpoints.values())
+    return list(dict.fromkeys(filter(None, (*others, *kept, *named))))
+
+
+def _add_backup_checkpoints(
+    state: RootState, backup_id: int, checkpoints: Iterable[Checkpoint]
+) -> None:
+    external = (checkpoint for checkpoint in checkpoints if isinstance(checkpoint.location, str))
+    known = state.backup_checkpoints.get(backup_id, [])
+    state.backup_checkpoints[backup_id] = list(dict.fromkeys((*known, *external)))

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from rollex.exchange.root.learner import check_epoch, count_known_batches
 from rollex.exchange.root.state import RootState
 from rollex.protocol.batches import BatchId, CommittedBatch, StepPhase, compute_rank_share
+from rollex.protocol.cells import StepDeficit
 from rollex.protocol.commands import FinishStep
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import GetStepPhase, ListBatches
@@ -88,10 +89,20 @@ def update_step_phase(state: RootState) -> None:
     state.step_phase = _compute_step_phase(state)
 
 
+def find_step_deficit(state: RootState) -> StepDeficit:
+    counts = _count_missing_samples(state)
+    return StepDeficit(sum(count for count in counts if count > 0), min(counts) <= 0)
+
+
 def _compute_step_phase(state: RootState) -> StepPhase:
     has_every_rank = len(state.finished_seal_counts) >= state.rank_count - 1
     if has_every_rank and not _list_unfinished_ranks(state):
         return StepPhase.FINISHED
+    return StepPhase.OPEN if max(_count_missing_samples(state)) > 0 else StepPhase.FILLED
+
+
+def _count_missing_samples(state: RootState) -> list[int]:
+    """Return by rank its share of `min_batch_samples`, less what it has sealed in the open step."""
     settings, rank_count = state.settings, state.rank_count
     missing_counts = [
         compute_rank_share(settings.min_batch_samples, settings, rank, rank_count)
@@ -100,7 +111,7 @@ def _compute_step_phase(state: RootState) -> StepPhase:
     for batch in state.batches[state.version]:
         if batch.rank_count == rank_count:
             missing_counts[batch.batch_id.rank] -= batch.sample_count
-    return StepPhase.OPEN if max(missing_counts) > 0 else StepPhase.FILLED
+    return missing_counts
 
 
 def _check_seal_count(state: RootState, rank: int, seal_count: int) -> None:

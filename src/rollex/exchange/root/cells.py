@@ -62,6 +62,11 @@ def find_usable_cells(state: RootState, time_ms: int) -> dict[int, RemoteCell]:
     }
 
 
+def are_batches_confirmed(state: RootState, time_ms: int) -> bool:
+    """Return whether the report of each usable cell covers every committed batch."""
+    return find_usable_cells(state, time_ms).keys().isdisjoint(state.unconfirmed_batch_ids)
+
+
 def is_cell_current(state: RootState, cell: RemoteCell) -> bool:
     return _has_every_ban(cell) and (cell.report.epoch, cell.report.version) == (
         state.epoch,

@@ -4,13 +4,21 @@ from rollex.exchange.root.artifacts import find_route
 from rollex.exchange.root.state import KeptCheckpoint, RootState
 from rollex.exchange.uploads import StoreState, pin_blobs, unpin_blobs
 from rollex.protocol.manifests import Manifest
-from rollex.protocol.queries import ListRestartPoints, RestartPoints
 from rollex.protocol.records import RestartPoint
 
 
-def list_restart_points(state: RootState, _query: ListRestartPoints) -> RestartPoints:
+def list_all_points(state: RootState) -> list[RestartPoint]:
+    """Return them oldest first. A state of 0.5.0 may have those of several runs."""
     candidates = [*state.kept_checkpoints, *filter(None, [_describe_unkept_checkpoint(state)])]
-    return RestartPoints([kept.point for kept in candidates], state.start_point)
+    return [kept.point for kept in candidates]
+
+
+def list_run_points(state: RootState) -> list[RestartPoint]:
+    """Return those of the run or, while there is none, of the last run."""
+    if not (points := list_all_points(state)):
+        return []
+    run_id = state.run.description.run_id if state.run else points[-1].manifest.run_id
+    return [point for point in points if point.manifest.run_id == run_id]
 
 
 def keep_checkpoint(state: RootState, stores: StoreState) -> None:
@@ -29,8 +37,24 @@ def rotate_checkpoints(state: RootState, stores: StoreState, limit_bytes: float)
     if checkpoint.version - last_version < retention.keep_checkpoint_every_versions:
         return
     keep_checkpoint(state, stores)
-    while len(kept) > retention.kept_checkpoint_count or _count_bytes(kept) > limit_bytes:
+    release_excess_checkpoints(state, stores, limit_bytes)
+
+
+def release_excess_checkpoints(state: RootState, stores: StoreState, limit_bytes: float) -> None:
+    kept, limit_count = state.kept_checkpoints, state.settings.retention.kept_checkpoint_count
+    while len(kept) > limit_count or _count_bytes(kept) > limit_bytes:
         unpin_blobs(stores, kept.pop(0).blobs)
+
+
+def release_earlier_runs(state: RootState, stores: StoreState) -> None:
+    """Release the kept checkpoints that are not the current run's."""
+    run_id = state.get_run()[0].description.run_id
+    candidates, state.kept_checkpoints = state.kept_checkpoints, []
+    for kept in candidates:
+        if kept.point.manifest.run_id == run_id:
+            state.kept_checkpoints.append(kept)
+        else:
+            unpin_blobs(stores, kept.blobs)
 
 
 def _count_bytes(kept_checkpoints: list[KeptCheckpoint]) -> int:

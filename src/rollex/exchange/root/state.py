@@ -115,6 +115,8 @@ class RootState(Struct):
     # Artifacts that reproduce bans, by index digest, and those bans' routes, oldest first.
     evidence_artifacts: dict[bytes, PinnedArtifact] = {}
     evidence_routes: list[EvidenceRoute] = []
+    # By backup ID, the other external checkpoints that stay needed as long as that backup's does.
+    backup_checkpoints: dict[int, list[Checkpoint]] = {}
 
     def get_run(self) -> tuple[Run, Checkpoint]:
         if self.run is None or self.checkpoint is None:

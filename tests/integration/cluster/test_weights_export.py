@@ -1,0 +1,89 @@
+"""`rollex weights export` and `rollex run new`, with checkpoints that are older than the window."""
+
+import asyncio
+from unittest.mock import AsyncMock
+
+import pytest
+from msgspec.structs import replace
+
+from rollex import TrainerState, connect_learner
+from rollex.admin import runs
+from rollex.protocol.errors import RollexError
+from rollex.protocol.queries import GetRun
+from tests.support.cluster import build_trainer_state, open_cluster, run_rollex, train_steps
+from tests.support.scenario import poll_until
+
+
+async def publish_versions(cluster, last_version, checkpoint_version, offset=0):
+    """Publish empty steps, and wait for each snapshot. Version N has the weights N + `offset`."""
+
+    async def has_snapshot():
+        artifacts = (await cluster.ledger.query(GetRun())).manifest.artifacts
+        return any(a.base_version is None and a.version == client.step for a in artifacts)
+
+    async with connect_learner(cluster.config_path) as client:
+        await client.open_session(lambda: build_trainer_state(offset))
+        for version in range(1, last_version + 1):
+            state = build_trainer_state(version + offset)
+            checkpoint = state.checkpoint if version == checkpoint_version else None
+            await client.publish_version(TrainerState(state.weights, checkpoint))
+            if version % 16 == 0:
+                await poll_until(has_snapshot)
+
+
+async def export_version(cluster, version):
+    path = cluster.directory / "model.safetensors"
+    await runs.export_weights(cluster.clients, path, version)
+    weights = path.read_bytes()
+    path.unlink()
+    return weights
+
+
+async def test_commands_use_the_old_checkpoint_of_the_latest_run(tmp_path):
+    async with open_cluster(tmp_path / "run") as cluster:
+        flags = ["--config", cluster.directory]
+        await publish_versions(cluster, 5, checkpoint_version=5, offset=100)
+        await run_rollex("run", "new", "--yes", *flags)
+        assert await export_version(cluster, None) == build_trainer_state(105).weights
+        await publish_versions(cluster, 45, checkpoint_version=5)
+        assert await export_version(cluster, 5) == build_trainer_state(5).weights
+        await run_rollex("run", "new", "--yes", *flags)
+        assert await export_version(cluster, 5) == build_trainer_state(5).weights
+        with pytest.raises(RollexError, match="no kept checkpoint"):
+            await export_version(cluster, 45)
+        await run_rollex("run", "new", "--yes", "--from-version=5", *flags)
+        async with connect_learner(cluster.config_path) as client:
+            resume = await client.open_session(lambda: build_trainer_state(0))
+        assert resume.checkpoint == build_trainer_state(5).checkpoint
+
+
+async def test_run_whose_checkpoint_has_no_weights_ends_only_on_request(tmp_path, monkeypatch):
+    async with open_cluster(tmp_path / "run") as cluster:
+        await train_steps(cluster.config_path, 0)
+        view, points = await runs._fetch_restart_points(cluster.clients)
+        result = view, replace(points, points=[], lost_version=0)
+        monkeypatch.setattr(runs, "_fetch_restart_points", AsyncMock(return_value=result))
+        with pytest.raises(RollexError, match="--discard-checkpoint"):
+            await runs.end_run(cluster.clients, None)
+        assert await cluster.ledger.query(GetRun())
+        await runs.end_run(cluster.clients, None, can_discard_checkpoint=True)
+        assert await cluster.ledger.query(GetRun()) is None
+
+
+async def test_export_does_not_replace_the_file_of_an_overlapping_one(tmp_path, monkeypatch):
+    fetch_weights, barrier = runs.fetch_weights, asyncio.Barrier(2)
+
+    async def fetch_together(*arguments):
+        await barrier.wait()
+        return await fetch_weights(*arguments)
+
+    (directory := tmp_path / "exports").mkdir()
+    path = directory / "model.safetensors"
+    async with open_cluster(tmp_path / "run") as cluster:
+        await publish_versions(cluster, 1, checkpoint_version=1)
+        monkeypatch.setattr(runs, "fetch_weights", fetch_together)
+        exports = (runs.export_weights(cluster.clients, path, version) for version in (0, 1))
+        results = await asyncio.gather(*exports, return_exceptions=True)
+    [version] = [result for result in results if not isinstance(result, RollexError)]
+    assert path.read_bytes() == build_trainer_state(version).weights
+    assert list(directory.iterdir()) == [path]

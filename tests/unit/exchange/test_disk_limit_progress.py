@@ -1,0 +1,227 @@
+"""Under `disk_limit_mb`, training goes on or the learner gets an error. It never just waits."""
+
+import copy
+import re
+
+import pytest
+
+from rollex.exchange.machine import Exchange
+from rollex.exchange.root.state import RootState
+from rollex.protocol import commands
+from rollex.protocol.batches import CommittedBatch
+from rollex.protocol.envelopes import RULES_VERSION
+from rollex.protocol.errors import RefusedError
+from rollex.protocol.messages import WaitReason
+from rollex.protocol.queries import GetCellUpdate, IsCheckpointDue
+from rollex.protocol.settings import RetentionSettings
+from tests.support.checkpoints import CheckpointHarness
+from tests.support.exchange import check_invariants, create_upload
+
+STEP_SAMPLE_COUNT = 10
+# Blobs may take 800 kB. A payload has 8 kB, so a step has 80 kB.
+DISK_LIMIT_MB, BLOB_LIMIT_BYTES, TOKEN_COUNT = 1, 800_000, 1000
+
+
+def create_limited_run(
+    max_batch_samples=STEP_SAMPLE_COUNT, rules_version=RULES_VERSION, **retention
+):
+    harness = CheckpointHarness(
+        rules_version,
+        min_batch_samples=STEP_SAMPLE_COUNT,
+        max_batch_samples=max_batch_samples,
+        retention=RetentionSettings(disk_limit_mb=DISK_LIMIT_MB, **retention),
+    )
+    return harness, harness.add_volunteer()
+
+
+def deliver_samples(harness, volunteer, max_count=STEP_SAMPLE_COUNT):
+    """Return how many leases were granted."""
+    count = 0
+    while count < max_count and (leases := volunteer.request_grant(1).leases):
+        volunteer.submit(leases[0], token_count=TOKEN_COUNT)
+        count += 1
+    harness.verify_all()
+    return count
+
+
+def seal_step(harness, volunteer):
+    deliver_samples(harness, volunteer)
+    assert len(harness.consume()) == STEP_SAMPLE_COUNT
+
+
+def train_steps(harness, volunteer, count):
+    for _ in range(count):
+        seal_step(harness, volunteer)
+        harness.publish()
+
+
+def test_open_step_gets_its_minimum_and_no_more_whatever_has_filled_the_disk():
+    harness, volunteer = create_limited_run(max_batch_samples=100)
+    harness.apply(commands.StageUploads(1, [create_upload("upload", BLOB_LIMIT_BYTES)]))
+    for _ in range(3):
+        assert deliver_samples(harness, volunteer, 100) == STEP_SAMPLE_COUNT
+        for _ in range(2):
+            sample_ids, _ = harness.claim_samples(STEP_SAMPLE_COUNT // 2)
+            assert volunteer.request_grant(1).wait_reason is WaitReason.DISK_FULL
+            harness.seal_samples(sample_ids)
+            assert volunteer.request_grant(1).wait_reason is WaitReason.DISK_FULL
+        harness.publish()
+
+
+def test_trainer_that_saves_only_due_checkpoints_has_room_for_background_snapshots():
+    harness, volunteer = create_limited_run()
+    harness.snapshot_bytes = 330_000
+    for _ in range(70):
+        seal_step(harness, volunteer)
+        harness.publish(has_checkpoint=harness.exchange.query(IsCheckpointDue()))
+        assert harness.state.blobs.pinned_bytes <= BLOB_LIMIT_BYTES
+
+
+def test_late_rank_gets_its_share_after_another_has_taken_the_whole_backlog():
+    harness, volunteer = create_limited_run(max_batch_samples=1000)
+    assert deliver_samples(harness, volunteer, 1000) == 100
+    harness.epoch = harness.apply(commands.OpenSession(-1, harness.settings, rank_count=2)).epoch
+    harness.apply(commands.JoinSession(-1, 1, 2, 0))
+    # Rank 0 keeps the rest of its claim for the next step.
+    harness.seal_samples(harness.claim_samples()[0][:90])
+    assert deliver_samples(harness, volunteer, 1000) == STEP_SAMPLE_COUNT // 2
+    harness.seal_samples(harness.claim_samples(rank=1)[0], rank=1)
+    assert volunteer.request_grant(1).wait_reason is WaitReason.DISK_FULL
+
+
+def test_old_deltas_are_deleted_before_leases_stop():
+    harness, volunteer = create_limited_run()
+    harness.delta_bytes = harness.snapshot_bytes = 25_000
+    for _ in range(80):
+        train_steps(harness, volunteer, 1)
+        assert harness.state.blobs.pinned_bytes + 80_000 <= BLOB_LIMIT_BYTES
+    check_invariants(harness.state)
+    deltas = [p.artifact for p in harness.root.artifacts if p.artifact.base_version is not None]
+    assert [delta.version for delta in deltas] == list(range(65, 81))
+
+
+def test_old_deltas_stay_while_there_is_space():
+    harness, volunteer = create_limited_run()
+    train_steps(harness, volunteer, 80)
+    assert len(harness.root.artifacts) == 64 + 2
+
+
+def test_run_that_0_5_0_has_deadlocked_goes_on_after_the_learner_restarts():
+    harness, volunteer = create_limited_run(rules_version=4)
+    harness.delta_bytes = 25_000
+    harness.publish(33)
+    assert volunteer.request_grant(1).wait_reason is WaitReason.DISK_FULL
+    harness.rules_version = RULES_VERSION
+    harness.restart_learner()
+    assert harness.state.blobs.pinned_bytes <= BLOB_LIMIT_BYTES / 2
+    train_steps(harness, volunteer, 3)
+
+
+def test_weights_of_ban_evidence_give_way_to_the_run():
+    harness, volunteer = create_limited_run()
+    harness.snapshot_bytes = 190_000
+    harness.publish(17)
+    forger = harness.add_volunteer()
+    [lease] = forger.submit_samples(1)
+    harness.report_verdicts([harness.state.samples[lease.sample_id]], True, commands.Outcome.FAIL)
+    harness.publish(25)
+    assert harness.state.bans[0].evidence.route
+    harness.checkpoint_bytes = 250_000
+    train_steps(harness, volunteer, 8)
+    assert not harness.state.bans[0].evidence.route
+
+
+def test_limit_that_is_too_small_is_refused_with_a_size_that_suffices():
+    harness, volunteer = create_limited_run()
+    harness.checkpoint_bytes = 5_000_000
+    seal_step(harness, volunteer)
+    with pytest.raises(RefusedError, match="disk_limit_mb is 1, but cell 0 needs") as refusal:
+        harness.publish()
+    required_mb = int(re.search(r"at least (\d+) MB", refusal.value.detail)[1])
+    assert required_mb == 7
+    harness.restart_learner(disk_limit_mb=required_mb)
+    harness.publish()
+    train_steps(harness, volunteer, 3)
+
+
+def test_lowered_limit_that_is_too_small_deletes_no_checkpoint():
+    harness, volunteer = create_limited_run(keep_checkpoint_every_versions=2)
+    harness.checkpoint_bytes = 20_000
+    train_steps(harness, volunteer, 5)
+    with pytest.raises(RefusedError, match="needs at least 1 MB"):
+        harness.restart_learner(disk_limit_mb=0.1)
+    assert harness.list_point_versions() == [2, 4, 5]
+
+
+def test_new_run_that_does_not_fit_is_refused_and_the_last_checkpoint_stays():
+    harness, _ = create_limited_run()
+    harness.publish(3)
+    harness.end_run()
+    harness.snapshot_bytes = 2_000_000
+    with pytest.raises(RefusedError, match="needs at least 3 MB"):
+        harness.create_next_run()
+    assert harness.list_point_versions() == [3]
+
+
+class RemoteFleet:
+    """A run with two cells, whose only worker is in cell 1."""
+
+    def __init__(self):
+        self.host, _ = create_limited_run()
+        command = commands.OpenSession(-1, self.host.settings, cell_count=2)
+        self.host.epoch = self.host.apply(command).epoch
+        self.cell = copy.copy(self.host)
+        self.cell.exchange = Exchange.decode_snapshot(self.host.exchange.encode_snapshot())
+        self.volunteer = self.cell.add_volunteer()
+        self.cell.exchange.state.root, self.cell.state.cell_index = RootState(), 1
+
+    def reconcile_cell(self):
+        report = self.cell.apply(commands.FollowRoot(self.host.exchange.query(GetCellUpdate(1))))
+        self.host.apply(commands.ReportCell(report, []))
+        self.cell.advance_time()
+
+    def commit_step(self):
+        self.reconcile_cell()
+        assert deliver_samples(self.cell, self.volunteer) == STEP_SAMPLE_COUNT
+        request = self.cell.create_seal_request(self.cell.claim_samples()[0])
+        self.cell.apply(commands.PrepareBatch(request))
+        batch = CommittedBatch(request.batch_id, (1,), STEP_SAMPLE_COUNT)
+        self.host.apply(commands.CommitBatch(batch))
+
+
+def test_version_is_refused_until_it_has_a_checkpoint_if_another_cell_is_full():
+    fleet, refused_versions = RemoteFleet(), []
+    for version in range(1, 25):
+        fleet.commit_step()
+        fleet.reconcile_cell()
+        try:
+            fleet.host.publish(has_checkpoint=False)
+        except RefusedError as error:
+            refused_versions.append((version, "with a checkpoint" in error.detail))
+            fleet.host.publish()
+        assert fleet.cell.state.blobs.pinned_bytes <= BLOB_LIMIT_BYTES
+    assert refused_versions == [(9, True), (18, True)]
+
+
+def test_full_cell_fills_the_step_although_its_report_came_too_late():
+    fleet = RemoteFleet()
+    fleet.cell.apply(commands.StageUploads(1, [create_upload("upload", BLOB_LIMIT_BYTES)]))
+    for _ in range(2):
+        fleet.commit_step()
+        fleet.host.publish()
+
+
+def test_checkpoint_query_waits_for_the_report_that_covers_the_last_batch():
+    fleet = RemoteFleet()
+    fleet.commit_step()
+    assert not fleet.host.exchange.is_ready(IsCheckpointDue())
+    fleet.reconcile_cell()
+    assert fleet.host.exchange.is_ready(IsCheckpointDue())
+
+
+def test_limit_that_is_too_small_for_another_cell_is_refused():
+    fleet = RemoteFleet()
+    fleet.cell.state.blobs.keep_forever(bytes(32), 2_000_000)
+    fleet.commit_step()
+    with pytest.raises(RefusedError, match="cell 1 needs at least 3 MB"):
+        fleet.host.publish()

@@ -1,0 +1,174 @@
+"""Which checkpoints stay usable: during a run, between runs, and after a restore."""
+
+import msgspec
+import pytest
+
+from rollex.admin.backup_file import open_backup_writer
+from rollex.admin.sibling_backups import adopt_sibling_checkpoints
+from rollex.exchange.backups import begin_restored_run, reduce_to_backup
+from rollex.exchange.machine import Exchange
+from rollex.protocol.commands import EndRun, RecordBackup
+from rollex.protocol.envelopes import RULES_VERSION, Origin
+from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.queries import ListNeededCheckpoints, ListRestartPoints
+from rollex.protocol.settings import RetentionSettings
+from tests.support.checkpoints import CheckpointHarness
+
+SUCCESS = msgspec.msgpack.encode(None)
+
+
+def check_points_are_pinned(harness):
+    for point in harness.list_points():
+        digests = [artifact.file.index_digest for artifact in point.manifest.artifacts]
+        assert all(key in harness.state.blobs.pinned for key in (point.checkpoint.digest, *digests))
+
+
+def restore_state(harness):
+    reduce_to_backup(harness.exchange.state)
+    begin_restored_run(harness.exchange.state, b"restored run ID.", epoch=1000)
+    # The harness's receipts are those of the first incarnations.
+    harness.state.blobs.incarnations = dict.fromkeys(range(3), 1)
+    harness.epoch = harness.open_session().epoch
+
+
+def list_needed_uris(harness):
+    return {checkpoint.location for checkpoint in harness.exchange.query(ListNeededCheckpoints())}
+
+
+def record_backup(harness, backup_id, kept_count=24):
+    for is_complete in (False, True):
+        harness.apply(RecordBackup(backup_id, kept_count, is_complete))
+
+
+def test_last_checkpoint_keeps_its_weights_however_many_snapshots_follow():
+    harness = CheckpointHarness()
+    harness.publish(30)
+    harness.publish(100, has_checkpoint=False)
+    assert harness.list_point_versions() == [30]
+    harness.end_run(start=harness.list_points()[0])
+    assert harness.list_point_versions() == [30]
+    check_points_are_pinned(harness)
+
+
+def test_next_checkpoint_releases_the_weights_of_the_previous_one():
+    harness = CheckpointHarness()
+    harness.publish(100, has_checkpoint=False)
+    harness.publish()
+    assert min(pinned.artifact.version for pinned in harness.root.artifacts) == 101 - 63
+
+
+def test_points_of_an_earlier_run_do_not_replace_a_checkpoint_that_0_5_0_has_dropped():
+    harness = CheckpointHarness(rules_version=4)
+    harness.publish(30)
+    harness.end_run()
+    [earlier_point] = harness.list_points()
+    harness.create_next_run()
+    harness.publish(30)
+    harness.publish(30, has_checkpoint=False)
+    harness.rules_version = RULES_VERSION
+
+    restart_points = harness.exchange.query(ListRestartPoints())
+    assert (restart_points.points, restart_points.lost_version) == ([], 30)
+    with pytest.raises(RefusedError, match="no longer kept"):
+        harness.end_run(start=earlier_point)
+    harness.end_run()
+    assert harness.list_points() == []
+
+
+def test_backup_keeps_the_weights_of_its_checkpoint():
+    harness = CheckpointHarness()
+    harness.publish(15)
+    harness.publish(4, has_checkpoint=False)
+    restore_state(harness)
+    assert harness.list_point_versions() == [15]
+    check_points_are_pinned(harness)
+
+
+def test_kept_checkpoints_belong_to_the_restored_run():
+    harness = CheckpointHarness(retention=RetentionSettings(keep_checkpoint_every_versions=10))
+    harness.publish(27)
+    restore_state(harness)
+    assert harness.list_point_versions() == [10, 20, 27]
+    harness.publish()
+    assert harness.list_point_versions() == [10, 20, 28]
+    harness.end_run(start=harness.list_points()[0])
+    check_points_are_pinned(harness)
+
+
+def test_short_runs_do_not_accumulate_checkpoints():
+    harness, pinned_sizes = CheckpointHarness(), set()
+    for _ in range(5):
+        harness.publish(3)
+        harness.end_run()
+        harness.create_next_run()
+        pinned_sizes.add(harness.state.blobs.pinned_bytes)
+    # The problems, and the weights and the checkpoint of version 0.
+    assert pinned_sizes == {300}
+
+
+def test_lowered_checkpoint_count_applies_when_the_learner_restarts():
+    harness = CheckpointHarness(retention=RetentionSettings(keep_checkpoint_every_versions=10))
+    harness.publish(25)
+    harness.restart_learner(kept_checkpoint_count=1)
+    assert harness.list_point_versions() == [20, 25]
+
+
+def test_backup_that_a_new_run_overtakes_completes_and_keeps_its_checkpoint():
+    harness = CheckpointHarness()
+    harness.is_external = True
+    harness.publish(4)
+    run_id = harness.state.run_id
+    assert harness.apply_call(RecordBackup(7, 24, False), Origin(run_id, 1, 0, [], 0)) == SUCCESS
+    harness.publish(2)
+    harness.end_run()
+    assert harness.apply_call(RecordBackup(7, 24, True), Origin(run_id, 1, 1, [], 0)) == SUCCESS
+    harness.create_next_run()
+    for backup_id in range(10, 30):
+        harness.apply(RecordBackup(backup_id, 24, is_complete=False))
+    assert list_needed_uris(harness) == {"checkpoint 0-4", "checkpoint 1-0"}
+
+
+def test_kept_checkpoints_of_a_backup_are_needed_while_it_is_recent():
+    harness = CheckpointHarness(retention=RetentionSettings(keep_checkpoint_every_versions=10))
+    harness.is_external = True
+    harness.publish(15)
+    record_backup(harness, 1)
+    harness.end_run()
+    harness.create_next_run()
+    assert list_needed_uris(harness) == {"checkpoint 0-10", "checkpoint 0-15", "checkpoint 1-0"}
+    record_backup(harness, 2, kept_count=1)
+    assert list_needed_uris(harness) == {"checkpoint 1-0"}
+
+
+def test_restore_keeps_the_checkpoints_of_later_backups_in_the_same_directory(tmp_path):
+    harness, snapshots = CheckpointHarness(), []
+    harness.is_external = True
+    (tmp_path / "newest").mkdir()
+    (tmp_path / "unrelated").mkdir()
+    (tmp_path / "notes.txt").write_text("not a backup")
+    for backup_id, name in enumerate(["older.tar", "newer.tar", "newest"]):
+        harness.publish(3)
+        record_backup(harness, backup_id, kept_count=1)
+        snapshots.append(harness.exchange.encode_snapshot())
+        with open_backup_writer(tmp_path / name, snapshots[-1]):
+            pass
+    harness.exchange = Exchange.decode_snapshot(snapshots[0])
+    adopt_sibling_checkpoints(harness.root, tmp_path / "older.tar")
+    restore_state(harness)
+    harness.publish()
+    assert list_needed_uris(harness) == {f"checkpoint 0-{version}" for version in (3, 6, 9)} | {
+        harness.root.checkpoint.location
+    }
+    record_backup(harness, 5, kept_count=1)
+    assert list_needed_uris(harness) == {harness.root.checkpoint.location}
+
+
+def test_repeated_end_of_a_run_gets_the_stored_result():
+    harness = CheckpointHarness()
+    harness.ended_run, run_id = harness.root.run, harness.state.run_id
+    command, origin = EndRun(run_id, None), Origin(run_id, 1, 0, [], 0)
+    assert harness.apply_call(command, origin) == harness.apply_call(command, origin) == SUCCESS
+    harness.create_next_run()
+    assert harness.apply_call(command, origin) == SUCCESS
+    assert harness.apply_call(command, Origin(run_id, 2, 0, [], 0))[0] is Reason.OTHER_RUN
+    assert harness.root.run is not None
