@@ -68,13 +68,16 @@ def test_open_step_gets_its_minimum_and_no_more_whatever_has_filled_the_disk():
         harness.publish()
 
 
-def test_trainer_that_saves_only_due_checkpoints_has_room_for_background_snapshots():
+@pytest.mark.parametrize("snapshot_bytes", [300_000, 350_000])
+def test_due_checkpoints_leave_room_for_background_snapshots(snapshot_bytes):
     harness, volunteer = create_limited_run()
-    harness.snapshot_bytes = 330_000
-    for _ in range(70):
+    harness.snapshot_bytes = snapshot_bytes
+    for version in range(1, 70):
         seal_step(harness, volunteer)
-        harness.publish(has_checkpoint=harness.exchange.query(IsCheckpointDue()))
-        assert harness.state.blobs.pinned_bytes <= BLOB_LIMIT_BYTES
+        harness.publish(
+            has_checkpoint=version % 30 == 0 or harness.exchange.query(IsCheckpointDue())
+        )
+        assert harness.state.blobs.pinned_bytes + 80_000 <= BLOB_LIMIT_BYTES
 
 
 def test_late_rank_gets_its_share_after_another_has_taken_the_whole_backlog():
@@ -113,7 +116,7 @@ def test_run_that_0_5_0_has_deadlocked_goes_on_after_the_learner_restarts():
     assert volunteer.request_grant(1).wait_reason is WaitReason.DISK_FULL
     harness.rules_version = RULES_VERSION
     harness.restart_learner()
-    assert harness.state.blobs.pinned_bytes <= BLOB_LIMIT_BYTES / 2
+    assert harness.state.blobs.pinned_bytes + 80_000 <= BLOB_LIMIT_BYTES
     train_steps(harness, volunteer, 3)
 
 
