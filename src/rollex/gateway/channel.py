@@ -85,10 +85,17 @@ class Channel:
 
     async def accept_upgrade(self, request: web.Request) -> None:
         """Open the WebSocket, limited to `MAX_BYTES_BEFORE_WELCOME` until `remove_read_limit`."""
+        # aiohttp has no public count of the bytes that it has buffered behind the request.
+        buffered_bytes = len(getattr(request.protocol, "_message_tail", b""))
+        if self._transport is None or self._transport.is_closing():
+            raise ConnectionResetError("the client has closed the connection")
+        if request.body_exists or buffered_bytes > MAX_BYTES_BEFORE_WELCOME:
+            self._transport.abort()
+            raise ConnectionAbortedError("the upgrade request has a body or too many early bytes")
         await self.socket.prepare(request)
         # aiohttp cannot change `max_msg_size` after `prepare`.
-        if self._transport is not None and not self._transport.is_closing():
-            self._read_limit = ReadLimit(self._transport, MAX_BYTES_BEFORE_WELCOME)
+        if not self._transport.is_closing():
+            self._read_limit = ReadLimit(self._transport, MAX_BYTES_BEFORE_WELCOME - buffered_bytes)
 
     def remove_read_limit(self) -> None:
         if self._read_limit is not None:
@@ -141,9 +148,11 @@ class Channel:
         if self.is_closed and not self._is_flushed.done():
             self._is_flushed.set_result(None)
         transport = self._transport
-        if transport is None or transport.is_closing():
+        if transport is None:
             return
-        if transport.get_write_buffer_size() > _MAX_UNSENT_BYTES:
+        # A transport that the client has half-closed stays open for as long as it has unsent bytes.
+        if transport.is_closing() or transport.get_write_buffer_size() > _MAX_UNSENT_BYTES:
+            self.close()
             transport.abort()
             return
         transport.write(data)

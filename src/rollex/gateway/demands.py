@@ -131,6 +131,9 @@ class DemandTracker:
 
     async def probe(self) -> bool:
         """Try the demand in its turn, and return whether it got a lease or left the list."""
+        if self._channel.is_closed:
+            self.close()
+            return True
         if self._waiting_list is None or self._intake.is_shedding_leases:
             return False
         # A renewal in progress does not delay the turn: the ledger applies the two in order.
@@ -163,6 +166,8 @@ class DemandTracker:
             if isinstance(result, Grant):
                 self._handle_grant(demand, result, is_reply=is_served is None)
             elif isinstance(result, Refusal):
+                # Otherwise it would stay at the front, and be the only one that is probed.
+                self._join_list(None)
                 self._on_refusal(result)
             if is_served is not None and not is_served.done():
                 # Otherwise throttled workers could keep the number of probes low.
@@ -175,7 +180,9 @@ class DemandTracker:
         self._request_count += 1
         probation = self._waiting_lists.probation
         is_out_of_turn = bool(probation.trackers) and self._waiting_list is not probation
-        operation = RequestLeases(self._worker_id, self._session_id, demand, is_out_of_turn)
+        operation = RequestLeases(
+            self._worker_id, self._session_id, demand, is_out_of_turn, is_served is None
+        )
         self._intake.submit_operation(operation, handle_result)
 
     def _handle_grant(self, requested: Demand, grant: Grant, *, is_reply: bool) -> None:

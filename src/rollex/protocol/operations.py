@@ -35,6 +35,8 @@ class RequestLeases(_Operation):
     demand: Demand
     # Others wait in the gateway's probation list, so a worker on probation must join it too.
     is_out_of_turn: bool = False
+    # False if the gateway repeats a waiting demand by itself, which must not renew the session.
+    is_heartbeat: bool = True
 
 
 class CommitSample(_Operation):

@@ -4,17 +4,23 @@ import contextlib
 import gc
 import os
 import weakref
+from socket import SHUT_WR, create_connection
 
 import aiohttp
 import pytest
 from aiohttp import web
 
 from rollex.gateway.channel import Channel, FrameWriter
+from rollex.protocol.limits import MAX_BYTES_BEFORE_WELCOME
 from rollex.transport.http import serve_http
 from tests.support.waiting import wait_until
 
 # Each boundary between two encodings of a frame's length.
 FRAME_SIZES = [0, 1, 125, 126, 127, 65_535, 65_536]
+UPGRADE_REQUEST = (
+    b"GET / HTTP/1.1\r\nHost: gateway\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n"
+    b"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n"
+)
 
 
 @contextlib.asynccontextmanager
@@ -68,3 +74,59 @@ async def test_closed_connection_leaves_no_reference_cycle(is_closed_by_client):
             await wait_until(lambda: references[0]() is None, timeout_s=5)
     finally:
         gc.enable()
+
+
+@contextlib.asynccontextmanager
+async def send_upgrade_request(handler, headers=b"", early_bytes=b""):
+    """Yield the socket of a client that never reads."""
+    app = web.Application()
+    app.router.add_get("/", handler)
+    async with serve_http(app, "127.0.0.1", 0) as port:
+        with create_connection(("127.0.0.1", port)) as client:
+            client.sendall(UPGRADE_REQUEST + headers + b"\r\n" + early_bytes)
+            yield client
+
+
+@pytest.mark.parametrize("is_closed_by_gateway", [False, True])
+async def test_half_closed_connection_with_unsent_bytes_ends(is_closed_by_gateway):
+    connections, ended_channels = [], []
+
+    async def fill_buffers(request):
+        channel = Channel(request, FrameWriter())
+        await channel.accept_upgrade(request)
+        while request.transport.get_write_buffer_size() < 2**19:
+            channel.send_frame(bytes(2**16))
+            channel.flush_frames()
+        connections.append((channel, request.transport))
+        try:
+            await channel.receive_message()
+        finally:
+            ended_channels.append(channel)
+        return channel.socket
+
+    async with send_upgrade_request(fill_buffers) as client:
+        await wait_until(lambda: connections)
+        [(channel, transport)] = connections
+        client.shutdown(SHUT_WR)
+        await wait_until(transport.is_closing)
+        assert not ended_channels
+        channel.close() if is_closed_by_gateway else channel.send_frame(b"announcement")
+        await wait_until(lambda: ended_channels, timeout_s=30)
+
+
+@pytest.mark.parametrize("headers", [b"", b"Content-Length: 200000\r\n"])
+async def test_bytes_sent_with_the_upgrade_request_count_against_the_read_limit(headers):
+    transports = []
+
+    async def wait_for_message(request):
+        channel = Channel(request, FrameWriter())
+        transports.append(request.transport)
+        with contextlib.suppress(ConnectionError):
+            await channel.accept_upgrade(request)
+            await channel.receive_message()
+        return web.Response()
+
+    # A masked binary frame that announces 200,000 bytes.
+    unfinished_frame = b"\x82\xff" + (200_000).to_bytes(8) + bytes(MAX_BYTES_BEFORE_WELCOME + 4)
+    async with send_upgrade_request(wait_for_message, headers, unfinished_frame):
+        await wait_until(lambda: transports and transports[0].is_closing(), timeout_s=30)

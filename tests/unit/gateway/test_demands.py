@@ -6,7 +6,8 @@ import pytest
 
 from rollex.gateway.demands import DemandTracker, WaitingLists
 from rollex.gateway.speed import TRIAL_LEASE_COUNT
-from rollex.protocol.messages import Demand, Grant, WaitReason
+from rollex.protocol.errors import Reason
+from rollex.protocol.messages import Demand, Grant, Refusal, WaitReason
 from rollex.protocol.settings import VerificationSettings
 from tests.support.exchange import Harness
 
@@ -138,3 +139,36 @@ async def test_new_keys_wait_behind_a_worker_that_has_left_probation():
     assert (len(proven_leases), sum(map(len, new_leases))) == (1, 0)
     await probe_each_list()
     assert sum(map(len, new_leases)) == 1
+
+
+@pytest.mark.parametrize("is_refused", [True, False])
+async def test_refused_or_closed_demand_leaves_the_front_of_its_list(is_refused):
+    intake, waiting_lists = Mock(is_shedding_leases=False), WaitingLists()
+    channels = [Mock(is_closed=False), Mock(is_closed=False)]
+    trackers = [DemandTracker(0, 1, each, intake, waiting_lists, Mock()) for each in channels]
+    for tracker in trackers:
+        tracker.update_demand(Demand(0, 1, 0))
+        intake.submit_operation.call_args.args[1](Grant([], [], WaitReason.LEARNER_BUSY))
+    channels[0].is_closed = not is_refused
+    intake.submit_operation = lambda _, handle_result: handle_result(
+        Refusal(Reason.FUTURE_VERSION, "")
+    )
+
+    await trackers[0].probe()
+
+    assert waiting_lists.admission.select_trackers(1) == trackers[1:]
+
+
+async def test_probes_do_not_keep_the_leases_of_a_silent_worker():
+    harness, waiting_lists = Harness(min_batch_samples=4, max_batch_samples=4), WaitingLists()
+    volunteer = harness.add_volunteer(slot_count=256)
+    identifiers, intake = (volunteer.worker_id, volunteer.session_id), HarnessIntake(harness)
+    tracker = DemandTracker(*identifiers, Mock(is_closed=False), intake, waiting_lists, Mock())
+    tracker.update_demand(Demand(0, 256, 0))
+    for _ in range(29):
+        harness.advance_time(1)
+        assert tracker in waiting_lists.admission.trackers
+        await tracker.probe()
+    assert harness.state.sessions[volunteer.session_id].leases
+    harness.advance_time(3)
+    assert not harness.state.sessions

@@ -43,7 +43,8 @@ def request_leases(state: CellState, operation: RequestLeases) -> Grant:
         raise RefusedError(
             Reason.FUTURE_VERSION, f"version {demand.version} is above the latest, {state.version}"
         )
-    renew_session(state, session)
+    if operation.is_heartbeat:
+        renew_session(state, session)
     if session.version != demand.version:
         set_session_version(state, session, demand.version)
 
