@@ -181,22 +181,25 @@ class RpcClient:
             self._end_connection(connection, f"cannot connect: {error!r}")
         else:
             try:
-                await self._wait_for_silence(connection)
-                self._end_connection(connection, f"silent for {self._silence_timeout_s:g} s")
+                self._end_connection(connection, await self._watch_connection(connection))
             finally:
                 transport.abort()
 
-    async def _wait_for_silence(self, connection: _ClientConnection) -> None:
+    async def _watch_connection(self, connection: _ClientConnection) -> str:
+        """Return the cause once the server is silent, or has authenticated by a retired secret."""
         silent_check_count = 0
         while silent_check_count < CHECKS_PER_SILENCE_TIMEOUT:
             received_bytes = connection.received_bytes
             await asyncio.sleep(self._silence_timeout_s / CHECKS_PER_SILENCE_TIMEOUT)
+            if connection.has_retired_secret:
+                return "the connection's secret is retired"
             if connection.received_bytes > received_bytes:
                 silent_check_count = 0
                 continue
             silent_check_count += 1
             if connection.is_authenticated:
                 connection.write_frame(FrameKind.PING)
+        return f"silent for {self._silence_timeout_s:g} s"
 
     def _end_connection(self, connection: _ClientConnection, cause: str) -> None:
         if connection is not self._connection:

@@ -219,3 +219,14 @@ async def test_call_timeout_leaves_the_connection_usable() -> None:
         with pytest.raises(UnavailableError, match="no reply within"):
             await client.call(1, timeout_s=0.05)
         assert await client.call(2, b"x") == b"x"
+
+
+async def test_client_drops_a_server_that_has_only_a_retired_secret():
+    own_secrets = [b"new", b"secret"]
+    security = replace(SECURITY, secret=lambda _role: own_secrets)
+    async with connect_pair({0: echo_request}, SECURITY, security) as client:
+        assert await client.call(0, b"private") == b"private"
+        own_secrets.pop()
+        await wait_until(lambda: not client.is_connected, timeout_s=30)
+        with pytest.raises(RefusedError, match=Reason.UNAUTHENTICATED):
+            await client.call(0, b"private")
