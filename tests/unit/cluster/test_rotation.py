@@ -21,7 +21,7 @@ from rollex.cluster.config.credentials import (
 from rollex.cluster.config.schema import load_config
 from rollex.cluster.invites import InviteEncoder
 from rollex.cluster.provisioning import certificates
-from rollex.cluster.provisioning.directories import create_local_cluster
+from rollex.cluster.provisioning.directories import create_local_cluster, replace_ledger_host
 from rollex.cluster.provisioning.rotation import (
     prepare_root,
     retire_credentials,
@@ -209,3 +209,29 @@ async def test_a_supplied_authority_is_replaced_only_by_the_steps_in_order(tmp_p
     retire_credentials(path)
     installed = {path.read_text() for path in tmp_path.glob("fleet/**/ca-certificate.pem")}
     assert installed == {(tmp_path / "new/ca-certificate.pem").read_text()}
+
+
+async def test_replaced_ledger_host_keeps_only_the_credentials_of_its_other_roles(tmp_path):
+    await run_rollex("init", tmp_path, *INIT_FLAGS)
+    for node_index, host in [(0, "new-a"), (2, "new-c")]:
+        replace_ledger_host(tmp_path / "rollex.toml", node_index, host, None)
+    assert not (tmp_path / "hosts/c").exists()
+    secrets = [path.name for path in tmp_path.glob("hosts/a/credentials/*-secret")]
+    assert secrets == ["gateway-secret"]
+    roles = rotate_credentials(tmp_path / "rollex.toml", None)
+    assert {path.parent.name: each for path, each in roles.items()} == {
+        "a": [Role.GATEWAY],
+        **{host: [Role.LEDGER] for host in ("b", "new-a", "new-c")},
+    }
+
+
+async def test_rotation_refuses_a_directory_that_an_earlier_replacement_left(tmp_path):
+    path, directory = tmp_path / "fleet/rollex.toml", tmp_path / "fleet/hosts/c"
+    await run_rollex("init", path.parent, *INIT_FLAGS)
+    shutil.copytree(directory, tmp_path / "c")
+    replace_ledger_host(path, 2, "new-c", None)
+    shutil.copytree(tmp_path / "c", directory, dirs_exist_ok=True)
+    for step in (prepare_root, rotate_credentials, lambda path, _: retire_credentials(path)):
+        with pytest.raises(ConfigError, match="no longer a ledger node"):
+            step(path, None)
+    assert [each.name for each in directory.glob("credentials/*-secret")] == ["cluster-secret"]

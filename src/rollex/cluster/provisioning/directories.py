@@ -1,6 +1,7 @@
 """Create a cluster's configuration and credentials, for one machine or for named hosts."""
 
 import re
+import shutil
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -209,7 +210,10 @@ def replace_ledger_host(
     certificate_directory: Path | None,
     cell_index: int = 0,
 ) -> Path:
-    """Move a cell's node to `host` in every configuration. Return the host's directory."""
+    """Move a cell's node to `host` in every configuration. Return the host's directory.
+
+    The earlier host loses the ledger's credentials and, if it has no other role, its directory.
+    """
     _check_host(host)
     cell = _load_distributed_config(config_path).list_cells()[cell_index]
     replicas, stores = list(cell.replica_addresses), list(cell.store_addresses)
@@ -217,6 +221,12 @@ def replace_ledger_host(
         addresses[node_index] = _replace_host(addresses[node_index], host)
     cell = replace(cell, replica_addresses=replicas, store_addresses=stores)
     _change_cell(config_path, cell_index, cell, {host: [Role.LEDGER]}, certificate_directory)
+    config = load_config(config_path)
+    for directory in _list_former_ledger_hosts(config_path):
+        if roles := list_limited_roles(directory / "credentials"):
+            write_host_keys(config.credentials_directory, directory / "credentials", roles)
+        else:
+            shutil.rmtree(directory)
     return get_host_directory(config_path, host)
 
 
@@ -242,6 +252,16 @@ def find_host_roles(
     if (directory / Credential.SIGNING_KEY).exists():
         roles.add(Role.GATEWAY)
     return [role for role in Role if role in roles] or _DEFAULT_ROLES
+
+
+def check_host_roles(config_path: Path) -> None:
+    """Refuse a replaced ledger host's directory, which would get the default roles' secrets."""
+    for directory in _list_former_ledger_hosts(config_path):
+        if not list_limited_roles(directory / "credentials"):
+            raise ConfigError(
+                f"host {directory.name!r} is no longer a ledger node, and has no other role; "
+                f"delete {directory}, or give the host a role with `rollex host add`"
+            )
 
 
 def check_supplied_certificates(
@@ -340,6 +360,19 @@ def _write_host(
         values["ledger.node_index"] = ledger_hosts.index(host)
     write_config_file(host_directory / CONFIG_FILE_NAME, read_config_text(config_path), values)
     return host_directory
+
+
+def _list_former_ledger_hosts(config_path: Path) -> list[Path]:
+    """Return the directories that were written for a ledger node that is now on another host."""
+    cells = load_config(config_path).list_cells()
+    return [
+        directory
+        for directory in list_host_directories(config_path)
+        if load_config(directory).ledger.node_index is not None
+        and all(directory.name not in _list_ledger_hosts(cell) for cell in cells)
+        # Before 0.5.0, this file marked a gateway.
+        and not (directory / "credentials" / Credential.SIGNING_KEY).exists()
+    ]
 
 
 def _list_ledger_hosts(cell: CellConfig) -> list[str]:

@@ -16,6 +16,7 @@ from rollex.cluster.config.schema import load_config
 from rollex.cluster.provisioning import roots
 from rollex.cluster.provisioning.certificates import check_certificate, issue_certificate
 from rollex.cluster.provisioning.directories import (
+    check_host_roles,
     check_supplied_certificates,
     find_host_roles,
     install_certificate,
@@ -33,6 +34,7 @@ from rollex.protocol.roles import Role
 
 def prepare_root(config_path: Path, certificate_directory: Path | None) -> dict[Path, list[Role]]:
     """Create the trust root of the next rotation. Return the roles by credentials directory."""
+    check_host_roles(config_path)
     if certificate_directory is not None:
         hosts = [path.name for path in list_host_directories(config_path)]
         if not hosts:
@@ -46,6 +48,7 @@ def rotate_credentials(
     config_path: Path, certificate_directory: Path | None
 ) -> dict[Path, list[Role]]:
     """Add new credentials beside the old ones. Return the roles by credentials directory."""
+    check_host_roles(config_path)
     config = load_config(config_path)
     directory = config.credentials_directory
     host_directories = list_host_directories(config_path)
@@ -71,6 +74,7 @@ def rotate_credentials(
 
 def retire_credentials(config_path: Path) -> dict[Path, list[Role]]:
     """Keep only the newest credentials. Return the roles by credentials directory."""
+    check_host_roles(config_path)
     directory = load_config(config_path).credentials_directory
     if roots.has_prepared_root(directory):
         raise ConfigError("the prepared root is not in use; run `rollex credentials rotate` first")
