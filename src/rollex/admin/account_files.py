@@ -17,6 +17,8 @@ from rollex.protocol.errors import RollexError
 
 MAX_COUNT = 10**9
 _DELIMITERS = (",", ";", "\t", "|")
+# A quoted column name may have line breaks.
+_MAX_HEADER_LINES = 16
 _COLUMN_ALIASES = {
     "name": "account",
     "account_name": "account",
@@ -90,36 +92,47 @@ def _read_jsonl(text: str) -> _NumberedRecords:
         if not line.strip():
             continue
         try:
-            record = json.loads(line)
+            # A dict would hide a repeated key.
+            pairs = json.loads(line, object_pairs_hook=tuple)
         except (ValueError, RecursionError) as error:
             raise _RowError(line_number, f"not one JSON object per line: {error}") from error
-        if not isinstance(record, dict):
+        if not isinstance(pairs, tuple):
             raise _RowError(line_number, f"expected a JSON object, not {line.strip()[:40]!r}")
-        yield line_number, {_normalize_column(key): value for key, value in record.items()}
+        for column in _COLUMNS:
+            if len(keys := [key for key, _ in pairs if _normalize_column(key) == column]) > 1:
+                raise _RowError(line_number, f"each of the keys {keys} gives {column}; keep one")
+        yield line_number, {_normalize_column(key): value for key, value in pairs}
 
 
 def _read_csv(text: str) -> _NumberedRecords:
     lines = io.StringIO(text, newline=None).readlines()
-    header_index, delimiter, columns = _find_header(lines)
-    reader = csv.reader(lines[header_index + 1 :], delimiter=delimiter, skipinitialspace=True)
+    header_end, delimiter, columns = _find_header(lines)
+    reader = csv.reader(lines[header_end:], delimiter=delimiter, skipinitialspace=True, strict=True)
+    # That of the row's first line, since a quoted cell may span several.
+    line_number = header_end + 1
     try:
         for cells in reader:
-            line_number = header_index + 1 + reader.line_num
             if any(cell.strip() for cell in cells[len(columns) :]):
                 raise _RowError(line_number, f"{len(cells)} cells under {len(columns)} columns")
             if any(cell.strip() for cell in cells):
                 yield line_number, dict(zip(columns, cells, strict=False))
+            line_number = header_end + 1 + reader.line_num
     except csv.Error as error:
-        raise _RowError(header_index + 1 + reader.line_num, f"not valid CSV: {error}") from error
+        raise _RowError(line_number, f"not valid CSV; check its quotes: {error}") from error
 
 
 def _find_header(lines: list[str]) -> tuple[int, str, list[str]]:
-    """Return the index, the delimiter and the column names of the first line that is a header."""
-    for index, line in enumerate(lines):
+    """Return the first header's last line number, its delimiter and its column names."""
+    for index in range(len(lines)):
         for delimiter in _DELIMITERS:
-            columns = [_normalize_column(cell) for cell in line.split(delimiter)]
-            if all(columns.count(column) == 1 for column in _COLUMNS):
-                return index, delimiter, columns
+            header_lines = lines[index : index + _MAX_HEADER_LINES]
+            reader = csv.reader(
+                header_lines, delimiter=delimiter, skipinitialspace=True, strict=True
+            )
+            with contextlib.suppress(csv.Error):
+                columns = [_normalize_column(cell) for cell in next(reader)]
+                if all(columns.count(column) == 1 for column in _COLUMNS):
+                    return index + reader.line_num, delimiter, columns
     raise _RowError(1, f"no line is a header with each of the columns {', '.join(_COLUMNS)} once")
 
 

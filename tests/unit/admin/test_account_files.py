@@ -9,6 +9,7 @@ from rollex.admin.account_files import AccountRow, read_account_rows
 from rollex.protocol.errors import RollexError
 
 HEADER = "account,machines,reputation\n"
+NOTE_HEADER = "account,machines,reputation,note\n"
 EXPECTED = [AccountRow("Zoë 東", 2, 1000), AccountRow("007", 1500, 0)]
 
 
@@ -24,6 +25,9 @@ def read_text(tmp_path, text):
         "\ufeffaccount,machines,reputation\r\n\r\nZoë 東,2,1000\r\n,,\r\n007,1500,0",
         "Registry\n\nAccount;Machines;Prior reputation\nZoe\u0308\u00a0東;2,0;1 000\n007;1.500;0\n",
         'note\treputation\t"account"\tmachines\nx\t1E+03\t Zoë 東 \t2.0\ny\t0\t007\t1,500\n',
+        'account,"place (city, country)",machines,reputation,year\n'
+        'Zoë 東,"Oslo, Norway",2,1000,2021\n007,,1500,0,2026\n',
+        'account,"two\nlines",machines,reputation\nZoë 東,"a\nb",2,1000\n007,,1500,0\n',
         '{"account": "Zoë 東", "machines": 2, "reputation": 1e3}\r\n\r\n'
         '{"Account": "007", "machines": "1,500", "prior_reputation": 0}',
     ],
@@ -43,6 +47,10 @@ def test_files_as_people_save_them_read_the_same(tmp_path, text):
         (HEADER + "a,1,2.000\n", ":2: reputation '2.000' is ambiguous"),
         (HEADER + "a,1\n", ":2: reputation is missing"),
         (HEADER + "a,1,1,000\n", ":2: 4 cells under 3 columns"),
+        (NOTE_HEADER + 'a,1,2,\nb,1,2,"open\nc,1,2,\n', ":3: not valid CSV"),
+        (NOTE_HEADER + 'a,1,2,"open\nb,1,2,\nc,1,2,"closed"\n', ":2: not valid CSV"),
+        ('{"account": "a", "name": "A B", "machines": 1, "reputation": 1}', "['account', 'name']"),
+        ('{"account": "a", "machines": 1, "machines": 2, "reputation": 1}', ":1: each of the keys"),
         (HEADER + "a#1,1,2\n", ":2: account 'a#1'"),
         (HEADER + "@ana,1,2\n=D2,1,2\n", ":3: account '=D2' would be a formula"),
         (HEADER + "+WEBSERVICE(D2),1,2\n", ":2: account '+WEBSERVICE(D2)' would be a formula"),
