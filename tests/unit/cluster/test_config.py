@@ -119,6 +119,39 @@ def test_an_update_keeps_comments_and_an_invalid_one_changes_nothing(path):
     assert path.read_text(encoding="utf-8") == text
 
 
+@pytest.mark.parametrize(
+    ("start", "end"),
+    [
+        ("", "[run]\nmax_lag = 2\n[verifier]\n[run.retention]\npayload_limit_mb = 7\n"),
+        ("", '[run]\nenvironment.name = "stack"\nmax_lag = 2\n'),
+        ("", '[run]\nenvironment = {name = "stack"}\n'),
+        ("run.max_lag = 2\n", ""),
+    ],
+)
+@pytest.mark.parametrize(
+    "values",
+    [
+        {"run.verification.probation_count": 5},
+        {"run.environment": {"name": "a", "options": {"sets": [{"size": 1}]}}},
+        {"run.environment.name": "a", "run.environment.options.size": 1},
+    ],
+)
+def test_an_update_is_saved_in_every_layout_of_the_tables(tmp_path, start, end, values):
+    path = tmp_path / "rollex.toml"
+    addresses = {
+        "replica_addresses": ["a:1", "b:1", "c:1"],
+        "store_addresses": ["a:2", "b:2", "c:2"],
+    }
+    ledger = "".join(f"{key} = {value}\n" for key, value in addresses.items())
+    path.write_text(
+        f"{start}format = 1\ntls = true # kept\n{end}[ledger]\n{ledger}[gateway]\nurls = ['https://a']\n"
+    )
+    expected = load_config(path, values)
+    update_config_file(path, values)
+    assert load_config(path) == expected
+    assert "# kept" in path.read_text()
+
+
 def test_a_derived_file_means_the_same_in_another_directory(path):
     config = load_config(path, {"learner.steps": 3})
     derived_path = path.parent / "processes" / "learner.toml"

@@ -1,7 +1,10 @@
 """Write configuration files: new ones, and edits that keep the operator's comments."""
 
+import contextlib
 import os
+import tomllib
 from collections.abc import Mapping
+from functools import reduce
 from pathlib import Path
 from typing import Any
 
@@ -9,6 +12,7 @@ import msgspec
 import tomlkit
 
 from rollex.cluster.config.schema import Config, apply_overrides, parse_config, read_config_text
+from rollex.protocol.errors import ConfigError
 from rollex.storage.atomic_files import write_atomically
 
 _TEMPLATE = """\
@@ -26,6 +30,8 @@ tls = false
 [run]
 # The learner stores this table in the ledger, so only the learner's copy has an effect.
 """
+# Unlike `==`, it takes NaN for equal to itself.
+_sorted_encoder = msgspec.msgpack.Encoder(order="sorted")
 
 
 def create_config_file(path: Path, values: Mapping[str, Any]) -> Config:
@@ -48,12 +54,46 @@ def write_derived_config(path: Path, config: Config, values: Mapping[str, Any]) 
 def write_config_file(path: Path, text: str, values: Mapping[str, Any]) -> Config:
     """Validate the TOML `text` with `values` set in it, then write it atomically."""
     config = parse_config(text, path.absolute(), values)
-    document = tomlkit.parse(text)
-    apply_overrides(document, msgspec.to_builtins(dict(values), enc_hook=os.fspath))
+    for dotted_key, value in msgspec.to_builtins(dict(values), enc_hook=os.fspath).items():
+        text = _set_key(text, path, dotted_key, value)
     path.parent.mkdir(parents=True, exist_ok=True)
     with write_atomically(path) as temporary_path:
-        temporary_path.write_text(tomlkit.dumps(document), encoding="utf-8")
+        temporary_path.write_text(text, encoding="utf-8")
     return config
+
+
+def _set_key(text: str, path: Path, dotted_key: str, value: Any) -> str:
+    """Return `text` with one key set, after checking that it parses to exactly that.
+
+    Beside dotted keys, tomlkit writes a new table's header in a position that changes other keys.
+    An inline table has no header.
+    """
+    expected = tomllib.loads(text)
+    apply_overrides(expected, {dotted_key: value})
+    for is_inline in (False, True):
+        document = tomlkit.parse(text)
+        table: Any = document
+        name, *missing_names = dotted_key.split(".")
+        while missing_names and name in table:
+            table, name = table[name], missing_names.pop(0)
+        # tomlkit loses a write into a new table whose parent is spread over the file.
+        nested = reduce(lambda inner, key: {key: inner}, reversed(missing_names), value)
+        table[name] = _convert_to_inline(nested) if is_inline else nested
+        result = tomlkit.dumps(document)
+        with contextlib.suppress(tomllib.TOMLDecodeError):
+            if _sorted_encoder.encode(tomllib.loads(result)) == _sorted_encoder.encode(expected):
+                return result
+    raise ConfigError(f"cannot save {dotted_key} in {path}; set it there by hand")
+
+
+def _convert_to_inline(value: Any) -> Any:
+    if isinstance(value, list):
+        return list(map(_convert_to_inline, value))
+    if not isinstance(value, dict):
+        return value
+    table = tomlkit.inline_table()
+    table.update({key: _convert_to_inline(each) for key, each in value.items()})
+    return table
 
 
 def _drop_unset_keys(table: dict[str, Any]) -> dict[str, Any]:
