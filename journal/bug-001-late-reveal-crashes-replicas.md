@@ -22,3 +22,8 @@ in a mixed cell the first upgraded node was quarantined for a different checksum
 
 **Test.** `test_reveal_from_a_lost_lease_wins_a_task_of_a_problem_that_many_accounts_fail` in
 tests/unit/exchange/test_submissions.py has both forms.
+
+**Why the simulator missed it.** Its five problems all had a sample at once, and no worker failed a problem. `--faulty-problems` adds both.
+Failures and late reveals at random met the crash in 1 of 300 seeds at best, and two variants in none: the task must be leased again before
+the third failure, and still be held at the late reveal. With a slow holder for each released task, 5 of 300 seeds crash on the unfixed code.
+tests/simulation/test_faulty_problems.py requires that path.

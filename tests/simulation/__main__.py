@@ -19,12 +19,16 @@ _SEEDS_PER_TASK = 10
 _BUGS_BY_NAME = {name: [bug] for name, bug in PLANTED_BUGS.items()} | SHORTCUTS
 
 
-def _try_seed(has_cells: bool, bug_name: str | None, seed: int) -> tuple[int, Counter[str] | str]:
+def _try_seed(
+    has_cells: bool, has_faulty_problems: bool, bug_name: str | None, seed: int
+) -> tuple[int, Counter[str] | str]:
     try:
         with contextlib.ExitStack() as stack:
             for bug in _BUGS_BY_NAME.get(bug_name, []):
                 stack.enter_context(bug.plant())
-            return seed, (cell_simulation.run_seed if has_cells else run_seed)(seed)
+            if has_cells:
+                return seed, cell_simulation.run_seed(seed)
+            return seed, run_seed(seed, has_faulty_problems=has_faulty_problems)
     except Exception:
         return seed, traceback.format_exc(limit=-4)
 
@@ -34,7 +38,9 @@ def _parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seeds", type=int, default=1000, help="number of seeds")
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--processes", type=int, default=os.cpu_count())
-    parser.add_argument("--cells", action="store_true", help="several cells, without Raft")
+    mode = parser.add_mutually_exclusive_group()
+    mode.add_argument("--cells", action="store_true", help="several cells, without Raft")
+    mode.add_argument("--faulty-problems", action="store_true", help="most workers fail some")
     parser.add_argument("--planted-bug", choices=_BUGS_BY_NAME, help="seeds should then fail")
     return parser.parse_args()
 
@@ -45,13 +51,16 @@ def main() -> int:
     event_counts: Counter[str] = Counter()
     seed_counts: Counter[str] = Counter()
     failure_count, started_at = 0, time.monotonic()
-    try_seed = functools.partial(_try_seed, arguments.cells, arguments.planted_bug)
+    try_seed = functools.partial(
+        _try_seed, arguments.cells, arguments.faulty_problems, arguments.planted_bug
+    )
     with multiprocessing.Pool(arguments.processes) as pool:
         for seed, result in pool.imap_unordered(try_seed, seeds, _SEEDS_PER_TASK):
             if isinstance(result, str):
                 failure_count += 1
                 command = f"python -m tests.simulation --first-seed {seed} --seeds 1"
                 command += " --cells" * arguments.cells
+                command += " --faulty-problems" * arguments.faulty_problems
                 if arguments.planted_bug:
                     command += f" --planted-bug {arguments.planted_bug}"
                 print(f"Seed {seed} failed. To repeat it: {command}\n{result}", flush=True)

@@ -241,7 +241,8 @@ class Learner(_Rank):
     def _create_run(self) -> Process:
         settings, problems = self._settings, StoredFile(compute_digest(b"problems"), 1)
         plugins = (settings.policy, settings.environment, settings.sampling)
-        run = Run(RunDescription(b"run", *plugins, b"", problems), problems, bytes(32), 5)
+        count = 10_000 if self._world.has_faulty_problems else 5
+        run = Run(RunDescription(b"run", *plugins, b"", problems), problems, bytes(32), count)
         secret = self._world.random.randbytes(32)
         while True:
             publication = yield from self._upload_version(0, INITIAL_WEIGHTS_HASH)

@@ -5,6 +5,8 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from unittest import mock
 
+from msgspec.structs import replace
+
 from rollex.protocol.limits import SESSION_TIMEOUT_S
 from rollex.protocol.queries import ReadSamples
 from rollex.protocol.samples import Sample
@@ -14,7 +16,7 @@ from tests.simulation.gateway import Gateways
 from tests.simulation.gateway_worker import GatewayWorker
 from tests.simulation.learners import Learner, run_reconciler
 from tests.simulation.operators import draw_settings, run_archiver, run_operator, run_uploader
-from tests.simulation.volunteers import Worker, run_verifier
+from tests.simulation.volunteers import FAULTY_RUN_GROUP_SIZE, Worker, run_verifier
 from tests.simulation.world import ViolationError, World, require
 
 FAULT_DURATION = 8000
@@ -33,9 +35,10 @@ def use_small_pages() -> Iterator[None]:
         yield
 
 
-def run_seed(seed: int) -> Counter[str]:
+def run_seed(seed: int, *, has_faulty_problems: bool = False) -> Counter[str]:
     """Return the counts of the paths that the run reached, or raise what it found."""
     world = World(seed)
+    world.has_faulty_problems = has_faulty_problems
     # With the smaller table, the ledger also forgets clients that are still running.
     max_client_count = world.random.choice([5, 12, 1000])
     with (
@@ -55,6 +58,9 @@ def run_seed(seed: int) -> Counter[str]:
         _check_reconnection(world, gateways, gateway_workers)
         _check_progress(cluster)
         _check_final_state(cluster)
+        world.counters["task closed"] += (
+            cluster.oracle.reference.state.cell.totals.closed_task_count
+        )
         return world.counters
 
 
@@ -64,7 +70,10 @@ def _start_roles(cluster: Cluster, gateways: Gateways) -> list[GatewayWorker]:
     gateway_workers = [GatewayWorker(cluster, gateways, think_time) for _ in range(2)]
     for worker in gateway_workers:
         world.start_process(worker.run())
-    for forgery_rate in (0, 0.3):
+    if world.has_faulty_problems:
+        # A problem is faulty once three accounts have failed tasks of one group.
+        settings = replace(settings, group_size=FAULTY_RUN_GROUP_SIZE, max_lag=8)
+    for forgery_rate in (0, 0.3, *[0] * 6 * world.has_faulty_problems):
         world.start_process(Worker(cluster, think_time, forgery_rate).run())
     for is_rival in (False, True):
         world.start_process(Learner(cluster, settings, is_rival=is_rival).run())

@@ -21,6 +21,7 @@ from tests.simulation.ledger_client import LedgerClient
 from tests.simulation.world import Process, require
 
 INVITE_ID = compute_digest(b"invite")
+FAULTY_RUN_GROUP_SIZE = 4
 _SLOT_COUNT = 3
 _RETRYABLE_REASONS = (Reason.INVALID_RECEIPT, Reason.NOT_COMMITTED, Reason.UNAVAILABLE)
 
@@ -79,6 +80,8 @@ class Worker:
             yield world.draw_duration(3000 if is_asleep else self._think_time)
             leases = [lease for lease in grant.leases if lease.version == manifest.version]
             failed_ids = [lease.sample_id for lease in grant.leases if lease not in leases]
+            if world.has_faulty_problems and not world.is_healed:
+                leases = yield from self._release_faulty_leases(worker_id, session_id, leases)
             if leases:
                 failed_ids += yield from self._submit_samples(
                     worker_id, leases, manifest.weights_hash
@@ -86,6 +89,27 @@ class Worker:
             if failed_ids:
                 release = Release(failed_ids, is_failure=world.draw_chance(0.5))
                 yield from self._submit([ReleaseLeases(worker_id, session_id, release)])
+
+    def _release_faulty_leases(
+        self, worker_id: int, session_id: int, leases: list[Lease]
+    ) -> Process:
+        """Fail most tasks of the even problems, and return the leases that remain to deliver.
+
+        It releases a group's first task but delivers it late, while the next holder is slow.
+        """
+        world = self._world
+        faulty = [lease for lease in leases if lease.problem_index % 2 == 0]
+        failed = [lease for lease in faulty if lease.task_id % FAULTY_RUN_GROUP_SIZE]
+        is_slow = any(lease.task_id in world.late_task_ids for lease in faulty)
+        late = [x for x in faulty if x not in failed and x.task_id not in world.late_task_ids]
+        world.late_task_ids.update(lease.task_id for lease in late)
+        for released, is_failure in ((late, False), (failed, True)):
+            if released:
+                release = Release([lease.sample_id for lease in released], is_failure)
+                yield from self._submit([ReleaseLeases(worker_id, session_id, release)])
+        if late or is_slow:
+            yield 1000 + world.draw_duration(500 if late else 3000)
+        return [lease for lease in leases if lease not in failed]
 
     def _submit_samples(self, worker_id: int, leases: list[Lease], weights_hash: bytes) -> Process:
         """Commit and reveal. Return the IDs of the samples that were refused permanently."""

@@ -49,6 +49,9 @@ class World:
         self.ms_per_tick = random.choice([1, 4, 12])
         self.counters: Counter[str] = Counter()
         self.is_healed = False
+        # Selects a run with many problems, half of which fail on most workers.
+        self.has_faulty_problems = False
+        self.late_task_ids: set[int] = set()
         self.blocked_links: set[tuple[int, int]] = set()
         self.loss_rate = random.choice([0, 0.01, 0.05, 0.15])
         self.duplication_rate = random.choice([0, 0.02, 0.1])
