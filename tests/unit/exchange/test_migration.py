@@ -13,13 +13,16 @@ from rollex.protocol.envelopes import decode_log_command
 from rollex.protocol.errors import CorruptDataError, RefusedError
 from rollex.protocol.messages import Refusal
 from rollex.protocol.queries import GetStatus
-from tests.support.exchange import Harness, check_invariants
+from tests.support.exchange import Harness, check_invariants, hash_text
 
 # The release that introduced format 1 encoded this file after the commands of the first test.
 FORMAT_1_PATH = Path(__file__).parent / "data" / "snapshot-format-1.msgpack"
 # Each release recorded random histories as (snapshot or None, entries, final records). An entry is
 # (time_ms, command, result or refusal reason).
 HISTORY_PATHS = {n: FORMAT_1_PATH.with_name(f"history-format-{n}.msgpack.xz") for n in (1, 2, 3)}
+# 0.5.0 recorded random histories of every command, on one to three cells, as (snapshot or None,
+# entries, final snapshot). An entry is (envelope, time_ms, 8 bytes of the hash of `repr(result)`).
+FORMAT_4_PATH = FORMAT_1_PATH.with_name("history-format-4.msgpack.xz")
 
 
 def matches_record(value, recorded):
@@ -80,6 +83,19 @@ def test_released_log_gives_the_released_results_after_the_migration(snapshot_fo
         assert matches_record([samples, state.bans, [*state.accounts.values()]], expected_records)
         exchange.apply(Tick(), state.time_ms)
         check_invariants(state)
+
+
+def test_log_of_rules_version_4_gives_the_released_results_and_state():
+    logs = msgspec.msgpack.decode(lzma.decompress(FORMAT_4_PATH.read_bytes()))
+    assert logs
+    for snapshot, entries, final_snapshot in logs:
+        exchange = Exchange.decode_snapshot(snapshot) if snapshot else Exchange()
+        for encoded_entry, time_ms, expected_digest in entries:
+            entry = decode_log_command(encoded_entry)
+            result = exchange.apply_entry(entry, time_ms)
+            assert hash_text(repr(result))[:8] == expected_digest, entry
+        expected = Exchange.decode_snapshot(final_snapshot)
+        assert exchange.encode_snapshot() == expected.encode_snapshot()
 
 
 def test_later_format_is_refused():
