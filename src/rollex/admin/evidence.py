@@ -35,7 +35,10 @@ async def reproduce_ban(clients: Clients, worker_id: int) -> Verdict:
     _verify_authorship(run, ban.public_key, evidence)
     [payload] = await cell.blobs.get_blobs([sample.payload_digest], timeout_s=ADMIN_TIMEOUT_S)
     if payload is None:
-        raise CorruptDataError(f"no store holds the payload of sample {sample.sample_id}")
+        raise CorruptDataError(
+            f"no store holds the payload of sample {sample.sample_id}; under "
+            "run.retention.disk_limit_mb, those of the oldest bans are deleted"
+        )
     problems = (await fetch_problems(clients, view)).problems
     runner = await ProcessRunner.start(run.policy, run.environment, run.sampling, PoolOptions())
     try:

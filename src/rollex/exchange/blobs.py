@@ -8,13 +8,14 @@ from itertools import islice
 from msgspec import Struct, field
 
 from rollex.exchange.tables import DigestMap
-from rollex.protocol.blobs import REQUIRED_COPY_COUNT, Receipt
+from rollex.protocol.blobs import BULK_RECEIPT_LIFETIME_MS, REQUIRED_COPY_COUNT, Receipt, Upload
 from rollex.protocol.errors import Reason, RefusedError
 
 # Bounds memory while the store that follows the table is paused.
 MAX_TRACKED_CHANGES = 250_000
 # Finding the oldest entry of a dict means skipping every deleted one, so the dicts are short.
 _SEGMENT_LENGTH = 1024
+_REVOCATION_PRUNE_DELAY_MS = 30_000
 
 
 class BlobState(IntEnum):
@@ -27,6 +28,11 @@ class BlobState(IntEnum):
 
 # Reading a member through its class costs as much as three calls.
 _DELETED, _KEPT, _PINNED = BlobState
+
+
+def is_receipt_revoked(expires_at_ms: int, revoked_at_ms: int) -> bool:
+    """Return whether the bulk receipt that expires at `expires_at_ms` predates the revocation."""
+    return expires_at_ms - BULK_RECEIPT_LIFETIME_MS < revoked_at_ms
 
 
 class BlobTable(Struct, dict=True):
@@ -58,6 +64,8 @@ class BlobTable(Struct, dict=True):
     pinned_bytes: int = 0
     retained_bytes: int = 0
     permanent_bytes: int = 0
+    # Digest to the time before which bulk receipts for it are revoked, oldest first.
+    revocation_times_ms: dict[bytes, int] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
         # Not a field: it is local to one replica, and no snapshot contains it.
@@ -80,6 +88,29 @@ class BlobTable(Struct, dict=True):
                 f"{len(node_indexes)} stores have a current, unexpired receipt at ledger time "
                 f"{time_ms} ms; expected {REQUIRED_COPY_COUNT}",
             )
+
+    def list_unrevoked_receipts(self, upload: Upload) -> list[Receipt]:
+        times_ms = self.revocation_times_ms
+        revoked_at_ms = max(
+            (times_ms[key] for key, _ in upload.blobs if key in times_ms), default=None
+        )
+        return [
+            receipt
+            for receipt in upload.receipts
+            if revoked_at_ms is None or not is_receipt_revoked(receipt.expires_at_ms, revoked_at_ms)
+        ]
+
+    def revoke_receipts(self, digests: Iterable[bytes], time_ms: int) -> None:
+        """Let the stores delete those of `digests` that are not live, despite their receipts."""
+        times_ms, cutoff_ms = self.revocation_times_ms, time_ms - BULK_RECEIPT_LIFETIME_MS
+        # Receipts that were issued before `cutoff_ms` have expired. The delay amortizes the copy.
+        if next(iter(times_ms.values()), time_ms) < cutoff_ms - _REVOCATION_PRUNE_DELAY_MS:
+            times_ms = {digest: at_ms for digest, at_ms in times_ms.items() if at_ms >= cutoff_ms}
+            self.revocation_times_ms = times_ms
+        for digest in digests:
+            if self.get_state(digest) is _DELETED:
+                times_ms.pop(digest, None)
+                times_ms[digest] = time_ms
 
     def pin(self, digest: bytes, size: int) -> None:
         """Keep the blob until `unpin` has been called once for every call of `pin`."""

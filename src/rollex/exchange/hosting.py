@@ -7,6 +7,7 @@ from rollex.exchange.cell import accounts, checkpoints, ticks
 from rollex.exchange.cell.admission import get_blob_limit_bytes
 from rollex.exchange.cell.bans import set_evidence_route
 from rollex.exchange.cell.batches import prepare_batch
+from rollex.exchange.cell.evidence import limit_evidence_payloads
 from rollex.exchange.cell.following import follow_root
 from rollex.exchange.moves import finish_moves
 from rollex.exchange.root import cells, invites, learner, versions
@@ -151,6 +152,8 @@ def report_cell(state: State, command: ReportCell) -> None:
 
 def apply_tick(state: State, command: Tick) -> bool:
     has_more_work = ticks.apply_tick(state.cell, command)
+    if state.cell.rules_version >= 5:
+        has_more_work |= limit_evidence_payloads(state.cell, command.limit)
     finish_moves(state)
     return has_more_work
 

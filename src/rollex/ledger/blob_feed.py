@@ -39,6 +39,8 @@ class FeedUpdate(Struct, frozen=True, array_like=True):
     # The run's limit on each node's disk use, within which the store may postpone compaction.
     disk_limit_mb: float | None = None
     run_id: bytes = b""
+    # For some of `deleted`, the time before which the ledger refuses their bulk receipts.
+    revocation_times_ms: dict[bytes, int] = {}
 
 
 def split_digests(data: bytes) -> list[bytes]:
@@ -111,6 +113,10 @@ class BlobFeed:
             check_id=self._check_id,
             disk_limit_mb=disk_limit_mb,
             run_id=run_id,
+            revocation_times_ms={
+                digest: table.revocation_times_ms[digest]
+                for digest in table.revocation_times_ms.keys() & groups[BlobState.DELETED]
+            },
         )
         self._last_changes = None if is_complete else update
         return update

@@ -67,6 +67,8 @@ class RootView(Struct):
     weight_updates: WeightUpdates
     # That of the open step. None without `disk_limit_mb`.
     step_deficit: StepDeficit | None = None
+    # That of the root's latest problem weight, which `weight_updates` may not reach yet.
+    weight_sequence: int = 0
 
 
 class TransferredCounts(Struct, array_like=True):

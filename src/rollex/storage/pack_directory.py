@@ -127,7 +127,7 @@ class PackDirectory:
                 raise
             self._disk.close_file(spare.descriptor)
         else:
-            await self._check_free_space(reserve_share)
+            await asyncio.to_thread(self.check_free_space, reserve_share, 0)
         pack = await asyncio.to_thread(Pack, self._disk, path)
         self.packs[pack] = None
         pack.user_count += 1
@@ -151,8 +151,18 @@ class PackDirectory:
             await asyncio.to_thread(self._delete_pack, pack)
 
     async def measure_space(self) -> Space:
-        total_bytes, free_bytes = await asyncio.to_thread(self._disk.get_space, self._path)
-        return Space(free_bytes, int(min(MAX_RESERVED_BYTES, MAX_RESERVED_SHARE * total_bytes)))
+        return await asyncio.to_thread(self._read_space)
+
+    def check_free_space(self, reserve_share: float, byte_count: int) -> None:
+        """Raise OSError unless `byte_count` more bytes leave `reserve_share` of the reserve free.
+
+        It blocks, and any thread may call it.
+        """
+        missing_bytes = byte_count - self._read_space().count_usable_bytes(reserve_share)
+        if missing_bytes > 0:
+            raise OSError(
+                errno.ENOSPC, f"free space is {missing_bytes} bytes below the log's reserve"
+            )
 
     def close(self) -> None:
         for pack in self.list_open_packs():
@@ -192,9 +202,6 @@ class PackDirectory:
         except OSError as error:
             _logger.warning("cannot delete %s: %s", pack.path, error)
 
-    async def _check_free_space(self, reserve_share: float) -> None:
-        missing_bytes = -(await self.measure_space()).count_usable_bytes(reserve_share)
-        if missing_bytes > 0:
-            raise OSError(
-                errno.ENOSPC, f"free space is {missing_bytes} bytes below the log's reserve"
-            )
+    def _read_space(self) -> Space:
+        total_bytes, free_bytes = self._disk.get_space(self._path)
+        return Space(free_bytes, int(min(MAX_RESERVED_BYTES, MAX_RESERVED_SHARE * total_bytes)))

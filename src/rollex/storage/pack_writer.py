@@ -138,6 +138,9 @@ class PackWriter:
         while pack.end_offset < max(PACK_BYTES, MIN_FILL_SHARE * pack.file_bytes):
             if (group := self._take_group()) is None:
                 return
+            end_offset = pack.end_offset + sum(write.byte_count for write in group)
+            if end_offset > pack.file_bytes:
+                self._directory.check_free_space(self._reserve_share, end_offset - pack.file_bytes)
             started_at = time.monotonic()
             locations = pack.append_record([blob for write in group for blob in write.blobs])
             duration_s = time.monotonic() - started_at

@@ -134,6 +134,24 @@ def test_weights_of_ban_evidence_give_way_to_the_run():
     assert not harness.state.bans[0].evidence.route
 
 
+@pytest.mark.parametrize("rules_version", [4, RULES_VERSION])
+def test_payloads_of_ban_evidence_take_a_twentieth_of_the_limit(rules_version):
+    harness, volunteer = create_limited_run(1000, rules_version)
+    for index in range(100):
+        forger = harness.add_volunteer()
+        lease = forger.take_lease()
+        forger.submit(lease, str(index), TOKEN_COUNT)
+        sample = harness.state.samples[lease.sample_id]
+        harness.report_verdicts([sample], True, commands.Outcome.FAIL)
+        harness.advance_time()
+    harness.rules_version = RULES_VERSION
+    harness.restart_learner()
+    harness.advance_time()
+    digests = [ban.evidence.sample.payload_digest for ban in harness.state.bans]
+    assert list(harness.state.blobs.permanent) == digests[-6:]
+    train_steps(harness, volunteer, 3)
+
+
 def test_limit_that_is_too_small_is_refused_with_a_size_that_suffices():
     harness, volunteer = create_limited_run()
     harness.checkpoint_bytes = 5_000_000

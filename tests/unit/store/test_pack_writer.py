@@ -113,6 +113,18 @@ async def test_prepared_pack_does_not_take_the_reserved_space(
     assert queue.list_file_sizes() == [PACK_BYTES]
 
 
+async def test_growing_pack_does_not_take_the_reserved_space(
+    queue: WriteQueue, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def get_space(_path: Path) -> tuple[int, int]:
+        return 0, PACK_BYTES // 2 - sum(queue.list_file_sizes())
+
+    monkeypatch.setattr(queue.disk, "get_space", get_space)
+    errors = [await queue.write_blob(bytes([index])) for index in range(PACK_BYTES // BLOCK_BYTES)]
+    assert [error is None for error in errors] == [True] * 4 + [False] * 4
+    assert sum(queue.list_file_sizes()) == PACK_BYTES // 2
+
+
 async def test_no_record_is_lost_when_packs_are_needed_early(
     queue: WriteQueue, tmp_path: Path
 ) -> None:

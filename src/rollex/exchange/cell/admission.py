@@ -21,7 +21,8 @@ _LEASES_PER_QUEUED_AUDIT = 2
 def find_admission_block(state: CellState) -> WaitReason | None:
     """Return why no new group may be opened now, if there is a reason."""
     settings = state.settings
-    if is_task_limit_reached(state):
+    # A cell that has only some of the root's problem weights could draw a problem of weight 0.
+    if is_task_limit_reached(state) or state.problem_weights.sequence < state.root_weight_sequence:
         return WaitReason.LEARNER_BUSY
     if state.is_verification_behind:
         return WaitReason.VERIFIERS_BUSY

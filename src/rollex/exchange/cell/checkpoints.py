@@ -1,7 +1,7 @@
 """When `disk_limit_mb` calls for a checkpoint, which releases the payloads of sealed batches."""
 
 from rollex.exchange.cell.admission import BLOB_SHARE_OF_DISK, count_free_bytes
-from rollex.exchange.cell.compaction import RECORD_SHARE_OF_BLOBS
+from rollex.exchange.cell.compaction import RECORD_SHARE_OF_BLOBS, count_record_bytes
 from rollex.exchange.cell.state import CellState
 from rollex.protocol.cells import CellDiskUse
 from rollex.protocol.commands import Publication
@@ -26,7 +26,7 @@ def describe_disk_use(state: CellState) -> CellDiskUse:
 
 def estimate_required_bytes(state: CellState, settings: RunSettings) -> float:
     """Return the size of the cell's records and of its even share of a minimal step."""
-    record_bytes: float = state.blobs.permanent_bytes
+    record_bytes: float = count_record_bytes(state)
     limit_mb = settings.retention.disk_limit_mb
     # The archiver reduces records in the background until they fit in their share.
     if limit_mb and state.reduced_page_count in state.archived_pages:

@@ -14,12 +14,18 @@ from rollex.protocol.queries import Compaction, GetCompaction, ListBundles
 RECORD_SHARE_OF_BLOBS = 0.25
 
 
+def count_record_bytes(state: CellState) -> int:
+    return state.blobs.permanent_bytes - state.evidence_payload_bytes
+
+
 def get_compaction(state: CellState, _query: GetCompaction) -> Compaction | None:
     blobs, pages = state.blobs, state.archived_pages
     has_excess_payloads = blobs.retained_count > state.settings.retention.max_unbundled_payloads
     if has_excess_payloads and (index := state.bundled_page_count) in pages:
         return Compaction(index, pages[index], is_reduction=False)
-    has_excess_records = blobs.permanent_bytes > get_blob_limit_bytes(state) * RECORD_SHARE_OF_BLOBS
+    has_excess_records = (
+        count_record_bytes(state) > get_blob_limit_bytes(state) * RECORD_SHARE_OF_BLOBS
+    )
     # A reduced record lacks the digest by which a single payload is read.
     if has_excess_records and (index := state.reduced_page_count) < state.bundled_page_count:
         return Compaction(index, pages[index], is_reduction=True)

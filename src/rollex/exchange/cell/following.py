@@ -25,6 +25,8 @@ def follow_root(state: CellState, view: RootView) -> None:
     # First, so that no prepared sample is released or goes stale.
     resolve_batches(state, view)
     state.problem_weights.apply_updates(view.weight_updates)
+    if state.rules_version >= 5:
+        state.root_weight_sequence = max(state.root_weight_sequence, view.weight_sequence)
     if has_new_schedule := view.task_schedule.revision > state.task_schedule.revision:
         state.task_schedule = view.task_schedule
     if is_newer := (view.epoch, view.version) > (state.epoch, state.version):
@@ -60,6 +62,10 @@ def _follow_learner(state: CellState, view: RootView) -> None:
     has_new_version = view.version > state.version
     if has_new_version:
         _end_step(state, view)
+    max_lag = state.settings.max_lag
+    could_have_context = state.run is not None and max_lag < state.settings.context_lag_limit
+    if state.rules_version >= 5 and could_have_context and view.settings.max_lag > max_lag:
+        state.raised_lag_start_step = view.version + any(state.step.lag_counts)
     state.run, state.secret, state.settings = view.run, view.secret, view.settings
     if has_new_settings:
         reset_task_limit(state)

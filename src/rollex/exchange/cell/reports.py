@@ -36,7 +36,7 @@ def get_status(state: CellState, _query: GetStatus) -> Status:
         task=resolve_task_settings(run, state.settings, changes, state.version) if run else None,
         pending_changes=[change for change in changes if change.from_version > state.version],
         max_lag=state.settings.max_lag,
-        max_lag_start_step=_find_max_lag_start_step(state),
+        max_lag_start_step=max(_find_max_lag_start_step(state), state.raised_lag_start_step),
         split_share=sum(step.split_count for step in steps) / count if count else None,
         zero_signal_share=sum(step.zero_signal_count for step in steps) / count if count else None,
         initial_metrics=state.initial_metrics,

@@ -121,7 +121,7 @@ def _draw_problem(state: CellState, group_id: int, weights: ProblemWeights) -> t
     set_weights = state.group_template.set_weights
     set_index = weights.choose_set(run, set_weights, state.draw_integer(b"set", group_id))
     if set_index is None:
-        # Possible only in a cell that has received a part of the root's weights so far.
+        # Possible only in an entry of 0.5.0, whose cells drew with a part of the root's weights.
         return _draw_problem(state, group_id, ProblemWeights())
     return weights.choose_problem(run.list_set_ranges()[set_index], draw), set_index
 

@@ -17,7 +17,7 @@ def has_cell_update(state: RootState, query: GetCellUpdate) -> bool:
     return (
         (query.known_epoch, query.known_revision) != position
         or query.cell_index in state.unconfirmed_batch_ids
-        or (cell is not None and (bool(cell.enrollments) or not _has_every_ban(cell)))
+        or (cell is not None and (bool(cell.enrollments) or not _has_bans_and_weights(state, cell)))
     )
 
 
@@ -68,11 +68,14 @@ def are_batches_confirmed(state: RootState, time_ms: int) -> bool:
 
 
 def is_cell_current(state: RootState, cell: RemoteCell) -> bool:
-    return _has_every_ban(cell) and (cell.report.epoch, cell.report.version) == (
+    return _has_bans_and_weights(state, cell) and (cell.report.epoch, cell.report.version) == (
         state.epoch,
         state.version,
     )
 
 
-def _has_every_ban(cell: RemoteCell) -> bool:
-    return cell.report.forwarded_ban_count >= len(cell.forwarded_bans)
+def _has_bans_and_weights(state: RootState, cell: RemoteCell) -> bool:
+    return (
+        cell.report.forwarded_ban_count >= len(cell.forwarded_bans)
+        and cell.report.weight_sequence >= state.weight_sequence
+    )

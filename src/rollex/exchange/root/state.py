@@ -96,7 +96,7 @@ class RootState(Struct):
     # By cell, the committed batches that it may still hold as prepared.
     unconfirmed_batch_ids: dict[int, list[BatchId]] = {}
 
-    # Versions. The oldest for trained tokens and for context tokens never decrease.
+    # Versions. The oldest for context tokens never decreases, and bounds that for trained tokens.
     version: int = -1
     min_version: int = 0
     min_context_version: int = 0

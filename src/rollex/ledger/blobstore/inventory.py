@@ -3,8 +3,9 @@
 No I/O and no clock: feed updates, completed writes and the local time go in.
 
 The invariant behind "two copies": a blob is deleted only if it is not live in a state whose
-ledger time is past every receipt given for it, and which has superseded the receipts of all
-earlier runs of this store. No later log entry can then pin it with a receipt of this store.
+ledger time is past every receipt given for it that it has not revoked, and which has superseded the
+receipts of all earlier runs of this store. No later log entry can then pin it with a receipt of
+this store.
 """
 
 from collections.abc import Collection, Iterable, Iterator
@@ -12,6 +13,7 @@ from random import Random
 
 from msgspec import Struct
 
+from rollex.exchange.blobs import is_receipt_revoked
 from rollex.exchange.tables import DigestMap
 from rollex.ledger.blob_feed import FeedRequest, FeedUpdate, split_digests
 from rollex.ledger.blobstore.schedule import DIGESTS_PER_BATCH, DigestSchedule
@@ -32,8 +34,9 @@ INCARNATION_RANDOM_BITS = 30
 class _BlobRecord(Struct, gc=False):
     """One record serves all purposes, since each lookup among so many misses the CPU's cache."""
 
-    # The expiry of the latest receipt, which stays valid even if the copy fails to be read.
+    # The expiry of the latest receipt of each kind. It stays valid if the copy fails to be read.
     expires_at_ms: int = 0
+    bulk_expires_at_ms: int = 0
     is_verified: bool = False
     is_live: bool = False
     is_pinned: bool = False
@@ -137,19 +140,19 @@ class Inventory:
         for digests in (
             self._find_unlisted() if update.is_complete else _split_steps(update.deleted)
         ):
-            self._remove_live(digests)
+            self._remove_live(digests, update.revocation_times_ms)
             yield
         self._finish_update(update, now_s)
 
     def issue_receipt(self, digests: list[bytes], *, is_bulk: bool) -> Receipt:
         """Guarantee blobs that have just been fsynced. Requires `is_registered`."""
         expires_at_ms = self._time_ms + get_receipt_lifetime_ms(is_bulk=is_bulk)
-        self._retain_blobs(digests, expires_at_ms)
+        self._retain_blobs(digests, expires_at_ms, is_bulk=is_bulk)
         return Receipt(self.node_index, self.incarnation, expires_at_ms)
 
     def record_copies(self, digests: list[bytes]) -> None:
         """Note durable, verified copies that no receipt was asked for."""
-        self._retain_blobs(digests, 0)
+        self._retain_blobs(digests, 0, is_bulk=False)
 
     def record_unverified_copies(self, digests: list[bytes]) -> None:
         """Note copies that a scan of the disk has found."""
@@ -175,7 +178,11 @@ class Inventory:
             for digest in batch:
                 shard = self._records.get_shard(digest)
                 record = shard.get(digest)
-                if record is None or (not record.is_live and record.expires_at_ms < self._time_ms):
+                if record is None or (
+                    not record.is_live
+                    and record.expires_at_ms < self._time_ms
+                    and record.bulk_expires_at_ms < self._time_ms
+                ):
                     shard.pop(digest, None)
                     garbage.append(digest)
         return garbage
@@ -262,12 +269,16 @@ class Inventory:
             and not record.is_verified
         }
 
-    def _remove_live(self, digests: list[bytes]) -> None:
+    def _remove_live(self, digests: list[bytes], revocation_times_ms: dict[bytes, int]) -> None:
         for digest in digests:
             if record := self._records.get_shard(digest).get(digest):
                 if record.is_live and not record.is_verified:
                     self._add_to_missing_counts(record, -1)
                 record.is_live = False
+                if digest in revocation_times_ms and is_receipt_revoked(
+                    record.bulk_expires_at_ms, revocation_times_ms[digest]
+                ):
+                    record.bulk_expires_at_ms = 0
         self._garbage_checks.add_digests(0, digests)
 
     def _add_live(self, digests: list[bytes], is_pinned: bool, due_at_s: float) -> None:
@@ -294,13 +305,15 @@ class Inventory:
             record = shard[digest] = _BlobRecord(check_number=self._check_number)
         return record
 
-    def _retain_blobs(self, digests: list[bytes], expires_at_ms: int) -> None:
+    def _retain_blobs(self, digests: list[bytes], expires_at_ms: int, *, is_bulk: bool) -> None:
         for digest in digests:
             record = self._ensure_record(digest)
             if record.is_live and not record.is_verified:
                 self._add_to_missing_counts(record, -1)
             record.is_verified = True
-            if record.expires_at_ms < expires_at_ms:
+            if is_bulk:
+                record.bulk_expires_at_ms = max(record.bulk_expires_at_ms, expires_at_ms)
+            elif record.expires_at_ms < expires_at_ms:
                 record.expires_at_ms = expires_at_ms
         self._garbage_checks.add_digests(expires_at_ms, digests)
 

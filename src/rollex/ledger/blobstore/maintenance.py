@@ -14,7 +14,7 @@ from rollex.ledger.blobstore.error_log import RateLimitedLog
 from rollex.ledger.blobstore.inventory import Inventory
 from rollex.ledger.client.store_connection import StoreConnection
 from rollex.protocol.errors import RefusedError, UnavailableError
-from rollex.storage.blob_batch import Blob
+from rollex.storage.blob_batch import BULK_FLAG, PUBLIC_FLAG, Blob
 from rollex.storage.pack_directory import PackDirectory, Space
 from rollex.storage.pack_file import Pack
 from rollex.storage.pack_reader import PackReader, ReadResult
@@ -139,7 +139,14 @@ class Maintenance:
     async def _fetch_from_peer(
         self, peer: StoreConnection, digests: list[bytes], missing: set[bytes]
     ) -> None:
+        other_peers = [other for other in self._peers if other is not peer]
         async for blobs in peer.iterate_blobs(digests):
+            for other in list(other_peers):
+                try:
+                    await _copy_public_flags(other, blobs)
+                except (RefusedError, UnavailableError) as error:
+                    _logger.debug("cannot compare flags: %s", error)
+                    other_peers.remove(other)
             await self._write_copies(blobs)
             missing.difference_update(blob.digest for blob in blobs)
             _REPAIRED_BLOBS.inc(len(blobs))
@@ -175,6 +182,19 @@ class Maintenance:
         self._writer.queue_blobs(blobs, finish_write)
         if error := await asyncio.shield(written):
             raise error
+
+
+async def _copy_public_flags(peer: StoreConnection, blobs: list[Blob]) -> None:
+    """Mark as public those of `blobs` that `peer` holds as public.
+
+    A chunk of a checkpoint may later be uploaded as one of the weights, which only two stores need
+    to receive. Of any two peers, one then has the flag.
+    """
+    private = {b.digest: b for b in blobs if b.flags & (BULK_FLAG | PUBLIC_FLAG) == BULK_FLAG}
+    async for public_blobs in peer.iterate_blobs([*private], PUBLIC_FLAG):
+        for blob in public_blobs:
+            if blob.digest in private:
+                private[blob.digest].flags |= PUBLIC_FLAG
 
 
 async def retry_disk_call(call: Callable[[], Awaitable[T]], description: str) -> T:

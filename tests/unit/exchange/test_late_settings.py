@@ -1,0 +1,52 @@
+"""Problem weights that reach a cell in parts, and a `max_lag` that is raised during a run."""
+
+from msgspec.structs import replace
+
+from rollex.exchange.cell.admission import find_admission_block
+from rollex.exchange.root import versions
+from rollex.protocol.commands import SetProblemWeights
+from rollex.protocol.queries import GetCellUpdate, GetStatus, ListCurrentCells
+from tests.support.exchange import Harness, check_invariants
+from tests.unit.exchange.test_cells import TwoCells
+
+
+def test_cell_opens_no_group_and_asks_for_more_until_it_has_every_weight(monkeypatch):
+    cells = TwoCells()
+    cells.apply(SetProblemWeights(cells.epoch, dict.fromkeys(range(900), 0.0)))
+    monkeypatch.setattr(versions, "_MAX_WEIGHTS_PER_UPDATE", 400)
+    query = GetCellUpdate(1, cells.epoch, cells.root.revision)
+    for is_complete in (False, False, True):
+        assert cells.exchange.is_ready(query)
+        assert cells.exchange.query(ListCurrentCells(cells.epoch)) == [0]
+        cells.reconcile_cell()
+        assert (find_admission_block(cells.remote.state.cell) is None) == is_complete
+    assert not cells.exchange.is_ready(query)
+    assert cells.exchange.query(ListCurrentCells(cells.epoch)) == [0, 1]
+
+
+def test_raised_max_lag_holds_from_the_step_that_status_names():
+    harness = Harness(max_lag=1, max_context_lag=6)
+    volunteer = harness.add_volunteer()
+    segmented_lease, plain_lease = volunteer.request_grant(2).leases
+    harness.publish(3)
+    harness.settings = replace(harness.settings, max_lag=6)
+    harness.epoch = harness.open_session().epoch
+    assert harness.exchange.query(GetStatus()).max_lag_start_step == 3
+    volunteer.submit_segments(segmented_lease, {0: 20, 3: 12})
+    volunteer.submit(plain_lease)
+    harness.verify_all()
+    assert [sample.context_token_count for sample in harness.consume()] == [0, 0]
+    check_invariants(harness.state)
+
+
+def test_raised_max_lag_starts_after_a_step_that_has_sealed_context_tokens():
+    harness = Harness(max_lag=1, max_context_lag=6)
+    volunteer = harness.add_volunteer()
+    lease = volunteer.take_lease()
+    harness.publish(3)
+    volunteer.submit_segments(lease, {0: 20, 3: 12})
+    harness.verify_all()
+    assert [sample.context_token_count for sample in harness.consume()] == [20]
+    harness.settings = replace(harness.settings, max_lag=6)
+    harness.open_session()
+    assert harness.exchange.query(GetStatus()).max_lag_start_step == 4
