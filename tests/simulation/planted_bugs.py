@@ -97,13 +97,13 @@ PLANTED_BUGS = {
     ),
     "collect_a_blob_under_receipt": PlantedBug(
         Inventory.issue_receipt,
-        "self._retain_blobs(digests, expires_at_ms)",
-        "self._retain_blobs(digests, 0)",
+        "self._retain_blobs(digests, expires_at_ms,",
+        "self._retain_blobs(digests, 0,",
     ),
     "forget_a_receipt_after_a_read_error": PlantedBug(
         Inventory.record_corruption,
         "record.is_verified = False",
-        "record.is_verified, record.expires_at_ms = False, 0",
+        "record.is_verified = record.expires_at_ms = record.bulk_expires_at_ms = False",
     ),
     "rejoin_before_blob_repair": PlantedBug(Applier.run_job, " and self._feed.is_repaired", ""),
     "rejoin_while_the_peers_commit": PlantedBug(

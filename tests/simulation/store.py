@@ -6,6 +6,7 @@ import msgspec
 
 from rollex.ledger.blob_feed import FeedUpdate
 from rollex.ledger.blobstore.inventory import Inventory
+from rollex.protocol.blobs import Receipt, Upload
 from rollex.protocol.commands import RegisterStore
 from rollex.protocol.errors import RefusedError
 from tests.simulation.disk import SimulatedDisk
@@ -43,7 +44,8 @@ class SimulatedStore:
         self._cluster = cluster
         self._world = cluster.world
         self._disk = disk
-        self._receipt_expiries_ms: dict[bytes, int] = {}
+        # The latest receipts for each blob, by whether they are bulk receipts.
+        self._receipts: dict[bool, dict[bytes, Receipt]] = {False: {}, True: {}}
         self._is_registering = self._is_repairing = False
         self._world.start_process(self._follow_feed())
 
@@ -60,7 +62,7 @@ class SimulatedStore:
         if self.is_alive:
             self._disk.image.blobs.update(dict.fromkeys(digests))
             receipt = self.inventory.issue_receipt(digests, is_bulk=is_bulk)
-            self._receipt_expiries_ms.update(dict.fromkeys(digests, receipt.expires_at_ms))
+            self._receipts[is_bulk].update(dict.fromkeys(digests, receipt))
             self._world.send(self.node_index, CLIENT, mailbox.post, receipt)
 
     def _read_clock(self) -> float:
@@ -103,12 +105,17 @@ class SimulatedStore:
         self._world.counters["blob read failed"] += 1
 
     def _delete_blobs(self, digests: list[bytes]) -> None:
-        time_ms = self._cluster.oracle.reference.time_ms
+        reference = self._cluster.oracle.reference
         for digest in digests:
-            require(
-                self._receipt_expiries_ms.get(digest, -1) < time_ms,
-                "a store deleted a blob whose receipt has not expired",
-            )
+            for is_bulk, receipts in self._receipts.items():
+                receipt = receipts.get(digest)
+                if receipt is not None and receipt.expires_at_ms >= reference.time_ms:
+                    upload = Upload([(digest, 0)], [receipt])
+                    require(
+                        is_bulk and not reference.blobs.list_unrevoked_receipts(upload),
+                        "a store deleted a blob whose receipt is neither expired nor revoked",
+                    )
+                    self._world.counters["blob collected under a revoked receipt"] += 1
             if digest in self._disk.image.blobs:
                 del self._disk.image.blobs[digest]
                 self._world.counters["blob collected"] += 1

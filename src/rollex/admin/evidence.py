@@ -84,7 +84,8 @@ def _open_versions(clients: Clients, run: RunDescription, evidence: Evidence) ->
     version = evidence.sample.version
     if not evidence.route:
         raise RollexError(
-            f"the weights of version {version} were released under run.retention.evidence_limit_mb"
+            f"the weights of version {version} were released under run.retention.evidence_limit_mb "
+            "or disk_limit_mb, or before the verdict reached cell 0"
         )
     newest = max(evidence.route, key=lambda artifact: artifact.version)
     manifest = Manifest(run.run_id, newest.version, version, newest.weights_hash, evidence.route)

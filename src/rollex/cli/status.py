@@ -56,6 +56,7 @@ def show_status(config_path: ConfigOption = None, is_json: JsonOption = False) -
                 "training": _describe_training(status),
                 "weight shortfall": f"{status.weight_shortfall_mbit_s:,.0f} Mbit/s",
                 **_describe_run(status.run),
+                "on disk": _describe_disk_use(status),
             }
         )
     if not status.has_quorum:
@@ -190,6 +191,11 @@ def _describe_groups(status: "Status") -> str | None:
         f"of recent samples, {status.split_share:.1%} were in split groups and "
         f"{status.zero_signal_share:.1%} had zero signal"
     )
+
+
+def _describe_disk_use(status: "ClusterStatus") -> str | None:
+    sizes = [n.store_bytes + n.log_bytes + n.snapshot_bytes for n in status.nodes if n is not None]
+    return f"{max(sizes) / 1e6:.1f} MB on the fullest ledger node" if sizes else None
 
 
 def _describe_storage(status: "Status") -> str:

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 
+from blake3 import blake3
 from msgspec.structs import replace
 
 from rollex.exchange.cell.runs import end_work_in_flight
@@ -55,6 +56,8 @@ def begin_restored_run(
         if (manifest := kept.point.manifest).run_id == run.description.run_id:
             kept.point = replace(kept.point, manifest=replace(manifest, run_id=run_id))
     root.run = replace(run, description=replace(run.description, run_id=run_id))
+    # Workers have seen the lost run's draws, such as the audits, for the IDs that now repeat.
+    root.secret = blake3(b"restore/" + run_id, key=root.secret).digest()
     root.epoch = max(root.epoch + 1, epoch)
     update_host_cell(state)
     for index, remote in enumerate(remote_states, start=1):

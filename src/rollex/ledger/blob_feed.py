@@ -20,6 +20,8 @@ class FeedRequest(Struct, frozen=True, array_like=True):
     # Blobs, pinned or kept, that were missing when the latest check began and still are.
     unrepaired_count: int
     is_registered: bool = True
+    # The size of the store's files, with garbage and spare packs.
+    disk_bytes: int = 0
 
 
 class FeedUpdate(Struct, frozen=True, array_like=True):

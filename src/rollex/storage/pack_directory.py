@@ -60,6 +60,9 @@ class PackDirectory:
     def list_open_packs(self) -> list[Pack]:
         return [*self.packs, *[pack for _, pack in list(self._spares)]]
 
+    def count_file_bytes(self) -> int:
+        return sum(pack.file_bytes for pack in self.list_open_packs())
+
     def find_location(self, digest: bytes) -> Location | None:
         return self.index.get_shard(digest).get(digest)
 

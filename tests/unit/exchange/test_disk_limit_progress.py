@@ -12,7 +12,7 @@ from rollex.protocol.batches import CommittedBatch
 from rollex.protocol.envelopes import RULES_VERSION
 from rollex.protocol.errors import RefusedError
 from rollex.protocol.messages import WaitReason
-from rollex.protocol.queries import GetCellUpdate, IsCheckpointDue
+from rollex.protocol.queries import GetCellUpdate, GetEvidenceRoute, IsCheckpointDue
 from rollex.protocol.settings import RetentionSettings
 from tests.support.checkpoints import CheckpointHarness
 from tests.support.exchange import check_invariants, create_upload
@@ -238,6 +238,21 @@ def test_checkpoint_query_waits_for_the_report_that_covers_the_last_batch():
     assert not fleet.host.exchange.is_ready(IsCheckpointDue())
     fleet.reconcile_cell()
     assert fleet.host.exchange.is_ready(IsCheckpointDue())
+
+
+def test_ban_in_a_cell_that_was_cut_off_keeps_its_weights():
+    fleet = RemoteFleet()
+    fleet.host.publish(3)
+    fleet.reconcile_cell()
+    fleet.host.publish(100)
+    [lease] = fleet.volunteer.submit_samples(1)
+    sample = fleet.cell.state.samples[lease.sample_id]
+    fleet.cell.report_verdicts([sample], True, commands.Outcome.FAIL)
+    fleet.reconcile_cell()
+    route = fleet.host.exchange.query(GetEvidenceRoute(1, 0))
+    assert [artifact.version for artifact in route] == [0, 1, 2, 3]
+    fleet.host.publish()
+    assert len(fleet.host.root.artifacts) == 64 + 2
 
 
 def test_limit_that_is_too_small_for_another_cell_is_refused():

@@ -95,6 +95,16 @@ def test_kept_checkpoints_belong_to_the_restored_run():
     check_points_are_pinned(harness)
 
 
+def test_restored_run_does_not_repeat_the_draws_of_the_lost_one():
+    snapshot, draws = CheckpointHarness().exchange.encode_snapshot(), set()
+    for run_id in (None, b"first restore ID", b"second restoreID"):
+        state = Exchange.decode_snapshot(snapshot).state
+        if run_id:
+            begin_restored_run(state, run_id, epoch=1000)
+        draws.add(state.cell.draw_integer(b"audit", 1))
+    assert len(draws) == 3
+
+
 def test_short_runs_do_not_accumulate_checkpoints():
     harness, pinned_sizes = CheckpointHarness(), set()
     for _ in range(5):

@@ -116,10 +116,14 @@ class Inventory:
         is_exempt = self.is_registered and record.check_number == self._check_number
         return not (record.is_verified or is_exempt)
 
-    def create_feed_request(self) -> FeedRequest:
+    def create_feed_request(self, disk_bytes: int = 0) -> FeedRequest:
         completed_check_id = None if self._pinned_unrepaired_count else self._check_id
         return FeedRequest(
-            self._position, completed_check_id, self._unrepaired_count, self.is_registered
+            self._position,
+            completed_check_id,
+            self._unrepaired_count,
+            self.is_registered,
+            disk_bytes,
         )
 
     def apply_update_in_steps(self, update: FeedUpdate, now_s: float) -> Iterator[None]:

@@ -111,7 +111,7 @@ class Maintenance:
         if (limit_mb := self._inventory.disk_limit_mb) is None:
             return None
         free_bytes = space.count_usable_bytes(GARBAGE_RESERVE_SHARE)
-        file_bytes = sum(pack.file_bytes for pack in self._directory.list_open_packs())
+        file_bytes = self._directory.count_file_bytes()
         return min(BLOB_SHARE_OF_DISK * limit_mb * 1e6, file_bytes + free_bytes)
 
     async def _repair_blobs(self, digests: list[bytes]) -> set[bytes]:

@@ -193,7 +193,8 @@ class _Store:
         was_refused = False
         with contextlib.closing(replica):
             while True:
-                request = msgspec.msgpack.encode(self._inventory.create_feed_request())
+                disk_bytes = self._directory.count_file_bytes()
+                request = msgspec.msgpack.encode(self._inventory.create_feed_request(disk_bytes))
                 try:
                     reply = await replica.call(
                         FEED_METHOD, request, timeout_s=timeouts.draw_delay()
@@ -268,4 +269,4 @@ class _Store:
         _BLOBS.set_function(lambda: len(directory.index))
         _UNLISTED_PACKS.set_function(lambda: len(directory.scan_errors))
         _BLOB_BYTES.set_function(lambda: sum(p.indexed_bytes for p in list(directory.packs)))
-        _DISK_BYTES.set_function(lambda: sum(p.file_bytes for p in directory.list_open_packs()))
+        _DISK_BYTES.set_function(directory.count_file_bytes)

@@ -71,3 +71,5 @@ class NodeStatus(Struct, frozen=True):
     is_store_registered: bool = False
     # The applier's total time in entries since the process started.
     apply_time_s: float = 0.0
+    # The size of the blob store's files, with garbage and spare packs.
+    store_bytes: int = 0

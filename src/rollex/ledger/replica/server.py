@@ -335,6 +335,7 @@ class _Replica:
             process_id=os.getpid(),
             uptime_s=time.monotonic() - self._started_at,
             apply_time_s=self._core.jobs.apply_time_s,
+            store_bytes=self._core.store_bytes,
         )
 
     def _publish_status(self) -> None:
