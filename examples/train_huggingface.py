@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 import os
+import secrets
 from pathlib import Path
 
 import safetensors.torch
@@ -87,18 +88,19 @@ class Trainer:
             for name, parameter in self.model.named_parameters()
             for key, tensor in {"value": parameter, **self.optimizer.state[parameter]}.items()
         }
-        return TrainerState(export_weights(self.model), self.save_checkpoint(tensors), metrics)
+        # The order of a loaded state differs between processes, and all ranks must gather alike.
+        checkpoint = self.save_checkpoint(dict(sorted(tensors.items())))
+        return TrainerState(export_weights(self.model), checkpoint, metrics)
 
     def save_checkpoint(self, tensors):
         """The checkpoint must be durable before the ledger names it."""
         data = safetensors.torch.save(tensors)
-        digest = compute_digest(data)
-        # A step without a gradient repeats a name, and must not truncate the committed file.
-        pending, path = self.directory / "pending", self.directory / f"{digest.hex()}.safetensors"
-        pending.write_bytes(data)
-        sync_path(pending)
-        sync_path(pending.replace(path).parent)
-        return ExternalCheckpoint(str(path), digest)
+        # No name is used twice: a fenced trainer may still write and delete files here.
+        path = self.directory / f"{secrets.token_hex(16)}.safetensors"
+        path.write_bytes(data)
+        sync_path(path)
+        sync_path(self.directory)
+        return ExternalCheckpoint(str(path), compute_digest(data))
 
     def read_checkpoint(self, checkpoint):
         data = Path(checkpoint.uri).read_bytes()

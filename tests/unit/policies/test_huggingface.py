@@ -264,7 +264,9 @@ def test_the_example_trainer_follows_advantages_and_resumes_exactly(tmp_path):
     trainer.compute_logits = None
     for sample in samples:
         sample.record.context_token_count = sample.record.token_count // 2
-    assert train_step(restarted, samples) == train_step(trainer, samples)
+    replayed, original = train_step(restarted, samples), train_step(trainer, samples)
+    assert replayed.checkpoint.digest == original.checkpoint.digest
+    assert replace(replayed, checkpoint=None) == replace(original, checkpoint=None)
 
 
 def test_stop_string_over_two_tokens_ends_a_sample_and_ignoring_it_is_no_ban(tmp_path):

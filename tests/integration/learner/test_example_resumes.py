@@ -1,0 +1,77 @@
+"""The example trainers' checkpoint files. Runs only with the `huggingface` extra."""
+
+import runpy
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from rollex.protocol.run import PluginSpec
+from rollex.protocol.settings import RunSettings
+from tests.unit.policies.test_huggingface import create_policy, torch
+
+ROOT = Path(__file__).parents[3]
+
+
+@pytest.fixture
+def model_directory(tmp_path):
+    (directory := tmp_path / "model").mkdir()
+    torch.manual_seed(0)
+    create_policy(directory).files.create_model().save_pretrained(directory)
+    return directory
+
+
+def test_resumed_ranks_reach_the_state_of_an_uninterrupted_run(
+    model_directory, tmp_path, monkeypatch
+):
+    from safetensors.torch import load_file
+
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo" if sys.platform == "linux" else "lo0")
+    command = [sys.executable, "-m", "torch.distributed.run", "--nproc-per-node=2"]
+    command += ["--rdzv-backend=c10d", "--rdzv-endpoint=127.0.0.1:0", "--local-addr=127.0.0.1"]
+    command += [ROOT / "tests/support/torchrun_resumes.py", model_directory, tmp_path]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 0, result.stderr
+
+    expected, resumed = (
+        load_file(*(tmp_path / name).iterdir()) for name in ("uninterrupted", "resumed")
+    )
+    assert expected["model.norm.weight/step"] == 4
+    assert expected["model.norm.weight/exp_avg_sq"].min() > 0
+    torch.testing.assert_close(resumed, expected, rtol=0, atol=0)
+
+
+@pytest.fixture
+def trainers(model_directory, tmp_path):
+    """A fenced trainer and its successor, with one checkpoint directory."""
+    example = runpy.run_path(ROOT / "examples" / "train_huggingface.py")
+    settings = RunSettings(policy=PluginSpec("huggingface", {"model": str(model_directory)}))
+    return [example["Trainer"](settings, 0.01, tmp_path / "checkpoints") for _ in range(2)]
+
+
+def test_fenced_trainer_cannot_overwrite_the_checkpoint_of_its_successor(trainers, monkeypatch):
+    fenced, successor = trainers
+    write_bytes = Path.write_bytes
+
+    def write_and_interleave(path, data):
+        """The fenced trainer writes its file just after the successor has, and then dies."""
+        write_bytes(path, data)
+        if is_fenced_trainer:
+            raise SystemExit
+        is_fenced_trainer.append(True)
+        with pytest.raises(SystemExit):
+            fenced.save_checkpoint({"value": torch.zeros(1)})
+
+    is_fenced_trainer = []
+    monkeypatch.setattr(Path, "write_bytes", write_and_interleave)
+    checkpoint = successor.save_checkpoint({"value": torch.ones(1)})
+    assert is_fenced_trainer
+    assert successor.read_checkpoint(checkpoint)["value"] == 1
+
+
+def test_fenced_trainer_cannot_delete_an_equal_checkpoint_of_its_successor(trainers):
+    fenced, successor = (trainer.export_state({}).checkpoint for trainer in trainers)
+    assert fenced.digest == successor.digest
+    Path(fenced.uri).unlink()
+    assert trainers[1].read_checkpoint(successor)

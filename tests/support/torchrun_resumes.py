@@ -1,0 +1,82 @@
+"""Runs under torchrun: trains the example on fixed batches, without and with resumes.
+
+Usage: torchrun_resumes.py MODEL_DIRECTORY OUTPUT_DIRECTORY. Each of the two runs leaves its last
+checkpoint in a subdirectory, `uninterrupted` or `resumed`.
+"""
+
+import asyncio
+import contextlib
+import sys
+from pathlib import Path
+from types import SimpleNamespace
+
+import numpy as np
+import safetensors.torch
+import torch.distributed as distributed
+
+from rollex.learner.batches import TrainingSample
+from rollex.protocol.batches import SampleRecord
+from rollex.protocol.payloads import FinishReason, Generation
+from rollex.protocol.run import PluginSpec, Problem
+from rollex.protocol.settings import RunSettings
+
+LAST_VERSION = 4
+
+
+class FixedBatchClient:
+    """The calls of `LearnerClient` that the example makes. A batch depends on its step and rank."""
+
+    def __init__(self, model_directory):
+        self.settings = RunSettings(policy=PluginSpec("huggingface", {"model": model_directory}))
+        self.step, self._checkpoint = 0, None
+
+    async def open_session(self, create_initial_state, _rank):
+        return SimpleNamespace(checkpoint=self._checkpoint or create_initial_state().checkpoint)
+
+    async def list_needed_checkpoints(self):
+        return {self._checkpoint.uri} if self._checkpoint else set()
+
+    async def stream_batches(self, _screen):
+        random = np.random.default_rng([self.step, distributed.get_rank()])
+        yield SimpleNamespace(
+            samples=[create_sample(random) for _ in range(2 + distributed.get_rank())]
+        )
+
+    async def publish_version(self, state):
+        checkpoints = [state.checkpoint]
+        distributed.broadcast_object_list(checkpoints)
+        self.step, self._checkpoint = self.step + 1, checkpoints[0]
+        return self.step
+
+
+def create_sample(random):
+    record = SampleRecord(0, 0, 0, 0, 0, 0, 0, b"", 0, 4, 1.0, False, 0)
+    token_ids = random.integers(1, 20, 4).astype(np.uint32)
+    generation = Generation(token_ids, np.full(4, -3, np.float32), FinishReason.STOP)
+    return TrainingSample(record, Problem("a b"), generation, b"", random.normal())
+
+
+def main(model_directory, output_directory):
+    sys.path.insert(0, str(Path(__file__).parents[2] / "examples"))
+    import train_torchrun as example
+
+    distributed.init_process_group("gloo")
+    # safetensors returns the keys in a random order. This makes sure that the ranks' orders differ.
+    load, is_reversed = safetensors.torch.load, distributed.get_rank() == 1
+    safetensors.torch.load = lambda data: dict(sorted(load(data).items(), reverse=is_reversed))
+    for name, first_stop in (("uninterrupted", LAST_VERSION), ("resumed", 1)):
+        connection = contextlib.nullcontext(FixedBatchClient(model_directory))
+        example.connect_learner = lambda _, connection=connection: connection
+        for version in range(first_stop, LAST_VERSION + 1):
+            arguments = SimpleNamespace(
+                config=None,
+                learning_rate=0.01,
+                checkpoint_dir=Path(output_directory, name),
+                until_version=version,
+            )
+            asyncio.run(example.train_model(arguments))
+    distributed.destroy_process_group()
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])
