@@ -28,6 +28,7 @@ from rollex.protocol.records import Checkpoint, Run, RunDescription
 from rollex.protocol.run import PluginSpec, Problem, encode_problems
 from rollex.protocol.settings import RunSettings
 from rollex.weights.files import store_file
+from rollex.weights.parallel import Buffer
 from rollex.weights.publisher import load_weights, store_delta, store_snapshot
 
 logger = logging.getLogger(__name__)
@@ -144,11 +145,13 @@ class Publisher:
         return StoredArtifact(*await store_delta(put, base, weights, byte_scale=scale))
 
     async def _store_checkpoint(
-        self, uploader: Uploader, version: int, checkpoint: bytes | ExternalCheckpoint | None
+        self, uploader: Uploader, version: int, checkpoint: Buffer | ExternalCheckpoint | None
     ) -> tuple[Checkpoint | None, list[Upload]]:
         if checkpoint is None:
             return None, []
         if isinstance(checkpoint, ExternalCheckpoint):
             return Checkpoint(version, checkpoint.digest, checkpoint.uri), []
-        file, uploads = await store_file(uploader.put_private, checkpoint)
+        # A view's length and slices count its elements, which need not be bytes.
+        data = checkpoint.tobytes() if isinstance(checkpoint, memoryview) else checkpoint
+        file, uploads = await store_file(uploader.put_private, data)
         return Checkpoint(version, file.index_digest, file), uploads

@@ -14,8 +14,9 @@ from rollex.protocol.queries import ListRestartPoints
 from rollex.protocol.records import Checkpoint
 from rollex.protocol.run import Problem
 from rollex.protocol.settings import RunSettings
+from rollex.protocol.swarm import Priority
 from rollex.weights.cache.sources import BlobSource
-from rollex.weights.files import fetch_file, fetch_weights
+from rollex.weights.files import fetch_weights
 
 
 class VersionChain:
@@ -55,7 +56,11 @@ class VersionChain:
     async def fetch_checkpoint(self, checkpoint: Checkpoint) -> bytes | ExternalCheckpoint:
         if isinstance(checkpoint.location, str):
             return ExternalCheckpoint(checkpoint.location, checkpoint.digest)
-        return await fetch_file(self._source, checkpoint.location)
+        digest = checkpoint.location.index_digest
+        index = await self._source.fetch_index(digest)
+        # `index.size` is not used: 0.5.0 stored a typed `memoryview` with its element count there.
+        runs = self._source.stream_chunks(digest, index, range(index.chunk_count), Priority.NEWEST)
+        return b"".join([run async for run in runs])
 
     async def fetch_base_weights(self, version: int) -> Weights:
         held = self._held_weights
