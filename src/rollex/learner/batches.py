@@ -72,11 +72,15 @@ class TrainingSample(Struct, gc=False):
 
 
 class Claim(Struct, frozen=True):
-    """Reserved samples. They may be screened, but only a `Batch` may be trained on."""
+    """Reserved samples. They may be screened, but only a `Batch` may be trained on.
+
+    `sealed_batch` is set if the samples were sealed before a restart. Their seal returns it.
+    """
 
     samples: list[TrainingSample]
     unreadable_sample_ids: list[int]
     allow_partial: bool
+    sealed_batch: "Batch | None" = None
 
 
 class Batch(Struct, frozen=True):
@@ -153,6 +157,15 @@ def apply_seal(claimed: dict[int, TrainingSample], contents: BatchContents) -> l
         if not sample.record.is_reexecuted:
             sample.record = replace(sample.record, is_reexecuted=True)
     return [claimed[sample_id] for sample_id in contents.sample_ids]
+
+
+def create_replay_claim(batch: Batch) -> Claim:
+    """As in any claim, the samples have no context tokens and no advantage yet."""
+    samples = [
+        replace(sample, record=replace(sample.record, context_token_count=0), advantage=0.0)
+        for sample in batch.samples
+    ]
+    return Claim(samples, [], allow_partial=False, sealed_batch=batch)
 
 
 def create_batch(

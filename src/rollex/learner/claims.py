@@ -58,6 +58,8 @@ class ClaimBuffer:
         self._claim_indexes = count()
         self._claim_lock = asyncio.Lock()
         self._unanswered_claim: ClaimSamples | None = None
+        # By sample ID, for `restore_claim`: a claim has only the IDs of its unreadable samples.
+        self._unreadable_records: dict[int, SampleRecord] = {}
         self._next_addition: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
     async def wait_for_samples(
@@ -112,12 +114,12 @@ class ClaimBuffer:
         try:
             for records, read in groups:
                 by_id = await read.get_samples()
-                samples.update(
-                    (record.sample_id, by_id.get(record.sample_id)) for record in records
-                )
+                for record in records:
+                    samples[record.sample_id] = by_id.get(record.sample_id)
+                    if record.sample_id not in by_id:
+                        self._unreadable_records[record.sample_id] = record
         except BaseException:
-            self._groups.extendleft(reversed(groups))
-            self._count_records([record for group in groups for record in group.records], 1)
+            self._restore_groups(groups)
             raise
         return Claim(
             [sample for sample in samples.values() if sample is not None],
@@ -125,7 +127,16 @@ class ClaimBuffer:
             allow_partial=scope is ClaimScope.ALL,
         )
 
+    def restore_claim(self, claim: Claim) -> None:
+        """Put the samples of a claim that the trainer did not receive back at the front."""
+        records = [sample.record for sample in claim.samples]
+        records += filter(None, map(self._unreadable_records.get, claim.unreadable_sample_ids))
+        if records:
+            self._restore_groups(self._start_read(records))
+
     def discard_stale_samples(self, step: int) -> None:
+        unreadable = self._unreadable_records.items()
+        self._unreadable_records = {key: r for key, r in unreadable if r.last_fresh_step >= step}
         groups, self._groups = self._groups, deque()
         for records, read in groups:
             if stale := [record for record in records if record.last_fresh_step < step]:
@@ -163,13 +174,24 @@ class ClaimBuffer:
         claimed = await self._supply.claim_samples(command)
         self._unanswered_claim, self.unclaimed = None, claimed.unclaimed
         if claimed.records:
-            read = _Read(self._supply, claimed.records)
-            for _, records in groupby(claimed.records, lambda record: record.group_id):
-                self._groups.append(_Members(list(records), read))
+            self._groups += self._start_read(claimed.records)
             self._count_records(claimed.records, 1)
-            self._next_addition.set_result(None)
-            self._next_addition = asyncio.get_running_loop().create_future()
+            self._signal_addition()
         return len(claimed.records)
+
+    def _start_read(self, records: list[SampleRecord]) -> list[_Members]:
+        read = _Read(self._supply, records)
+        groups = groupby(records, lambda record: record.group_id)
+        return [_Members(list(members), read) for _, members in groups]
+
+    def _restore_groups(self, groups: list[_Members]) -> None:
+        self._groups.extendleft(reversed(groups))
+        self._count_records([record for group in groups for record in group.records], 1)
+        self._signal_addition()
+
+    def _signal_addition(self) -> None:
+        self._next_addition.set_result(None)
+        self._next_addition = asyncio.get_running_loop().create_future()
 
     def _remove_groups(self, min_count: int, max_count: int) -> list[_Members]:
         groups: list[_Members] = []

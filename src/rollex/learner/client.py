@@ -23,6 +23,7 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
+from msgspec.structs import replace
 from prometheus_client import Counter, Gauge
 
 from rollex.environments.stored import StoredProblems
@@ -35,6 +36,7 @@ from rollex.learner.batches import (
     TrainingSample,
     apply_seal,
     create_batch,
+    create_replay_claim,
 )
 from rollex.learner.cells import MultiCellSupply
 from rollex.learner.claims import ClaimBuffer
@@ -43,6 +45,7 @@ from rollex.learner.problems import check_problems, load_problems, reload_proble
 from rollex.learner.publishing import Publisher, PublisherOptions
 from rollex.learner.ranks import enter_session, fetch_run, wait_for_phase, wait_for_run
 from rollex.learner.read_ahead import ReadAhead
+from rollex.learner.replay import StepBatches
 from rollex.learner.steps import StepOptions, StepPlanner
 from rollex.learner.supply import SampleSupply, SingleCellSupply
 from rollex.learner.task_changes import (
@@ -55,7 +58,7 @@ from rollex.learner.versions import VersionChain
 from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.cells import CellClients
 from rollex.ledger.client.replicas import LedgerClient
-from rollex.protocol.batches import BatchId, StepPhase, assign_batches
+from rollex.protocol.batches import BatchId, StepPhase
 from rollex.protocol.commands import ChangeTask, ClaimScope, FinishStep, SealRequest
 from rollex.protocol.errors import ConfigError, Reason, RefusedError, RollexError
 from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
@@ -63,7 +66,6 @@ from rollex.protocol.queries import (
     GetRun,
     GetStepPhase,
     IsCheckpointDue,
-    ListBatches,
     ListNeededCheckpoints,
     RunView,
 )
@@ -112,7 +114,7 @@ class LearnerClient(LoopOwner):
         self._buffer: ClaimBuffer | None = None
         self._seal_sequences = itertools.count()
         self._comparison = GroupComparison()
-        # For `step` and each published version after it. See `Resumption`.
+        # For each resumed step after `step`. See `Resumption`.
         self._seal_counts: dict[int, int] = {}
 
     @property
@@ -136,14 +138,23 @@ class LearnerClient(LoopOwner):
                 f"run.min_batch_samples is {self.settings.min_batch_samples}, which is less than "
                 f"one sample for each of {self._rank.count} ranks"
             )
-        view = await self._load_run(create_initial_state)
-        resumption = await enter_session(self._ledger, self.settings, self._rank, len(self._cells))
+        enter = partial(enter_session, self._ledger, self.settings, self._rank, len(self._cells))
+        if self._rank.index == 0:
+            view = await self._load_run(create_initial_state)
+            resumption = await enter()
+        else:
+            resumption = await enter()
+            view = await self._load_run(None)
+            # The ranks must divide each step alike, whatever their own configuration says.
+            self.settings = replace(
+                view.settings, policy=self.settings.policy, environment=self.settings.environment
+            )
         checkpoint = resumption.checkpoint
-        self.epoch, self.step = resumption.epoch, checkpoint.version
-        _VERSION.set(self.step)
-        self._seal_counts = dict(enumerate(resumption.seal_counts, self.step))
+        self.epoch = resumption.epoch
+        self._seal_counts = dict(enumerate(resumption.seal_counts, checkpoint.version))
         self._versions.resume_session(resumption, view.manifest)
         self._supply = self._create_supply()
+        self._begin_step(checkpoint.version)
         self._buffer = ClaimBuffer(self._supply, self.epoch, self._rank.index)
         self._wait_for_phase = partial(wait_for_phase, self._ledger, self._rank, self.epoch)
         wait_until_filled = partial(self._wait_for_phase, StepPhase.FILLED)
@@ -207,14 +218,11 @@ class LearnerClient(LoopOwner):
     async def read_sealed_batches(self) -> AsyncIterator[Batch]:
         """Yield this rank's batches that are already sealed for the step in progress."""
         self._get_buffer()
-        if not self._seal_counts[self.step]:
-            return
-        committed = await self._ledger.query(ListBatches(self.epoch, self.step))
-        ranges = assign_batches(committed, self.settings, self._rank.index, self._rank.count)
-        for index, positions in ranges.items():
+        batches = self._batches
+        for index, assignment in (await batches.list_assignments()).items():
             async with self._check_epoch_on_error():
-                samples, statistics = await self._supply.replay_batch(committed[index], positions)
-            yield create_batch(self.step, index, samples, statistics)
+                batch = await batches.read_batch(index, *assignment)
+            yield batches.record_delivery(batch)
 
     @run_on_own_loop
     async def claim_samples(
@@ -224,10 +232,14 @@ class LearnerClient(LoopOwner):
 
         Whole groups come first; `allow_partial` lets incomplete ones make up `min_count`. A claim
         has at most 2,048 samples. Several may be open at once; each nonempty one must be sealed.
-        If the call is cancelled, its samples go to the next claims.
+        If the call is cancelled, its samples go to the next claims. After a restart, the first
+        claims of a step are its sealed batches, whatever the arguments.
         """
         buffer = self._get_buffer()
         self._read_ahead.set_target(0, 0)
+        async with self._check_epoch_on_error():
+            if batch := await self._batches.claim_undelivered_batch():
+                return create_replay_claim(batch)
         max_count = min(max_count, MAX_SAMPLES_PER_COMMAND)
         min_count = min(min_count, max_count)
         if wait_s > 0:
@@ -243,8 +255,17 @@ class LearnerClient(LoopOwner):
         So is one whose log-probabilities contradict those of its group. A rank's seals must not
         overlap each other or `publish_version`.
         """
+        self._get_buffer()
+        batches = self._batches
+        if claim.sealed_batch:
+            return batches.deliver_claimed_batch(claim.sealed_batch)
         if self.is_replaying:
-            raise RefusedError(Reason.CONFLICT, f"step {self.step} is published; replay it instead")
+            raise RefusedError(
+                Reason.CONFLICT,
+                f"step {self.step} is published, and takes no new samples; while is_replaying, "
+                "train only on read_sealed_batches()",
+            )
+        await batches.check_delivery(allow_claimed=True)
         by_id = {sample.record.sample_id: sample for sample in claim.samples}
         withheld_ids = [int(sample_id) for sample_id in withheld_sample_ids]
         if self.settings.verification.max_audit_rate:
@@ -258,10 +279,11 @@ class LearnerClient(LoopOwner):
         )
         async with self._check_epoch_on_error():
             sealed = await self._supply.seal_batch(request)
-        self._seal_counts[self.step] += 1
+        batches.seal_count += 1
         samples = apply_seal(by_id, sealed.contents)
         _SEALED_SAMPLES.inc(len(samples))
-        return create_batch(self.step, sealed.index, samples, sealed.contents.statistics)
+        batch = create_batch(self.step, sealed.index, samples, sealed.contents.statistics)
+        return batches.record_delivery(batch)
 
     @run_on_own_loop
     async def publish_version(self, state: TrainerState | None) -> int:
@@ -269,24 +291,22 @@ class LearnerClient(LoopOwner):
 
         Every rank calls this, and only rank 0's `state` is used. A checkpoint commits together
         with its version. Without one, a restart replays the step, so the trainer must then be
-        deterministic.
+        deterministic. It is refused if the rank has not received one of the step's sealed batches.
         """
         buffer = self._get_buffer()
+        if not self.is_replaying:
+            await self._batches.check_delivery()
         if self._rank.index == 0:
             if state is None:
                 raise TypeError("state is None, but rank 0 must pass a TrainerState")
             await self._publish_state(state)
         elif not self.is_replaying:
-            seal_count = self._seal_counts[self.step]
             await self._ledger.submit(
-                FinishStep(self.epoch, self.step, self._rank.index, seal_count)
+                FinishStep(self.epoch, self.step, self._rank.index, self._batches.seal_count)
             )
             await self._wait_for_phase(StepPhase.PUBLISHED, self.step)
-        del self._seal_counts[self.step]
-        self.step += 1
-        self._seal_counts.setdefault(self.step, 0)
+        self._begin_step(self.step + 1)
         buffer.discard_stale_samples(self.step)
-        _VERSION.set(self.step)
         await self._supply.wait_for_cells()
         return self.step
 
@@ -351,6 +371,20 @@ class LearnerClient(LoopOwner):
             raise RuntimeError("call open_session first")
         return self._buffer
 
+    def _reclaim_result(self, result: object) -> None:
+        match result:
+            case (Batch() as batch) | Claim(sealed_batch=Batch() as batch):
+                self._batches.revoke_delivery(batch)
+            case Claim():
+                self._get_buffer().restore_claim(result)
+
+    def _begin_step(self, step: int) -> None:
+        self.step, seal_count = step, self._seal_counts.pop(step, 0)
+        self._batches = StepBatches(
+            self._ledger, self._supply, self.settings, self._rank, self.epoch, step, seal_count
+        )
+        _VERSION.set(step)
+
     def _create_supply(self) -> SampleSupply:
         if len(self._cells) == 1:
             return SingleCellSupply(self._cells[0], self._stored)
@@ -358,12 +392,12 @@ class LearnerClient(LoopOwner):
 
     async def _load_run(self, create_initial_state: Callable[[], TrainerState] | None) -> RunView:
         environment, view = self.settings.environment, await self._ledger.query(GetRun())
-        if view is None and self._rank.index == 0 and create_initial_state:
+        if view is None and create_initial_state:
             self.problems = await asyncio.to_thread(load_problems, environment)
             await self._versions.create_run(self.settings, self.problems, create_initial_state)
             view = await fetch_run(self._ledger)
         else:
-            view = view or await wait_for_run(self._ledger)
+            view = view or await (fetch_run if self._rank.index else wait_for_run)(self._ledger)
             self.problems = await reload_problems(environment, view.run, self._source)
         check_problems(self.problems, view.run)
         self._stored = StoredProblems(self._ledger, self._source, view.run, self.problems)
@@ -389,7 +423,7 @@ class LearnerClient(LoopOwner):
             return
         async with self._check_epoch_on_error():
             base = await self._versions.fetch_base_weights(self.step)
-        seal_count = self._seal_counts[self.step]
+        seal_count = self._batches.seal_count
         await self._wait_for_phase(StepPhase.FINISHED, self.step)
         await self._versions.publish_version(self.epoch, seal_count, base, weights, state)
 

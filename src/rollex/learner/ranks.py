@@ -36,7 +36,7 @@ async def enter_session(
         return await ledger.submit(
             OpenSession(rank.session_token, settings, rank.count, nonce, cell_count)
         )
-    command = JoinSession(rank.session_token, rank.index, rank.count, nonce)
+    command = JoinSession(rank.session_token, rank.index, rank.count, nonce, cell_count)
     while True:
         try:
             return await ledger.submit(command, wait_s=POLL_S)

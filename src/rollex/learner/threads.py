@@ -21,16 +21,33 @@ class LoopOwner:
     def __init__(self) -> None:
         self._loop = asyncio.get_running_loop()
 
+    def _reclaim_result(self, result: object) -> None:
+        """Runs on the owner's loop for each result that a cancelled caller did not receive."""
+
 
 def run_on_own_loop(
     method: Callable[Concatenate[Owner, P], Coroutine[Any, Any, T]],
 ) -> Callable[Concatenate[Owner, P], Coroutine[Any, Any, T]]:
     @functools.wraps(method)
     async def call_method(owner: Owner, /, *args: P.args, **kwargs: P.kwargs) -> T:
-        call = method(owner, *args, **kwargs)
         if owner._loop is asyncio.get_running_loop():
-            return await call
-        return await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(call, owner._loop))
+            return await method(owner, *args, **kwargs)
+        outcome: concurrent.futures.Future[T] = concurrent.futures.Future()
+
+        async def record_result() -> T:
+            outcome.set_result(await method(owner, *args, **kwargs))
+            return outcome.result()
+
+        call = asyncio.run_coroutine_threadsafe(record_result(), owner._loop)
+        try:
+            return await asyncio.wrap_future(call)
+        except asyncio.CancelledError:
+            # The method may have returned, or may return before the cancellation reaches it.
+            if not owner._loop.is_closed():
+                owner._loop.call_soon_threadsafe(
+                    outcome.add_done_callback, lambda _: owner._reclaim_result(outcome.result())
+                )
+            raise
 
     return call_method
 

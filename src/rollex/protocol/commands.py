@@ -278,6 +278,8 @@ class JoinSession(Command[Resumption]):
     rank: Natural
     rank_count: _RankCount
     nonce: int
+    # As in `OpenSession`. None skips the comparison with that value.
+    cell_count: int | None = None
 
 
 class ClaimScope(IntEnum):

@@ -73,6 +73,7 @@ async def test_learner_that_is_replaced_during_a_replay_is_told_that_it_is_fence
         await collect_samples(cluster.learner)
         replaced, successor = cluster.learner, create_learner(cluster)
         await successor.open_session(lambda: build_trainer_state(0))
+        await collect_samples(successor)
         # The checkpoint makes the ledger forget the batch that `replaced` reads next.
         await successor.publish_version(build_trainer_state(1))
         with pytest.raises(RefusedError, match=Reason.FENCED):

@@ -55,6 +55,7 @@ async def test_checkpoint_commits_with_its_weights_and_position_or_not_at_all(
         with monkeypatch.context() as patch:
             patch.setattr(cluster.stores, "put_blobs", put_only_checkpoints)
             await restart_learner(cluster)
+            await consume_samples(cluster.learner)
             with pytest.raises(UnavailableError):
                 await cluster.learner.publish_version(build_trainer_state(2))
 

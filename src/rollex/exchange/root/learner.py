@@ -52,6 +52,12 @@ def join_session(state: RootState, command: JoinSession) -> Resumption:
             f"this is rank {command.rank} of {command.rank_count}, but the session has "
             f"{state.rank_count} ranks",
         )
+    if command.cell_count is not None and command.cell_count < state.cell_count:
+        raise RefusedError(
+            Reason.CONFLICT,
+            f"the configuration of rank {command.rank} lists {command.cell_count} cells, but that "
+            f"of rank 0 lists {state.cell_count}; install the current rollex.toml on every machine",
+        )
     if state.rank_nonces.setdefault(command.rank, command.nonce) != command.nonce:
         raise RefusedError(
             Reason.CONFLICT,
