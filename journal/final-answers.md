@@ -26,7 +26,7 @@ I expected to delete the number parser. But Math-Verify reads everything as LaTe
 
 So our code lost fractions and assignments, and kept units and separators; with the new cases it grew.
 The weak part is the list of English words that cannot be in a unit: `7 roughly` passes. A unit never holds a digit, so a
-completion cannot offer two numbers that way. A GSM8K solution takes 42 to 53 µs to score, against 19 µs before.
+completion cannot offer two numbers that way. [Bug 17](bug-017-math-rewards.md) replaced that list and Math-Verify's comparison. A GSM8K solution takes 42 to 53 µs to score, against 19 µs before.
 
 Math-Verify became a required dependency (90 MB, of which SymPy is 80, and PyTorch needs that anyway). As an extra, the new default
 would have stopped installations that lack it. It is imported only for an answer that is not a plain number.

@@ -52,3 +52,14 @@ class ResumableEnvironment(Protocol):
 
     def reload_problems(self, stored: Sequence[Problem]) -> Sequence[Problem]:
         """Replace `load_problems` once the run exists. Any result but `stored` is refused."""
+
+
+@runtime_checkable
+class VersionedEnvironment(Protocol):
+    """For an environment that keeps the problems that a release with other rules stored."""
+
+    def has_other_rules(self, problem: Problem) -> bool:
+        """Whether a release with other rules than this one stored `problem`."""
+
+    def get_unchecked_options(self, stored: Sequence[Problem]) -> dict[str, object]:
+        """Return the options that shape problems and that `reload_problems(stored)` ignores."""

@@ -1,10 +1,11 @@
 """Finds the final answer of a completion or of a row's solution."""
 
+import itertools
 import re
 from decimal import Decimal
 from fractions import Fraction
 
-from rollex.environments.math_comparison import parse_answer
+from rollex.environments.math_notation import parse_answer
 from rollex.environments.problem_files import UnsolvableRowError
 
 MAX_ANSWER_LENGTH = 1000
@@ -13,18 +14,28 @@ MAX_ANSWER_LENGTH = 1000
 _BOX = re.compile(r"\\(?:boxed|fbox)(?:\s*\{| +(?P<digits>\d+))")
 _BOX_SEPARATOR = re.compile(r"(?:[\s$]|\\[()])*(?:,? ?(?:and|or)|,)(?:[\s$]|\\[()])*")
 _MARKED_LINE = re.compile(r"(?<!#)####++\s*+([^#\s][^\n]*)")
+_SECTION_NUMBER = re.compile(r"\**(?P<number>\d{1,2})(?:\.\d{1,2})?\**(?P<mark>[.):])?\**")
+_STATED_ANSWER = re.compile(r"(?i)\b(?:answer|result|total)(?: is\b:?| ?[:=])([^\n]*)")
+_DIGITS = re.compile(r"\d+(?:[.,]\d+)*")
 _DECIMAL_COMMA_NUMBER = re.compile(r"[-+]?\d{1,3}\.\d{3}(?:(?:\.\d{3})*,\d+|(?:\.\d{3})+)")
 
 
 def extract_answer(text: str) -> str | None:
     r"""Return the content of the last `\boxed{}` or `####` line, whichever comes later."""
-    answer, box_end = _read_last_boxes(text)
-    text_end = len(text.rstrip())
-    for match in _MARKED_LINE.finditer(text, box_end):
+    boxed_answer, box_end = _read_last_boxes(text)
+    answer, section_count = boxed_answer, 0
+    for match, successor in itertools.pairwise([*_MARKED_LINE.finditer(text, box_end), None]):
+        assert match is not None
         line = match[1].rstrip("# \t\r").rpartition("####")[2].strip()[: MAX_ANSWER_LENGTH + 1]
-        # `####` also starts a Markdown heading, which has text below it and is no number.
-        if not box_end or match.end() >= text_end or parse_answer(line).number is not None:
-            answer = line
+        body = text[match.end() : successor.start() if successor else None].strip()
+        section = _SECTION_NUMBER.fullmatch(line)
+        is_next_section = section is not None and int(section["number"]) == section_count + 1
+        section_count += is_next_section
+        # `####` also starts a Markdown heading, which has text below it.
+        if box_end and (body or successor) and parse_answer(line).number is None:
+            continue
+        is_heading = body and _is_heading(line, body, is_next_section and section_count > 1)
+        answer = boxed_answer if is_heading else line
     return answer if 0 < len(answer) <= MAX_ANSWER_LENGTH else None
 
 
@@ -46,7 +57,29 @@ def normalize_reference(value: object) -> str:
     answer = parse_answer(text)
     if _DECIMAL_COMMA_NUMBER.fullmatch(answer.value):
         raise ValueError(f"the answer {text!r} is ambiguous; write numbers as in 1234.5")
-    return " ".join(text.split()) if answer.number is None or answer.unit else str(answer.number)
+    is_plain_number = answer.number is not None and answer.value == answer.text
+    return str(answer.number) if is_plain_number else " ".join(text.split())
+
+
+def _is_heading(line: str, body: str, continues_numbering: bool) -> bool:
+    """Whether `line` numbers the section `body`, which does not end in the same number."""
+    numbers, body_numbers = _list_numbers(line), _list_numbers(body)
+    if not numbers or numbers[-1:] == body_numbers[-1:]:
+        return False
+    statements = _STATED_ANSWER.findall(body)
+    stated_numbers = _list_numbers(statements[-1]) if statements else []
+    if stated_numbers and numbers[0] in stated_numbers:
+        return False
+    section = _SECTION_NUMBER.fullmatch(line)
+    is_enumerator = section is not None and section["mark"] is not None
+    is_contradicted = section and stated_numbers
+    return bool(
+        continues_numbering or is_contradicted or (is_enumerator and (body_numbers or statements))
+    )
+
+
+def _list_numbers(text: str) -> list[str]:
+    return [digits.replace(",", "") for digits in _DIGITS.findall(text)]
 
 
 def _read_last_boxes(text: str) -> tuple[str, int]:
@@ -60,7 +93,8 @@ def _read_last_boxes(text: str) -> tuple[str, int]:
             break
         contents.append(content.strip())
         last_end, next_start = last_end or end, match.start()
-    return ", ".join(dict.fromkeys(reversed(contents))), last_end
+    # A box that is only repeated is no list, but a list may have an item twice.
+    return ", ".join(reversed(contents) if len(set(contents)) > 1 else contents[:1]), last_end
 
 
 def _read_group(text: str, start: int) -> tuple[str, int]:

@@ -1,145 +1,159 @@
-r"""Compares two answers: numbers exactly, words as text, and all mathematics by Math-Verify.
-
-Math-Verify reads everything as LaTeX, so `72 clips` is a product, `1e-3` is e - 3, and
-`7\text{ million}` is 7. This module handles only such notation: journal/final-answers.md.
-"""
+"""Compares two answers: numbers exactly, words as text, and all else as LaTeX expressions."""
 
 import os
 import re
 import threading
 from fractions import Fraction
-from typing import NamedTuple
 
-from rollex.environments.interface import Score, ScoreStatus
+from rollex.environments.interface import Score
+from rollex.environments.math_notation import (
+    PERCENT,
+    Answer,
+    list_reference_words,
+    parse_answer,
+    remove_requested_scale,
+)
 
 _MATH_VERIFY_TIMEOUT_S = 5
-_REWRITES = [
-    (re.compile(pattern), replacement)
-    for pattern, replacement in (
-        (r"\\(?:text|textbf|mathrm|mathbf|mbox)\s*\{([^{}]*)\}", r" \1"),
-        (r"\{,\}|,\\! *|\u066c", ","),
-        (r"(?<!\\)\\(?:[,;: ]|q?quad)", " "),
-        (r"\\(?:left|right)(?![a-z])|(?<!\\)\\[!()\[\]]|\\?\$|[€£¥₹]", ""),
-        (r"(?<![\w)])\*\*|\*\*(?![\w(])", ""),
-        (r"\^\{?\\circ\}?|°", r"^\\circ"),
-        (r" ?(?:\\?%|\bpercent\b)", r"\\%"),
-        (r"[\u2212\u2013]", "-"),
-        (r"\u066b", "."),
-        (r"\s+", " "),
-        (r"(?i)^[a-z ]{0,30}\b(?:answer|result|total)(?: is:?| ?:)", ""),
-    )
-]
-_SCALES = {"hundred": 100, "thousand": 10**3, "million": 10**6, "billion": 10**9}
-_NUMBER = re.compile(
-    rf"""(?P<digits> [-+]? (?:
-        \d+/\d*[1-9]\d*
-        | (?!0)\d{{1,3}} (?: (?:,\d\d)+,\d{{3}} | (?:[,'\u2019\ ]\d{{3}})+ ) (?:\.\d+)?
-        | (?: \d+(?:\.\d+)? | \.\d+ ) (?:[eE][-+]?\d{{1,3}})?
-    )) (?:\ (?P<scale>{"|".join(_SCALES)}))? (?:\ ?\^\\circ(?:\ ?[CF])?)?""",
-    re.VERBOSE,
-)
-# Any other word of one or two letters is a product of variables.
-_UNIT_WORD = r"(?:[^\W\d_]{3,}|[ckm]?[glm]|[ahs]|ft|hr|lb|mi|oz|sq|yd|[ap]\.?m|in|of|to|be)"
-_QUANTITY = re.compile(
-    rf"""(?P<value> .*? (?:[\d}})]|\\pi) (?:\ (?:{"|".join(_SCALES)}))? )
-    (?P<unit> \\% | [\u3001-\ud7a3]{{1,3}}
-        | (?:[ /]{_UNIT_WORD}(?:\^\{{?[23]\}}?|[²³])?){{1,5}} )""",
-    re.VERBOSE | re.IGNORECASE,
-)
-# Words that change, negate or hedge the value before them.
-_QUALIFIER = re.compile(
-    r"""^/ | [十百千万萬亿億或] | \b(?:
-        or|and|no|not|never|but|if|is|maybe|perhaps|possibly|probably|wrong|incorrect|false
-        |least|most|plus|minus|over|divided|squared|cubed|factorial|sqrt|root|point
-        |zero|one|two|three|four|five|six|seven|eight|nine|ten|eleven|twelve|\w+teen
-        |(?:twen|thir|for|fif|six|seven|eigh|nine)ty|half|halves
-        |(?:third|fourth|fifth|sixth|seventh|eighth|ninth|tenth)s?|(?:hundred|thousand|\w+illion)\w*
-    )\b""",
-    re.VERBOSE | re.IGNORECASE,
-)
-# Math-Verify equates anagrams, adds adjacent numbers, ignores a base, divides a time of day, and
+# The parser equates anagrams, adds adjacent numbers, ignores a base, divides a time of day, and
 # expands a large exponent in a call that its timeout cannot interrupt.
 _NOT_LATEX = re.compile(
     r"(?<![\\a-zA-Z])(?!(?:and|sqrt|sin|cos|tan|log|exp|infinity|.?matrix|array)\b)"
-    r"(?=[a-zA-Z]+[aeiou])[a-zA-Z]{3,}|\d \d|\d_|\d:\d\d|\dE[-+]?\d{4}"
+    r"(?=[a-zA-Z]+[aeiou])[a-zA-Z]{3,}|(?<![\^_])\d \d|\d_|\d:\d\d|\dE[-+]?\d{4}"
 )
 _INSIGNIFICANT_SPACE = re.compile(r"(?<![\d,]) | (?!\d)")
+_SUBSCRIPT_BRACES = re.compile(r"(?<=\d_)\{ ?(\w+) ?\}|(?<=[_^])\{(\w)\}(?!\d)")
+# Other letters are variables, whose case matters.
+_ENGLISH_WORD = re.compile(r"\b(?=\w*(?i:[aeiouy]))(?:[A-Z]?[a-z]{2,}|[A-Z]{3,})(?<=\w{3})\b")
+_CHOICE = re.compile(r"\(([A-Za-z])\)|([A-Za-z])\)?")
+_ASSIGNMENT = re.compile(r"[a-zA-Z](?:_\w|_\{\w+\})?(?: ?: ?[a-zA-Z])* ?= ?(?=[^=]+$)")
+_GROUPED_DIGITS = re.compile(r"(?<![\w.^,])[1-9]\d{0,2}(?:,\d{3})+(?!\d|,\d)")
+_REWRITES = [
+    (re.compile(pattern), replacement)
+    for pattern, replacement in (
+        (r"(?<![\w.^/])(\d+) (\d+)/(\d+)(?![\d.])", r"\1\\frac{\2}{\3}"),
+        (r"√ ?(?:(\d+(?:\.\d+)?|[a-zA-Z])|\(([^()]*)\))", r"\\sqrt{\1\2}"),
+        (r"(?<![\\a-zA-Z])pi\b|π", r"\\pi "),
+        (r"[\u00d7·⋅]", r"\\cdot "),
+        (r"²", "^{2}"),
+        (r"³", "^{3}"),
+        (r"(?<=\^)(\d) (?=\d)", r"\1 \\cdot "),
+    )
+]
 
 
-class Answer(NamedTuple):
-    # The text without formatting and without `unit`.
-    value: str
-    unit: str
-    # Set if `value` is a plain number.
-    number: Fraction | None
-
-
-def parse_answer(text: str) -> Answer:
-    for pattern, replacement in _REWRITES:
-        text = pattern.sub(replacement, text)
-    value, unit = text.strip().rstrip(".。"), ""
-    if (quantity := _QUANTITY.fullmatch(value)) and not _QUALIFIER.search(quantity["unit"]):
-        value, unit = quantity["value"], quantity["unit"].strip().lower()
-    if not (match := _NUMBER.fullmatch(value)):
-        return Answer(value, unit, None)
-    number = Fraction(re.sub(r"[,'\u2019 ]", "", match["digits"]))
-    return Answer(value, unit, number * _SCALES.get(match["scale"], 1))
-
-
-def compare_answers(reference: str, answer: str, *, use_math_verify: bool) -> Score:
+def compare_answers(
+    reference: str, answer: str, *, use_math_verify: bool, problem_text: str = ""
+) -> Score:
     """A unit counts only if both sides have one."""
-    expected, actual = parse_answer(reference), parse_answer(answer)
+    context = f"{problem_text}\n{list_reference_words(reference)}"
+    score = _compare_texts(reference, answer, context, use_math_verify)
+    unscaled = [remove_requested_scale(text, problem_text) for text in (reference, answer)]
+    if score == Score(0.0) and unscaled != [reference, answer]:
+        return _compare_texts(unscaled[0], unscaled[1], context, use_math_verify)
+    return score
+
+
+def _compare_texts(reference: str, answer: str, context: str, use_math_verify: bool) -> Score:
+    expected, actual = parse_answer(reference, context), parse_answer(answer, context)
     if expected.unit and actual.unit and expected.unit != actual.unit:
         return Score(0.0)
-    if expected.number is not None and actual.number is not None:
-        is_same_ratio = expected.number * _get_factor(expected) == actual.number * _get_factor(
-            actual
-        )
-        return Score(float(expected.number == actual.number or is_same_ratio))
-    if _normalize_text(expected.value) == _normalize_text(actual.value):
+    if _is_same_answer(expected, actual) or _is_same_choice(reference, expected, actual):
         return Score(1.0)
-    if not use_math_verify or _NOT_LATEX.search(f"{expected.value}\n{actual.value}"):
+    if not use_math_verify or (expected.number is not None and actual.number is not None):
         return Score(0.0)
-    return _compare_expressions(expected.value, actual.value)
+    if "=" not in expected.value and (assignment := _ASSIGNMENT.match(actual.value)):
+        right_side = parse_answer(actual.value[assignment.end() :], context)
+        actual = right_side._replace(unit=actual.unit, text=actual.text[assignment.end() :])
+        if _is_same_answer(expected, actual):
+            return Score(1.0)
+    score = Score(0.0)
+    for expected_text, actual_text in _list_readings(expected, actual):
+        if (score := _compare_expressions(expected_text, actual_text)).value:
+            break
+    return score
+
+
+def _is_same_answer(expected: Answer, actual: Answer) -> bool:
+    if expected.number is not None and actual.number is not None:
+        ratios = expected.number * _get_factor(expected), actual.number * _get_factor(actual)
+        return expected.number == actual.number or ratios[0] == ratios[1]
+    return any(
+        _normalize_text(expected_text) == _normalize_text(actual_text)
+        for expected_text, actual_text in (
+            (expected.value, actual.value),
+            (expected.text, actual.text),
+        )
+    )
+
+
+def _is_same_choice(reference: str, expected: Answer, actual: Answer) -> bool:
+    """A letter in parentheses or in text mode labels a choice, and has no case."""
+    matches = [_CHOICE.fullmatch(answer.value) for answer in (expected, actual)]
+    letters = [(match[1] or match[2]).lower() for match in matches if match]
+    is_label = "(" in reference or "\\text" in reference
+    return is_label and len(letters) == 2 and letters[0] == letters[1]
 
 
 def _get_factor(answer: Answer) -> Fraction:
-    return Fraction(1, 100 if answer.unit == r"\%" else 1)
+    return Fraction(1, 100 if answer.unit == PERCENT else 1)
 
 
 def _normalize_text(text: str) -> str:
-    text = _INSIGNIFICANT_SPACE.sub("", text)
-    return text.casefold() if text.isalpha() else text
+    is_word = _ENGLISH_WORD.search(text) or text.lower() == "no" or not text.isascii()
+    text = _SUBSCRIPT_BRACES.sub(r"\1\2", _INSIGNIFICANT_SPACE.sub("", text))
+    return text.casefold() if is_word and text.isalpha() and len(text) > 1 else text
+
+
+def _list_readings(expected: Answer, actual: Answer) -> list[tuple[str, str]]:
+    """Return pairs of expressions. The answer is correct if one pair is equal."""
+    expected_value, actual_value = _format_value(expected), _format_value(actual)
+    readings = [(expected_value, actual_value)]
+    if PERCENT == expected.unit != actual.unit:
+        readings.append((rf"\frac{{{expected_value}}}{{100}}", actual_value))
+    elif PERCENT == actual.unit != expected.unit:
+        readings.append((expected_value, rf"\frac{{{actual_value}}}{{100}}"))
+    # The `m` of `3 m` is a variable if the other side is an expression in it.
+    elif expected.unit and not actual.unit and actual.number is None:
+        readings.append((expected.text, actual_value))
+    elif actual.unit and not expected.unit and expected.number is None:
+        readings.append((expected_value, actual.text))
+    return readings
+
+
+def _format_value(answer: Answer) -> str:
+    if answer.number is None or re.fullmatch(r"-?\d*\.\d+", answer.value):
+        return answer.value
+    return str(answer.number)
+
+
+def _rewrite_as_latex(text: str) -> str:
+    def join_digit_groups(match: re.Match[str]) -> str:
+        """In brackets, or beside other commas without a space, `1,250` is two items."""
+        before = text[: match.start()]
+        depth = len(re.findall(r"[(\[]|\\\{", before)) - len(re.findall(r"[)\]]|\\\}", before))
+        is_list = depth > 0 or re.search(r",\S", _GROUPED_DIGITS.sub("", text))
+        return match[0] if is_list and ",0" not in match[0] else match[0].replace(",", "")
+
+    text = _GROUPED_DIGITS.sub(join_digit_groups, text)
+    for pattern, replacement in _REWRITES:
+        text = pattern.sub(replacement, text)
+    return text
+
+
+def _split_ratio(text: str) -> list[str]:
+    """The parser divides at each colon, which is right only for two terms."""
+    return text.split(":") if re.search(r":[^,=]*:", text) else [text]
 
 
 def _compare_expressions(reference: str, answer: str) -> Score:
+    reference, answer = _rewrite_as_latex(reference), _rewrite_as_latex(answer)
+    references, answers = _split_ratio(reference), _split_ratio(answer)
+    if len(references) != len(answers) or _NOT_LATEX.search(f"{reference}\n{answer}"):
+        return Score(0.0)
     # Importing SymPy takes a second, and plain numbers never need it.
-    import math_verify
+    from rollex.environments.math_expressions import compare_expressions
 
     # The timeout is a POSIX signal. Elsewhere, only the runner's own timeout applies.
     has_alarm = os.name == "posix" and threading.current_thread() is threading.main_thread()
-    timeout_s = _MATH_VERIFY_TIMEOUT_S if has_alarm else None
-    # Its removal of units would also turn `2ab` into 2.
-    normalization = math_verify.LatexNormalizationConfig(units=False, malformed_operators=True)
-    try:
-        expected, actual = (
-            math_verify.parse(
-                f"$\\boxed{{{text}}}$",
-                [math_verify.LatexExtractionConfig(normalization_config=normalization)],
-                extraction_mode="first_match",
-                parsing_timeout=timeout_s,
-                raise_on_error=True,
-            )
-            for text in (reference, answer)
-        )
-        is_equal = math_verify.verify(
-            expected, actual, timeout_seconds=timeout_s, raise_on_error=True
-        )
-    except math_verify.errors.TimeoutException:
-        return Score(0.0, ScoreStatus.TIMEOUT, is_reproducible=False)
-    except MemoryError:
-        raise
-    except Exception:
-        # SymPy raises errors of many types for values that it cannot compare.
-        is_equal = False
-    return Score(float(is_equal), is_reproducible=False)
+    return compare_expressions(references, answers, _MATH_VERIFY_TIMEOUT_S if has_alarm else None)

@@ -19,6 +19,7 @@ from rollex.environments.problem_files import (
     read_problems,
 )
 from rollex.plugins import load_entry_point
+from rollex.protocol.errors import ConfigError
 from rollex.protocol.prompts import Message, decode_conversation, encode_conversation
 from rollex.protocol.reasoning import strip_reasoning
 from rollex.protocol.run import Problem
@@ -27,7 +28,7 @@ logger = logging.getLogger(__name__)
 
 # Raise it with any change that can alter a reference or a score. Problems carry it, and a score
 # under other rules than its problem's is not reproducible.
-RULES_VERSION = 3
+RULES_VERSION = 4
 CORRECTNESS = "correctness"
 DEFAULT_INSTRUCTION = 'Think step by step, and give the final answer after "####".'
 _PROMPT_FIELDS = ("prompt", "question", "problem")
@@ -74,20 +75,38 @@ class MathEnvironment:
     def reload_problems(self, stored: Sequence[Problem]) -> Sequence[Problem]:
         if _has_current_rules(stored[0]):
             return self.load_problems()
+        for name, weight in self._weights.items():
+            if weight and not _has_inputs(stored[0], name):
+                raise ConfigError(
+                    f"rewards.{name} would change the references, which needs a new problem set: "
+                    f"the stored problems have no {_get_input_key(name)}"
+                )
         logger.warning("using the problems that another release stored, not %s", self._path)
         return stored
+
+    def has_other_rules(self, problem: Problem) -> bool:
+        return not _has_current_rules(problem)
+
+    def get_unchecked_options(self, stored: Sequence[Problem]) -> dict[str, object]:
+        if _has_current_rules(stored[0]):
+            return {}
+        return {"path": self._path, "sha256": self._sha256, "instruction": self._instruction}
 
     def score_completion(
         self, problem: Problem, completion: str, final_text: str | None = None
     ) -> Score:
+        names = {
+            name for name, weight in self._weights.items() if weight or _has_inputs(problem, name)
+        }
         values = {
             name: _call_reward(function, problem, completion)
             for name, function in self._functions.items()
+            if name in names
         }
         score = Score(0.0)
-        if CORRECTNESS in self._weights:
+        if CORRECTNESS in names:
             text = strip_reasoning(completion) if final_text is None else final_text
-            score = self._check_answer(problem.reference["answer"], text)
+            score = self._check_answer(problem, text)
             values[CORRECTNESS] = score.value
         terms = [self._weights[name] * value for name, value in values.items() if value is not None]
         if not terms:
@@ -95,11 +114,16 @@ class MathEnvironment:
         is_reproducible = score.is_reproducible and _has_current_rules(problem)
         return Score(math.fsum(terms), score.status, is_reproducible)
 
-    def _check_answer(self, reference: str, final_text: str) -> Score:
+    def _check_answer(self, problem: Problem, final_text: str) -> Score:
         answer = extract_answer(final_text)
         if answer is None:
             return Score(0.0, ScoreStatus.UNPARSED)
-        return compare_answers(reference, answer, use_math_verify=self._use_math_verify)
+        return compare_answers(
+            problem.reference["answer"],
+            answer,
+            use_math_verify=self._use_math_verify,
+            problem_text=problem.prompt,
+        )
 
     def _parse_row(self, row: Row) -> Problem:
         field, value = find_field(row, *_PROMPT_FIELDS)
@@ -118,6 +142,14 @@ class MathEnvironment:
 
 def _has_current_rules(problem: Problem) -> bool:
     return bool(problem.reference["rules_version"] == RULES_VERSION)
+
+
+def _get_input_key(reward_name: str) -> str:
+    return "answer" if reward_name == CORRECTNESS else "columns"
+
+
+def _has_inputs(problem: Problem, reward_name: str) -> bool:
+    return _get_input_key(reward_name) in problem.reference
 
 
 def _parse_messages(value: list[object]) -> list[Message]:

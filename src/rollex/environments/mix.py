@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 
 from rollex.environments import bind_scorer, load_environment
-from rollex.environments.interface import ResumableEnvironment, Score
+from rollex.environments.interface import ResumableEnvironment, Score, VersionedEnvironment
 from rollex.protocol.errors import ConfigError
 from rollex.protocol.reasoning import strip_reasoning
 from rollex.protocol.run import PluginSpec, Problem, ProblemSet, Weight
@@ -44,12 +44,27 @@ class MixEnvironment:
     def reload_problems(self, stored: Sequence[Problem]) -> list[Problem]:
         problems = []
         for name, environment in self._environments.items():
-            own = [_unwrap_problem(problem) for problem in stored if problem.reference[0] == name]
+            own = _select_problems(name, stored)
             if own and isinstance(environment, ResumableEnvironment):
                 problems += _wrap_problems(name, environment.reload_problems(own))
             else:
                 problems += _wrap_problems(name, environment.load_problems())
         return problems
+
+    def has_other_rules(self, problem: Problem) -> bool:
+        environment = self._environments[problem.reference[0]]
+        return isinstance(environment, VersionedEnvironment) and environment.has_other_rules(
+            _unwrap_problem(problem)
+        )
+
+    def get_unchecked_options(self, stored: Sequence[Problem]) -> dict[str, object]:
+        return {
+            f"{name}.{key}": value
+            for name, environment in self._environments.items()
+            if isinstance(environment, VersionedEnvironment)
+            and (own := _select_problems(name, stored))
+            for key, value in environment.get_unchecked_options(own).items()
+        }
 
     def describe_sets(self, problems: Sequence[Problem]) -> tuple[ProblemSet, ...]:
         counts = Counter(problem.reference[0] for problem in problems)
@@ -92,6 +107,10 @@ def _wrap_problems(set_name: str, problems: Sequence[Problem]) -> list[Problem]:
     if not problems:
         raise ConfigError(f"set {set_name!r} of run.environment has no problems")
     return [Problem(problem.prompt, [set_name, problem.reference]) for problem in problems]
+
+
+def _select_problems(set_name: str, problems: Sequence[Problem]) -> list[Problem]:
+    return [_unwrap_problem(problem) for problem in problems if problem.reference[0] == set_name]
 
 
 def _unwrap_problem(problem: Problem) -> Problem:

@@ -20,7 +20,7 @@ class StoredProblems:
         self, ledger: LedgerClient, source: BlobSource, run: Run, problems: list[Problem]
     ) -> None:
         self.problems = problems
-        self._ledger = ledger
+        self.ledger = ledger
         self._source = source
         self._run_id = run.description.run_id
         self._lock = asyncio.Lock()
@@ -41,7 +41,7 @@ class StoredProblems:
 
     async def fetch_missing(self, problem_indexes: Iterable[int]) -> None:
         if max(problem_indexes, default=0) >= len(self.problems):
-            view = await self._ledger.query(GetRun())
+            view = await self.ledger.query(GetRun())
             if view is None:
                 check_same_run(self._run_id, b"")
             else:

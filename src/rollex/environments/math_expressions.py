@@ -1,0 +1,310 @@
+"""Compares two LaTeX expressions, with Math-Verify's parser and SymPy.
+
+`math_verify.parse` folds the case of variables. `math_verify.verify` has an absolute tolerance,
+drops the repeated items of a list, and reads only the right side of an equation. So it gets only
+equations that need solving.
+"""
+
+import itertools
+import re
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import math_verify
+import sympy
+from latex2sympy2_extended import (
+    NormalizationConfig,
+    is_expr_of_only_symbols,
+    latex2sympy,
+    normalize_latex,
+)
+from latex2sympy2_extended.latex2sympy2 import ConversionConfig
+from math_verify.grader import should_treat_as_complex, sympy_expr_eq, unwrap_fcs
+from sympy.core.evalf import PrecisionExhausted
+from sympy.core.relational import Relational
+
+from rollex.environments.interface import Score, ScoreStatus
+
+# Irrational values are equal if their difference vanishes at this precision.
+_PRECISION_DIGITS = 600
+# A decimal may be a rounded value if it has this many places, and at most this relative error.
+_MIN_ROUNDED_PLACES = 6
+_MAX_ROUNDING_ERROR = sympy.Rational(1, 10**5)
+_FLOAT_ERROR = sympy.Rational(1, 10**15)
+
+# Its removal of units would also turn `2ab` into 2.
+_NORMALIZATION = NormalizationConfig(units=False, malformed_operators=True, boxed="none")
+_CONVERSION = ConversionConfig(lowercase_symbols=False)
+_OPERAND_START = r"(?<![\w^.])(?<![\^_]\{)"
+_REWRITES = [
+    (re.compile(pattern), replacement)
+    for pattern, replacement in (
+        # The parser adds an integer and a rational that are adjacent, also in `2(3)`.
+        (rf"({_OPERAND_START}\d+|\d\)) ?(?=\((?:[\d/]+\)|\\frac)|\\[dt]?binom)", r"\1 \\cdot "),
+        (rf"{_OPERAND_START}(\d+) ?(\\frac\{{\d+\}}\{{\d+\}})", r"{(\1+\2)}"),
+        # It reads these as the imaginary unit and Euler's constant.
+        (r"(?<!\\)I", r"\\Iota "),
+        (r"\\Gamma(?! ?\()", r"\\Chi_{0}"),
+    )
+]
+_DECIMAL = re.compile(r"\d*\.\d+")
+_EVALUATION_ERROR = (sympy.nan, sympy.zoo)
+
+
+def compare_expressions(
+    references: Sequence[str], answers: Sequence[str], timeout_s: int | None
+) -> Score:
+    """Each sequence has the terms of a ratio, or one expression."""
+    compare = math_verify.utils.timeout(timeout_s)(_compare_terms)
+    try:
+        is_equal = compare(references, answers)
+    except math_verify.errors.TimeoutException:
+        return Score(0.0, ScoreStatus.TIMEOUT, is_reproducible=False)
+    except MemoryError:
+        raise
+    except Exception:
+        # The parser and SymPy raise errors of many types for input that they cannot handle.
+        is_equal = False
+    return Score(float(is_equal), is_reproducible=False)
+
+
+def _compare_terms(references: Sequence[str], answers: Sequence[str]) -> bool:
+    texts = [_normalize_expression(text) for text in (*references, *answers)]
+    if texts[: len(references)] == texts[len(references) :] and all(texts):
+        return True
+    is_real = not should_treat_as_complex(" ".join(texts))
+    terms = [_parse_expression(text, is_real) for text in texts]
+    expected, actual = terms[: len(references)], terms[len(references) :]
+    comparison = _Comparison(_DECIMAL.findall(" ".join(texts)))
+    if len(expected) == 1:
+        return comparison.is_equal(expected[0], actual[0])
+    expected_sum, actual_sum = (sympy.Add(*map(abs, side)) for side in (expected, actual))
+    return comparison.is_same_sequence(
+        [term / expected_sum for term in expected], [term / actual_sum for term in actual]
+    )
+
+
+def _normalize_expression(text: str) -> str:
+    text = normalize_latex(text, _NORMALIZATION)
+    for pattern, replacement in _REWRITES:
+        text = pattern.sub(replacement, text)
+    return text
+
+
+def _parse_expression(text: str, is_real: bool) -> Any:
+    """Decimals become fractions, so that no arithmetic rounds them."""
+
+    def format_fraction(match: re.Match[str]) -> str:
+        whole, _, places = match[0].partition(".")
+        return rf"{{\frac{{{int(whole + places)}}}{{1{'0' * len(places)}}}}}"
+
+    text = re.sub(r"(\d*\.\d+|\d+) ?\\%", r"{(\1 \\cdot 0.01)}", text)
+    text = re.sub(r"(?<=[\d.])E([-+]?\d+)", r" \\cdot 10^{\1}", text)
+    return latex2sympy(
+        _DECIMAL.sub(format_fraction, text),
+        is_real=is_real,
+        normalization_config=None,
+        conversion_config=_CONVERSION,
+    )
+
+
+class _Comparison:
+    """Compares the parts of two expressions. `decimals` are the decimal literals in their text."""
+
+    def __init__(self, decimals: Sequence[str]) -> None:
+        self._place_counts = {
+            sympy.Rational(text): len(text.rstrip("0").partition(".")[2]) for text in decimals
+        }
+
+    def is_equal(self, expected: Any, actual: Any) -> bool:
+        if _is_equation(actual) or _is_equation(expected):
+            return self._is_same_solution(expected, actual)
+        if _is_relation(expected):
+            return self._is_same_inequality(expected, actual)
+        if any(isinstance(side, sympy.Set | sympy.Tuple) for side in (expected, actual)):
+            return self._is_same_collection(expected, actual)
+        if _is_relation(actual):
+            return False
+        expected, actual = expected.doit(), actual.doit()
+        if expected.is_Matrix and actual.is_Matrix:
+            return expected.shape == actual.shape and self.is_same_sequence(expected, actual)
+        return not (expected.is_Matrix or actual.is_Matrix) and self._is_same_value(
+            expected, actual
+        )
+
+    def is_same_sequence(self, expected: Sequence[Any], actual: Sequence[Any]) -> bool:
+        return len(expected) == len(actual) and all(map(self.is_equal, expected, actual))
+
+    def _is_same_value(self, expected: Any, actual: Any) -> bool:
+        if expected.has(*_EVALUATION_ERROR) or actual.has(*_EVALUATION_ERROR):
+            return False
+        if expected == actual:
+            return True
+        difference = expected - actual
+        if not difference.is_number:
+            return bool(sympy.simplify(difference).is_zero)
+        return (
+            _is_zero(difference)
+            or self._is_rounded_value(actual, expected)
+            or self._is_rounded_value(expected, actual)
+        )
+
+    def _is_rounded_value(self, decimal: Any, value: Any) -> bool:
+        if not decimal.is_Rational or not value.is_number or not value.is_real:
+            return False
+        place_count = self._place_counts.get(abs(decimal), 0)
+        if place_count < _MIN_ROUNDED_PLACES or abs(value) in self._place_counts:
+            return False
+        tolerance = max(sympy.Rational(1, 2 * 10**place_count), abs(decimal) * _FLOAT_ERROR)
+        return bool(abs(decimal - value) <= min(tolerance, abs(decimal) * _MAX_ROUNDING_ERROR))
+
+    def _is_same_solution(self, expected: Any, actual: Any) -> bool:
+        """At least one side is an equation, or a chain of them."""
+        if not self._is_consistent_chain(actual):
+            return False
+        if not _is_equation(expected):
+            left, *_, right = _list_sides(actual)
+            return not _is_unsolved(left) and self.is_equal(expected, right)
+        left, *_, right = _list_sides(expected)
+        is_assignment = is_expr_of_only_symbols(left) or _is_function_value(left)
+        if not _is_equation(actual):
+            return is_assignment and self.is_equal(right, actual)
+        actual_left, *_, actual_right = _list_sides(actual)
+        if left == actual_left:
+            return self.is_equal(right, actual_right)
+        equations = [sympy.Eq(left, right), sympy.Eq(actual_left, actual_right)]
+        if not all(isinstance(each, sympy.Eq) and each.free_symbols for each in equations):
+            return self.is_same_sequence([left, right], [actual_left, actual_right])
+        if equations[0].free_symbols != equations[1].free_symbols:
+            return False
+        factor = _compute_factor(left - right, actual_left - actual_right)
+        if factor.is_number:
+            return bool(factor.is_finite and factor != 0)
+        return bool(
+            sympy.solve(equations[0])
+            and sympy_expr_eq(*equations, _PRECISION_DIGITS, _PRECISION_DIGITS)
+        )
+
+    def _is_consistent_chain(self, expression: Any) -> bool:
+        """Whether all sides without variables are equal. The last may be a rounded decimal."""
+        sides = _list_sides(expression) if _is_equation(expression) else []
+        constants = [side for side in sides if not (side.free_symbols or _is_function_value(side))]
+        return all(itertools.starmap(self.is_equal, itertools.pairwise(constants)))
+
+    def _is_same_inequality(self, expected: Any, actual: Any) -> bool:
+        if isinstance(actual, sympy.Set):
+            return self._is_same_collection(unwrap_fcs(expected).as_set(), actual)
+        if not _is_relation(actual) or expected.free_symbols != actual.free_symbols:
+            return False
+        if _match_items(_list_relations(expected), _list_relations(actual), _is_same_relation):
+            return True
+        return len(expected.free_symbols) == 1 and self._is_same_collection(
+            expected.as_set(), actual.as_set()
+        )
+
+    def _is_same_collection(self, expected: Any, actual: Any) -> bool:
+        if isinstance(expected, sympy.Interval) and isinstance(actual, sympy.Interval):
+            return expected.args[2:] == actual.args[2:] and self.is_same_sequence(
+                expected.args[:2], actual.args[:2]
+            )
+        expected_items, actual_items = _list_items(expected), _list_items(actual)
+        if expected_items is not None and actual_items is not None:
+            is_named = _has_distinct_names(expected_items) != _has_distinct_names(actual_items)
+            if is_named or isinstance(expected, sympy.Tuple | sympy.Interval):
+                return self.is_same_sequence(expected_items, actual_items)
+            return _match_items(expected_items, actual_items, self.is_equal)
+        if not (isinstance(expected, sympy.Set) and isinstance(actual, sympy.Set)):
+            return False
+        expected, actual = expected.doit(), actual.doit()
+        if isinstance(expected, sympy.Union) and isinstance(actual, sympy.Union):
+            if _match_items(expected.args, actual.args, self._is_same_subset):
+                return True
+        return bool(expected == actual or expected.symmetric_difference(actual).is_empty)
+
+    def _is_same_subset(self, expected: Any, actual: Any) -> bool:
+        is_same_kind = expected.is_Interval == actual.is_Interval
+        return is_same_kind and self._is_same_collection(expected, actual)
+
+
+def _is_zero(number: Any) -> bool:
+    if number.is_Rational or number.is_finite is False:
+        return bool(number == 0)
+    try:
+        return bool(number.evalf(maxn=_PRECISION_DIGITS, strict=True) == 0)
+    except PrecisionExhausted:
+        # A part of a nonzero number can exhaust the precision too.
+        magnitude = abs(number.evalf(maxn=_PRECISION_DIGITS))
+        return bool(magnitude < sympy.Rational(1, 10 ** (_PRECISION_DIGITS // 6)))
+
+
+def _match_items(
+    expected: Sequence[Any], actual: Sequence[Any], is_equal: Callable[[Any, Any], bool]
+) -> bool:
+    """Whether both have the same items equally often, in any order."""
+    if len(expected) != len(actual):
+        return False
+    remaining = list(actual)
+    for item in expected:
+        index = next((i for i, other in enumerate(remaining) if is_equal(item, other)), None)
+        if index is None:
+            return False
+        del remaining[index]
+    return True
+
+
+def _list_items(value: Any) -> Sequence[Any] | None:
+    """Return the items as written, or None for a set that is not a list."""
+    if isinstance(value, sympy.Interval):
+        # The parser reads the pair `(1, 2)` as an interval.
+        return value.args[:2] if value.left_open and value.right_open else None
+    if isinstance(value, sympy.FiniteSet | sympy.Tuple):
+        return tuple(getattr(value, "_unsorted_args", value.args))
+    return None if isinstance(value, sympy.Set) else [value]
+
+
+def _has_distinct_names(items: Sequence[Any]) -> bool:
+    return len({_list_sides(item)[0] for item in items if _is_equation(item)}) > 1
+
+
+def _list_relations(expression: Any) -> Sequence[Any]:
+    if isinstance(expression, sympy.And):
+        return tuple(getattr(expression, "_unsorted_args", expression.args))
+    return [expression]
+
+
+def _is_relation(expression: Any) -> bool:
+    return all(isinstance(each, Relational) for each in _list_relations(expression))
+
+
+def _is_equation(expression: Any) -> bool:
+    return all(isinstance(each, sympy.Eq) for each in _list_relations(expression))
+
+
+def _list_sides(equation: Any) -> list[Any]:
+    relations = _list_relations(equation)
+    return [relations[0].lhs, *(relation.rhs for relation in relations)]
+
+
+def _is_function_value(expression: Any) -> bool:
+    return isinstance(expression, sympy.core.function.AppliedUndef)
+
+
+def _is_unsolved(left_side: Any) -> bool:
+    """Whether an equation such as `2x = 14` constrains its one variable without giving it."""
+    return (
+        isinstance(left_side, sympy.Expr)
+        and not left_side.is_Symbol
+        and len(left_side.free_symbols) == 1
+        and bool(left_side.doit().is_polynomial(*left_side.free_symbols))
+    )
+
+
+def _compute_factor(expected: Any, actual: Any) -> Any:
+    return sympy.simplify(expected.doit() / actual.doit())
+
+
+def _is_same_relation(expected: Any, actual: Any) -> bool:
+    factor = _compute_factor(expected.lhs - expected.rhs, actual.lhs - actual.rhs)
+    if not (factor.is_number and factor.is_real and factor != 0 and expected.free_symbols):
+        return bool(expected == actual)
+    return bool(expected.rel_op == (actual if factor > 0 else actual.reversed).rel_op)

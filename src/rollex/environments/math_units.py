@@ -1,0 +1,136 @@
+"""Decides whether the words after a value are its unit, or change what the value means.
+
+Words are a unit only on evidence: they need a noun that names what is counted or measured. Any
+other phrase, such as `7 negative` or `7 roughly`, is part of the answer.
+"""
+
+import re
+from typing import NamedTuple
+
+MAX_UNIT_WORD_COUNT = 5
+SCALES = {
+    "dozen": 12,
+    "hundred": 100,
+    "thousand": 10**3,
+    "lakh": 10**5,
+    "million": 10**6,
+    "crore": 10**7,
+    "billion": 10**9,
+    "trillion": 10**12,
+}
+
+_WORD = re.compile(r"[^\W\d_]+")
+# Abbreviations, and nouns whose plural does not end in "s".
+_UNIT_NOUN = re.compile(
+    r"""[ckm]?[glm] | [hs] | [ap]m | gms?|ft|in|yd|mi|lbs?|oz|qt|pt|gal|tsp|tbsp|hrs?|min|sec|yrs?
+    |[mk]ph|kmh|mpg|rpm|deg|rad|kwh?|[kmg]?hz|[kmgt]b|k?cal|mol|cc|ha|pcs|usd|eur|gbp|inr|rmb
+    |\w*(?:met|lit)(?:er|re)|\w*gram|inch|foot|feet|yard|mile|acre|pound|ounce|ton|gallon|cup
+    |second|minute|hour|day|week|month|year|degree|unit|celsius|fahrenheit|kelvin
+    |dollar|cent|euro|pence|yen|yuan|won|people|\w*men|\w*children|teeth|geese|mice|dice|oxen
+    |\w*fish|sheep|deer|cattle|salmon|trout|shrimp|fruit|candy|\w*craft|staff|cacti|pizza""",
+    re.VERBOSE,
+)
+_LENGTH_POWER = re.compile(
+    r"\b([ckm]?m|ft|in|yd|mi|\w*met(?:er|re)s?|inch(?:es)?|feet|yards|miles|units)"
+    r" (?:squared|cubed)"
+)
+_FUNCTION_WORDS = frozenset(
+    _WORD.findall("a an the of per in to be for on at by as so up he she it his her we do go sq cu")
+)
+# Phrases that follow a value without a noun.
+_ADVERBIAL = re.compile(
+    r"(?:(?:in )?total|in all|altogether|overall|each|apiece|left(?: over)?|remaining|exactly"
+    r"|to be exact|(?:hour|dai|night|week|month|year|annual)l?y|annually)\b"
+)
+_RATE = re.compile(r"(?:per|an?|each|every) \w{3}")
+_NUMERAL = re.compile(
+    r"""(?:zero|one|two|three|four|five|six|seven|eight|nine|ten|eleven|twelve
+    |(?:thir|four|fif|six|seven|eigh|nine)teen|(?:twen|thir|for|fif|six|seven|eigh|nine)t(?:y|ie)
+    |dozen|score|gross|grand|hundred|thousand|lakh|crore|myriad|\w+illion
+    |half|halve|third|quarter|fif|eigh|nin|twelf|twice|thrice|double|triple|treble|\w{3,}uple
+    )(?:th|fold|d)?(?:e?s)?""",
+    re.VERBOSE,
+)
+# Logic, modality and mathematics, which change the value also next to a noun.
+_OPERATOR = re.compile(
+    r"""or|nor|and|no|not|never|but|if|unless|except|is|maybe|perhaps|might|could|guess|wrong
+    |incorrect|false|least|most|about|around|approx|below|under|over|\w+wards
+    |plus|minus|neg(?:at\w+)?|(?:divid|multipli|squar|cub|invert|revers)ed|inverse|reciprocals?
+    |factorials?|sqrt|root|point|power|mod(?:ulo)?|equals|itself|abs|exp|log|percent
+    |(?:arc)?(?:sin|cos|tan|cot|csc)h?|(?:co)?sine|pis?|alpha|beta|gamma|delta|theta|lambda|sigma
+    |tau|phi|omega|infinity""",
+    re.VERBOSE,
+)
+# Participles, adverbs and adjectives.
+_DERIVED_WORD = re.compile(r"\w{3,}(?:[^e]ed|ly|ive|ish|ing)|ish")
+_HEDGING_ADVERB = re.compile(r"(?!family|jelly|lily)\w{2,}ly|ish")
+_CJK_UNIT = re.compile(
+    r"(?:(?![〇一二三四五六七八九十百千万萬亿億兆半打负負或])[\u3001-\ud7a3]){1,3}"
+)
+
+
+class UnitContext(NamedTuple):
+    """The evidence outside the phrase."""
+
+    # The problem's text, and the words of a reference.
+    text: str = ""
+    # Whether a currency or percent sign already says what is measured.
+    has_symbol: bool = False
+    # Whether the value is at most 1, so that its noun is singular.
+    is_singular: bool = False
+
+
+def is_unit(phrase: str, context: UnitContext) -> bool:
+    if _CJK_UNIT.fullmatch(phrase):
+        return True
+    phrase = _LENGTH_POWER.sub(r"\1", phrase)
+    if len(_WORD.findall(phrase)) > MAX_UNIT_WORD_COUNT:
+        return False
+    phrase = _ADVERBIAL.sub("", phrase).strip() if not _RATE.match(phrase) else f"unit {phrase}"
+    words = _WORD.findall(re.sub(r"\b\w-", "", phrase).replace("/", " per "))
+    if words[:1] == ["times"] and words[1:] and not _is_comparison_or_rate(words[1]):
+        return False
+    if not all(_is_descriptive(word, context.text) for word in words):
+        return False
+    if not words or context.has_symbol:
+        return True
+    # `7 in base eight` has no unit: `in` is an inch only on its own.
+    if words[0] in _FUNCTION_WORDS - {"sq", "cu"} and words[1:] and words[:2] != ["in", "per"]:
+        return words[0] in ("of", "per") and any(_is_noun(word, context) for word in words[1:])
+    return any(_is_noun(word, context) for word in words)
+
+
+def is_requested_unit(word: str, problem_text: str) -> bool:
+    """Whether the problem asks for a number of `word`, as in "How many dozen eggs?"."""
+    singular = re.escape(word.removesuffix("s"))
+    pattern = rf"(?i)\b(?:(?:how many|number of) (?:[a-z]+ )?{singular}s?|in {singular}s)\b"
+    return re.search(pattern, problem_text) is not None
+
+
+def _is_comparison_or_rate(word: str) -> bool:
+    return word in _FUNCTION_WORDS - {"the"} or word.endswith(("er", "more", "every"))
+
+
+def _is_descriptive(word: str, problem_text: str) -> bool:
+    if word in _FUNCTION_WORDS or _UNIT_NOUN.fullmatch(word):
+        return True
+    if _NUMERAL.fullmatch(word) or _OPERATOR.fullmatch(word):
+        return is_requested_unit(word, problem_text) and word not in ("or", "and", "not")
+    if _HEDGING_ADVERB.fullmatch(word):
+        return is_requested_unit(word, problem_text) or word.endswith("fly")
+    return len(word) > 2
+
+
+def _is_noun(word: str, context: UnitContext) -> bool:
+    if _UNIT_NOUN.fullmatch(word) or is_requested_unit(word, context.text):
+        return True
+    if word in _FUNCTION_WORDS or (word.isascii() and not re.search("[aeiouy]", word)):
+        return False
+    if word.endswith("s") and not word.endswith("ss"):
+        return True
+    # Without its last letters, a long word also matches its other inflections.
+    stem = re.escape(word[: max(4, len(word) - 2)])
+    is_mentioned = re.search(rf"(?i)\b{stem}", context.text) is not None
+    if _DERIVED_WORD.fullmatch(word):
+        return is_mentioned and context.is_singular
+    return is_mentioned or context.is_singular

@@ -1,0 +1,91 @@
+"""Changes of a task whose `math` problems a release with other rules stored."""
+
+import pytest
+
+from rollex import ConfigError, RefusedError, connect_learner
+from rollex.environments import load_environment, math_problems
+from rollex.protocol.commands import ChangeTask
+from rollex.protocol.queries import GetRun, GetStatus
+from rollex.protocol.task_changes import TaskChange
+from tests.support.cluster import build_trainer_state, open_cluster
+from tests.support.problems import write_rows
+
+
+@pytest.fixture
+def math_path(tmp_path, monkeypatch):
+    def reward_brevity(completions, **columns):
+        return [1.0]
+
+    monkeypatch.setattr(math_problems, "load_entry_point", lambda group, name: reward_brevity)
+    return write_rows(tmp_path / "train.jsonl", [{"question": "3+4?", "answer": "7"}])
+
+
+async def score_first_problem(cluster, client):
+    run, task = (
+        (await cluster.ledger.query(GetRun())).run,
+        (await cluster.ledger.query(GetStatus())).task,
+    )
+    environment = load_environment(task.list_environments(run)[0])
+    return environment.score_completion(client.problems[0], "#### 7").value
+
+
+@pytest.mark.parametrize("is_mix", [False, True])
+async def test_an_upgraded_run_takes_only_changes_that_fit_its_problems(
+    tmp_path, monkeypatch, math_path, is_mix
+):
+    spec = {"name": "math", "options": {"path": math_path}}
+    environment = {"name": "mix", "options": {"sums": spec}} if is_mix else spec
+    added_path = write_rows(tmp_path / "added.jsonl", [{"question": "1+1?", "answer": "2"}])
+    async with (
+        open_cluster(tmp_path / "run", **{"run.environment": environment}) as cluster,
+        connect_learner(cluster.config_path) as client,
+    ):
+
+        async def change_options(**options):
+            values = (
+                {"set_options": {"sums": options}} if is_mix else {"environment_options": options}
+            )
+            await client.change_task(**values)
+
+        with monkeypatch.context() as earlier_release:
+            earlier_release.setattr(math_problems, "RULES_VERSION", 3)
+            await client.open_session(lambda: build_trainer_state(0))
+            await client.add_problem_set("added", name="math", options={"path": added_path})
+        await client.open_session(None)
+
+        await client.add_problem_set("added", name="math", options={"path": added_path})
+        assert len(client.problems) == 2
+        with pytest.raises(RefusedError, match="another problem set"):
+            await client.add_problem_set("added", name="math", options={"path": math_path})
+        with pytest.raises(ConfigError, match=r"rewards\.brevity would change the references"):
+            await change_options(rewards={"correctness": 1.0, "brevity": 0.5})
+        for options in ({"path": added_path}, {"sha256": "00"}, {"instruction": "Be brief."}):
+            with pytest.raises(ConfigError, match="cannot change"):
+                await change_options(**options)
+        assert await score_first_problem(cluster, client) == 1
+        # Weight 0 also ends a change that an earlier release accepted.
+        await change_options(rewards={"correctness": 2.0, "brevity": 0})
+        assert await score_first_problem(cluster, client) == 2
+
+
+async def test_the_later_of_both_keys_for_the_initial_set_wins(tmp_path, math_path):
+    environment = {"name": "math", "options": {"path": math_path}}
+    async with (
+        open_cluster(tmp_path / "run", **{"run.environment": environment}) as cluster,
+        connect_learner(cluster.config_path) as client,
+    ):
+        await client.open_session(lambda: build_trainer_state(0))
+        await client.add_problem_set("added", name="synthetic")
+        for weight in (2, 3, 4):
+            options = {"rewards": {"correctness": weight}}
+            if weight == 3:
+                await client.change_task(environment_options=options)
+            else:
+                await client.change_task(set_options={"initial": options})
+            assert await score_first_problem(cluster, client) == weight
+
+        # An earlier release stored `set_options.initial` as it was given.
+        change = TaskChange(0, set_options={"initial": {"rewards": {"correctness": 6}}})
+        await cluster.ledger.submit(ChangeTask(change))
+        await client.change_task(environment_options={"rewards": {"correctness": 7}})
+        assert await score_first_problem(cluster, client) == 7
