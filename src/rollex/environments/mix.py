@@ -42,6 +42,13 @@ class MixEnvironment:
         return problems
 
     def reload_problems(self, stored: Sequence[Problem]) -> list[Problem]:
+        # An earlier release created runs with a mix inside a mix, and drew from all its sets.
+        for name, mix in self._get_inner_mixes().items():
+            if not all(map(_is_training_set, mix._sets.values())):
+                raise ConfigError(
+                    f"set {name!r} of run.environment is a mix, so this run trains on its held-out "
+                    "and zero-weight sets; start a new run that lists them in the outer mix"
+                )
         problems = []
         for name, environment in self._environments.items():
             own = _select_problems(name, stored)
@@ -67,8 +74,13 @@ class MixEnvironment:
         }
 
     def describe_sets(self, problems: Sequence[Problem]) -> tuple[ProblemSet, ...]:
+        if inner_mixes := self._get_inner_mixes():
+            raise ConfigError(
+                f"set {min(inner_mixes)!r} of run.environment cannot be a mix; "
+                "list each of its sets in the outer mix instead"
+            )
         counts = Counter(problem.reference[0] for problem in problems)
-        if not any(spec.weight and not spec.is_held_out for spec in self._sets.values()):
+        if not any(map(_is_training_set, self._sets.values())):
             raise ConfigError("every training set of run.environment has weight 0")
         sets = tuple(
             ProblemSet(name, counts[name], spec.weight, spec.is_held_out)
@@ -87,6 +99,10 @@ class MixEnvironment:
             return score
         return msgspec.structs.replace(score, is_reproducible=False)
 
+    def _get_inner_mixes(self) -> dict[str, "MixEnvironment"]:
+        environments = self._environments.items()
+        return {name: each for name, each in environments if isinstance(each, MixEnvironment)}
+
 
 def check_held_out_sets(sets: Sequence[ProblemSet], problems: Sequence[Problem]) -> None:
     """Refuse a prompt that is both held out and trained on. `problems` are those of `sets`."""
@@ -101,6 +117,10 @@ def check_held_out_sets(sets: Sequence[ProblemSet], problems: Sequence[Problem])
                     f"held-out set {name!r} shares a prompt with a training set: "
                     f"{problem.prompt[:100]!r}"
                 )
+
+
+def _is_training_set(spec: SetOptions) -> bool:
+    return spec.weight > 0 and not spec.is_held_out
 
 
 def _wrap_problems(set_name: str, problems: Sequence[Problem]) -> list[Problem]:

@@ -35,3 +35,18 @@ def test_held_out_set_needs_a_disjoint_training_set(weight, message):
     )
     with pytest.raises(ConfigError, match=message):
         mix.describe_sets(mix.load_problems())
+
+
+@pytest.mark.parametrize("exam_options", [{}, {"is_held_out": True}, {"weight": 0}])
+def test_a_mix_inside_a_mix_is_refused(exam_options):
+    sets = {"train": {"name": "synthetic"}, "exam": {"name": "arithmetic", **exam_options}}
+    mix = MixEnvironment(inner={"name": "mix", "options": sets})
+    problems = mix.load_problems()
+    with pytest.raises(ConfigError, match=r"'inner' of run\.environment cannot be a mix"):
+        mix.describe_sets(problems)
+    # A run that an earlier release created resumes only if all its sets are for training.
+    if exam_options:
+        with pytest.raises(ConfigError, match="trains on its held-out and zero-weight sets"):
+            mix.reload_problems(problems)
+    else:
+        assert mix.reload_problems(problems) == problems
