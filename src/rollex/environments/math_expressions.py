@@ -216,9 +216,9 @@ class _Comparison:
         if not (isinstance(expected, sympy.Set) and isinstance(actual, sympy.Set)):
             return False
         expected, actual = expected.doit(), actual.doit()
-        if isinstance(expected, sympy.Union) and isinstance(actual, sympy.Union):
-            if _match_items(expected.args, actual.args, self._is_same_subset):
-                return True
+        are_unions = expected.is_Union and actual.is_Union
+        if are_unions and _match_items(expected.args, actual.args, self._is_same_subset):
+            return True
         return bool(expected == actual or expected.symmetric_difference(actual).is_empty)
 
     def _is_same_subset(self, expected: Any, actual: Any) -> bool:
