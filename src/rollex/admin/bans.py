@@ -5,17 +5,18 @@ from collections import Counter
 
 from msgspec import Struct
 
-from rollex.admin.cells import find_account_cell, find_worker_cell
+from rollex.admin.cells import check_cell_run, find_account_cell, find_worker_cell
 from rollex.admin.history import find_pages, read_page
-from rollex.admin.listing import get_worker, list_all
+from rollex.admin.listing import get_worker, list_all, list_machine_records
 from rollex.admin.runs import list_restart_points
 from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
 from rollex.ledger.client.cells import CellClients
 from rollex.ledger.client.run_watcher import check_run_id
+from rollex.protocol.cells import get_worker_cell_index
 from rollex.protocol.commands import AddBan, RemoveBan, SetAccountBan
 from rollex.protocol.errors import Reason, RefusedError, RollexError
 from rollex.protocol.limits import MAX_BAN_DETAIL_LENGTH, SAMPLES_PER_SHORT_COMMAND
-from rollex.protocol.queries import GetPosition, ListBans
+from rollex.protocol.queries import GetPosition, ListBans, WorkerSummary
 from rollex.protocol.records import ACCOUNT_BAN_PREFIX, Ban, BanCause, is_account_ban
 from rollex.protocol.samples import SampleState
 
@@ -44,6 +45,18 @@ class WorkerImpact(Struct):
     # The worker's consumed samples that are not listed, since they precede the steps read.
     earlier_consumed_count: int
 
+    def add_impact(self, other: "WorkerImpact") -> None:
+        """Add that of another ID of the same machine."""
+        self.excluded_sample_ids += other.excluded_sample_ids
+        self.earlier_consumed_count += other.earlier_consumed_count
+        versions = sorted({*self.consumed_counts, *other.consumed_counts})
+
+        def add_counts(*counts: dict[int, int]) -> dict[int, int]:
+            return {version: sum(each.get(version, 0) for each in counts) for version in versions}
+
+        self.consumed_counts = add_counts(self.consumed_counts, other.consumed_counts)
+        self.unchecked_counts = add_counts(self.unchecked_counts, other.unchecked_counts)
+
     def find_last_clean_version(self, versions: list[int]) -> int | None:
         """Return the last of `versions` that none of the worker's samples can have gone into."""
         first_version = (
@@ -69,18 +82,45 @@ def summarize_ban(ban: Ban) -> BanSummary:
 
 async def list_worker_bans(cell: CellClients, worker_id: int) -> list[Ban]:
     """Return the worker's bans, oldest first. It must have one."""
-    bans = [ban for ban in await list_all(cell.ledger, ListBans) if ban.worker_id == worker_id]
-    if not bans:
+    if not (bans := await _list_bans(cell, worker_id)):
         raise RefusedError(Reason.NOT_FOUND, f"worker {worker_id} was never banned")
     return bans
 
 
-async def list_current_run_bans(cell: CellClients, worker_id: int) -> list[Ban]:
-    """Return those of `list_worker_bans` whose evidence and samples the ledger still has."""
-    bans = [ban for ban in await list_worker_bans(cell, worker_id) if not ban.is_from_earlier_run]
+async def list_current_run_bans(
+    clients: Clients, worker_id: int
+) -> tuple[list[WorkerSummary], list[Ban]]:
+    """Return the machine's records, and its bans whose evidence and samples the ledger has.
+
+    The bans of an ID from before a move come first, so the last ban is the one that counts.
+    """
+    position = await clients.ledger.query(GetPosition(), timeout_s=ADMIN_TIMEOUT_S)
+    workers, bans = await list_machine_records(clients, worker_id), []
+    for worker in workers:
+        cell = await find_worker_cell(clients, worker.worker_id)
+        await check_cell_run(cell, get_worker_cell_index(worker.worker_id), position.run_id)
+        bans += await _list_bans(cell, worker.worker_id)
     if not bans:
+        raise RefusedError(Reason.NOT_FOUND, f"worker {worker_id} was never banned")
+    if not (bans := [ban for ban in bans if not ban.is_from_earlier_run]):
         raise RollexError(f"worker {worker_id} was banned in an earlier run; use its backup")
-    return bans
+    return workers, bans
+
+
+def find_evidence_ban(bans: list[Ban], worker_id: int) -> Ban:
+    """Return the latest of a machine's `bans`, or else the one that has its evidence.
+
+    Evidence in the latest ban of `worker_id` itself comes first.
+    """
+    own_bans = [ban for ban in bans if ban.worker_id == worker_id]
+    if own_bans and own_bans[-1].evidence is not None:
+        return own_bans[-1]
+    latest = bans[-1]
+    if latest.evidence is not None or latest.cause is BanCause.OPERATOR:
+        return latest
+    # A forwarded verdict leaves its evidence with the ID from before the move.
+    sources = [ban for ban in bans if ban.worker_id != latest.worker_id and ban.evidence]
+    return sources[-1] if sources else latest
 
 
 async def ban_worker(clients: Clients, worker_id: int, reason: str) -> Ban:
@@ -125,21 +165,35 @@ async def lift_ban(clients: Clients, worker_id: int) -> Ban:
 async def fetch_ban_report(
     clients: Clients, worker_id: int, step_count: int
 ) -> tuple[Ban, WorkerImpact, list[int]]:
-    """Return the worker's latest ban, its impact, and the versions that have a kept checkpoint."""
-    cell = await find_worker_cell(clients, worker_id)
-    position = await cell.ledger.query(GetPosition(), timeout_s=ADMIN_TIMEOUT_S)
-    bans = await list_current_run_bans(cell, worker_id)
-    impact = await trace_worker(cell, bans, step_count)
+    """Return the machine's latest ban, its impact, and the versions that have a kept checkpoint.
+
+    The ban's `consumed_count` and the impact cover every ID that the machine has had.
+    """
+    position = await clients.ledger.query(GetPosition(), timeout_s=ADMIN_TIMEOUT_S)
+    workers, bans = await list_current_run_bans(clients, worker_id)
+    impact = WorkerImpact([], {}, {}, 0)
+    for worker in workers:
+        cell = await find_worker_cell(clients, worker.worker_id)
+        impact.add_impact(await trace_worker(cell, bans, step_count, worker.worker_id))
     kept_versions = [*await list_restart_points(clients)]
     # Cell 0 ends a run before any other cell does.
     await check_run_id(clients.ledger, position.run_id, ADMIN_TIMEOUT_S)
-    return bans[-1], impact, kept_versions
+    ban = bans[-1]
+    ban.consumed_count += sum(w.consumed_count for w in workers if w.worker_id != ban.worker_id)
+    ban.evidence = find_evidence_ban(bans, ban.worker_id).evidence
+    return ban, impact, kept_versions
 
 
-async def trace_worker(cell: CellClients, bans: list[Ban], step_count: int) -> WorkerImpact:
-    """Read records, newest first, up to the worker's first or `step_count` steps before its ban."""
-    ban, excluded_count = bans[-1], sum(each.excluded_count for each in bans)
-    worker_id = ban.worker_id
+async def trace_worker(
+    cell: CellClients, bans: list[Ban], step_count: int, worker_id: int | None = None
+) -> WorkerImpact:
+    """Read records, newest first, up to the worker's first or `step_count` steps before its ban.
+
+    `bans` are those of one machine, and `worker_id` is its ID in `cell`, by default the banned one.
+    """
+    ban = bans[-1]
+    worker_id = ban.worker_id if worker_id is None else worker_id
+    excluded_count = sum(each.excluded_count for each in bans if each.worker_id == worker_id)
     unlisted_count = (await get_worker(cell.ledger, worker_id)).consumed_count
     steps = range(ban.version - step_count, sys.maxsize if ban.is_lifted else ban.version + 1)
     excluded_ids: list[int] = []
@@ -164,6 +218,10 @@ async def trace_worker(cell: CellClients, bans: list[Ban], step_count: int) -> W
         dict(sorted(unchecked_counts.items())),
         max(0, unlisted_count),
     )
+
+
+async def _list_bans(cell: CellClients, worker_id: int) -> list[Ban]:
+    return [ban for ban in await list_all(cell.ledger, ListBans) if ban.worker_id == worker_id]
 
 
 async def _submit_ban(clients: Clients, worker_id: int, detail: str) -> Ban:

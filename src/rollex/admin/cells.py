@@ -54,6 +54,14 @@ async def find_account_cell(clients: Clients, name: str) -> CellClients:
     return await find_cell(clients, index)
 
 
+async def check_cell_run(cell: CellClients, cell_index: int, run_id: bytes) -> None:
+    """Raise if a cell other than 0 holds a run other than `run_id`, which is cell 0's."""
+    if cell_index > 0:
+        position = await cell.ledger.query(GetPosition(), timeout_s=ADMIN_TIMEOUT_S)
+        if position.run_id not in (b"", run_id):
+            raise RollexError(f"cell {cell_index}: {OTHER_RUN_PROBLEM}")
+
+
 async def update_cell(clients: Clients, cell_index: int) -> None:
     """Give the cell the root's state now, as its leader does whenever it reaches the root."""
     update = await clients.ledger.query(GetCellUpdate(cell_index), timeout_s=ADMIN_TIMEOUT_S)
@@ -63,13 +71,12 @@ async def update_cell(clients: Clients, cell_index: int) -> None:
 async def call_cells(clients: Clients, call: Callable[[CellClients], Awaitable[T]]) -> list[T]:
     """Return the result of `call` for each cell, in order."""
     await check_cell_count(clients)
-    results, run_ids = [], []
+    results, run_id = [], b""
     for index, cell in enumerate(clients.cells):
         try:
-            position = await cell.ledger.query(GetPosition(), timeout_s=ADMIN_TIMEOUT_S)
-            run_ids.append(position.run_id)
-            if position.run_id not in (b"", run_ids[0]):
-                raise RollexError(f"cell {index}: {OTHER_RUN_PROBLEM}")
+            if index == 0:
+                run_id = (await cell.ledger.query(GetPosition(), timeout_s=ADMIN_TIMEOUT_S)).run_id
+            await check_cell_run(cell, index, run_id)
             results.append(await call(cell))
         except UnavailableError as error:
             if not clients.remote_cells:

@@ -5,7 +5,7 @@ from functools import partial
 from msgspec.structs import replace
 from nacl.signing import VerifyKey
 
-from rollex.admin.bans import list_current_run_bans
+from rollex.admin.bans import find_evidence_ban, list_current_run_bans
 from rollex.admin.cells import PROPAGATION_WAIT_S, find_worker_cell
 from rollex.admin.listing import get_run_view, list_all
 from rollex.admin.samples import create_file_source, fetch_problems
@@ -26,10 +26,13 @@ from rollex.weights.cache.store import WeightStore
 
 async def reproduce_ban(clients: Clients, worker_id: int) -> Verdict:
     """Check that the worker signed its latest ban's evidence, and repeat the failed check."""
-    cell = await find_worker_cell(clients, worker_id)
-    ban = (await list_current_run_bans(cell, worker_id))[-1]
-    if (evidence := ban.evidence) is None:
+    _, bans = await list_current_run_bans(clients, worker_id)
+    ban = find_evidence_ban(bans, worker_id)
+    if ban.cause is BanCause.OPERATOR:
         raise RollexError(f"the operator banned worker {ban.worker_id}, so there is no evidence")
+    if (evidence := ban.evidence) is None:
+        raise RollexError(f"worker {worker_id} was caught in an earlier run; use its backup")
+    cell = await find_worker_cell(clients, ban.worker_id)
     view = await get_run_view(clients.ledger)
     run, sample = view.run.description, evidence.sample
     _verify_authorship(run, ban.public_key, evidence)

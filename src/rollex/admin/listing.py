@@ -6,10 +6,13 @@ from collections.abc import Callable
 from itertools import chain
 from typing import TypeVar
 
-from rollex.admin.cells import call_cells
+from msgspec.structs import replace
+
+from rollex.admin.cells import call_cells, find_cell, find_worker_cell
 from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
 from rollex.ledger.client.cells import CellClients
 from rollex.ledger.client.replicas import LedgerClient
+from rollex.protocol.cells import get_worker_cell_index
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
 from rollex.protocol.merging import merge_accounts
@@ -65,7 +68,7 @@ async def list_bans(clients: Clients) -> list[Ban]:
 async def list_workers(clients: Clients, account: str | None) -> list[WorkerSummary]:
     """Return the workers of `account`, which must exist, or all workers if it is None."""
     workers_by_cell = await call_cells(clients, _list_cell_workers)
-    workers = [w for w in chain(*workers_by_cell) if account in (None, w.account)]
+    workers = _share_bans([w for w in chain(*workers_by_cell) if account in (None, w.account)])
     if workers or account is None:
         return workers
     if all(record.name != account for record in await list_accounts(clients)):
@@ -80,11 +83,29 @@ async def get_worker(ledger: LedgerClient, worker_id: int) -> WorkerSummary:
     return workers[0]
 
 
+async def list_machine_records(clients: Clients, worker_id: int) -> list[WorkerSummary]:
+    """Return the record of each ID that the machine has had, oldest first."""
+    worker = await get_worker((await find_worker_cell(clients, worker_id)).ledger, worker_id)
+    query = ListWorkers(public_key=worker.public_key)
+    # Cell 0 comes first, so that a ban that it is forwarding shows in one of the two reads.
+    records = await clients.ledger.query(query, timeout_s=ADMIN_TIMEOUT_S)
+    if cell_index := get_worker_cell_index(worker_id) or records[0].moved_to_cell:
+        ledger = (await find_cell(clients, cell_index)).ledger
+        records += await ledger.query(query, timeout_s=ADMIN_TIMEOUT_S)
+    return _share_bans(records)
+
+
 async def get_run_view(ledger: LedgerClient) -> RunView:
     view = await ledger.query(GetRun(), timeout_s=ADMIN_TIMEOUT_S)
     if view is None:
         raise RefusedError(Reason.NOT_FOUND, "there is no run yet; a learner creates it")
     return view
+
+
+def _share_bans(workers: list[WorkerSummary]) -> list[WorkerSummary]:
+    """Show a banned machine as banned under each of its IDs."""
+    banned_keys = {worker.public_key for worker in workers if worker.is_banned}
+    return [replace(worker, is_banned=worker.public_key in banned_keys) for worker in workers]
 
 
 async def _list_cell_workers(cell: CellClients) -> list[WorkerSummary]:

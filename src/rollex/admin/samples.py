@@ -8,8 +8,8 @@ from typing import Self
 
 from msgspec import Struct
 
-from rollex.admin.cells import find_cell
-from rollex.admin.listing import get_run_view, get_worker
+from rollex.admin.cells import check_cell_run, find_cell
+from rollex.admin.listing import get_run_view, list_machine_records
 from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
 from rollex.environments.stored import StoredProblems
 from rollex.ledger.client.cells import CellClients
@@ -106,6 +106,7 @@ class SampleReporter:
 
     async def report_sample(self, sample_id: int) -> SampleReport:
         cell = await find_cell(self._clients, get_sample_cell_index(sample_id))
+        await check_cell_run(cell, get_sample_cell_index(sample_id), self._view.manifest.run_id)
         [sample] = await read_samples(cell.ledger, cell.blobs, [sample_id])
         await self.check_run()
         if sample is None:
@@ -122,12 +123,16 @@ class SampleReporter:
         reports = []
         for sample, payload in zip(samples, payloads, strict=True):
             worker_id = sample.worker_id
-            worker = workers.get(worker_id) or await get_worker(cell.ledger, worker_id)
+            worker = workers.get(worker_id) or await self._fetch_worker(worker_id)
             report = self._build_report(sample, worker)
             if payload is not None:
                 self._add_payload(report, payload)
             reports.append(report)
         return reports
+
+    async def _fetch_worker(self, worker_id: int) -> WorkerSummary:
+        records = await list_machine_records(self._clients, worker_id)
+        return next(record for record in records if record.worker_id == worker_id)
 
     def _build_report(self, sample: Sample, worker: WorkerSummary) -> SampleReport:
         segments = sample.segments or [Segment(sample.version, sample.token_count)]

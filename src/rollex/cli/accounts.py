@@ -91,7 +91,7 @@ def list_machines(
     workers = call_cluster(config, lambda clients: list_workers(clients, account))
     workers = [worker for worker in workers if release in (None, worker.release)]
     if by_release:
-        _print_releases(workers, is_json)
+        _print_releases([worker for worker in workers if worker.moved_to_cell is None], is_json)
         return
     if is_json:
         print_json([asdict(w) | {"public_key": w.public_key.hex()} for w in workers])

@@ -7,7 +7,7 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from rollex.exchange.cell import accounts, bans
+from rollex.exchange.cell import accounts, bans, reports
 from rollex.exchange.cell.sessions import end_session
 from rollex.exchange.cell.state import LeaseLoss
 from rollex.exchange.root.cells import find_usable_cells
@@ -15,6 +15,7 @@ from rollex.exchange.state import State
 from rollex.protocol.cells import Enrollment, ForwardedBan, TransferredCounts
 from rollex.protocol.commands import MoveAccounts, RemoveBan
 from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.queries import ListWorkers, WorkerSummary
 from rollex.protocol.records import Account, Ban
 
 _MOVES_PER_TICK = 256
@@ -75,6 +76,24 @@ def remove_ban(state: State, command: RemoveBan) -> Ban:
             f"worker {command.worker_id} has moved to cell {index}; lift the ban of its new ID",
         )
     return bans.remove_ban(state.cell, command)
+
+
+def list_workers(state: State, query: ListWorkers) -> list[WorkerSummary]:
+    """An old ID is shown as banned until its new cell has confirmed the forwarded ban."""
+    if query.public_key is not None:
+        if (worker_id := state.cell.worker_ids_by_key.get(query.public_key)) is None:
+            return []
+        query = ListWorkers(worker_id, 1)
+    workers = reports.list_workers(state.cell, query)
+    pending_keys = {
+        ban.public_key
+        for remote in state.root.remote_cells.values()
+        for ban in remote.forwarded_bans[remote.report.forwarded_ban_count :]
+    }
+    for worker in workers:
+        worker.moved_to_cell = state.root.cell_indexes_by_key.get(worker.public_key)
+        worker.is_banned |= worker.public_key in pending_keys
+    return workers
 
 
 def _check_move(state: State, name: str) -> None:

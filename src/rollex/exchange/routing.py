@@ -137,7 +137,6 @@ _CELL_HANDLERS: _Handlers[CellState] = {
     queries.GetPreviousWorkerId: lambda state, query: state.previous_worker_ids.get(
         query.worker_id, query.worker_id
     ),
-    queries.ListWorkers: reports.list_workers,
     queries.ListBans: reports.list_bans,
     queries.ListBanChanges: bans.list_ban_changes,
     queries.ListAccounts: reports.list_accounts,
@@ -188,6 +187,7 @@ _HOST_HANDLERS: _Handlers[State] = {
     ),
     queries.IsCheckpointDue: disk_limit.is_checkpoint_due,
     queries.ListRestartPoints: runs.list_restart_points,
+    queries.ListWorkers: moves.list_workers,
     queries.LocateAccount: enrollment.locate_account,
     queries.ScreenApplicants: enrollment.screen_applicants,
     queries.GetCredit: hosting.get_credit,

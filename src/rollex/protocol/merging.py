@@ -49,6 +49,8 @@ def merge_accounts(accounts_by_cell: Sequence[Sequence[Account]]) -> list[Accoun
             account,
             trusted_machine_count=imported.trusted_machine_count,
             prior_reputation=imported.prior_reputation,
+            # A move does not carry this.
+            has_chosen_name=imported.has_chosen_name,
         )
     return list(merged.values())
 

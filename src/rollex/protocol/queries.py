@@ -335,15 +335,18 @@ class WorkerSummary(Struct):
     passed_audit_count: int
     consumed_count: int
     release: str
+    # Set if this is the ID that a machine had before its account was moved.
+    moved_to_cell: int | None = None
 
 
 class ListWorkers(Query[list[WorkerSummary]]):
-    """The cell's workers in order of ID."""
+    """The cell's workers in order of ID. `public_key` selects one, in place of a page."""
 
     result_type = list[WorkerSummary]
 
     first_worker_id: Natural = 0
     limit: _PageLimit = 1000
+    public_key: bytes | None = None
 
 
 class ListBans(Query[list[Ban]]):
@@ -356,20 +359,25 @@ class ListBans(Query[list[Ban]]):
 
 
 class BanChanges(Struct):
-    """Whether each affected worker ID is banned now, and the counts for the next query."""
+    """Whether each affected worker ID is banned now, and the counts for the next query.
+
+    The ID that a machine had before a move counts as banned, since only its new cell knows.
+    """
 
     is_banned: dict[int, bool]
     ban_count: int
     unban_count: int
+    moved_count: int
 
 
 class ListBanChanges(Query[BanChanges]):
-    """Bans after the first `ban_count`, and lifts after `unban_count`. A long poll waits."""
+    """Bans, lifts and moved machines beyond these counts. A long poll waits."""
 
     result_type = BanChanges
 
     ban_count: Natural = 0
     unban_count: Natural = 0
+    moved_count: Natural = 0
 
 
 class Applicant(Struct, array_like=True, gc=False):

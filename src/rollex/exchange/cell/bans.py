@@ -99,14 +99,26 @@ def set_evidence_route(state: CellState, ban_index: int, route: list[Artifact]) 
 
 
 def has_ban_changes(state: CellState, query: ListBanChanges) -> bool:
-    return len(state.bans) > query.ban_count or len(state.unbanned_worker_ids) > query.unban_count
+    return (
+        len(state.bans) > query.ban_count
+        or len(state.unbanned_worker_ids) > query.unban_count
+        or state.moved_worker_count > query.moved_count
+    )
 
 
 def list_ban_changes(state: CellState, query: ListBanChanges) -> BanChanges:
     worker_ids = [ban.worker_id for ban in state.bans[query.ban_count :]]
     worker_ids += state.unbanned_worker_ids[query.unban_count :]
-    is_banned = {key: state.workers[key].ban_index is not None for key in worker_ids}
-    return BanChanges(is_banned, len(state.bans), len(state.unbanned_worker_ids))
+    workers = [state.workers[key] for key in worker_ids]
+    if state.moved_worker_count > query.moved_count:
+        workers += (worker for worker in state.workers.values() if _has_moved(state, worker))
+    is_banned = {w.worker_id: w.ban_index is not None or _has_moved(state, w) for w in workers}
+    counts = len(state.bans), len(state.unbanned_worker_ids), state.moved_worker_count
+    return BanChanges(is_banned, *counts)
+
+
+def _has_moved(state: CellState, worker: Worker) -> bool:
+    return not state.accounts[worker.account].worker_ids
 
 
 def _rank_ban(cause: BanCause, detail: str) -> int:

@@ -42,7 +42,8 @@ async def watch_bans(
     query, wait_s = ListBanChanges(), 0.0
     while True:
         changes = await ledger.query(query, wait_s=wait_s)
-        query, wait_s = ListBanChanges(changes.ban_count, changes.unban_count), _POLL_S
+        query = ListBanChanges(changes.ban_count, changes.unban_count, changes.moved_count)
+        wait_s = _POLL_S
         banned_worker_ids.difference_update(changes.is_banned)
         banned_worker_ids.update(key for key, is_banned in changes.is_banned.items() if is_banned)
         yield
