@@ -8,4 +8,8 @@
 
 **Fix.** It is tested before every write that grows a pack, at the cost of one `statvfs` call.
 
-**Test.** `test_growing_pack_does_not_take_the_reserved_space` in tests/unit/store/test_pack_writer.py.
+**Failed attempt.** With that alone, samples were still refused after the deletions. Each refused write left an empty pack,
+which became the first spare to be reused and hid the large ones. A pack without records is now deleted.
+
+**Tests.** `test_growing_pack_does_not_take_the_reserved_space` and
+`test_full_disk_takes_writes_again_once_a_pack_is_spare` in tests/unit/store/test_pack_writer.py.

@@ -23,7 +23,7 @@ from rollex.exchange.state import State
 from rollex.ledger.client.blobs import BlobClient
 from rollex.protocol.commands import FollowRoot, RecordBackup
 from rollex.protocol.envelopes import Envelope, LogCommand
-from rollex.protocol.errors import ConfigError
+from rollex.protocol.errors import ConfigError, Reason, RefusedError
 from rollex.protocol.queries import GetPosition
 
 MAX_ATTEMPTS = 5
@@ -67,8 +67,22 @@ async def _attempt_backup(
     record_backup(state.root, completion)
     reduce_to_backup(state, remote_states)
     await copy_to_backup(clients, [state, *remote_states], path)
-    await clients.ledger.submit(completion, timeout_s=ADMIN_TIMEOUT_S)
+    await _record_completion(clients, completion)
     return [state, *remote_states]
+
+
+async def _record_completion(clients: Clients, completion: RecordBackup) -> None:
+    """The backup is whole even if `rollex run new` has ended its run since the copy.
+
+    The command has an effect only in a ledger that has recorded the start of this backup.
+    """
+    try:
+        await clients.ledger.submit(completion, timeout_s=ADMIN_TIMEOUT_S)
+    except RefusedError as error:
+        if error.reason is not Reason.OTHER_RUN:
+            raise
+        clients.ledger.leave_run()
+        await clients.ledger.submit(completion, timeout_s=ADMIN_TIMEOUT_S)
 
 
 async def copy_to_backup(clients: Clients, states: list[State], path: Path) -> None:

@@ -4,6 +4,7 @@ import asyncio
 import errno
 import itertools
 import logging
+import math
 import time
 from collections import deque
 from collections.abc import Callable, Iterable
@@ -146,8 +147,12 @@ class PackDirectory:
         now = time.monotonic()
         for pack in [p for p in self.packs if p.indexed_count == 0 and p.user_count == 0]:
             del self.packs[pack]
-            pack.digests.clear()
-            self._spares.append((now, pack))
+            if pack.digests:
+                pack.digests.clear()
+                self._spares.append((now, pack))
+            else:
+                # It may be too small for a write on a full disk, and must not hide larger spares.
+                self._spares.appendleft((-math.inf, pack))
         while self._spares and (now - self._spares[0][0] > SPARE_LIFETIME_S or missing_bytes > 0):
             pack = self._spares.popleft()[1]
             missing_bytes -= pack.file_bytes

@@ -7,9 +7,11 @@ import pytest
 from msgspec.structs import replace
 
 from rollex import TrainerState, connect_learner
-from rollex.admin import runs
+from rollex.admin import backup, runs
+from rollex.cluster.clients import open_clients
+from rollex.cluster.config.schema import load_config
 from rollex.protocol.errors import RollexError
-from rollex.protocol.queries import GetRun
+from rollex.protocol.queries import GetRun, ListNeededCheckpoints
 from tests.support.cluster import build_trainer_state, open_cluster, run_rollex, train_steps
 from tests.support.scenario import poll_until
 
@@ -68,6 +70,24 @@ async def test_run_whose_checkpoint_has_no_weights_ends_only_on_request(tmp_path
         assert await cluster.ledger.query(GetRun())
         await runs.end_run(cluster.clients, None, can_discard_checkpoint=True)
         assert await cluster.ledger.query(GetRun()) is None
+
+
+async def test_backup_that_a_new_run_overtakes_is_recorded_as_complete(tmp_path, monkeypatch):
+    copy_to_backup = backup.copy_to_backup
+
+    async def copy_and_end_run(*arguments):
+        await copy_to_backup(*arguments)
+        await run_rollex("run", "new", "--yes", "--config", cluster.directory)
+
+    async with open_cluster(tmp_path / "run") as cluster:
+        await publish_versions(cluster, 1, checkpoint_version=1)
+        monkeypatch.setattr(backup, "copy_to_backup", copy_and_end_run)
+        config = load_config(cluster.config_path, {"ledger.node_index": 0})
+        async with open_clients(config) as clients:
+            await backup.write_backup(config, clients, tmp_path / "backup.tar", 24)
+        await train_steps(cluster.config_path, 0)
+        needed = await cluster.ledger.query(ListNeededCheckpoints())
+        assert [checkpoint.version for checkpoint in needed] == [1, 0]
 
 
 async def test_export_does_not_replace_the_file_of_an_overlapping_one(tmp_path, monkeypatch):

@@ -127,11 +127,10 @@ def test_backup_that_a_new_run_overtakes_completes_and_keeps_its_checkpoint():
     harness = CheckpointHarness()
     harness.is_external = True
     harness.publish(4)
-    run_id = harness.state.run_id
-    assert harness.apply_call(RecordBackup(7, 24, False), Origin(run_id, 1, 0, [], 0)) == SUCCESS
+    harness.apply(RecordBackup(7, 24, is_complete=False))
     harness.publish(2)
     harness.end_run()
-    assert harness.apply_call(RecordBackup(7, 24, True), Origin(run_id, 1, 1, [], 0)) == SUCCESS
+    harness.apply(RecordBackup(7, 24, is_complete=True))
     harness.create_next_run()
     for backup_id in range(10, 30):
         harness.apply(RecordBackup(backup_id, 24, is_complete=False))

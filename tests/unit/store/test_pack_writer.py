@@ -125,6 +125,18 @@ async def test_growing_pack_does_not_take_the_reserved_space(
     assert sum(queue.list_file_sizes()) == PACK_BYTES // 2
 
 
+async def test_full_disk_takes_writes_again_once_a_pack_is_spare(
+    queue: WriteQueue, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(queue.disk, "get_space", lambda _: (0, PACK_BYTES + BLOCK_BYTES))
+    assert await queue.write_blob(bytes(PACK_BYTES)) is None
+    monkeypatch.setattr(queue.disk, "get_space", lambda _: (0, 0))
+    assert await queue.write_blob(b"refused") is not None
+    queue.directory.remove_blobs(list(queue.directory.index))
+    await queue.directory.release_packs()
+    assert await queue.write_blob(b"accepted") is None
+
+
 async def test_no_record_is_lost_when_packs_are_needed_early(
     queue: WriteQueue, tmp_path: Path
 ) -> None:
