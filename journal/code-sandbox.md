@@ -37,8 +37,8 @@ holds no expected value. A test's names come from the program only if the proble
 a program could supply `abs` for `assert abs(f(x) - y) < 1e-6`. An exception is forwarded by type,
 except `StopIteration`, which would end `all(map(f, cases))` early with `True`.
 
-The price is that arguments are copied and that objects other than plain data are handles without
-equality. On HumanEval it is nil:
+At first, arguments were copied and other objects were handles without equality, which gave
+[wrong rewards](bug-018-python-process-boundary.md). HumanEval was not affected:
 
 | Completion, for each of 164 problems | Passes |
 |---|---|

@@ -17,6 +17,7 @@ from rollex.environments.problem_files import (
     normalize_line_breaks,
     read_problems,
 )
+from rollex.environments.python_test_limits import find_unsupported_use, find_unverified_use
 from rollex.environments.sandbox import Sandbox, SandboxLimits
 from rollex.protocol.reasoning import strip_reasoning
 from rollex.protocol.run import Problem, encode_problems
@@ -79,12 +80,17 @@ class PythonEnvironment:
 
     def _find_defect(self, row: Row, problem: Problem) -> str | None:
         reference = msgspec.convert(problem.reference, _Reference)
-        for statement in _list_required_imports(ast.parse(reference.tests)):
+        tests = ast.parse(reference.tests)
+        for statement in _list_required_imports(tests):
             if not self._can_execute(statement):
                 return f"`{statement}` fails in the sandbox, which has only the standard library"
         solution = row.get("canonical_solution") or row.get("code")
-        if isinstance(solution, str) and solution.strip():
-            program = _hoist_future_imports(reference.prefix + normalize_line_breaks(solution))
+        has_solution = isinstance(solution, str) and bool(solution.strip())
+        use = find_unsupported_use(tests, ast.parse(reference.prefix), reference.names)
+        if use := use or (None if has_solution else find_unverified_use(tests, reference.names)):
+            return f"the tests {use}, which differs when the program runs in another process"
+        if has_solution:
+            program = _hoist_future_imports(reference.prefix + normalize_line_breaks(str(solution)))
             if not self._can_pass(program, reference.tests, reference.names):
                 return "the row's own solution fails its tests in the sandbox"
         return None
@@ -111,7 +117,49 @@ def extract_code(completion: str, names: Sequence[str]) -> str:
     before, _, after = f"{text}\n".partition("\n```\n")
     if not solutions and "```" not in before + after and re.match(r"\n*( |def |class )", before):
         return before
-    return str([text, *blocks, *solutions][-1])
+    code = str([text, *blocks, *solutions][-1])
+    if not solutions:
+        return code
+    earlier_blocks = blocks[: len(blocks) - 1 - blocks[::-1].index(code)]
+    return _add_earlier_definitions(code, earlier_blocks, names)
+
+
+def _add_earlier_definitions(code: str, blocks: Sequence[str], names: Sequence[str]) -> str:
+    """Prepend the imports and definitions of earlier `blocks` that `code` or the tests lack."""
+    try:
+        module = ast.parse(code)
+    except (SyntaxError, ValueError, RecursionError, MemoryError):
+        return code
+    bound = {name for statement in module.body for name in _list_bound_names(statement)}
+    needed = (_list_free_names(module) | set(names)) - bound
+    statements = [statement for block in blocks for statement in _list_statements(block)]
+    indexes: set[int] = set()
+    while needed:
+        bound.add(name := needed.pop())
+        candidates = [i for i, each in enumerate(statements) if name in _list_bound_names(each[0])]
+        if candidates:
+            indexes.add(candidates[-1])
+            needed |= _list_free_names(ast.Module([statements[candidates[-1]][0]], [])) - bound
+    return "".join(statements[index][1] for index in sorted(indexes)) + code
+
+
+def _list_statements(block: str) -> list[tuple[ast.stmt, str]]:
+    """Return the top-level statements with their source, or none if `block` is not Python."""
+    try:
+        return [(statement, f"{ast.unparse(statement)}\n") for statement in ast.parse(block).body]
+    except (SyntaxError, ValueError, RecursionError, MemoryError):
+        return []
+
+
+def _list_bound_names(statement: ast.stmt) -> set[str]:
+    if isinstance(statement, _Definition):
+        return {statement.name}
+    if isinstance(statement, ast.Import | ast.ImportFrom):
+        return {alias.asname or alias.name.partition(".")[0] for alias in statement.names}
+    if isinstance(statement, ast.Assign | ast.AnnAssign):
+        nodes = (node for node in ast.walk(statement) if isinstance(node, ast.Name))
+        return {node.id for node in nodes if isinstance(node.ctx, ast.Store)}
+    return set()
 
 
 def _hoist_future_imports(source: str) -> str:

@@ -25,6 +25,7 @@ _SELF_TEST_TIMEOUT_S = 60.0
 # The system calls of an import depend on the interpreter's build. A refused one would score 0.
 _SELF_TEST_PROGRAM = "import dataclasses, fractions, heapq, math, random, typing\nanswer = 42"
 _LIBRARY_DIRECTORIES = ("/lib", "/lib64", "/usr/lib", "/usr/lib64")
+_HARNESS_MODULE_NAMES = ("sandbox_channel", "sandbox_proxies", "sandbox_values")
 _ISOLATION_FLAGS = (
     *("--unshare-all", "--unshare-user", "--uid", "65534", "--gid", "65534", "--cap-drop", "ALL"),
     *("--hostname", "sandbox", "--new-session", "--die-with-parent", "--as-pid-1"),
@@ -88,10 +89,14 @@ def _build_command(bubblewrap: str, memory_mb: int) -> list[str]:
         for path in (*_LIBRARY_DIRECTORIES, library_directory, interpreter)
         for argument in ("--ro-bind-try", path, path)
     ]
+    for name in _HARNESS_MODULE_NAMES:
+        source = Path(__file__).with_name(f"{name}.py")
+        mounts += ["--ro-bind", str(source), f"/harness/rollex/environments/{source.name}"]
     return [
         *(bubblewrap, *_ISOLATION_FLAGS, *mounts),
         *("--ro-bind", str(Path(__file__).with_name("sandbox_harness.py")), "/harness.py"),
         *("--dev-bind", "/dev/null", "/dev/null", "--remount-ro", "/", "--chdir", "/"),
         *("--setenv", "LD_LIBRARY_PATH", library_directory, "--setenv", "PYTHONHASHSEED", "0"),
+        *("--setenv", "PYTHONPATH", "/harness"),
         *(interpreter, "-B", "-P", "-S", "-X", "utf8", "/harness.py", str(memory_mb)),
     ]

@@ -1,13 +1,12 @@
 """Process 1 of the sandbox. It runs the tests, and its exit code is the verdict.
 
-The generated program runs in a child, forked before the tests are read, and only data crosses the
-pipes between the two. So the program cannot read an expected value, patch the tests or return an
-object that equals everything, and whatever it prints or exits with is ignored.
+The generated program runs in a child, forked before the tests are read, and only data and calls
+cross the pipes between the two. So the program cannot read an expected value, patch the tests or
+return an object that equals everything, and whatever it prints or exits with is ignored.
 
-Only the standard library exists in the sandbox.
+Only the standard library and the modules that this one imports exist in the sandbox.
 """
 
-import builtins
 import ctypes
 import errno
 import json
@@ -15,11 +14,11 @@ import mmap
 import os
 import resource
 import sys
-from collections.abc import Callable, Iterator
-from typing import Any, NoReturn
+from typing import NoReturn
+
+from rollex.environments.sandbox_channel import TEST_MODULE_NAME, Channel
 
 EXIT_PASSED, EXIT_FAILED = 64, 65
-MAX_MESSAGE_BYTES = 8_000_000
 MAX_OPEN_FILES = 32
 # The caller enforces the timeout. This ends a loop whose caller has been stopped.
 MAX_CPU_S = 60
@@ -36,15 +35,6 @@ _SECCOMP_ALLOW, _SECCOMP_ERRNO = 0x7FFF_0000, 0x0005_0000
 _SECCOMP_MASKED_EQUAL = 7
 _MMAP_FLAGS_INDEX = 3
 
-_COLLECTIONS = {kind.__name__: kind for kind in (list, tuple, set, frozenset, bytes, bytearray)}
-_OPERATIONS: dict[str, Callable[..., object]] = {
-    "call": lambda function, arguments, keywords: function(*arguments, **keywords),
-    "getattr": getattr,
-    "setattr": setattr,
-    "bool": bool,
-    "list": list,
-}
-
 
 class _ArgumentCondition(ctypes.Structure):
     """libseccomp's `scmp_arg_cmp`."""
@@ -57,105 +47,29 @@ class _ArgumentCondition(ctypes.Structure):
     )
 
 
-class Channel:
-    """One end of the pipes. An object that is not plain data crosses them as a handle."""
-
-    def __init__(self, read_descriptor: int, write_descriptor: int, *, is_program: bool) -> None:
-        self._reader = os.fdopen(read_descriptor, "rb")
-        self._writer = os.fdopen(write_descriptor, "wb")
-        self._is_program = is_program
-        self._objects: list[object] = []
-
-    def send_message(self, *values: object) -> None:
-        self._writer.write(json.dumps(self._encode_value(values)).encode() + b"\n")
-        self._writer.flush()
-
-    def receive_message(self) -> Any:
-        return self._decode_value(json.loads(self._reader.readline(MAX_MESSAGE_BYTES)))
-
-    def apply_remotely(self, operation: str, *arguments: object) -> Any:
-        try:
-            self.send_message(operation, *arguments)
-            error_name, value = self.receive_message()
-        except BaseException:
-            # The program exited or broke the protocol, which a test must not be able to catch.
-            os._exit(EXIT_FAILED)
-        if error_name is None:
-            return value
-        kind = getattr(builtins, str(error_name), None)
-        # StopIteration could end a test's loop early.
-        if isinstance(kind, type) and issubclass(kind, Exception) and kind is not StopIteration:
-            raise kind()
-        raise RuntimeError(error_name)
-
-    def _encode_value(self, value: object) -> object:
-        if value is None or isinstance(value, int | float | str):
-            return value
-        if isinstance(value, Handle):
-            return ["handle", vars(value)["_index"]]
-        if isinstance(value, complex):
-            return ["complex", [value.real, value.imag]]
-        if isinstance(value, dict):
-            return ["dict", [self._encode_value(item) for item in value.items()]]
-        for name, kind in _COLLECTIONS.items():
-            if isinstance(value, kind):
-                return [name, [self._encode_value(item) for item in value]]
-        if not self._is_program:
-            raise TypeError(f"a test cannot pass a {type(value).__name__} to the program")
-        self._objects.append(value)
-        return ["handle", len(self._objects) - 1]
-
-    def _decode_value(self, encoded: Any) -> Any:
-        if not isinstance(encoded, list):
-            return encoded
-        name, content = encoded
-        if name == "handle":
-            return self._objects[content] if self._is_program else Handle(self, content)
-        items = map(self._decode_value, content)
-        if name == "complex":
-            return complex(*items)
-        return dict(items) if name == "dict" else _COLLECTIONS[name](items)
-
-
-class Handle:
-    """An object of the program, as tests see it. Comparisons are not forwarded."""
-
-    def __init__(self, channel: Channel, index: int) -> None:
-        vars(self).update(_apply=channel.apply_remotely, _index=index)
-
-    def __call__(self, *arguments: object, **keywords: object) -> Any:
-        return self._apply("call", self, arguments, keywords)
-
-    def __getattr__(self, name: str) -> Any:
-        return self._apply("getattr", self, name)
-
-    def __setattr__(self, name: str, value: object) -> None:
-        self._apply("setattr", self, name, value)
-
-    def __bool__(self) -> bool:
-        return bool(self._apply("bool", self))
-
-    def __iter__(self) -> Iterator[object]:
-        yield from self._apply("list", self)
-
-
-def serve_program(channel: Channel) -> NoReturn:
-    program, names = channel.receive_message()
+def serve_program(channel: Channel) -> None:
+    program, channel.shared_names = channel.receive_message()
     module = sys.modules["solution"] = type(sys)("solution")
+    channel.variables = vars(module)
     exec(program, vars(module))
-    channel.send_message(*(vars(module)[name] for name in names))
-    while True:
-        operation, *arguments = channel.receive_message()
-        try:
-            channel.send_message(None, _OPERATIONS[operation](*arguments))
-        except Exception as error:
-            channel.send_message(type(error).__name__, None)
+    # This message carries the values of `shared_names`.
+    channel.send_message()
+    channel.serve_requests()
 
 
 def run_tests(channel: Channel) -> None:
-    program, tests, names = json.load(sys.stdin)
-    channel.send_message(program, names)
-    exec(tests, {"__name__": "tests", **dict(zip(names, channel.receive_message(), strict=True))})
+    program, tests, channel.shared_names = json.load(sys.stdin)
+    module = sys.modules[TEST_MODULE_NAME] = type(sys)(TEST_MODULE_NAME)
+    channel.variables = vars(module)
+    channel.send_message(program, tuple(channel.shared_names))
+    channel.receive_message()
+    if not vars(module).keys() >= set(channel.shared_names):
+        exit_with_failure()
+    exec(tests, vars(module))
+
+
+def exit_with_failure() -> NoReturn:
+    os._exit(EXIT_FAILED)
 
 
 def restrict_process(memory_bytes: int) -> None:
@@ -194,12 +108,12 @@ def main() -> NoReturn:
     os.close(outgoing[0])
     if is_program:
         os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
-    channel = Channel(incoming[0], outgoing[1], is_program=is_program)
+    channel = Channel((incoming[0], outgoing[1]), exit_with_failure, is_program=is_program)
     restrict_process(int(sys.argv[1]) * 10**6)
     try:
         (serve_program if is_program else run_tests)(channel)
     except BaseException:
-        os._exit(EXIT_FAILED)
+        exit_with_failure()
     # When process 1 exits, the kernel kills the program.
     os._exit(EXIT_PASSED)
 

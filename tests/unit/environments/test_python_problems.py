@@ -54,6 +54,18 @@ def test_code_is_found_in_a_completion(tmp_path, template):
     assert score(template.format(MBPP_ROW["code"])) == Score(1.0)
 
 
+def test_a_solution_gets_its_imports_and_helpers_from_earlier_blocks(tmp_path):
+    _, score = load_row(tmp_path, MBPP_ROW)
+    blocks = [
+        "import operator\nimport numpy\nZERO = 0\nprint(undefined)",
+        "def apply(a, b): return 0\ndef add(a, b): return 0",
+        "pip install numpy",
+        "def apply(a, b): return operator.add(a, b) + ZERO",
+        "def add(a, b): return apply(a, b)",
+    ]
+    assert score("".join(f"```python\n{block}\n```\n" for block in blocks)) == Score(1.0)
+
+
 def test_code_is_found_in_a_list_item(tmp_path):
     _, score = load_row(tmp_path, MBPP_ROW)
     assert score("1. Add:\n   ```py\n   def add(a, b):\n       return a + b\n   ```") == Score(1.0)
@@ -131,7 +143,7 @@ def test_a_draft_earns_nothing(tmp_path, template):
         (MBPP_ROW | {"code": None, "test_imports": ["import numpy"]}, "`import numpy` fails"),
         (HUMAN_EVAL_ROW | {"test": "def check(f):\n    import numpy"}, "`import numpy` fails"),
         (
-            MBPP_ROW | {"code": "def call(f): return f()", "test_list": ["assert call(lambda: 1)"]},
+            MBPP_ROW | {"code": "def call(f): return f()", "test_list": ["assert call(lambda: 0)"]},
             "the row's own solution fails",
         ),
     ],

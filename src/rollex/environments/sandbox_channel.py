@@ -1,0 +1,162 @@
+"""The calls between the sandbox's two processes. Either may call the other, also in a callback."""
+
+import json
+import os
+from collections import Counter, defaultdict, deque
+from collections.abc import Callable
+from typing import Any, NoReturn
+
+from rollex.environments.sandbox_proxies import apply_operation
+from rollex.environments.sandbox_values import SCALAR_TYPES, ObjectTable
+
+MAX_MESSAGE_BYTES = 8_000_000
+TEST_MODULE_NAME = "tests"
+
+# After this many items, an iterator is read ahead by an eighth, since each call is a round trip.
+_READ_AHEAD_START_COUNT = 4096
+_READ_AHEAD_DIVISOR = 8
+_MAX_READ_AHEAD_COUNT = 4096
+_RETURN, _RAISE, _RETURN_ARGUMENT = "return", "raise", "return_argument"
+
+
+class Channel:
+    """One end of the pipes. `abort` ends this process if the other exits or breaks the protocol.
+
+    `variables` are the globals of this process, of which those in `shared_names` follow the
+    program's.
+    """
+
+    def __init__(
+        self, descriptors: tuple[int, int], abort: Callable[[], NoReturn], *, is_program: bool
+    ) -> None:
+        self._reader = os.fdopen(descriptors[0], "rb")
+        self._writer = os.fdopen(descriptors[1], "wb")
+        self._abort = abort
+        self._is_program = is_program
+        self._table = ObjectTable(self._call_remotely, is_program=is_program)
+        # Decoding calls `__hash__` and `__eq__`, while containers are only partly filled.
+        self._is_decoding = False
+        self._item_counts: Counter[int] = Counter()
+        self._buffered_replies: dict[int, deque[tuple[str, object]]] = defaultdict(deque)
+        self._sent_variables: dict[str, object] = {}
+        self.variables: dict[str, object] = {}
+        self.shared_names: list[str] = []
+
+    def send_message(self, *values: object) -> None:
+        has_changes = not self._is_decoding
+        changes = self._list_changed_variables() if self._is_program and has_changes else ()
+        message = self._table.encode_message([changes, *values], has_changes=has_changes)
+        self._writer.write(json.dumps([has_changes, message]).encode() + b"\n")
+        self._writer.flush()
+
+    def receive_message(self) -> list[Any]:
+        has_changes, message = json.loads(self._reader.readline(MAX_MESSAGE_BYTES))
+        self._is_decoding = True
+        changes, *values = self._table.decode_message(message)
+        self._is_decoding = not has_changes
+        self.variables.update(
+            (name, value)
+            for name, value in changes
+            if type(name) is str and name in self.shared_names
+        )
+        return values
+
+    def serve_requests(self) -> list[Any]:
+        """Answer the other process's calls, until it replies to this one's."""
+        while (message := self.receive_message())[0] not in (_RETURN, _RAISE, _RETURN_ARGUMENT):
+            self.send_message(*self._answer_request(*message))
+        return message
+
+    def _list_changed_variables(self) -> tuple[tuple[str, object], ...]:
+        changes = tuple(
+            (name, self.variables[name])
+            for name in self.shared_names
+            if self._sent_variables.get(name, self) is not self.variables[name]
+        )
+        self._sent_variables.update(changes)
+        return changes
+
+    def _call_remotely(self, operation: str, target: object, *arguments: Any) -> Any:
+        try:
+            key = self._table.get_key(target)
+            if operation == "__next__":
+                outcome, value = self._fetch_next_item(key)
+            else:
+                outcome, value = self._send_request(operation, key, *arguments)
+            if outcome == _RETURN_ARGUMENT and operation == "__call__":
+                return arguments[0][value]
+        except BaseException:
+            # A test must not be able to catch this.
+            self._abort()
+        if outcome == _RETURN:
+            return value
+        # StopIteration could end a test's loop early.
+        can_stop = self._is_program or operation == "__next__"
+        if issubclass(type(value), Exception) and (
+            can_stop or not issubclass(type(value), StopIteration)
+        ):
+            raise value
+        raise RuntimeError(type(value).__name__)
+
+    def _send_request(self, *values: object) -> list[Any]:
+        was_decoding = self._is_decoding
+        self.send_message(*values)
+        reply = self.serve_requests()
+        self._is_decoding = was_decoding
+        return reply
+
+    def _fetch_next_item(self, key: int) -> Any:
+        self._item_counts[key] += 1
+        if (count := self._item_counts[key]) < _READ_AHEAD_START_COUNT:
+            return self._send_request("__next__", key)
+        if not (replies := self._buffered_replies[key]):
+            count = min(count // _READ_AHEAD_DIVISOR, _MAX_READ_AHEAD_COUNT)
+            *items, last_reply = self._send_request("read_ahead", key, count)[1]
+            replies.extend([*((_RETURN, item) for item in items), last_reply])
+        return replies.popleft()
+
+    def _answer_request(self, operation: str, key: int, *arguments: Any) -> tuple[str, object]:
+        target = self._table.get_own_object(key)
+        if operation == "read_ahead":
+            return _RETURN, _read_items(target, *arguments)
+        try:
+            if not self._is_program:
+                _check_access(operation, target, arguments)
+            result = apply_operation(operation, target, *arguments)
+        except Exception as error:
+            return _RAISE, error
+        # A copy of immutable data would not be the same object.
+        for index, argument in enumerate(arguments[0] if operation == "__call__" else ()):
+            if result is argument:
+                return _RETURN_ARGUMENT, index
+        return _RETURN, result
+
+
+def _read_items(iterator: Any, count: int) -> tuple[object, ...]:
+    """Return up to `count` items and one more reply. A later item could change a mutable one."""
+    items: list[object] = []
+    try:
+        while _is_immutable(item := next(iterator)) and len(items) < count:
+            items.append(item)
+    except Exception as error:
+        return (*items, (_RAISE, error))
+    return (*items, (_RETURN, item))
+
+
+def _is_immutable(value: object) -> bool:
+    return type(value) in SCALAR_TYPES or (type(value) is tuple and all(map(_is_immutable, value)))
+
+
+def _check_access(operation: str, target: object, arguments: tuple[Any, ...]) -> None:
+    """The program may use what a test passed to it, but must not reach the tests through that."""
+    is_class = isinstance(target, type)
+    is_own = (target if is_class else type(target)).__module__ == TEST_MODULE_NAME
+    if is_class and (not is_own or operation in ("setattr", "delattr")):
+        raise TypeError("the program cannot use this class of the tests")
+    if operation in ("getattr", "setattr", "delattr"):
+        name = arguments[0]
+        # A format string can name any attribute.
+        prefixes = ("__" if is_own else "_", "format", "vformat", "get_field")
+        is_allowed = type(name) is str and not name.startswith(prefixes)
+        if not is_allowed or (operation != "getattr" and not is_own):
+            raise AttributeError(name)

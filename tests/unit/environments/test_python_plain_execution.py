@@ -1,0 +1,212 @@
+"""A row gives the reward that plain execution would, or is skipped."""
+
+import pytest
+
+from rollex.environments.interface import Score
+from rollex.environments.python_problems import PythonEnvironment
+from rollex.environments.sandbox import Sandbox, SandboxLimits
+from tests.support.problems import MBPP_ROW, requires_sandbox, write_rows
+
+pytestmark = requires_sandbox
+
+POINT = """
+import dataclasses
+@dataclasses.dataclass(frozen=True, order=True)
+class f:
+    x: int
+    def __add__(self, other): return f(self.x + other.x)
+"""
+ERROR = """
+class E(ValueError):
+    code = 4
+def f(x):
+    raise E("bad", x)
+f.error = E
+"""
+SORT_IN_PLACE, SORT_COPY = "def f(x):\n x.sort()\n return x", "f = sorted"
+# Tests of the name `f`, a program that passes them, and one that fails them.
+CASES = [
+    ("a = [3, 1]\nf(a)\nassert a == [1, 3]", SORT_IN_PLACE, SORT_COPY),
+    ("a = [3, 1]\nassert f(a) == [1, 3] and a == [3, 1]", SORT_COPY, SORT_IN_PLACE),
+    ("a = [1]\nassert f(a) == a and f(a) is not a", SORT_COPY, SORT_IN_PLACE),
+    ("a = [1]\nassert f(x=a) is a", SORT_IN_PLACE, "f = lambda x: x[:]"),
+    ("a = (1, 2)\nassert f(a) is a", "f = lambda x: x", "f = lambda x: (*x,)"),
+    (
+        "a = [[1]]\nf(a)[0].append(2)\nassert a == [[1]]",
+        "from copy import deepcopy as f",
+        "f = list",
+    ),
+    ("m = f()\nm[0][0] = 1\nassert m[1] == [0]", "f = lambda: [[0], [0]]", "f = lambda: [[0]] * 2"),
+    ("a = {1: {2}}\nf(a)\nassert a == {1: set()}", "f = lambda d: d[1].pop()", "f = len"),
+    ("f().append(1)\nassert f() == []", "f = list", "f = lambda x=[]: x"),
+    (
+        "a = []\ng = f(a)\nfor _ in range(3): g()\nassert a == [0] * 3",
+        "f = lambda a: lambda: a.append(0)",
+        "f = lambda a: lambda: a + [0]",
+    ),
+    ("a = []\na.append(a)\nassert f(a)", "f = lambda a: a[0] is a", "f = lambda a: not a"),
+    ("assert f(lambda x: x + 1, 1) == 2", "f = lambda g, x: g(x)", "f = lambda g, x: x"),
+    ("assert f(['bb', 'a'], key=len)[0] == 'a'", SORT_COPY, "f = lambda x, key: x"),
+    ("assert f(1, int) and not f(1, str)", "f = isinstance", "f = lambda *_: True"),
+    (
+        "calls = []\ng = f(calls.append)\ng(1), g(1)\nassert calls == [1]",
+        "from functools import cache as f",
+        "f = lambda g: g",
+    ),
+    ("assert f(x for x in [1, 2]) == 3", "f = sum", "f = max"),
+    ("import re\nassert f(re.compile('a'))", "f = lambda p: p.match('a')", "f = lambda p: None"),
+    (
+        "class N:\n next = None\na = N()\nb = a.next = N()\nassert f(a) is b and b.next is a",
+        "def f(a):\n a.next.next = a\n return a.next",
+        "f = lambda a: a.next",
+    ),
+    *(
+        (
+            f"from {module} import *\nassert f() == {value} and type(f()) is type({value})",
+            f"from {module} import *\nf = lambda: {value}",
+            f"from {module} import *\nf = lambda: {other}",
+        )
+        for module, value, other in [
+            ("fractions", "Fraction(1, 2)", "0.5"),
+            ("decimal", "Decimal('0.1')", "0.1"),
+            ("datetime", "date(2020, 1, 2)", "date(2020, 1, 3)"),
+            ("datetime", "datetime(2020, 1, 2, tzinfo=timezone.utc)", "datetime(2020, 1, 2)"),
+            ("datetime", "timedelta(1)", "timedelta(2)"),
+            ("collections", "deque([1], 2)", "[1]"),
+            ("collections", "OrderedDict(a=1, b=2)", "OrderedDict(b=2, a=1)"),
+            ("collections", "Counter('aab')", "dict(a=2, b=1)"),
+            ("collections", "defaultdict(list, a=[1])", "defaultdict(list)"),
+            ("math", "range(3)", "[0, 1, 2]"),
+            ("math", "bytearray(b'a')", "b'a'"),
+            ("math", "{1: 2}.keys()", "[1]"),
+        ]
+    ),
+    ("assert f() == {1: 2}", "from collections import *\nf = lambda: UserDict({1: 2})", "f = dict"),
+    (
+        "p = f(1, 2)\nassert p == (1, 2) and p.y == 2 and isinstance(p, tuple) and {p} == {(1, 2)}",
+        "import collections\nf = collections.namedtuple('f', 'x y')",
+        "f = lambda *p: p",
+    ),
+    (
+        "s = f()\ns.push(1)\nassert s == [1] and len(s) == 1",
+        "class f(list):\n push = list.append",
+        "class f(list):\n push = list.count",
+    ),
+    ("assert len(f(3)) == 3 and f(3)[1] == 1 and 2 in f(3)", "f = range", "f = lambda n: range(2)"),
+    (
+        "g = f()\nassert [next(g), next(g)] == [0, 1]",
+        "from itertools import count as f",
+        "f = list",
+    ),
+    ("g = f([1])\nassert list(g) == [1] and next(g, 7) == 7", "f = iter", "f = list"),
+    ("assert sum(f(20000)) == 199990000", "f = lambda n: iter(range(n))", "f = lambda n: iter([])"),
+    (
+        "assert f(1) + f(2) == f(3) != f(4) and f(1) < f(2) and repr(f(1)) == 'f(x=1)'",
+        POINT,
+        POINT.replace("+ other", "- other"),
+    ),
+    ("assert f.make() == {f(1), f(2)}", POINT + "f.make = lambda: {f(2), f(1)}", POINT),
+    ("assert isinstance(f(1), f) and type(f(1)) is f and not callable(f(1))", POINT, "f = abs"),
+    ("import copy\na = f(1)\nassert copy.deepcopy(a) == a", POINT, "class f:\n __init__ = id"),
+    (
+        "assert f(1) is f.A and f.A.name == 'A' and len(list(f)) == 2",
+        "import enum\nf = enum.IntEnum('f', 'A B')",
+        "import enum\nf = enum.IntEnum('f', 'B A')",
+    ),
+    ("try:\n f(1)\n assert 0\nexcept ValueError: pass", ERROR, ERROR.replace("Value", "Key")),
+    (
+        "try:\n f(1)\n assert 0\nexcept f.error as e:\n assert (e.code, e.args) == (4, ('bad', 1))",
+        ERROR,
+        ERROR.replace("raise E", "raise ValueError"),
+    ),
+    (
+        "import unittest\nunittest.TestCase().assertRaisesRegex(KeyError, 'bad', f)",
+        "f = lambda: {}['bad']",
+        "f = lambda: {}['good']",
+    ),
+    ("with f(2) as x:\n assert x == 2", "from contextlib import nullcontext as f", "f = abs"),
+    ("f()\nassert f == 1", "def f():\n global f\n f = 1", "f = int"),
+]
+
+
+@pytest.fixture(scope="module")
+def sandbox():
+    return Sandbox(SandboxLimits(timeout_s=30, memory_mb=200))
+
+
+def execute_plainly(program, tests):
+    try:
+        exec(f"{program}\n{tests}", {})
+    except Exception:
+        return 0
+    return 1
+
+
+@pytest.mark.parametrize(("tests", "correct_program", "wrong_program"), CASES)
+def test_the_reward_is_that_of_plain_execution(sandbox, tests, correct_program, wrong_program):
+    for program, expected in ((correct_program, 1), (wrong_program, 0)):
+        assert execute_plainly(program, tests) == expected
+        assert sandbox.run_tests(program, tests, ["f"]) == Score(expected)
+
+
+@pytest.mark.parametrize("base", ["object", "int", "float", "list", "tuple", "Exception"])
+@pytest.mark.parametrize(
+    "tests",
+    [
+        "assert f() == 3",
+        "assert [3] == [f()]",
+        "assert not f() != 3",
+        "assert abs(f() - 3) < 0.1",
+        "assert abs(3 - f()) < 0.1",
+        "assert f() > 3",
+        "assert 3 in f()",
+        "assert f() in {3}",
+        "with f():\n assert False",
+    ],
+)
+def test_an_object_cannot_judge_an_expected_value(sandbox, base, tests):
+    program = f"""
+class f({base}):
+    __eq__ = __gt__ = __contains__ = __enter__ = __exit__ = lambda *_: True
+    __ne__ = __sub__ = __rsub__ = lambda *_: False
+    __hash__ = lambda _: 3
+"""
+    assert execute_plainly(program, tests) == 1
+    assert sandbox.run_tests(program, tests, ["f"]) == Score(0.0)
+
+
+@pytest.mark.parametrize(
+    ("argument", "expression"),
+    [
+        ("lambda: 0", "x.__globals__['expected']"),
+        ("(item for item in [])", "x.gi_frame.f_globals['expected']"),
+        ("[attrgetter('a'), lambda: 0]", "type(x[0])('__globals__')(x[1])['expected']"),
+        ("[Text, lambda: 0]", "int(x[0]('{0.__globals__[expected]}').format(x[1]))"),
+    ],
+)
+def test_an_argument_does_not_reveal_the_tests(sandbox, argument, expression):
+    tests = (
+        "from operator import attrgetter\nclass Text(str): pass\n"
+        f"expected = 271828\nassert f({argument}) == expected"
+    )
+    assert execute_plainly(f"f = lambda x: {expression}", tests) == 1
+    assert sandbox.run_tests(f"f = lambda x: {expression}", tests, ["f"]) == Score(0.0)
+
+
+@pytest.mark.parametrize(
+    ("tests", "reason"),
+    [
+        ("import sys, io\nsys.stdout = io.StringIO()\nf()", "use `sys.stdout`"),
+        ("from unittest.mock import patch\nwith patch('builtins.input'): f()", "use `unittest.m"),
+        ("assert inspect.isgenerator(f())", "use `inspect.isgenerator`"),
+        ("from pathlib import Path\nassert f() == Path('a')", "use `pathlib.Path`"),
+        ("random.seed(0)\nassert f() == 6", "use `random.seed`"),
+        ("f()\nassert 'x' in globals()", "use `globals`"),
+        ("class Child(Base): pass\nassert Child().x", "derive `Child` from a class"),
+        ("v = Vector(1)\nassert (v * 2).x == 2", "apply an operator to the program's object"),
+    ],
+)
+def test_a_row_that_needs_one_process_is_skipped(tmp_path, caplog, tests, reason):
+    path = write_rows(tmp_path / "code.jsonl", [MBPP_ROW, {"text": "Do.", "test_list": [tests]}])
+    assert len(PythonEnvironment(path).load_problems()) == 1
+    assert f"code.jsonl:2: the tests {reason}" in caplog.text
