@@ -10,6 +10,8 @@ from rollex.admin.cells import PROPAGATION_WAIT_S, find_worker_cell
 from rollex.admin.listing import get_run_view, list_all
 from rollex.admin.samples import create_file_source, fetch_problems
 from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
+from rollex.environments import load_environment
+from rollex.environments.interface import VersionedEnvironment
 from rollex.execution.interface import UseVersion
 from rollex.execution.pool import PoolOptions, ProcessRunner
 from rollex.protocol.cells import get_worker_cell_index
@@ -18,6 +20,7 @@ from rollex.protocol.errors import CorruptDataError, RollexError, UnavailableErr
 from rollex.protocol.manifests import Artifact, Manifest
 from rollex.protocol.queries import GetEvidenceRoute, ListBans
 from rollex.protocol.records import Ban, BanCause, Evidence, RunDescription
+from rollex.protocol.run import Problem
 from rollex.protocol.signing import compute_commitment, verify_commitment
 from rollex.verifier.verdicts import reexecute_samples, rescore_samples
 from rollex.weights.cache.storage import SharedMemoryStorage
@@ -48,6 +51,7 @@ async def reproduce_ban(clients: Clients, worker_id: int) -> Verdict:
         if await runner.compute_fingerprint() != run.fingerprint:
             raise RollexError("this machine fails the policy's self-test, so it cannot judge a ban")
         if ban.cause is BanCause.OVERCLAIMED_SCORE:
+            _check_scoring_rules(run, problems[sample.problem_index])
             [verdict] = await rescore_samples(runner, problems, [sample], [payload])
         else:
             if get_worker_cell_index(ban.worker_id) > 0:
@@ -57,6 +61,15 @@ async def reproduce_ban(clients: Clients, worker_id: int) -> Verdict:
     finally:
         await runner.close()
     return verdict
+
+
+def _check_scoring_rules(run: RunDescription, problem: Problem) -> None:
+    environment = load_environment(run.environment)
+    if isinstance(environment, VersionedEnvironment) and environment.has_other_rules(problem):
+        raise RollexError(
+            "the worker signed the sample, but this release scores it under other rules than the "
+            "release that created the run, so it cannot judge the overclaim"
+        )
 
 
 def _verify_authorship(run: RunDescription, public_key: bytes, evidence: Evidence) -> None:

@@ -3,11 +3,20 @@
 import pytest
 
 from rollex import ConfigError, RefusedError, connect_learner
+from rollex.admin.evidence import reproduce_ban
 from rollex.environments import load_environment, math_problems
-from rollex.protocol.commands import ChangeTask
+from rollex.protocol.commands import ChangeTask, Outcome
+from rollex.protocol.errors import RollexError
 from rollex.protocol.queries import GetRun, GetStatus
 from rollex.protocol.task_changes import TaskChange
-from tests.support.cluster import build_trainer_state, open_cluster
+from tests.support.cluster import (
+    build_trainer_state,
+    find_worker_id,
+    open_cluster,
+    start_worker,
+    train_steps,
+    wait_for_status,
+)
 from tests.support.problems import write_rows
 
 
@@ -89,3 +98,16 @@ async def test_the_later_of_both_keys_for_the_initial_set_wins(tmp_path, math_pa
         await cluster.ledger.submit(ChangeTask(change))
         await client.change_task(environment_options={"rewards": {"correctness": 7}})
         assert await score_first_problem(cluster, client) == 7
+
+
+async def test_ban_verify_says_that_the_rules_differ(tmp_path, monkeypatch, math_path):
+    environment = {"name": "math", "options": {"path": math_path}}
+    async with open_cluster(tmp_path / "run", **{"run.environment": environment}) as cluster:
+        await train_steps(cluster.config_path, 0)
+        await start_worker(cluster, "forger", "mallory", cheat="fake-score")
+        await wait_for_status(cluster, lambda status: status.ban_count)
+        worker_id = await find_worker_id(cluster, "mallory")
+        assert (await reproduce_ban(cluster.clients, worker_id)).outcome is Outcome.FAIL
+        monkeypatch.setattr(math_problems, "RULES_VERSION", math_problems.RULES_VERSION + 1)
+        with pytest.raises(RollexError, match="under other rules"):
+            await reproduce_ban(cluster.clients, worker_id)
