@@ -112,7 +112,7 @@ class StepwisePolicy(Protocol):
 
 @runtime_checkable
 class ValidatingPolicy(Protocol):
-    """A policy's optional checks of structure, which need no forward pass."""
+    """A policy's optional checks of structure. Only that of version 0 may need a forward pass."""
 
     def find_impossibility(self, request: GenerationRequest, generation: Generation) -> str | None:
         """Return why no weights could yield `generation`, if so. It runs on every sample."""

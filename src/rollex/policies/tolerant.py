@@ -119,6 +119,18 @@ def has_stop_string(
     return any(string in text for string in stop)
 
 
+def find_invalid_value(generation: Generation, max_length: int, vocabulary_size: int) -> str | None:
+    """Return what is impossible in `generation` wherever it should have stopped, if anything."""
+    token_ids = generation.token_ids
+    if not 0 < len(token_ids) <= max_length:
+        return f"it has {len(token_ids)} tokens; expected 1 to {max_length}"
+    if token_ids.max() >= vocabulary_size:
+        return f"token {token_ids.max()} is outside the vocabulary of {vocabulary_size}"
+    if (log_probability := generation.log_probabilities.max()) > _MAX_LOG_PROBABILITY:
+        return f"a log-probability is {log_probability:.3g}; expected at most 0"
+    return None
+
+
 def find_impossibility(
     generation: Generation,
     max_length: int,
@@ -130,13 +142,9 @@ def find_impossibility(
 
     `is_stopped` takes the last two arguments of `has_stop_string`.
     """
+    if detail := find_invalid_value(generation, max_length, vocabulary_size):
+        return detail
     token_ids = generation.token_ids
-    if not 0 < len(token_ids) <= max_length:
-        return f"it has {len(token_ids)} tokens; expected 1 to {max_length}"
-    if token_ids.max() >= vocabulary_size:
-        return f"token {token_ids.max()} is outside the vocabulary of {vocabulary_size}"
-    if (log_probability := generation.log_probabilities.max()) > _MAX_LOG_PROBABILITY:
-        return f"a log-probability is {log_probability:.3g}; expected at most 0"
     is_stop = np.isin(token_ids, list(stop_ids))
     if is_stopped is not None:
         id_list = token_ids.tolist()

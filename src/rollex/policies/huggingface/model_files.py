@@ -6,6 +6,7 @@ code: only built-in architectures load, and keys that name kernels or classes ar
 
 import json
 import os
+import sys
 from pathlib import Path
 from typing import Any
 
@@ -28,6 +29,9 @@ _FILE_NAMES = (
     "chat_template.jinja",
 )
 _CODE_SELECTING_KEYS = ("auto_map", "custom_pipelines", "quantization_config")
+_FLOAT_TAG = "__float__"
+# An architecture without position embeddings may have neither key, and then has no limit.
+_CONTEXT_LENGTH_KEYS = ("max_position_embeddings", "max_seq_len")
 _SPECIAL_TOKEN_NAMES = ("bos_token", "eos_token", "pad_token", "unk_token")
 # Some chat templates insert today's date, which would make machines disagree on the prompt.
 _FIXED_DATE_MACRO = "{% macro strftime_now(pattern) %}1 January 2025{% endmacro +%}"
@@ -77,7 +81,8 @@ class ModelFiles:
             for table in (parameters, *parameters.values())
             if isinstance(table, dict) and table.get("rope_type") == "longrope"
         ]
-        return int(min([self.text_config.max_position_embeddings, *limits]))
+        lengths = (getattr(self.text_config, key, None) for key in _CONTEXT_LENGTH_KEYS)
+        return int(min([next(filter(None, lengths), sys.maxsize), *limits]))
 
     def create_model(self) -> Any:
         """Return the network in float32, with random weights."""
@@ -113,7 +118,10 @@ def _read_files(model: str, revision: str | None) -> dict[str, str]:
 
 
 def _parse_json(text: str) -> Any:
-    def drop_code_selecting_keys(table: dict[str, Any]) -> dict[str, Any]:
+    def drop_code_selecting_keys(table: dict[str, Any]) -> dict[str, Any] | float:
+        # That is how `transformers` writes infinity and NaN.
+        if list(table) == [_FLOAT_TAG]:
+            return float(str(table[_FLOAT_TAG]))
         return {
             key: value
             for key, value in table.items()

@@ -11,10 +11,10 @@ import torch
 import transformers
 from blake3 import blake3
 
-from rollex.policies.huggingface.cache import BatchCache
 from rollex.policies.huggingface.decoder import HuggingFaceDecoder
 from rollex.policies.huggingface.model_files import ModelFiles
-from rollex.policies.huggingface.network import Network, list_state
+from rollex.policies.huggingface.network import PADDED_MODEL_TYPES, Network, list_state
+from rollex.policies.huggingface.replay import HuggingFaceReplay, check_architecture
 from rollex.policies.interface import Agreement, Comparison, Decoder, GenerationRequest, Replay
 from rollex.policies.stepwise import decode_requests
 from rollex.policies.tolerant import (
@@ -23,8 +23,8 @@ from rollex.policies.tolerant import (
     draw_noise,
     draw_token_noise,
     find_impossibility,
+    find_invalid_value,
     has_stop_string,
-    measure_errors,
 )
 from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import Generation
@@ -68,7 +68,11 @@ class HuggingFacePolicy:
         )
 
     def start_replay(self, request: GenerationRequest, generation: Generation) -> Replay:
-        return _Replay(self, self._tolerance, request, generation)
+        prompt_ids = self.encode_prompt(request.prompt)
+        rejection = self._reject_impossible(request, generation)
+        return HuggingFaceReplay(
+            self.network, self._tolerance, request, prompt_ids, generation, rejection
+        )
 
     def verify_tokens(
         self,
@@ -94,7 +98,11 @@ class HuggingFacePolicy:
         self._encode_request(request)
 
     def check_weights(self, weights: Weights) -> None:
+        """Version 0 creates a run, and also tests an architecture that no test covers."""
         self.network.check_weights(weights)
+        if weights.version == 0 and self.files.text_config.model_type not in PADDED_MODEL_TYPES:
+            # A separate network, so that its copy of the weights is freed.
+            check_architecture(Network(self.files), weights, self._tolerance)
 
     def compute_logits(self, weights: Weights, prompt: str, generation: Generation) -> Logits:
         """Return the logits [step, token] from one teacher-forced pass, without a cache."""
@@ -128,6 +136,20 @@ class HuggingFacePolicy:
     def network(self) -> Network:
         return Network(self.files)
 
+    def _reject_impossible(
+        self, request: GenerationRequest, generation: Generation
+    ) -> Comparison | None:
+        _, max_length = self._encode_request(request)
+        if detail := find_invalid_value(generation, max_length, self.files.text_config.vocab_size):
+            return Comparison(Agreement.MISMATCH, detail)
+        if not (detail := self.find_impossibility(request, generation)):
+            return None
+        # An honest sample that 0.4.0 stored may continue after one of these tokens.
+        is_forged = self.files.config_only_stop_ids.isdisjoint(generation.token_ids)
+        # The fingerprint does not cover decoding, which decides where a stop string ends it.
+        is_forged = is_forged and not request.sampling.stop
+        return Comparison(Agreement.MISMATCH if is_forged else Agreement.DOUBTFUL, detail)
+
     def _decode_text(self, token_ids: list[int]) -> str:
         """Keep special tokens, which a stop string may name."""
         return str(self.files.tokenizer.decode(token_ids))
@@ -141,43 +163,6 @@ class HuggingFacePolicy:
                 f"the prompt has {len(prompt_ids)} tokens; expected 1 to {context_length - 1}"
             )
         return prompt_ids, min(request.sampling.max_tokens, context_length - len(prompt_ids))
-
-
-class _Replay:
-    def __init__(
-        self,
-        policy: HuggingFacePolicy,
-        tolerance: Tolerance,
-        request: GenerationRequest,
-        claimed: Generation,
-    ) -> None:
-        self._network = policy.network
-        self._tolerance = tolerance
-        self._request = request
-        self._claimed = claimed
-        self._prompt_ids = policy.encode_prompt(request.prompt)
-        self._cache = BatchCache(self._network.model.config, 1, can_pad=False)
-        self._errors = np.empty(0)
-        self._rejection: Comparison | None = None
-        if impossibility := policy.find_impossibility(request, claimed):
-            # An honest sample that 0.4.0 stored may continue after one of these tokens.
-            is_forged = policy.files.config_only_stop_ids.isdisjoint(claimed.token_ids)
-            # The fingerprint does not cover decoding, which decides where a stop string ends it.
-            is_forged = is_forged and not request.sampling.stop
-            agreement = Agreement.MISMATCH if is_forged else Agreement.DOUBTFUL
-            self._rejection = Comparison(agreement, impossibility)
-
-    def check_segment(self, weights: Weights, token_count: int) -> Comparison:
-        if self._rejection is not None:
-            return self._rejection
-        start = len(self._errors)
-        token_ids = self._claimed.token_ids[: start + token_count - 1].tolist()
-        inputs = token_ids[start - 1 :] if start else self._prompt_ids + token_ids
-        with self._network.use_weights(weights) as model:
-            [logits] = self._cache.compute_logits(model, [inputs], token_count)
-        errors = measure_errors(self._request, self._claimed, logits, start, self._tolerance)
-        self._errors = np.concatenate([self._errors, errors])
-        return self._tolerance.classify_errors(self._errors)
 
 
 def export_weights(model: Any, dtype: Any = torch.bfloat16) -> bytes:

@@ -1,0 +1,121 @@
+"""Recomputes the logits of a generation, and checks that an architecture allows that."""
+
+import numpy as np
+
+from rollex.policies.huggingface.cache import BatchCache
+from rollex.policies.huggingface.decoder import HuggingFaceDecoder
+from rollex.policies.huggingface.network import Network
+from rollex.policies.interface import Agreement, Comparison, GenerationRequest
+from rollex.policies.stepwise import decode_requests
+from rollex.policies.tolerant import Logits, Tolerance, measure_errors
+from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.manifests import Weights
+from rollex.protocol.payloads import Generation
+from rollex.protocol.run import SamplingParameters
+
+# The prompt's and the completion's length for each sequence of the check. Two batches alternate,
+# and the first row of each ends first.
+_PROBE_LENGTHS = ((5, 3), (5, 10), (5, 8), (3, 4), (3, 9), (3, 10))
+# In a mixture of experts, rounding can select another expert.
+_MAX_PROBE_FAILURE_COUNT = 1
+
+
+class HuggingFaceReplay:
+    """`rejection`, if any, is the result of every segment."""
+
+    def __init__(
+        self,
+        network: Network,
+        tolerance: Tolerance,
+        request: GenerationRequest,
+        prompt_ids: list[int],
+        claimed: Generation,
+        rejection: Comparison | None = None,
+    ) -> None:
+        self._network = network
+        self._tolerance = tolerance
+        self._request = request
+        self._prompt_ids = prompt_ids
+        self._claimed = claimed
+        self._rejection = rejection
+        self._cache = self._create_cache()
+        self._errors = np.empty(0)
+
+    def check_segment(self, weights: Weights, token_count: int) -> Comparison:
+        """A worker passes one token at a time, and some architectures give other logits for more.
+
+        So unless tests show that both agree, only the worker's way can fail a sample.
+        """
+        if self._rejection is not None:
+            return self._rejection
+        start = len(self._errors)
+        token_ids = self._claimed.token_ids[: start + token_count - 1].tolist()
+        steps = [self._prompt_ids, *([token_id] for token_id in token_ids)][start:]
+        if self._network.can_pad or token_count == len(self._claimed.token_ids):
+            inputs = [token_id for step in steps for token_id in step]
+            comparison = self._compare_logits(self._compute_logits(weights, [inputs], token_count))
+            if self._network.can_pad or comparison.agreement is Agreement.MATCH:
+                return comparison
+            self._cache, self._errors = self._create_cache(), np.empty(0)
+        return self._compare_logits(self._compute_logits(weights, steps, 1))
+
+    def _create_cache(self) -> BatchCache:
+        return BatchCache(self._network.model.config, 1, can_pad=False)
+
+    def _compute_logits(self, weights: Weights, passes: list[list[int]], step_count: int) -> Logits:
+        with self._network.use_weights(weights) as model:
+            parts = [
+                self._cache.compute_logits(model, [inputs], step_count)[0] for inputs in passes
+            ]
+        logits: Logits = parts[0] if len(parts) == 1 else np.concatenate(parts)
+        return logits
+
+    def _compare_logits(self, logits: Logits) -> Comparison:
+        start = len(self._errors)
+        errors = measure_errors(self._request, self._claimed, logits, start, self._tolerance)
+        self._errors = np.concatenate([self._errors, errors])
+        return self._tolerance.classify_errors(self._errors)
+
+
+def check_architecture(network: Network, weights: Weights, tolerance: Tolerance) -> None:
+    """Refuse a model that cannot generate, or whose honest samples would fail their audit."""
+    try:
+        comparisons = _audit_probes(network, weights, tolerance)
+    except MemoryError:
+        raise
+    except Exception as error:
+        # The architectures raise errors of many types for a cache or a batch that they lack.
+        failures = [f"{type(error).__name__}: {error}"]
+    else:
+        failures = [each.detail for each in comparisons if each.agreement is not Agreement.MATCH]
+        if len(failures) <= _MAX_PROBE_FAILURE_COUNT:
+            return
+    raise RefusedError(
+        Reason.MALFORMED,
+        f"the huggingface policy cannot generate and audit samples of the architecture "
+        f"{network.model.config.model_type!r}: {failures[0]}",
+    )
+
+
+def _audit_probes(network: Network, weights: Weights, tolerance: Tolerance) -> list[Comparison]:
+    def encode_request(request: GenerationRequest) -> tuple[list[int], int]:
+        prompt_length, max_length = _PROBE_LENGTHS[request.seed]
+        return list(range(request.seed + 1, request.seed + 1 + prompt_length)), max_length
+
+    requests = [
+        GenerationRequest("", seed, SamplingParameters()) for seed in range(len(_PROBE_LENGTHS))
+    ]
+    decoder = HuggingFaceDecoder(network, encode_request, stop_ids=(), decode_text=str)
+    with network.use_weights(weights):
+        generations = decode_requests(decoder, weights, requests)
+    comparisons = []
+    for request, generation in zip(requests, generations, strict=True):
+        prompt_ids, length = encode_request(request)
+        replay = HuggingFaceReplay(network, tolerance, request, prompt_ids, generation)
+        replay.check_segment(weights, length // 2)
+        comparisons.append(replay.check_segment(weights, length - length // 2))
+        # A sample that stays on one version takes another path, which must not raise.
+        HuggingFaceReplay(network, tolerance, request, prompt_ids, generation).check_segment(
+            weights, length
+        )
+    return comparisons
