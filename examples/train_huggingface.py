@@ -96,9 +96,10 @@ class Trainer:
         """The checkpoint must be durable before the ledger names it."""
         data = safetensors.torch.save(tensors)
         # No name is used twice: a fenced trainer may still write and delete files here.
-        path = self.directory / f"{secrets.token_hex(16)}.safetensors"
-        path.write_bytes(data)
-        sync_path(path)
+        pending = self.directory / f"{secrets.token_hex(16)}.pending"
+        pending.write_bytes(data)
+        sync_path(pending)
+        path = pending.replace(pending.with_suffix(".safetensors"))
         sync_path(self.directory)
         return ExternalCheckpoint(str(path), compute_digest(data))
 
