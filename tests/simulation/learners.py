@@ -190,6 +190,10 @@ class Learner(_Rank):
         for rank in range(1, launch.rank_count):
             world.start_process(_Rank(self._cluster).run_other_rank(launch, rank))
         step, weights_hash = yield from self._replay_steps(resumption)
+        # Few sessions open during the faults, so each gets repeated attempts.
+        version = world.random.randint(resumption.checkpoint.version, step)
+        for _ in range(world.random.choice([0, 3, 6])):
+            world.start_process(self._add_checkpoint(resumption, version))
         seal_count = resumption.seal_counts[-1]
         while (yield from self._train_batch(step)):
             seal_count += 1
@@ -269,6 +273,13 @@ class Learner(_Rank):
     def _add_snapshot(self, stored: commands.StoredArtifact) -> Process:
         snapshot = replace(stored, artifact=replace(stored.artifact, base_version=None))
         yield from self._ledger.call(commands.AddSnapshot(self._epoch, snapshot))
+
+    def _add_checkpoint(self, resumption: commands.Resumption, version: int) -> Process:
+        """Commit a checkpoint of a version that the session has replayed."""
+        weights_hash = resumption.weights_hashes[version - resumption.checkpoint.version]
+        upload = yield from self._ledger.put_blobs([weights_hash], is_bulk=True)
+        checkpoint = Checkpoint(version, weights_hash, StoredFile(weights_hash, 1000))
+        yield from self._ledger.call(commands.AddCheckpoint(resumption.epoch, checkpoint, [upload]))
 
     def _upload_version(self, version: int, weights_hash: bytes) -> Process:
         upload = yield from self._ledger.put_blobs([weights_hash], is_bulk=True)

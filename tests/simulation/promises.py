@@ -61,6 +61,11 @@ class PromiseChecker:
 
     def check_command(self, command: Command[Any], result: Any) -> None:
         match command:
+            case commands.AddCheckpoint():
+                require(command.epoch == self._epoch, "P3e: a fenced learner added a checkpoint")
+                if command.checkpoint.version > self._checkpoint_version:
+                    self._checkpoint_version = command.checkpoint.version
+                    self._counters["checkpoint of a replayed version"] += 1
             case commands.Tick():
                 pass
             case commands.Intake():

@@ -22,6 +22,7 @@ RARE_PATHS = {
     "blob collected",
     "blob read failed",
     "blob repaired",
+    "checkpoint of a replayed version",
     "crash during recovery",
     "disk trusted",
     "election by transfer",

@@ -26,6 +26,7 @@ from rollex.exchange.state import HOST_CELL_INDEX, ReleasedClaims, State
 from rollex.protocol.batches import CommittedBatch, SealedBatch
 from rollex.protocol.cells import CellReport, CellUpdate, select_top_counts
 from rollex.protocol.commands import (
+    AddCheckpoint,
     AddSnapshot,
     CommitBatch,
     CreateRun,
@@ -94,11 +95,20 @@ def publish_version(state: State, command: PublishVersion) -> None:
                 disk_limit.check_publication(state, command.publication)
             record_step_size(state.root)
         versions.apply_publication(state.root, state.cell, command.publication)
-        update_host_cell(state)
-        if not state.cell.has_released_rules:
-            limit_bytes = get_blob_limit_bytes(state.cell) * disk_limit.CHECKPOINT_SHARE_OF_DISK
-            rotate_checkpoints(state.root, state.cell, limit_bytes)
-        _release_excess_files(state)
+        _follow_publication(state)
+
+
+def add_checkpoint(state: State, command: AddCheckpoint) -> None:
+    versions.add_checkpoint(state.root, state.cell, command)
+    _follow_publication(state)
+
+
+def _follow_publication(state: State) -> None:
+    update_host_cell(state)
+    if not state.cell.has_released_rules:
+        limit_bytes = get_blob_limit_bytes(state.cell) * disk_limit.CHECKPOINT_SHARE_OF_DISK
+        rotate_checkpoints(state.root, state.cell, limit_bytes)
+    _release_excess_files(state)
 
 
 def add_snapshot(state: State, command: AddSnapshot) -> None:

@@ -50,7 +50,7 @@ def is_request_ready(state: State, request: Command[Any] | Query[Any]) -> bool:
         case commands.TakeChecks():
             return verifiers.has_checks(cell, request)
         case commands.JoinSession():
-            return request.token in root.learner_tokens
+            return request.token in root.learner_tokens + root.ended_learner_tokens
         case queries.CountReadySamples() | queries.GetStepPhase() if request.epoch != cell.epoch:
             return True
         case queries.GetStepPhase():
@@ -172,6 +172,7 @@ _HOST_HANDLERS: _Handlers[State] = {
     commands.CommitBatch: hosting.commit_prepared_batch,
     commands.PublishVersion: hosting.publish_version,
     commands.AddSnapshot: hosting.add_snapshot,
+    commands.AddCheckpoint: hosting.add_checkpoint,
     commands.RecordBackup: lambda state, command: backups.record_backup(
         state.root, command, state.cell.rules_version
     ),

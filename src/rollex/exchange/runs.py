@@ -4,6 +4,7 @@ from rollex.exchange.cell.checkpoints import describe_disk_use
 from rollex.exchange.cell.runs import end_cell_run
 from rollex.exchange.cell.updates import apply_update, check_update
 from rollex.exchange.root import checkpoints
+from rollex.exchange.root.learner import list_ended_tokens
 from rollex.exchange.root.state import RemoteCell, RootState
 from rollex.exchange.state import ReleasedClaims, State
 from rollex.exchange.uploads import pin_blobs
@@ -55,6 +56,7 @@ def end_run(state: State, command: EndRun) -> None:
             started_backups=root.started_backups if rules_version >= 5 else {},
             complete_backups=root.complete_backups,
             backup_checkpoints=root.backup_checkpoints,
+            ended_learner_tokens=list_ended_tokens(root) if rules_version >= 5 else [],
         )
     state.root.start_point = command.start
 

@@ -37,7 +37,11 @@ def change_task(state: State, command: ChangeTask) -> None:
     if command.epoch is not None:
         check_epoch(root, command.epoch)
     _check_change(root, change)
-    changes = _merge_change(root, change)
+    schedule, later_changes = root.task_schedule.changes, _find_later_changes(root, command)
+    if command.is_replayed:
+        changes = _merge_changes(root, (change, *schedule))
+    else:
+        changes = _merge_changes(root, (*schedule, change, *(later_changes or ())))
     if len(changes) > _MAX_CHANGE_COUNT:
         raise RefusedError(Reason.OVERSIZED, f"at most {_MAX_CHANGE_COUNT} changes can be stored")
     tasks = _resolve_schedule(root, changes)
@@ -46,6 +50,8 @@ def change_task(state: State, command: ChangeTask) -> None:
         for task in tasks.values():
             _check_environment_sizes(root, task.list_environments(root.get_run()[0]))
     _update_schedule(state, changes, change.max_tokens or 0)
+    if state.cell.rules_version >= 5 and later_changes is None and not command.is_replayed:
+        root.step_changes = [*root.step_changes, (command.epoch, change)][-_MAX_CHANGE_COUNT:]
 
 
 def add_problem_set(state: State, command: AddProblemSet) -> None:
@@ -80,7 +86,11 @@ def set_problem_weights(state: State, command: SetProblemWeights) -> None:
         raise RefusedError(
             Reason.NOT_FOUND, f"problem index is {last_index}; expected below {run.problem_count}"
         )
-    weights = {index: quantize_weight(weight) for index, weight in command.weights.items()}
+    weights = {
+        index: quantize_weight(weight)
+        for index, weight in command.weights.items()
+        if not (command.is_replayed and index in root.problem_weights)
+    }
     _check_drawable(state, _resolve_schedule(root, root.task_schedule.changes), weights)
     for index, weight in weights.items():
         root.weight_sequence += 1
@@ -123,10 +133,24 @@ def _check_environment_sizes(root: RootState, specs: list[PluginSpec]) -> None:
             )
 
 
-def _merge_change(root: RootState, added: TaskChange) -> tuple[TaskChange, ...]:
-    """Return the schedule with `added`, and without the values that can no longer take effect."""
+def _find_later_changes(root: RootState, command: ChangeTask) -> list[TaskChange] | None:
+    """If an earlier learner made this call in the open step, return the operator's calls since."""
+    later_changes: list[TaskChange] = []
+    for epoch, change in reversed(root.step_changes):
+        if epoch is None:
+            later_changes.insert(0, change)
+        elif change == command.change and epoch < (command.epoch or 0):
+            return later_changes
+    return None
+
+
+def _merge_changes(root: RootState, changes: tuple[TaskChange, ...]) -> tuple[TaskChange, ...]:
+    """Return their schedule, without the values that can no longer take effect.
+
+    Of two values for one key and `from_version`, the later one in `changes` wins.
+    """
     values_by_version: dict[int, dict[str, Any]] = {}
-    for change in (*root.task_schedule.changes, added):
+    for change in changes:
         earlier = values_by_version.get(change.from_version, {})
         values_by_version[change.from_version] = merge_tables(earlier, change.get_values())
     in_effect: dict[str, Any] = {}

@@ -180,4 +180,6 @@ def create_batch(
 
 def compute_advantage(reward: float, statistics: GroupStatistics) -> float:
     deviation = math.sqrt(statistics.squared_deviation_sum / statistics.count)
-    return (reward - statistics.mean) / (deviation + _DEVIATION_EPSILON)
+    # No reward that `statistics` covers reaches this. That of a task's second sample may.
+    limit = math.sqrt(statistics.count)
+    return max(-limit, min(limit, (reward - statistics.mean) / (deviation + _DEVIATION_EPSILON)))

@@ -163,11 +163,14 @@ class MultiCellSupply:
             SealRequest(request.batch_id, [], [], [], request.allow_partial) for _ in self._links
         ]
         withheld_ids = set(request.withheld_sample_ids)
+        contested_ids = set(request.contested_sample_ids)
         for sample_id in request.sample_ids:
             part = parts[get_sample_cell_index(sample_id)]
             part.sample_ids.append(sample_id)
             if sample_id in withheld_ids:
                 part.withheld_sample_ids.append(sample_id)
+            if sample_id in contested_ids:
+                part.contested_sample_ids.append(sample_id)
         for sample_id in request.unreadable_sample_ids:
             parts[get_sample_cell_index(sample_id)].unreadable_sample_ids.append(sample_id)
         pairs = zip(self._links, parts, strict=True)

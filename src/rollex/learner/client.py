@@ -13,12 +13,12 @@ since the checkpoint, and `publish_version` checks each recomputed version inste
 """
 
 import asyncio
-import contextlib
 import itertools
 import logging
 import secrets
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
+from contextlib import AbstractAsyncContextManager
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
@@ -40,10 +40,11 @@ from rollex.learner.batches import (
 )
 from rollex.learner.cells import MultiCellSupply
 from rollex.learner.claims import ClaimBuffer
+from rollex.learner.fencing import abort_when_fenced
 from rollex.learner.group_comparison import GroupComparison
 from rollex.learner.problems import check_problems, load_problems, reload_problems
 from rollex.learner.publishing import Publisher, PublisherOptions
-from rollex.learner.ranks import enter_session, fetch_run, wait_for_phase, wait_for_run
+from rollex.learner.ranks import check_run, enter_session, fetch_run, wait_for_phase, wait_for_run
 from rollex.learner.read_ahead import ReadAhead
 from rollex.learner.replay import StepBatches
 from rollex.learner.steps import StepOptions, StepPlanner
@@ -60,7 +61,7 @@ from rollex.ledger.client.cells import CellClients
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.protocol.batches import BatchId, StepPhase
 from rollex.protocol.commands import ChangeTask, ClaimScope, FinishStep, SealRequest
-from rollex.protocol.errors import ConfigError, Reason, RefusedError, RollexError
+from rollex.protocol.errors import ConfigError, Reason, RefusedError
 from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
 from rollex.protocol.queries import (
     GetRun,
@@ -161,7 +162,7 @@ class LearnerClient(LoopOwner):
         self._read_ahead = ReadAhead(
             self._buffer, self.settings, self._rank.count, wait_until_filled
         )
-        async with self._check_epoch_on_error():
+        async with self._abort_when_fenced():
             content = await self._versions.fetch_checkpoint(checkpoint)
         await self._supply.wait_for_cells()
         start_step = await self._supply.find_max_lag_start_step()
@@ -206,7 +207,9 @@ class LearnerClient(LoopOwner):
             self.step,
             sample_count,
         )
-        while not self.is_replaying and (claim := await _measure_wait(planner.take_claim())):
+        while not self.is_replaying and (
+            claim := await self._wait_for_samples(planner.take_claim())
+        ):
             if claim.samples or claim.unreadable_sample_ids:
                 withheld_ids = await asyncio.to_thread(screen, claim.samples) if screen else ()
                 batch = await self.seal_batch(claim, withheld_ids)
@@ -220,7 +223,7 @@ class LearnerClient(LoopOwner):
         self._get_buffer()
         batches = self._batches
         for index, assignment in (await batches.list_assignments()).items():
-            async with self._check_epoch_on_error():
+            async with self._abort_when_fenced():
                 batch = await batches.read_batch(index, *assignment)
             yield batches.record_delivery(batch)
 
@@ -237,15 +240,15 @@ class LearnerClient(LoopOwner):
         """
         buffer = self._get_buffer()
         self._read_ahead.set_target(0, 0)
-        async with self._check_epoch_on_error():
+        async with self._abort_when_fenced():
             if batch := await self._batches.claim_undelivered_batch():
                 return create_replay_claim(batch)
         max_count = min(max_count, MAX_SAMPLES_PER_COMMAND)
         min_count = min(min_count, max_count)
         if wait_s > 0:
-            await _measure_wait(buffer.wait_for_samples(min_count, wait_s, allow_partial))
+            await self._wait_for_samples(buffer.wait_for_samples(min_count, wait_s, allow_partial))
         scope = ClaimScope.ALL if allow_partial else ClaimScope.EXPIRING_OR_COMPLETE
-        return await _measure_wait(buffer.take_claim(min_count, max_count, scope))
+        return await self._wait_for_samples(buffer.take_claim(min_count, max_count, scope))
 
     @run_on_own_loop
     async def seal_batch(self, claim: Claim, withheld_sample_ids: Iterable[int] = ()) -> Batch:
@@ -268,16 +271,17 @@ class LearnerClient(LoopOwner):
         await batches.check_delivery(allow_claimed=True)
         by_id = {sample.record.sample_id: sample for sample in claim.samples}
         withheld_ids = [int(sample_id) for sample_id in withheld_sample_ids]
-        if self.settings.verification.max_audit_rate:
-            withheld_ids += self._comparison.select_suspects(claim.samples)
+        compared = claim.samples if self.settings.verification.max_audit_rate else []
+        suspect_ids, contested_ids = self._comparison.find_contradictions(compared)
         request = SealRequest(
             BatchId(self.epoch, self.step, self._rank.index, next(self._seal_sequences)),
             list(by_id),
-            [*dict.fromkeys(withheld_ids)],
+            [*dict.fromkeys(withheld_ids + suspect_ids)],
             claim.unreadable_sample_ids,
             claim.allow_partial,
+            contested_ids,
         )
-        async with self._check_epoch_on_error():
+        async with self._abort_when_fenced():
             sealed = await self._supply.seal_batch(request)
         batches.seal_count += 1
         samples = apply_seal(by_id, sealed.contents)
@@ -299,7 +303,8 @@ class LearnerClient(LoopOwner):
         if self._rank.index == 0:
             if state is None:
                 raise TypeError("state is None, but rank 0 must pass a TrainerState")
-            await self._publish_state(state)
+            async with self._abort_when_fenced():
+                await self._publish_state(state)
         elif not self.is_replaying:
             await self._ledger.submit(
                 FinishStep(self.epoch, self.step, self._rank.index, self._batches.seal_count)
@@ -314,12 +319,12 @@ class LearnerClient(LoopOwner):
     async def change_task(self, /, **values: object) -> None:
         """Schedule a change. The keys are those of `TaskChange`; `from_version` defaults to `step`.
 
-        Changes apply in order of `from_version`, so a replayed step may repeat its call.
+        A call that is repeated after a restart overrides no later change.
         """
-        self._get_buffer()
-        view = await fetch_run(self._ledger)
-        change = await build_task_change({"from_version": self.step, **values}, view, self._stored)
-        await self._ledger.submit(ChangeTask(change, self.epoch))
+        async with self._abort_when_fenced():
+            view, values = await fetch_run(self._ledger), {"from_version": self.step, **values}
+            change = await build_task_change(values, view, self._stored)
+        await self._ledger.submit(ChangeTask(change, self.epoch, self.is_replaying))
 
     @run_on_own_loop
     async def add_problem_set(self, set_name: str, /, **values: object) -> None:
@@ -327,17 +332,19 @@ class LearnerClient(LoopOwner):
 
         A repeated call with the same problems has no effect.
         """
-        self._get_buffer()
-        view = await fetch_run(self._ledger)
-        await submit_problem_set(self._cells[0], self._stored, view, set_name, values, self.epoch)
-        await self._stored.fetch_added_sets((await fetch_run(self._ledger)).run)
+        async with self._abort_when_fenced():
+            cell, view = self._cells[0], await fetch_run(self._ledger)
+            await submit_problem_set(cell, self._stored, view, set_name, values, self.epoch)
+            await self._stored.fetch_added_sets((await fetch_run(self._ledger)).run)
 
     @run_on_own_loop
     async def set_problem_weights(self, weights: Mapping[int, float]) -> None:
         """Set, by problem index, how often new groups get a problem. The default is 1."""
-        self._get_buffer()
-        await self._stored.fetch_missing(weights)
-        await submit_problem_weights(self._ledger, self.epoch, weights, len(self.problems))
+        async with self._abort_when_fenced():
+            await self._stored.fetch_missing(weights)
+        await submit_problem_weights(
+            self._ledger, self.epoch, weights, len(self.problems), self.is_replaying
+        )
 
     @run_on_own_loop
     async def is_checkpoint_due(self) -> bool:
@@ -398,34 +405,31 @@ class LearnerClient(LoopOwner):
             view = await fetch_run(self._ledger)
         else:
             view = view or await (fetch_run if self._rank.index else wait_for_run)(self._ledger)
-            self.problems = await reload_problems(environment, view.run, self._source)
+            async with abort_when_fenced(partial(check_run, self._ledger, view)):
+                self.problems = await reload_problems(environment, view.run, self._source)
         check_problems(self.problems, view.run)
         self._stored = StoredProblems(self._ledger, self._source, view.run, self.problems)
-        await self._stored.fetch_added_sets(view.run)
+        async with abort_when_fenced(partial(check_run, self._ledger, view)):
+            await self._stored.fetch_added_sets(view.run)
         return view
 
-    @contextlib.asynccontextmanager
-    async def _check_epoch_on_error(self) -> AsyncIterator[None]:
-        """Report a failed read as FENCED if a newer learner, which may have freed the data, exists.
-
-        After any other error a supervisor restarts this learner, and so fences the newer one.
-        """
-        try:
-            yield
-        except RollexError:
-            await self._ledger.query(GetStepPhase(self.epoch, self.step))
-            raise
+    def _abort_when_fenced(self) -> AbstractAsyncContextManager[None]:
+        self._get_buffer()
+        return abort_when_fenced(partial(self._ledger.query, GetStepPhase(self.epoch, self.step)))
 
     async def _publish_state(self, state: TrainerState) -> None:
         weights = await load_weights(self.step + 1, state.weights)
         if self.is_replaying:
-            self._versions.confirm_weights(weights)
+            await self._versions.replay_version(self.epoch, weights, state)
             return
-        async with self._check_epoch_on_error():
-            base = await self._versions.fetch_base_weights(self.step)
+        base = await self._versions.fetch_base_weights(self.step)
         seal_count = self._batches.seal_count
         await self._wait_for_phase(StepPhase.FINISHED, self.step)
         await self._versions.publish_version(self.epoch, seal_count, base, weights, state)
+
+    async def _wait_for_samples(self, call: Awaitable[T]) -> T:
+        async with self._abort_when_fenced():
+            return await _measure_wait(call)
 
 
 async def _measure_wait(call: Awaitable[T]) -> T:

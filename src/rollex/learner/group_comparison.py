@@ -7,6 +7,8 @@ The comparison only selects samples for re-execution; it never convicts.
 
 from collections import defaultdict
 from collections.abc import Sequence
+from itertools import islice
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,43 +22,75 @@ _NO_TOKEN = -1
 # In nats, above the rounding of float32. `GroupComparison` raises it for a noisier policy.
 _INITIAL_TOLERANCE = 0.001
 _TOLERANCE_MARGIN = 1.25
-# Bounds the re-executions that a noisy policy causes until the tolerance has risen.
-_MAX_SUSPECT_SHARE = 1 / 8
-_MIN_SUSPECT_LIMIT = 8
+# The tolerance is at most this multiple of the gap that this share of recent samples exceeds.
+# Noise that is rarer costs re-executions instead, so that a few workers cannot raise it.
+_NOISE_FACTOR = 4
+_NOISY_SHARE = 1 / 8
+_RECENT_SAMPLE_COUNT = 2048
+
+
+class Contradictions(NamedTuple):
+    """Sample IDs of the weaker sides, to be withheld, and of stronger ones that no check backs."""
+
+    suspect_ids: list[int]
+    contested_ids: list[int]
 
 
 class GroupComparison:
-    """Only re-executed samples raise the tolerance, so it stays near what re-execution accepts."""
+    """The tolerance covers noise that re-execution has accepted, while many samples have it."""
 
     def __init__(self) -> None:
         self._tolerance = _INITIAL_TOLERANCE
+        self._max_reexecuted_gap = 0.0
+        # By sample ID, oldest first: the gap to the closest neighbor, unless it is a suspect's.
+        self._recent_gaps: dict[int, float] = {}
 
     def select_suspects(self, samples: Sequence[TrainingSample]) -> list[int]:
         """Return the sample IDs to withhold from the seal."""
+        return self.find_contradictions(samples).suspect_ids
+
+    def find_contradictions(self, samples: Sequence[TrainingSample]) -> Contradictions:
         by_start = defaultdict(list)
         for sample in samples:
             first_token_id = sample._generation.token_ids.item(0)
             by_start[sample.record.group_id, sample.record.version, first_token_id].append(sample)
         if len(by_start) == len(samples):
-            return []
+            return Contradictions([], [])
         table = _PrefixTable([members for members in by_start.values() if len(members) > 1])
         rows = table.sort_rows()
-        honest_gaps = table.measure_gaps([row for row in rows if table.records[row].is_reexecuted])
-        self._tolerance = max(self._tolerance, _TOLERANCE_MARGIN * honest_gaps.max(initial=0))
-
         gaps = table.measure_gaps(rows)
         max_gaps = gaps.max(axis=1)
+        self._update_tolerance(table, rows, max_gaps)
+
         suspect_ids: dict[int, None] = {}
-        limit = max(_MIN_SUSPECT_LIMIT, int(_MAX_SUSPECT_SHARE * len(samples)))
+        contested_ids: dict[int, None] = {}
         for index in np.argsort(-max_gaps, kind="stable").tolist():
-            if max_gaps[index] <= self._tolerance or len(suspect_ids) >= limit:
+            if max_gaps[index] <= self._tolerance:
                 break
             sides = [
                 table.find_agreeing_records(row, int(gaps[index].argmax()), self._tolerance / 2)
                 for row in rows[index : index + 2]
             ]
             suspect_ids |= dict.fromkeys(_select_weaker_side(sides))
-        return list(suspect_ids)[:limit]
+            for side in sides:
+                if not any(record.is_reexecuted for record in side):
+                    contested_ids |= dict.fromkeys(record.sample_id for record in side)
+        return Contradictions([*suspect_ids], [i for i in contested_ids if i not in suspect_ids])
+
+    def _update_tolerance(
+        self, table: "_PrefixTable", rows: list[int], max_gaps: NDArray[np.float64]
+    ) -> None:
+        honest_gaps = table.measure_gaps([row for row in rows if table.records[row].is_reexecuted])
+        self._max_reexecuted_gap = max(self._max_reexecuted_gap, honest_gaps.max(initial=0))
+        recent = self._recent_gaps
+        for row, gap in zip(rows, table.select_closest_gaps(rows, max_gaps).tolist(), strict=True):
+            if gap <= self._tolerance or table.records[row].is_reexecuted:
+                recent[table.records[row].sample_id] = gap
+        for sample_id in [*islice(recent, max(0, len(recent) - _RECENT_SAMPLE_COUNT))]:
+            del recent[sample_id]
+        common_gap = float(np.quantile([0.0, *recent.values()], 1 - _NOISY_SHARE))
+        needed = min(_TOLERANCE_MARGIN * self._max_reexecuted_gap, _NOISE_FACTOR * common_gap)
+        self._tolerance = max(_INITIAL_TOLERANCE, needed)
 
 
 class _PrefixTable:
@@ -93,6 +127,14 @@ class _PrefixTable:
         is_equal[:, 0] = np.diff(self._set_indexes[rows]) == 0
         differences = abs(np.diff(self._log_probabilities[rows], axis=0))
         return np.where(np.logical_and.accumulate(is_equal, axis=1), differences, 0)
+
+    def select_closest_gaps(
+        self, rows: list[int], max_gaps: NDArray[np.float64]
+    ) -> NDArray[np.float64]:
+        """Given each row's gap to the next, return that to the closer neighbor in its set."""
+        gaps = np.where(np.diff(self._set_indexes[rows]) == 0, max_gaps, np.inf)
+        closest: NDArray[np.float64] = np.minimum([*gaps, np.inf], [np.inf, *gaps])
+        return closest
 
     def find_agreeing_records(self, row: int, position: int, max_gap: float) -> list[SampleRecord]:
         """Return those with the tokens of `row` up to `position`, and its log-probability there."""

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import secrets
-from functools import cached_property
+from functools import cached_property, partial
 
 from msgspec import Struct
 
@@ -16,13 +16,14 @@ from rollex.policies import load_policy
 from rollex.policies.interface import Policy, ValidatingPolicy, check_sampling
 from rollex.protocol.blobs import Upload, compute_digest
 from rollex.protocol.commands import (
+    AddCheckpoint,
     AddSnapshot,
     CreateRun,
     Publication,
     PublishVersion,
     StoredArtifact,
 )
-from rollex.protocol.errors import RollexError
+from rollex.protocol.errors import Reason, RefusedError, RollexError
 from rollex.protocol.manifests import Manifest, Weights
 from rollex.protocol.records import Checkpoint, Run, RunDescription
 from rollex.protocol.run import PluginSpec, Problem, encode_problems
@@ -96,6 +97,25 @@ class Publisher:
         is_due = weights.version - self._snapshot_version >= self._options.snapshot_every_versions
         if is_due and (self._snapshot_task is None or self._snapshot_task.done()):
             self._snapshot_task = asyncio.create_task(self._add_snapshot(epoch, weights))
+
+    async def add_checkpoint(
+        self, epoch: int, weights: Weights, content: Buffer | ExternalCheckpoint
+    ) -> None:
+        """Commit a checkpoint of a published version, with its weights if those are deleted."""
+
+        async def build_command(uploader: Uploader, has_snapshot: bool = False) -> AddCheckpoint:
+            checkpoint, uploads = await self._store_checkpoint(uploader, weights.version, content)
+            assert checkpoint is not None
+            snapshot = await self._store_artifact(uploader, None, weights) if has_snapshot else None
+            return AddCheckpoint(epoch, checkpoint, uploads, snapshot)
+
+        try:
+            await submit_with_uploads(self._ledger, self._blobs, build_command)
+        except RefusedError as error:
+            if error.reason is not Reason.NOT_FOUND:
+                raise
+            build_with_snapshot = partial(build_command, has_snapshot=True)
+            await submit_with_uploads(self._ledger, self._blobs, build_with_snapshot)
 
     def record_last_snapshot(self, manifest: Manifest) -> None:
         snapshots = (artifact for artifact in manifest.artifacts if artifact.base_version is None)

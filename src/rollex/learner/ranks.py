@@ -28,6 +28,11 @@ async def fetch_run(ledger: LedgerClient) -> RunView:
     return view
 
 
+async def check_run(ledger: LedgerClient, view: RunView) -> None:
+    if (await fetch_run(ledger)).manifest.run_id != view.manifest.run_id:
+        raise RefusedError(Reason.FENCED, "the operator has ended the run")
+
+
 async def enter_session(
     ledger: LedgerClient, settings: RunSettings, rank: Rank, cell_count: int
 ) -> Resumption:

@@ -79,6 +79,11 @@ class VersionChain:
             )
         self._held_weights = weights
 
+    async def replay_version(self, epoch: int, weights: Weights, state: TrainerState) -> None:
+        self.confirm_weights(weights)
+        if state.checkpoint is not None:
+            await self._publisher.add_checkpoint(epoch, weights, state.checkpoint)
+
     async def publish_version(
         self, epoch: int, seal_count: int, base: Weights, weights: Weights, state: TrainerState
     ) -> None:

@@ -125,13 +125,19 @@ def assign_batches(
 ) -> dict[int, range]:
     """Map the index of each of a step's batches that `rank` trains on to its range of samples.
 
-    A rank replays its own batches. Those of sessions with another rank count are divided evenly.
+    A rank replays its own batches. Those of sessions with another rank count fill the ranks up to
+    even shares. Batches after the last of those do not count, so no later seal changes a range.
     """
-    total = sum(batch.sample_count for batch in batches if batch.rank_count != rank_count)
-    shares = [
-        compute_rank_share(total, settings, other_rank, rank_count)
-        for other_rank in range(rank + 1)
-    ]
+    foreign_stop = max(
+        (index + 1 for index, batch in enumerate(batches) if batch.rank_count != rank_count),
+        default=0,
+    )
+    total = sum(batch.sample_count for batch in batches[:foreign_stop])
+    free_counts = [compute_rank_share(total, settings, i, rank_count) for i in range(rank + 1)]
+    for batch in batches[:foreign_stop]:
+        if batch.rank_count == rank_count and batch.batch_id.rank <= rank:
+            free_counts[batch.batch_id.rank] -= batch.sample_count
+    shares = [max(0, count) for count in free_counts]
     start, stop, ranges = sum(shares[:-1]), sum(shares), {}
     for index, batch in enumerate(batches):
         if batch.rank_count != rank_count:

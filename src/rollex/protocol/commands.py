@@ -318,6 +318,8 @@ class SealRequest(Struct, array_like=True):
 
     A withheld sample is re-executed first, unless it already was. An unreadable one is rejected.
     Unless `allow_partial`, a group that has lost a member is left for later, if it can wait.
+    A contested sample contradicts a withheld one. From then on, it is sealed only with all of its
+    group, or after it was re-executed.
     """
 
     batch_id: BatchId
@@ -325,6 +327,7 @@ class SealRequest(Struct, array_like=True):
     withheld_sample_ids: list[int] = []
     unreadable_sample_ids: Annotated[list[int], _BatchLimit] = []
     allow_partial: bool = False
+    contested_sample_ids: Annotated[list[int], _BatchLimit] = []
 
 
 class PrepareBatch(Command[BatchContents]):
@@ -401,13 +404,31 @@ class AddSnapshot(Command[None]):
     snapshot: StoredArtifact
 
 
+class AddCheckpoint(Command[None]):
+    """Makes `checkpoint`, of a published version, the latest one.
+
+    It is refused with NOT_FOUND if that version's weights are deleted and `snapshot` is None.
+    """
+
+    role = Role.LEARNER
+
+    epoch: int
+    checkpoint: Checkpoint
+    uploads: list[Upload]
+    snapshot: StoredArtifact | None = None
+
+
 class ChangeTask(Command[None]):
-    """Adds `change` to the schedule. An operator sends it without an `epoch`."""
+    """Adds `change` to the schedule. An operator sends it without an `epoch`.
+
+    If `is_replayed`, the values that the schedule has for `change.from_version` take precedence.
+    """
 
     role = Role.LEARNER
 
     change: TaskChange
     epoch: int | None = None
+    is_replayed: bool = False
 
 
 class AddProblemSet(Command[None]):
@@ -422,12 +443,16 @@ class AddProblemSet(Command[None]):
 
 
 class SetProblemWeights(Command[None]):
-    """`weights` is keyed by problem index. A problem's weight is 1 until it is set."""
+    """`weights` is keyed by problem index. A problem's weight is 1 until it is set.
+
+    If `is_replayed`, a weight that is already set stays.
+    """
 
     role = Role.LEARNER
 
     epoch: int
     weights: Annotated[dict[Natural, Weight], _BatchLimit]
+    is_replayed: bool = False
 
 
 class StageUploads(Command[None]):

@@ -81,6 +81,45 @@ def test_tolerance_rises_to_the_noise_of_a_policy_with_few_reexecutions():
             withheld_counts.append(len(suspect_ids))
             for index in suspect_ids:
                 samples[index].record = replace(samples[index].record, is_reexecuted=True)
-    assert max(withheld_counts) == 32
-    assert sum(withheld_counts) < 100
+    # The first claim is withheld: until samples have passed, noise cannot be told from forgery.
+    assert sum(withheld_counts[1:]) < 100 - 32
     assert comparison.select_suspects([*samples, create_sample(999, errors=0.5)]) == [999]
+
+
+def test_every_contradicted_sample_of_a_large_claim_is_withheld():
+    samples = [
+        create_sample(index, errors=float(index % 8 < 3), group_id=index // 8)
+        for index in range(256)
+    ]
+    assert select_suspects(*samples) == [index for index in range(256) if index % 8 < 3]
+
+
+def test_majority_is_contested_unless_one_of_it_was_reexecuted():
+    find_contradictions, minority = (
+        GroupComparison().find_contradictions,
+        create_sample(9, errors=1),
+    )
+    assert find_contradictions([create_sample(0), create_sample(1), minority]) == ([9], [0, 1])
+    checked = create_sample(1, is_reexecuted=True)
+    assert find_contradictions([create_sample(0), checked, minority]) == ([9], [])
+
+
+@pytest.mark.parametrize(("noisy_group_count", "noisy_interval"), [(4, 1), (1000, 4)])
+def test_two_workers_cannot_keep_the_tolerance_raised(noisy_group_count, noisy_interval):
+    comparison = GroupComparison()
+
+    def create_group(group_id, errors, is_reexecuted=False):
+        return [
+            create_sample(
+                8 * group_id + index,
+                errors=error,
+                group_id=group_id,
+                is_reexecuted=is_reexecuted and bool(error),
+            )
+            for index, error in enumerate(errors + [0.0] * (8 - len(errors)))
+        ]
+
+    for group_id in range(20):
+        is_noisy = group_id < noisy_group_count and group_id % noisy_interval == 0
+        comparison.select_suspects(create_group(group_id, [0.09, -0.09] * is_noisy, True))
+    assert sorted(comparison.select_suspects(create_group(20, [0.2] * 3))) == [160, 161, 162]

@@ -136,11 +136,13 @@ def select_batch(state: CellState, request: SealRequest) -> tuple[BatchContents,
     selected: list[Sample] = []
     statistics = {}
     for group, members in _group_samples(state, [s for s in claimed if s.state is CLAIMED]):
+        if group.contested_ids and len(members) < group.unfinished_count:
+            members = _withhold_contested_samples(state, group, members, request)
         baseline = compute_baseline(state, group, members)
-        if is_split(group, baseline) and not request.allow_partial and _can_wait(state, members):
+        if is_split(group, baseline) and _can_wait(state, members, request):
             for sample in members:
                 verify_sample(state, sample)
-        else:
+        elif members:
             selected += members
             statistics[group.group_id] = baseline
     context_token_counts = {
@@ -193,14 +195,36 @@ def _get_last_ban(state: CellState, sample: Sample) -> Ban:
 
 def _remove_flagged_samples(state: CellState, claimed: list[Sample], request: SealRequest) -> None:
     """Reject the unreadable samples, and send the withheld ones to be re-executed."""
-    withheld_ids = set(request.withheld_sample_ids)
+    withheld_ids, contested_ids = (
+        set(request.withheld_sample_ids),
+        set(request.contested_sample_ids),
+    )
     unreadable_ids = set(request.unreadable_sample_ids)
     for sample in claimed:
         if sample.sample_id in unreadable_ids:
             discard_sample(state, sample, REJECTED)
         elif sample.sample_id in withheld_ids and not sample.is_reexecuted:
-            sample.was_withheld = not state.has_released_rules
-            start_audit(state, sample, AuditKind.SUSPICION)
+            _withhold_sample(state, sample)
+        elif sample.sample_id in contested_ids:
+            group = state.get_group(sample.task_id)
+            group.contested_ids = tuple(dict.fromkeys((*group.contested_ids, sample.sample_id)))
+
+
+def _withhold_sample(state: CellState, sample: Sample) -> None:
+    sample.was_withheld = not state.has_released_rules
+    start_audit(state, sample, AuditKind.SUSPICION)
+
+
+def _withhold_contested_samples(
+    state: CellState, group: Group, members: list[Sample], request: SealRequest
+) -> list[Sample]:
+    """Re-execute them if `members` will not wait for the rest of `group`. Return the others."""
+    is_incomplete = is_split(group, compute_baseline(state, group, members))
+    if not (is_incomplete and _can_wait(state, members, request)):
+        for sample in members:
+            if sample.sample_id in group.contested_ids and not sample.is_reexecuted:
+                _withhold_sample(state, sample)
+    return [sample for sample in members if sample.state is CLAIMED]
 
 
 def _group_samples(state: CellState, samples: list[Sample]) -> list[tuple[Group, list[Sample]]]:
@@ -211,8 +235,10 @@ def _group_samples(state: CellState, samples: list[Sample]) -> list[tuple[Group,
     return [(state.groups[group_id], samples) for group_id, samples in members.items()]
 
 
-def _can_wait(state: CellState, members: list[Sample]) -> bool:
-    """Return whether neither lag nor disk space requires that `members` are consumed now."""
+def _can_wait(state: CellState, members: list[Sample], request: SealRequest) -> bool:
+    """Return whether neither `request`, lag nor disk space requires that `members` are consumed."""
+    if request.allow_partial:
+        return False
     max_lag = state.settings.max_lag
     is_last_fresh_step = max_lag > 0 and any(
         sample.has_version(state.version - max_lag) for sample in members

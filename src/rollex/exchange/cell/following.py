@@ -33,6 +33,8 @@ def follow_root(state: CellState, view: RootView) -> None:
         _follow_learner(state, view)
     elif has_new_schedule:
         state.run = view.run
+    if state.rules_version >= 5 and state.checkpoint_version < view.checkpoint_version:
+        _follow_checkpoint(state, view)
     if (has_new_schedule or is_newer) and (state.task_schedule.changes or view.run.problem_sets):
         state.group_template = _build_group_template(state)
     if state.rules_version >= 5 and (view.epoch, view.version) == (state.epoch, state.version):
@@ -89,6 +91,10 @@ def _end_step(state: CellState, view: RootView) -> None:
     if not state.has_released_rules:
         record_history(state)
         state.step.initial_backlog = count_backlog(state)
+    _follow_checkpoint(state, view)
+
+
+def _follow_checkpoint(state: CellState, view: RootView) -> None:
     state.checkpoint_version = view.checkpoint_version
     for batch_id in [key for key in state.batches if key.step < view.checkpoint_version]:
         state.covered_batches.append(state.batches.pop(batch_id))

@@ -6,7 +6,15 @@ from rollex.protocol.samples import GroupStatistics, Sample
 
 
 def compute_baseline(state: CellState, group: Group, members: list[Sample]) -> GroupStatistics:
-    """Return the statistics for `members`: of them, of consumed members and of verified ones."""
+    """Return the statistics for `members`: of them, of consumed members and of verified ones.
+
+    All parts of a group get the statistics that its first part got from the whole group, even if a
+    member has expired and was generated again. Only a ban takes a reward out of them.
+    """
+    if group.fixed_baseline is not None and all(
+        state.workers[worker_id].ban_index is None for worker_id in group.baseline_worker_ids
+    ):
+        return group.fixed_baseline
     if len(members) < group.unfinished_count and not state.has_released_rules:
         members = members + _list_other_members(state, group, members)
     return _add_rewards(group.statistics, members)
@@ -23,8 +31,15 @@ def record_rewards(
     if len(members) < group.unfinished_count:
         if is_split(group, baseline) and not state.has_released_rules:
             state.step.split_count += len(members)
+        elif state.rules_version >= 5 and baseline != group.fixed_baseline:
+            others = _list_other_members(state, group, members)
+            if len(members) + len(others) == group.unfinished_count:
+                group.fixed_baseline = baseline
+                group.baseline_worker_ids = tuple(sample.worker_id for sample in others)
         group.statistics = _add_rewards(group.statistics, members)
     if baseline.squared_deviation_sum == 0:
+        if baseline == group.fixed_baseline:
+            members = [sample for sample in members if sample.reward == baseline.mean]
         state.step.zero_signal_count += len(members)
 
 

@@ -41,6 +41,8 @@ def open_session(state: RootState, stores: StoreState, command: OpenSession) -> 
 
 def join_session(state: RootState, command: JoinSession) -> Resumption:
     if command.token not in state.learner_tokens:
+        if command.token in state.ended_learner_tokens:
+            raise RefusedError(Reason.FENCED, "the operator has ended this session's run")
         raise RefusedError(
             Reason.NOT_FOUND, f"rank 0 has not used session_token {command.token} yet"
         )
@@ -72,6 +74,11 @@ def join_session(state: RootState, command: JoinSession) -> Resumption:
         [count_known_batches(state, step, command.rank) for step in steps],
         [state.weights_hashes[step] for step in steps],
     )
+
+
+def list_ended_tokens(state: RootState) -> list[int]:
+    """Return `ended_learner_tokens` for the state that follows the end of the run."""
+    return (state.ended_learner_tokens + state.learner_tokens)[-_REMEMBERED_LEARNER_TOKENS:]
 
 
 def count_known_batches(state: RootState, step: int, rank: int) -> int:

@@ -15,7 +15,7 @@ from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.manifests import Artifact
 from rollex.protocol.records import Checkpoint, Invite, RestartPoint, Run
 from rollex.protocol.settings import RunSettings
-from rollex.protocol.task_changes import TaskSchedule
+from rollex.protocol.task_changes import TaskChange, TaskSchedule
 
 
 class PinnedArtifact(Struct, array_like=True):
@@ -117,6 +117,10 @@ class RootState(Struct):
     evidence_routes: list[EvidenceRoute] = []
     # By backup ID, the other external checkpoints that stay needed as long as that backup's does.
     backup_checkpoints: dict[int, list[Checkpoint]] = {}
+    # The last `learner_tokens` of the runs that have ended.
+    ended_learner_tokens: list[int] = []
+    # The changes submitted in the open step, in order. An operator's has no epoch.
+    step_changes: list[tuple[int | None, TaskChange]] = []
 
     def get_run(self) -> tuple[Run, Checkpoint]:
         if self.run is None or self.checkpoint is None:

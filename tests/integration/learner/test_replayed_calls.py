@@ -1,0 +1,111 @@
+"""What a restarted trainer's repeated calls do: task changes, checkpoints and rank counts."""
+
+import itertools
+
+import pytest
+
+from rollex.exchange.root.artifacts import find_route
+from rollex.exchange.root.checkpoints import list_run_points
+from rollex.learner.batches import TrainerState
+from rollex.protocol.commands import ChangeTask
+from rollex.protocol.queries import GetStatus
+from rollex.protocol.task_changes import TaskChange, quantize_weight
+from rollex.weights.cache.sources import BlobSource
+from rollex.weights.files import fetch_weights
+from tests.integration.learner.test_ranks import collect_records, create_harness
+from tests.support.cluster import build_trainer_state
+from tests.support.exchange import check_invariants
+from tests.support.learners import create_learner_harness
+
+
+async def publish_weights(harness):
+    state = build_trainer_state(harness.learner.step + 1)
+    await harness.learner.publish_version(TrainerState(state.weights))
+
+
+@pytest.mark.parametrize("is_published", [False, True])
+async def test_repeated_change_leaves_the_revision_of_the_operator(is_published):
+    harness = await create_learner_harness()
+    await harness.learner.change_task(from_version=4, temperature=0.8, max_tokens=100)
+    if is_published:
+        await publish_weights(harness)
+    harness.apply(ChangeTask(TaskChange(4, temperature=0.5)))
+    for _ in range(2):
+        await harness.restart_learner()
+        await harness.learner.change_task(from_version=4, temperature=0.8, max_tokens=100)
+        assert harness.root.task_schedule.changes == (TaskChange(4, 100, temperature=0.5),)
+
+
+async def test_new_change_of_a_restarted_trainer_takes_effect():
+    harness = await create_learner_harness()
+    for temperature in (0.8, 0.5, 0.8):
+        await harness.restart_learner()
+        await harness.learner.change_task(temperature=temperature)
+        assert harness.root.task_schedule.changes == (TaskChange(0, temperature=temperature),)
+    await publish_weights(harness)
+    await harness.restart_learner()
+    await harness.learner.change_task(max_tokens=100)
+    assert harness.root.task_schedule.changes == (TaskChange(0, 100, temperature=0.8),)
+
+
+async def test_replayed_problem_weight_does_not_undo_a_later_one():
+    harness = await create_learner_harness()
+    for weight in (2, 0):
+        await harness.learner.set_problem_weights({3: weight})
+        await publish_weights(harness)
+    await harness.restart_learner()
+    await harness.learner.set_problem_weights({3: 2, 4: 2})
+    assert [*map(harness.state.problem_weights.get_weight, (3, 4))] == [0, quantize_weight(2)]
+
+
+@pytest.mark.parametrize("checkpoint_version", [1, 2, 3])
+async def test_checkpoint_of_a_replayed_version_is_restored(checkpoint_version):
+    harness = await create_learner_harness(min_batch_samples=2, max_batch_samples=2)
+    steps = []
+    for step in range(4):
+        if step:
+            await publish_weights(harness)
+        harness.deliver_samples(harness.lease_tasks(2))
+        steps.append(await collect_records(harness.learner))
+
+    for first_step in (0, checkpoint_version):
+        resume = await harness.restart_learner()
+        assert (resume.version, resume.latest_version) == (first_step, 3)
+        assert resume.checkpoint == build_trainer_state(first_step).checkpoint
+        assert (await harness.ledger.query(GetStatus())).checkpoint_version == first_step
+        for step in range(first_step, 3):
+            assert await collect_records(harness.learner) == steps[step]
+            if step + 1 == checkpoint_version:
+                await harness.publish_version()
+            else:
+                await publish_weights(harness)
+        assert await collect_records(harness.learner) == steps[3]
+    assert min(batch_id.step for batch_id in harness.state.batches) == checkpoint_version
+    check_invariants(harness.state)
+
+
+async def test_checkpoint_of_a_replayed_version_brings_back_its_deleted_weights():
+    harness = await create_learner_harness()
+    for _ in range(100):
+        await publish_weights(harness)
+    assert not find_route(harness.root, 1)
+    await harness.restart_learner()
+    await harness.publish_version()
+    point = list_run_points(harness.root)[-1]
+    weights = await fetch_weights(BlobSource(harness.stores.get_blobs), point.manifest, 1)
+    assert (point.checkpoint.version, bytes(weights.buffer)) == (1, build_trainer_state(1).weights)
+
+
+@pytest.mark.parametrize("rank_counts", [(2, 1, 2), (3, 2, 3), (4, 3, 2, 4), (2, 4, 1, 2)])
+async def test_step_keeps_its_size_when_the_rank_count_changes_back(rank_counts):
+    harness, sealed = await create_harness(), []
+    for rank_count in rank_counts[:-1]:
+        sealed += await collect_records((await harness.start_ranks(rank_count))[0])
+    launches = []
+    for _ in range(2):
+        ranks = await harness.start_ranks(rank_counts[-1])
+        launches.append([await collect_records(rank) for rank in ranks])
+    records = [*itertools.chain(*launches[0])]
+    assert len(records) == len(set(records)) == 32
+    assert set(sealed) <= set(records)
+    assert launches[1] == launches[0]
