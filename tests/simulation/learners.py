@@ -153,6 +153,9 @@ class _Rank:
                 release = commands.ReleaseSamples(self._epoch, request.sample_ids, request.batch_id)
                 yield from self._call(release)
             return None
+        if contents.sample_ids and self._draw_fault(0.5):
+            # The operator may ban one of the batch's workers meanwhile.
+            yield self._world.draw_duration(2000)
         batch = CommittedBatch(request.batch_id, (0,), len(contents.sample_ids))
         return SealedBatch((yield from self._call(commands.CommitBatch(batch))), contents)
 
@@ -191,7 +194,7 @@ class Learner(_Rank):
             world.start_process(_Rank(self._cluster).run_other_rank(launch, rank))
         step, weights_hash = yield from self._replay_steps(resumption)
         # Few sessions open during the faults, so each gets repeated attempts.
-        version = world.random.randint(resumption.checkpoint.version, step)
+        version = world.random.randint(min(resumption.checkpoint.version + 1, step), step)
         for _ in range(world.random.choice([0, 3, 6])):
             world.start_process(self._add_checkpoint(resumption, version))
         seal_count = resumption.seal_counts[-1]

@@ -75,7 +75,9 @@ class LedgerClient:
             result = yield from self._send_until_reply(message, body, wait, max_attempt_count)
             self._sequencer.observe_query_result(result)
             return result
-        if self._draw_late_fault(message, 0.5):
+        # A rare command would otherwise get this fault in hardly any seed.
+        is_first = not self._world.counters[f"another run's {type(message).__name__}"]
+        if self._draw_late_fault(message, 4 if is_first else 0.5):
             self._send_from_another_run(message)
         while True:
             sequencer = self._sequencer
