@@ -1,0 +1,226 @@
+"""Records a history under load and random faults, and checks it. See README.md.
+
+Exit code: 0 without a violation, 1 with one, 2 if the harness failed.
+"""
+
+import argparse
+import asyncio
+import gc
+import json
+import os
+import random
+import resource
+import shutil
+import signal
+import sys
+import tempfile
+import time
+import traceback
+from pathlib import Path
+
+import uvloop
+from checker import check_history, load_history
+from cluster import ScenarioTimeoutError, wait_until
+from faults import FAULT_WEIGHTS, OPERATOR_ACTIONS, FaultInjector, Fleet
+from mutations import list_mutation_results
+from scenario import Scenario
+
+from rollex.protocol.errors import UnavailableError
+
+# Each profile is (run settings, trainer options).
+PROFILES = {
+    "plain": ({}, {}),
+    "replay": ({}, {"checkpoint_interval": 5, "rank_count": 2}),
+    "context": (
+        {"max_lag": 1, "max_context_lag": 4, "max_batch_samples": 2000},
+        {"checkpoint_interval": 3, "stream_options": {"duration_s": 3.0}, "screen_duration_s": 0},
+    ),
+    "checkers": (
+        {"verification.checker_rate": 0.1, "verification.check_with_idle_slots": True}
+        | {"verification.audit_hold_s": 0.5, "max_context_lag": 6},
+        {"checkpoint_interval": 2, "is_checkpoint_external": True, "rank_count": 3},
+    ),
+    "changing_lag": ({}, {"checkpoint_interval": 4, "rank_count": 2}),
+    "faulty_problems": (
+        {"environment": {"name": "synthetic", "options": {"problem_count": 20000}}}
+        | {"group_size": 8, "max_lag": 6},
+        {},
+    ),
+    "rare_checkpoints": (
+        {"min_batch_samples": 40, "max_batch_samples": 160, "max_lag": 8},
+        {"checkpoint_interval": 50, "min_step_s": 0.3},
+    ),
+    "disk_limit": (
+        {"retention.disk_limit_mb": 12},
+        {"checkpoint_interval": 5, "checkpoint_bytes": 500_000},
+    ),
+    "retention": (
+        {"retention.payload_limit_mb": 3, "retention.max_unbundled_payloads": 3000}
+        | {"retention.disk_limit_mb": 8},
+        {"checkpoint_interval": 10},
+    ),
+}
+
+WORKER_OPTIONS = {"faulty_problems": {"faulty_problem_interval": 8}}
+RUN_CHANGES = "restore", "new_run", "from_version", "end_then_from_version"
+# A checkpoint this many versions old precedes both snapshots of the weights that the ledger keeps.
+OLD_CHECKPOINT_AGE = 34
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--cells", type=int, default=1)
+    parser.add_argument("--profile", choices=PROFILES, default="replay")
+    parser.add_argument("--duration-s", type=float, default=120)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--workers", type=int, default=60)
+    parser.add_argument("--generation-s", type=float, default=0.4)
+    parser.add_argument("--faults", default=",".join(FAULT_WEIGHTS), help="may be empty")
+    parser.add_argument("--quiet-versions", type=int, default=6, help="most between two faults")
+    parser.add_argument("--operator-actions", default=OPERATOR_ACTIONS, help="may be empty")
+    parser.add_argument("--run-changes", default="", help=f"of {','.join(RUN_CHANGES)}")
+    parser.add_argument("--run-settings", type=json.loads, default={}, help="a JSON object")
+    parser.add_argument("--trainer-options", type=json.loads, default={}, help="a JSON object")
+    parser.add_argument("--output-directory", type=Path, help="keeps the history and the logs")
+    parser.add_argument("--check-only", action="store_true", help="check --output-directory again")
+    parser.add_argument("--plant-violations", action="store_true", help="test the checker")
+    arguments = parser.parse_args()
+    if unknown := set(arguments.run_changes.split(",")) - {"", *RUN_CHANGES}:
+        parser.error(f"--run-changes has unknown names: {sorted(unknown)}")
+    return arguments
+
+
+def choose_lag_overrides():
+    max_lag = random.choice([1, 2, 4, 6])
+    return {"run.max_lag": max_lag, "run.max_context_lag": max_lag + random.choice([0, 0, 3])}
+
+
+async def change_run(scenario, fleet, injector, kind):
+    async with fleet.operator_lock:
+        await scenario.read_all_records()
+        if kind == "restore":
+            while not scenario.backups:
+                await scenario.create_backup()
+            await scenario.restore_backup(random.choice(scenario.backups[-2:]))
+            await injector.copy_disks()
+            return
+    if kind == "new_run":
+        cluster = scenario.cluster
+        names = [name for name in cluster.roles if name.split("-")[1] == "1"]
+        with (
+            injector.record_fault("partition cell 1 during run new"),
+            cluster.block_links(cluster.list_boundary_links(names)),
+        ):
+            await scenario.start_new_run()
+        return
+    min_age = min(OLD_CHECKPOINT_AGE, scenario.trainer_options["checkpoint_interval"] // 4 * 3)
+
+    async def is_checkpoint_old():
+        status = await scenario.read_status()
+        return status.version - status.checkpoint_version >= min_age
+
+    await wait_until(is_checkpoint_old, f"a checkpoint {min_age} versions old", 180)
+    scenario.restarts_trainer = False
+    await scenario.cluster.kill_processes(*scenario.list_trainers())
+    await asyncio.sleep(1)
+    version = (await scenario.read_status()).checkpoint_version
+    async with fleet.operator_lock:
+        is_ended_first = kind == "end_then_from_version"
+        await scenario.start_new_run("--from-version", version, is_ended_first=is_ended_first)
+    if not scenario.restarts_trainer:
+        scenario.start_trainer()
+
+
+async def record_history(arguments, directory):
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        asyncio.get_running_loop().add_signal_handler(signal_number, asyncio.current_task().cancel)
+    run_settings, trainer_options = PROFILES[arguments.profile]
+    run_settings |= arguments.run_settings
+    trainer_options |= arguments.trainer_options
+    base_port = int(os.environ.get("PORT_BASE", 10000))
+    scenario = Scenario(directory, base_port, arguments.cells, run_settings, trainer_options)
+    if arguments.profile == "changing_lag":
+        scenario.choose_overrides = choose_lag_overrides
+    async with scenario:
+        reputations = {f"lab{index}": random.choice([12, 1000, 1000]) for index in range(30)}
+        reputations |= {f"mixed{index}": random.choice([0, 1000]) for index in range(8)}
+        invites = await scenario.import_accounts(reputations)
+        actions = arguments.operator_actions.split(",")
+        fleet = Fleet(
+            scenario,
+            arguments.workers,
+            invites,
+            arguments.generation_s,
+            actions,
+            WORKER_OPTIONS.get(arguments.profile, ()),
+        )
+        injector = FaultInjector(scenario, [*filter(None, arguments.faults.split(","))])
+        scenario.start_trainer()
+        await asyncio.sleep(4)
+        tasks = [scenario.start_task(fleet.maintain_workers())]
+        for cell_index in range(arguments.cells):
+            scenario.start_task(scenario.observe_cell(cell_index))
+        await scenario.wait_for_versions(4)
+        await injector.copy_disks()
+        tasks.append(scenario.start_task(fleet.run_operator()))
+        changes, started_at = [*filter(None, arguments.run_changes.split(","))], time.monotonic()
+        interval_s = arguments.duration_s / (len(changes) + 1)
+        try:
+            for index, change in enumerate([*changes, None], start=1):
+                while time.monotonic() < started_at + index * interval_s:
+                    await injector.run_episode()
+                    healed_at = time.monotonic()
+                    await scenario.wait_for_repair()
+                    await scenario.wait_for_versions(1)
+                    scenario.record_event("recovery", healed_at=healed_at)
+                    await scenario.wait_for_versions(random.randint(0, arguments.quiet_versions))
+                if change:
+                    with injector.record_fault(change):
+                        await change_run(scenario, fleet, injector, change)
+                    await scenario.wait_for_versions(3)
+            await scenario.wait_for_versions(10)
+            async with fleet.operator_lock:
+                for task in tasks:
+                    task.cancel()
+            await scenario.finish_run()
+        except (ScenarioTimeoutError, UnavailableError) as error:
+            status = await scenario.cluster.run_command("status", is_checked=False)
+            scenario.record_event("violation", predicate="L24", detail=f"{error}\n{status[1]}")
+
+
+def run_check(arguments, directory):
+    if not arguments.check_only:
+        directory.mkdir(parents=True, exist_ok=True)
+        try:
+            uvloop.run(record_history(arguments, directory))
+        finally:
+            shutil.rmtree(directory / "data", ignore_errors=True)
+            for path in directory.glob("backup-*.tar"):
+                path.unlink()
+    events = load_history(directory)
+    violations, measurements = check_history(events)
+    print(json.dumps(measurements, sort_keys=True))
+    print(f"expected: no violation; got: { {key: len(v) for key, v in violations.items()} }")
+    for predicate, details in violations.items():
+        for detail in details[:3]:
+            print(f"VIOLATION {predicate}: {detail[:2500]}")
+    if arguments.plant_violations:
+        results = list_mutation_results(events, violations)
+        print(f"planted violations: {json.dumps(results)}")
+        if "missed" in results.values():
+            return 2
+    return int(bool(violations))
+
+
+if __name__ == "__main__":
+    parsed_arguments = parse_arguments()
+    random.seed(parsed_arguments.seed)
+    gc.set_threshold(200_000)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    try:
+        with tempfile.TemporaryDirectory() as temporary_directory:
+            output_directory = parsed_arguments.output_directory or Path(temporary_directory)
+            sys.exit(run_check(parsed_arguments, output_directory.absolute()))
+    except (Exception, asyncio.CancelledError):
+        traceback.print_exc()
+        sys.exit(2)

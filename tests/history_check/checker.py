@@ -1,0 +1,880 @@
+"""Checks a recorded history against the promises. It imports nothing from rollex.
+
+A history is a list of events with `kind` and `time` (CLOCK_MONOTONIC). An event with `invoked_at`
+is a call that took effect between `invoked_at` and `time`. Violations are keyed by the predicates
+of docs/guarantees.md or by the IDs of the promise list.
+"""
+
+import json
+import math
+import struct
+from bisect import bisect_left
+from collections import Counter, defaultdict
+from itertools import accumulate
+
+import msgspec
+from blake3 import blake3
+
+SAMPLE_IDS_PER_CELL, WORKER_IDS_PER_CELL = 10**13, 10**8
+LIVE_STATES = {"acknowledged", "verified", "claimed"}
+AUDIT_GRACE_VERSIONS = 4
+# P2d does not bind a cell other than 0 during a fault and for this long after it.
+CELL_FAULT_GRACE_S = 10.0
+# After a change of run, processes of the earlier run may exit within this time.
+RUN_CHANGE_EXIT_S = 60.0
+
+
+def encode_weights(chain):
+    """Return a safetensors file whose only tensor is the 32 bytes of `chain`."""
+    header = json.dumps({"chain": {"dtype": "U8", "shape": [32], "data_offsets": [0, 32]}})
+    return struct.pack("<Q", 72) + header.ljust(72).encode() + bytes.fromhex(chain)
+
+
+def extend_chain(chain, samples):
+    keys = "sample_id", "digest", "advantage", "target_count"
+    parts = [repr([sample[key] for key in keys]) for sample in samples]
+    return blake3(" ".join([chain, *parts]).encode()).hexdigest()
+
+
+def compute_weights_hash(chain):
+    return blake3(encode_weights(chain)).hexdigest()
+
+
+def load_history(directory):
+    events = []
+    for pattern in ("harness.jsonl", "policy.jsonl", "trainer-*.jsonl"):
+        for path in directory.glob(pattern):
+            events += map(msgspec.json.decode, path.read_bytes().split(b"\n")[:-1])
+    return events
+
+
+def group_events(events, *keys):
+    groups = defaultdict(list)
+    for event in events:
+        groups[event.get(keys[0]) if len(keys) == 1 else tuple(map(event.get, keys))].append(event)
+    return groups
+
+
+def summarize_values(values):
+    """Return [count, median, 99th percentile, maximum]."""
+    values = sorted(values)
+    shares = (0.5, 0.99, 1) if values else ()
+    return [len(values), *(round(values[int(share * (len(values) - 1))], 2) for share in shares)]
+
+
+class VersionWindow:
+    """The running maximum of (minimum last version, minimum first version) over time."""
+
+    def __init__(self, points):
+        points = sorted(points)
+        self.times = [point[0] for point in points]
+        self.min_last_versions = list(accumulate((p[1] for p in points), max, initial=0))
+        self.min_first_versions = list(accumulate((p[2] for p in points), max, initial=0))
+
+    def is_stale(self, reveal, at_time, margin=0):
+        index, segments = bisect_left(self.times, at_time), reveal["segments"]
+        if segments[0][0] + margin < self.min_first_versions[index]:
+            return True
+        return not margin and segments[-1][0] < self.min_last_versions[index]
+
+
+class History:
+    """What spans runs: identities, bans, faults and publications."""
+
+    def __init__(self, events):
+        self.violations, self.counts = defaultdict(list), Counter()
+        self.measurements = defaultdict(list)
+        events = sorted(events, key=lambda event: event["time"])
+        self.events = by_kind = group_events(events, "kind")
+        self.settings = by_kind["settings"][0]
+        self.names_by_key = {e["public_key"]: e["name"] for e in by_kind["worker"]}
+        self.trainers = {event["token"]: event for event in by_kind["trainer"]}
+        self.reputations = {k: v for e in by_kind["import"] for k, v in e["reputations"].items()}
+        self.names_by_account = defaultdict(set)
+        for event in by_kind["welcome"]:
+            self.names_by_account[event["account"]].add(event["name"])
+        self.batches = group_events(by_kind["batch"], "token", "step")
+        self.publications = {}
+        for event in by_kind["publish_invoked"]:
+            self.publications.setdefault(compute_weights_hash(event["chain"]), event)
+        run_ids = {event["token"]: event["run_id"] for event in by_kind["session_run"]}
+        events_by_run, self.runs = defaultdict(list), {}
+        for event in events:
+            if run_id := event.get("run_id") or run_ids.get(event.get("token")):
+                events_by_run[run_id].append(event)
+        for run_id, run_events in events_by_run.items():
+            self.runs[run_id] = Run(self, run_id, run_events)
+        self.index_bans()
+
+    def report_violation(self, predicate, detail):
+        self.violations[predicate].append(detail)
+
+    def is_near_fault(self, at_time, grace_s):
+        return any(f["started_at"] < at_time < f["time"] + grace_s for f in self.events["fault"])
+
+    def list_command_names(self, command):
+        if "name" in command:
+            return {command["name"]}
+        rows = command["output"] if command["code"] == 0 else []
+        listed_names = {self.names_by_key[row["public_key"]] for row in rows}
+        return listed_names | self.names_by_account[command["account"]]
+
+    def index_bans(self):
+        """By worker name: intervals in which a ban was in force, could begin, or could end."""
+        self.catches, self.ban_causes, self.lifts = (defaultdict(list) for _ in range(3))
+
+        def add_catch(name, event, source, worker_id=None):
+            cell = None if worker_id is None else worker_id // WORKER_IDS_PER_CELL
+            times = {"invoked_at": event["invoked_at"], "time": event["time"]}
+            self.catches[name].append({"source": source, "cell": cell, **times})
+
+        commands = group_events(self.events["command"], "action")
+        for command in commands["ban"]:
+            for name in self.list_command_names(command):
+                self.ban_causes[name].append(command["invoked_at"])
+            for row in command["output"] if command["code"] == 0 else ():
+                name = self.names_by_key[row["public_key"]]
+                source = "account" if "account" in command else "operator"
+                add_catch(name, command, source, row["worker_id"])
+        for command in commands["lift"]:
+            for name in self.list_command_names(command):
+                # L29: a later `ban add` overtakes a lift whose process has ended.
+                later_times = [
+                    catch["invoked_at"]
+                    for catch in self.catches[name]
+                    if catch["invoked_at"] > command["time"]
+                ]
+                end = min(later_times, default=math.inf) if command["code"] else command["time"]
+                self.lifts[name].append((command["invoked_at"], end))
+        for run in self.runs.values():
+            for sample_id, verdicts in run.verdicts.items():
+                for verdict_time, _, outcome, *_ in verdicts:
+                    if outcome == "fail" and sample_id in run.reveals:
+                        self.ban_causes[run.reveals[sample_id]["name"]].append(verdict_time)
+            for event in run.events["failure_returned"]:
+                reveal = run.reveals[event["sample_id"]]
+                if self.may_be_lifted(reveal["name"], reveal["leased_at"] - 1, event["time"]):
+                    self.counts["failed_verdicts_near_a_lift"] += 1
+                else:
+                    add_catch(reveal["name"], event, "verdict", event["worker_id"])
+        for event in self.events["refusal"]:
+            if event["reason"] == "banned" and "banned account" not in event["detail"]:
+                add_catch(event["name"], event, "refusal")
+        for event in self.events["ban_read"]:
+            for public_key, worker_id, is_lifted, _ in event["bans"]:
+                if not is_lifted:
+                    add_catch(self.names_by_key[public_key], event, "read", worker_id)
+        for catches in self.catches.values():
+            catches.sort(key=lambda catch: catch["time"])
+        self.catch_times = {n: [c["time"] for c in each] for n, each in self.catches.items()}
+
+    def may_be_lifted(self, name, start, end):
+        """A restore counts as a lift of the bans that began after its backup did."""
+        if any(begin < end and start < finish for begin, finish in self.lifts.get(name, ())):
+            return True
+        for event in self.events["restore"]:
+            if start < event["time"] and event["invoked_at"] < end:
+                backup = event["backup"]
+                if not any(
+                    catch["time"] < backup["invoked_at"]
+                    and not self.may_be_lifted(name, catch["invoked_at"], backup["returned_at"])
+                    for catch in self.catches.get(name, ())
+                ):
+                    return True
+        return False
+
+    def find_binding_catch(self, name, before, until):
+        """Return a catch that ended before `before`, and that no lift can undo until `until`."""
+        index = bisect_left(self.catch_times.get(name, ()), before)
+        for catch in reversed(self.catches[name][max(0, index - 4) : index]):
+            if not self.may_be_lifted(name, catch["invoked_at"], until):
+                return catch
+        return None
+
+    def check_bans(self):
+        for name, catches in self.catches.items():
+            if catches and min(self.ban_causes[name], default=math.inf) > catches[0]["time"]:
+                self.report_violation("P4d", f"{name} is banned without a cause: {catches[0]}")
+        cells_by_name = defaultdict(set)
+        for event in self.events["welcome"]:
+            name, cell = event["name"], event["worker_id"] // WORKER_IDS_PER_CELL
+            cells_by_name[event["run_id"], name].add(cell)
+            catch = self.find_binding_catch(name, event["invoked_at"], event["time"])
+            if catch and catch["cell"] in (None, cell):
+                self.report_violation("P4b", f"{event} follows {catch}")
+        self.counts["moved_workers"] = sum(len(cells) > 1 for cells in cells_by_name.values())
+        for event in self.events["ban_read"]:
+            rows = group_events(
+                [{"name": self.names_by_key[r[0]], "is_lifted": r[2]} for r in event["bans"]],
+                "name",
+            )
+            for name in self.catch_times:
+                if not all(row["is_lifted"] for row in rows[name]):
+                    self.counts["active_ban_reads"] += 1
+                    continue
+                catch = self.find_binding_catch(name, event["invoked_at"], event["time"])
+                # Cell 0 lists the ban of a moved machine as lifted.
+                is_forwarded = event["cell"] == 0 and rows[name] and self.may_have_moved(name)
+                if catch and catch["cell"] == event["cell"] and not is_forwarded:
+                    predicate = "P4c" if catch["source"] == "verdict" else "P4b"
+                    detail = f"{name} has no active ban at {event['time']}, after {catch}"
+                    self.report_violation(predicate, detail)
+
+    def check_account_lifts(self):
+        """`ban remove --account` lifts the account's bans, and no ban with a cause of its own."""
+        commands = [each for each in self.events["command"] if "account" in each]
+        account_ban_times = {each["invoked_at"] for each in commands if each["action"] == "ban"}
+        for lift in (each for each in commands if each["action"] == "lift" and not each["code"]):
+            start, end = lift["invoked_at"], lift["time"]
+            for name in (self.names_by_key[row["public_key"]] for row in lift["output"]):
+                for catch in self.catches[name]:
+                    is_own = catch["source"] in ("operator", "verdict") and catch["time"] < start
+                    if is_own and not self.may_be_lifted(name, catch["invoked_at"], start):
+                        self.report_violation("O15", f"{name} is readmitted despite {catch}")
+            for name in self.names_by_account[lift["account"]]:
+                is_undone = any(event["time"] > end for event in self.events["restore"])
+                causes = self.ban_causes[name]
+                if is_undone or not all(t in account_ban_times and t < start for t in causes):
+                    continue
+                if later := [c for c in self.catches[name] if c["invoked_at"] > end]:
+                    self.report_violation("O15", f"{name} stays banned after the lift: {later[0]}")
+
+    def check_checkpoints(self):
+        # Besides the kept ones, the ledger lists the latest checkpoint and the previous run's.
+        max_count = self.settings["retention.kept_checkpoint_count"] + 2
+        for event in self.events["checkpoint_read"]:
+            if event["count"] > max_count:
+                detail = f"{event['count']} checkpoints are kept; expected at most {max_count}"
+                self.report_violation("O39", detail)
+        for command in self.events["command"]:
+            if command["action"] == "new_run" and "no kept checkpoint" in command["error"]:
+                self.report_violation("T14", f"the last checkpoint is lost: {command}")
+
+    def check_progress(self):
+        for event in self.events["progress"]:
+            self.counts["faults_with_progress"] += event["has_progress"]
+            if not event["has_progress"]:
+                self.report_violation("B14", f"no new version during: {event['description']}")
+
+    def may_have_moved(self, name):
+        return any(
+            name in self.names_by_account[account]
+            for command in self.events["command"]
+            if command["action"] == "move"
+            for account in command["arguments"][4:]
+        )
+
+    def check_moves(self):
+        """A move must end once the account's samples are consumed or stale."""
+        max_duration = max(trainer["max_context_lag"] for trainer in self.trainers.values()) + 2
+        starts = {}
+        for status in (event for event in self.events["status"] if event["cell"] == 0):
+            version, accounts = status["version"] or 0, status.get("moving_accounts", ())
+            starts = {name: starts.get(name, (version, status["time"])) for name in accounts}
+            for name, (start_version, start_time) in starts.items():
+                if version - start_version > max_duration and not any(
+                    name in command["arguments"] and command["invoked_at"] > start_time
+                    for command in self.events["command"]
+                ):
+                    self.report_violation("C7", f"{name} moves from {start_version} to {version}")
+
+    def check_processes(self):
+        changes = self.events["restore"] + self.events["new_run"]
+        for event in self.events["exit"]:
+            role = event["name"].partition("-")[0]
+            follows_change = any(
+                change["invoked_at"] < event["time"] < change["time"] + RUN_CHANGE_EXIT_S
+                for change in changes
+            )
+            if role != "trainer" and not (role in ("gateway", "verifier") and follows_change):
+                self.report_violation("crash", str(event))
+        for event in self.events["trainer_error"]:
+            self.counts[f"trainer_{event['reason']}"] += 1
+            if event["reason"] != "fenced":
+                self.report_violation("R10", str(event))
+        for event in self.events["command"]:
+            self.counts[f"command_{event['action']}"] += event["code"] == 0
+            if "Traceback" in event["error"]:
+                self.report_violation("crash", str(event))
+            elif event["action"] == "verify" and event["code"]:
+                self.report_violation("O12", str(event))
+        for event in self.events["violation"]:
+            self.report_violation(event["predicate"], event["detail"])
+
+
+class Run:
+    def __init__(self, history, run_id, events):
+        self.history, self.run_id, self.events = history, run_id, group_events(events, "kind")
+        self.counts, self.report_violation = history.counts, history.report_violation
+        self.restore = next(iter(self.events["restore"]), None)
+        self.creation = next(iter(self.events["new_run"]), None)
+        self.final = next(iter(self.events["final_read"]), None)
+        self.parent = self.restore and history.runs[self.restore["backup"]["run_id"]]
+        self.reveals = {event["sample_id"]: event for event in self.events["reveal"]}
+        self.acknowledged_at, self.verdicts = {}, defaultdict(list)
+        for event in self.events["acknowledged"]:
+            self.acknowledged_at.setdefault(event["sample_id"], event["time"])
+        for event in self.events["report_invoked"]:
+            for sample_id, *verdict in event["verdicts"]:
+                self.verdicts[sample_id].append((event["time"], *verdict))
+        secrets = [bytes.fromhex(event["secret"]) for event in self.events["run_secret"]]
+        self.secret = next(iter(secrets), None)
+        self.certain_window = self.build_window("publish_returned", "time")
+        self.possible_window = self.build_window("publish_invoked", "invoked_at")
+
+    def build_window(self, kind, time_key):
+        events = [e for e in self.events[kind] if not e["is_replay"]] + self.events["session"]
+        points = []
+        for event in events:
+            trainer = self.history.trainers[event["token"]]
+            version = event.get("latest_version", event["version"])
+            lags = trainer["max_lag"], trainer["max_context_lag"]
+            points.append((event[time_key], version - lags[0], version - lags[1]))
+        return VersionWindow(points)
+
+    def find_reveal(self, sample_id, digest):
+        """Return (run, reveal). A restored run also has samples of the run that was backed up."""
+        if (reveal := self.reveals.get(sample_id)) and digest in ("", reveal["digest"]):
+            return self, reveal
+        return self.parent.find_reveal(sample_id, digest) if self.parent else (None, None)
+
+    def check_run(self):
+        self.index_seals()
+        self.build_lineage()
+        for check in (
+            *(self.check_training, self.check_seals, self.check_reads, self.check_audit_draws),
+            *(self.check_acknowledgements, self.check_versions, self.check_sessions),
+            *(self.check_duplicate_refusals, self.check_ban_reports, self.check_weight_exports),
+            *(self.check_final_state, self.check_restore, self.measure_bans, self.measure_steps),
+        ):
+            check()
+
+    def index_seals(self):
+        """Set `seals`: by sample ID, its batch and the earliest call that can have sealed it."""
+        self.seals, contents = {}, {}
+        calls_by_step = group_events(self.events["seal_invoked"], "step")
+        last_calls = {(e["token"], e["rank"]): e for e in self.events["seal_invoked"]}
+        for batch in self.events["batch"]:
+            key = batch["step"], batch["index"]
+            if contents.setdefault(key, batch["samples"]) != batch["samples"]:
+                self.report_violation("P3d", f"batch {key} was replayed with other content")
+            self.counts["replayed_batches"] += batch["invoked_at"] is None
+        for batch in sorted(self.events["batch"], key=lambda each: each["invoked_at"] is None):
+            sample_ids = {sample["sample_id"] for sample in batch["samples"]}
+            if sample_ids <= self.seals.keys() and batch["invoked_at"] is None:
+                continue
+            if batch["invoked_at"] is None:
+                calls = [c for c in last_calls.values() if c["step"] == batch["step"]]
+            else:
+                calls = [c for c in calls_by_step[batch["step"]] if c["time"] > batch["invoked_at"]]
+            calls = [call for call in calls if sample_ids.issubset(call["sample_ids"])]
+            for sample in batch["samples"]:
+                if sample["sample_id"] in self.seals:
+                    self.report_violation("P2b", f"sample {sample['sample_id']} is sealed twice")
+                elif calls and sample["sample_id"] in self.reveals:
+                    call = min(calls, key=lambda each: each["time"])
+                    self.seals[sample["sample_id"]] = batch, call, sample
+                elif not self.parent or sample["sample_id"] in self.reveals:
+                    self.report_violation("P3d", f"no learner sealed {sample}")
+
+    def build_lineage(self):
+        """Follow `parent_chain` from the newest observed version back to version 0."""
+        history = self.history
+        observed = self.events["announcement"] + self.events["final_read"]
+        versions = {(event["version"], event["weights_hash"]) for event in observed}
+        for event in self.events["publish_returned"] + self.events["session"]:
+            versions.add((event["version"], compute_weights_hash(event["chain"])))
+        self.version, weights_hash = max(versions, default=(0, None))
+        self.weights_hashes, self.lineage = {}, {}
+        for version in range(self.version, 0, -1):
+            self.weights_hashes[version] = weights_hash
+            event = history.publications.get(weights_hash)
+            if event is None or event["version"] != version:
+                self.report_violation("P3b", f"no learner computed version {version}")
+                return
+            batches = history.batches[event["token"], version - 1]
+            batches = sorted(batches, key=lambda batch: (batch["index"], batch["rank"]))
+            samples = self.lineage[version - 1] = [s for b in batches for s in b["samples"]]
+            if extend_chain(event["parent_chain"], samples) != event["chain"]:
+                self.report_violation("P3d", f"version {version} differs from its batches")
+            trainer = history.trainers[event["token"]]
+            if not trainer["min_batch_samples"] <= len(samples) <= trainer["max_batch_samples"]:
+                self.report_violation("R11", f"step {version - 1} has {len(samples)} samples")
+            weights_hash = compute_weights_hash(event["parent_chain"])
+        self.weights_hashes[0] = weights_hash
+        if self.parent:
+            expected = {self.parent.weights_hashes[0]}
+        elif self.creation and self.creation["flags"]:
+            ended_run = history.runs[self.creation["ended_id"]]
+            expected = {ended_run.weights_hashes.get(self.creation["flags"][1])}
+        else:
+            expected = {compute_weights_hash(e["chain"]) for e in history.events["initial_state"]}
+        if weights_hash and weights_hash not in expected:
+            self.report_violation("P3b", "the lineage does not start at the expected version 0")
+
+    def check_training(self):
+        self.trained, keys = {}, set()
+        for step, samples in sorted(self.lineage.items()):
+            for sample in samples:
+                run, reveal = self.find_reveal(sample["sample_id"], sample["digest"])
+                if reveal is None:
+                    self.report_violation("P2a", f"no worker sent the bytes of {sample}")
+                    continue
+                key = reveal["task_id"], reveal["seed"]
+                if key in keys:
+                    self.report_violation("P2b", f"key {key} is trained on twice")
+                keys.add(key)
+                self.trained[sample["sample_id"]] = step, sample, reveal
+                self.counts["trained"] += run is self
+        for sample_id, (batch, _, _) in self.seals.items():
+            trained_step = self.trained.get(sample_id, [None])[0]
+            if batch["step"] < self.version and trained_step != batch["step"]:
+                self.report_violation("P3d", f"sealed sample {sample_id} is not in its step")
+
+    def find_verdict_time(self, sample_id, is_audit, outcomes=("pass",)):
+        verdicts = self.verdicts.get(sample_id, ())
+        return min((v[0] for v in verdicts if v[1] == is_audit and v[2] in outcomes), default=1e99)
+
+    def check_seals(self):
+        history, parts = self.history, defaultdict(lambda: defaultdict(list))
+        for sample_id, (batch, call, sample) in self.seals.items():
+            reveal, trainer = self.reveals[sample_id], history.trainers[call["token"]]
+            step, segments = batch["step"], reveal["segments"]
+            expected = [reveal["task_id"], reveal["seed"], segments[0][0], reveal["worker_id"]]
+            prompt = f"problem {reveal['problem_index']}"
+            if (sample["provenance"], sample["prompt"]) != (expected, prompt):
+                self.report_violation("P2a", f"{sample} differs from {reveal}")
+            if sample["reward"] != reveal["reward"] or reveal["forgery_kind"] == "score":
+                self.report_violation("V4", f"{sample} has an unverified score")
+            if self.find_verdict_time(sample_id, False) > batch["time"]:
+                self.report_violation("P2a", f"{sample} was sealed before a passed rescore")
+            is_audited = self.find_verdict_time(sample_id, True) < batch["time"]
+            if sample["is_reexecuted"] and (reveal["forgery_kind"] or not is_audited):
+                self.report_violation("P4d", f"{sample} did not pass a verifier's audit")
+            if sample_id in call["withheld_ids"] and not is_audited:
+                self.report_violation("V25", f"{sample} was withheld, and not re-executed")
+            self.counts["sealed_forgeries"] += reveal["forgery_kind"] is not None
+            target_count = sum(n for v, n in segments if 0 <= step - v <= trainer["max_lag"])
+            is_too_old = step - segments[0][0] > trainer["max_context_lag"]
+            if sample["target_count"] > target_count or not target_count or is_too_old:
+                self.report_violation("P2c", f"step {step}: {sample}, {segments}, {trainer}")
+            catch = history.find_binding_catch(reveal["name"], call["time"], reveal["leased_at"])
+            if catch:
+                predicate = "P4c" if catch["source"] == "verdict" else "P4a"
+                self.report_violation(predicate, f"sealed at {call['time']}: {reveal}, {catch}")
+            group_id, count, mean = sample["group"]
+            # Rewards are 0 or 1, so the mean determines the standard deviation.
+            advantage = (sample["reward"] - mean) / (math.sqrt(max(0, mean - mean**2)) + 1e-6)
+            if abs(advantage - sample["advantage"]) > 1e-4:
+                self.report_violation("R19", f"{sample}; expected advantage {advantage}")
+            can_wait = all(step - version != trainer["max_lag"] for version, _ in segments)
+            parts[group_id][step, batch["index"], count, mean].append((sample["reward"], can_wait))
+        inherited_ids = {
+            s["group"][0] for k, (_, s, _) in self.trained.items() if k not in self.seals
+        }
+        for group_id, group in parts.items():
+            size = sum(map(len, group.values()))
+            for (step, _, count, mean), members in group.items():
+                rewards = [reward for reward, _ in members]
+                is_wrong = count == len(rewards) and abs(sum(rewards) / count - mean) > 1e-9
+                if is_wrong or not len(rewards) <= count <= history.settings["group_size"]:
+                    self.report_violation("R19", f"group {group_id}: {dict(group)}")
+                if count < size and group_id not in inherited_ids:
+                    self.counts["split_groups"] += 1
+                    has_disk_limit = "retention.disk_limit_mb" in history.settings
+                    same_step = [m for key, each in group.items() if key[0] == step for m in each]
+                    if all(can_wait for _, can_wait in same_step) and not has_disk_limit:
+                        self.report_violation("R20", f"group {group_id}: {dict(group)}")
+
+    def draw_uniform(self, sample_id):
+        """The documents say "a keyed hash of the sample's ID"; this follows cell/state.py."""
+        digest = blake3(b"audit/%d/0" % sample_id, key=self.secret).digest(8)
+        return (int.from_bytes(digest, "little") >> 11) * 2.0**-53
+
+    def list_account_bans(self, account):
+        """Return (earliest cause, first catch) of each machine's first ban in this run."""
+        history, intervals = self.history, []
+        start = min((event["time"] for event in self.events["welcome"][:1]), default=math.inf)
+        for name in history.names_by_account[account]:
+            if history.catches[name] and min(history.ban_causes[name], default=0) > start:
+                intervals.append((min(history.ban_causes[name]), history.catches[name][0]["time"]))
+        return intervals
+
+    def check_audit_draws(self):
+        history = self.history
+        scale = history.settings["verification.probation_count"]
+        floor = history.settings.get("verification.min_audit_rate", 0.05)
+        assigned_ids = {k for event in self.events["audits_assigned"] for k in event["sample_ids"]}
+        all_reveals = group_events(history.events["reveal"], "name")
+        for (name, _), reveals in group_events(self.events["reveal"], "name", "worker_id").items():
+            account, all_times = reveals[0]["account"], [e["time"] for e in all_reveals[name]]
+            bans, times = self.list_account_bans(account), [e["time"] for e in reveals]
+            ends = sorted(self.acknowledged_at.get(e["sample_id"], math.inf) for e in reveals)
+            drawn = []
+            for reveal in reveals:
+                sample_id = reveal["sample_id"]
+                end = self.acknowledged_at.get(sample_id, math.inf)
+                max_credit = history.reputations.get(account, 0) + bisect_left(all_times, end)
+                for cause_time, catch_time in bans:
+                    if catch_time < reveal["time"]:
+                        credit = bisect_left(times, end) - bisect_left(ends, cause_time)
+                        max_credit = min(max_credit, credit)
+                draw = self.draw_uniform(sample_id)
+                is_drawn = draw < max(floor, scale / (scale + max_credit))
+                # A volunteer's check of another sample has no draw.
+                is_check = (
+                    self.records.get(sample_id, {"state": "duplicate"})["state"] == "duplicate"
+                )
+                if is_drawn and end < math.inf and not is_check:
+                    outcomes = "pass", "doubtful", "error"
+                    drawn.append((reveal, end, self.find_verdict_time(sample_id, True, outcomes)))
+                if sample_id not in self.seals:
+                    continue
+                batch, call, _ = self.seals[sample_id]
+                self.counts["sealed_and_drawn"] += is_drawn
+                if self.find_verdict_time(sample_id, True) < batch["time"]:
+                    continue
+                if is_drawn:
+                    self.report_violation("V5" if draw < floor else "V8", f"no audit of {reveal}")
+                if sample_id in assigned_ids:
+                    self.report_violation("P2a", f"sealed during its audit: {reveal}")
+                if scale and any(end < cause and catch < call["time"] for cause, catch in bans):
+                    self.report_violation("V17", f"no audit of {reveal} after bans {bans}")
+                for earlier, acknowledged_at, resolved_at in drawn[-30:]:
+                    if (
+                        acknowledged_at < reveal["time"]
+                        and resolved_at > batch["time"]
+                        and not self.possible_window.is_stale(earlier, end, AUDIT_GRACE_VERSIONS)
+                        and not history.may_be_lifted(name, earlier["time"], reveal["time"])
+                    ):
+                        self.report_violation("V3", f"{reveal} overtook the audit of {earlier}")
+
+    def is_state_justified(self, run, reveal, record, read):
+        sample_id, state = reveal["sample_id"], record["state"]
+        if state == "consumed":
+            return record["step"] >= self.version or (
+                self.trained.get(sample_id, [None])[0] == record["step"]
+            )
+        if state == "expired":
+            return run is not self or self.possible_window.is_stale(reveal, read["time"])
+        if state == "excluded":
+            causes = [t for t in self.history.ban_causes[reveal["name"]] if t < read["time"]]
+            # A delayed or forwarded ban takes effect some time after its invocation.
+            return max(causes, default=0) > reveal["leased_at"] - 60
+        if state == "duplicate":
+            return run.key_counts[reveal["task_id"], reveal["seed"]] > 1
+        if state == "rejected":
+            outcomes = [v[2] for v in run.verdicts.get(sample_id, ()) if v[0] < read["time"]]
+            return "doubtful" in outcomes or outcomes.count("error") >= 3
+        return state in LIVE_STATES and sample_id not in read["unreadable_ids"]
+
+    def check_reads(self):
+        self.key_counts = Counter((e["task_id"], e["seed"]) for e in self.reveals.values())
+        self.records, read_times = {}, {}
+        for read in self.events["sample_read"]:
+            for sample_id, record in read["records"]:
+                previous = self.records.get(sample_id)
+                if not (record and record["state"] not in ("leased", "committed", "abandoned")):
+                    if self.acknowledged_at.get(sample_id, math.inf) < read["invoked_at"]:
+                        self.report_violation("P1a", f"sample {sample_id} reads as {record}")
+                    continue
+                self.counts["sample_reads"] += 1
+                run, reveal = self.find_reveal(sample_id, record["digest"])
+                if reveal is None or not self.is_state_justified(run, reveal, record, read):
+                    self.report_violation(
+                        "P1a", f"{sample_id} at {read['time']}: {record} {reveal}"
+                    )
+                    continue
+                if previous and previous["state"] not in LIVE_STATES:
+                    is_later = read_times[sample_id] < read["invoked_at"]
+                    if is_later and previous["state"] != record["state"]:
+                        self.report_violation("L13", f"{sample_id}: {previous}, then {record}")
+                    continue
+                self.records[sample_id], read_times[sample_id] = record, read["time"]
+                if record["state"] in LIVE_STATES:
+                    self.check_freshness(reveal, read["invoked_at"], "reads as waiting")
+                    self.check_exclusion(reveal, read)
+                elif run is self:
+                    self.counts[f"state_{record['state']}"] += 1
+                    if record["state"] == "rejected" and not reveal["forgery_kind"]:
+                        detail = f"honest {reveal} is rejected: {self.verdicts[sample_id]}"
+                        self.report_violation("honest_rejection", detail)
+
+    def check_exclusion(self, reveal, read):
+        """A sample that `read` shows as unconsumed after its worker's ban is never trained on."""
+        seal = self.seals.get(reveal["sample_id"])
+        if seal and seal[0]["time"] > read["time"]:
+            name, leased_at = reveal["name"], reveal["leased_at"]
+            if catch := self.history.find_binding_catch(name, read["invoked_at"], leased_at):
+                detail = f"sample {reveal['sample_id']} is sealed at {seal[0]['time']}"
+                self.report_violation("B8", f"{detail}, but was unconsumed after {catch}")
+
+    def check_freshness(self, reveal, at_time, description):
+        if self.certain_window.is_stale(reveal, at_time):
+            is_remote = reveal["sample_id"] > SAMPLE_IDS_PER_CELL
+            if is_remote and self.history.is_near_fault(at_time, CELL_FAULT_GRACE_S):
+                self.counts[f"stale sample {description} in a cell behind the root"] += 1
+            else:
+                self.report_violation("P2d", f"stale {reveal} {description} at {at_time}")
+
+    def check_acknowledgements(self):
+        self.counts["acknowledged"] += len(self.acknowledged_at)
+        self.counts["repeated_acks"] += len(self.events["acknowledged"]) - len(self.acknowledged_at)
+        for sample_id, reveal in self.reveals.items():
+            self.counts["stale_reveals"] += self.certain_window.is_stale(reveal, reveal["time"])
+            acknowledged_at = self.acknowledged_at.get(sample_id, math.inf)
+            if acknowledged_at < math.inf:
+                self.check_freshness(reveal, reveal["time"], "is acknowledged")
+            for outage in self.history.events["outage"]:
+                is_in_cell = outage["cell"] == sample_id // SAMPLE_IDS_PER_CELL
+                if is_in_cell and outage["started_at"] < reveal["time"] < outage["time"]:
+                    self.counts["reveals_without_quorum"] += 1
+                    if acknowledged_at < outage["time"]:
+                        self.report_violation("P5a", f"{reveal} is acknowledged in {outage}")
+        retryable = "unavailable", "rate_limited", "not_committed", "banned", "unknown_session"
+        for event in self.events["refusal"]:
+            is_retry = self.acknowledged_at.get(event["sample_id"], math.inf) < event["time"]
+            if is_retry and event["reason"] not in retryable:
+                self.report_violation("L2", f"the retry of an acknowledged sample got {event}")
+            elif event["reason"] not in (*retryable, "stale", "duplicate", "other_cell"):
+                self.report_violation("G7", f"a valid request got {event}")
+
+    def check_duplicate_refusals(self):
+        """A `duplicate` refusal needs another reveal of the task, or failures that closed it."""
+        leases = {lease[0]: lease for event in self.events["grant"] for lease in event["leases"]}
+        lease_counts = Counter(task_id for _, task_id, _ in leases.values())
+        failed_indexes = {event["problem_index"] for event in self.events["failed_lease"]}
+        reveals = group_events(self.reveals.values(), "task_id")
+        max_attempts = self.history.settings.get("max_attempts", 3)
+        self.counts["failed_leases"] += len(self.events["failed_lease"])
+        self.counts["acknowledged_from_lost_leases"] += sum(
+            not reveal["is_held"] and key in self.acknowledged_at
+            for key, reveal in self.reveals.items()
+        )
+        for event in self.events["refusal"]:
+            if event["reason"] != "duplicate" or event["sample_id"] not in leases:
+                continue
+            self.counts["duplicate_refusals"] += 1
+            sample_id, task_id, problem_index = leases[event["sample_id"]]
+            has_winner = any(
+                other["sample_id"] != sample_id and other["time"] < event["time"]
+                for other in reveals[task_id]
+            )
+            may_be_closed = problem_index in failed_indexes or lease_counts[task_id] >= max_attempts
+            # A ban abandons the worker's leases, and a restored task has earlier failures.
+            is_abandoned = self.history.ban_causes[event["name"]]
+            if not (has_winner or may_be_closed or is_abandoned or self.parent):
+                self.report_violation("L49", f"task {task_id} has no other reveal: {event}")
+
+    def check_weight_exports(self):
+        for event in self.events["weights_export"]:
+            self.counts["weight_exports"] += 1
+            if event["weights_hash"] is None:
+                self.report_violation("T16", f"the backup's checkpoint {event['version']} is lost")
+            elif event["weights_hash"] != self.weights_hashes.get(event["version"]):
+                self.report_violation("O38", f"the export is not on the lineage: {event}")
+
+    def check_versions(self):
+        connection_versions = {}
+        for event in self.events["announcement"]:
+            version, connection = event["version"], (event["name"], event["connected_at"])
+            if event["manifest_run_id"] != self.run_id:
+                self.report_violation("T18", f"the manifest and the challenge differ: {event}")
+            elif self.weights_hashes.get(version) != event["weights_hash"]:
+                self.report_violation("P3b", f"announced version {version} is not on the lineage")
+            if version < connection_versions.get(connection, -1):
+                self.report_violation("P3a", f"the version decreased on one connection: {event}")
+            connection_versions[connection] = version
+
+    def check_sessions(self):
+        published = [event for event in self.events["publish_returned"] if not event["is_replay"]]
+        for event in published:
+            if self.weights_hashes.get(event["version"]) != compute_weights_hash(event["chain"]):
+                self.report_violation("P3b", f"published version {event['version']} is lost")
+        epochs = {session["token"]: session["epoch"] for session in self.events["session"]}
+        for session in self.events["session"]:
+            self.counts["trainer_sessions"] += 1
+            earlier = [event for event in published if event["time"] < session["invoked_at"]]
+            expected = max((e["version"] for e in earlier if e["has_checkpoint"]), default=0)
+            weights_hash = self.weights_hashes.get(session["version"])
+            if (
+                session["version"] < expected
+                or session["latest_version"] < max((e["version"] for e in earlier), default=0)
+                or compute_weights_hash(session["chain"]) != weights_hash
+            ):
+                self.report_violation("P3c", f"{session}; expected checkpoint {expected} or later")
+            for event in published + self.events["batch"]:
+                is_later = (event["invoked_at"] or 0) > session["time"]
+                if is_later and epochs[event["token"]] < session["epoch"]:
+                    self.report_violation("P3e", f"a fenced learner completed a {event['kind']}")
+
+    def compute_credit_bounds(self):
+        """Return the least and the greatest sample credit of each account after this run."""
+        least, greatest, run = Counter(), Counter(), self
+        while run.parent:
+            run = run.parent
+        if run.creation:
+            least, greatest = self.history.runs[run.creation["ended_id"]].compute_credit_bounds()
+        accounts = {key: reveal["account"] for key, (_, _, reveal) in self.trained.items()}
+        accounts |= {key: self.reveals[key]["account"] for key in self.seals}
+        least = least + Counter(accounts.values())
+        for call in [] if self.final else self.events["seal_invoked"]:
+            if call["step"] >= self.version:
+                accounts |= {key: self.reveals[key]["account"] for key in call["sample_ids"]}
+        return least, greatest + Counter(accounts.values())
+
+    def check_final_state(self):
+        if self.final is None:
+            return
+        history, rows = self.history, self.final["export"]
+        if self.final["version"] != self.version:
+            self.report_violation("P3b", f"the final version is {self.final['version']}")
+        if missing_ids := self.acknowledged_at.keys() - self.records.keys():
+            self.report_violation("P1a", f"no record of samples {sorted(missing_ids)[:5]}")
+        consumed_ids = {key for key, r in self.records.items() if r["state"] == "consumed"}
+        if difference := consumed_ids ^ self.trained.keys():
+            self.report_violation("P3d", f"consumed and trained differ: {sorted(difference)[:5]}")
+        if sorted(row["sample_id"] for row in rows) != sorted(self.trained):
+            self.report_violation("O36", f"{len(rows)} rows for {len(self.trained)} samples")
+        active = [ban for ban in self.final["bans"] if not ban["is_lifted"]]
+        banned_names = {history.names_by_key[ban["public_key"]] for ban in active}
+        for row in (row for row in rows if row["sample_id"] in self.trained):
+            step, sample, reveal = self.trained[row["sample_id"]]
+            expected = reveal | sample | {"step": step, "version": reveal["segments"][0][0]}
+            expected["is_worker_banned"] = reveal["name"] in banned_names
+            optional_keys = ["content_digest"] if reveal["run_id"] != self.run_id else []
+            if "retention.disk_limit_mb" in history.settings:
+                optional_keys = ["content_digest", "seed", "digest"]
+            if any(v != expected[k] and (v or k not in optional_keys) for k, v in row.items()):
+                differences = {k: (v, expected[k]) for k, v in row.items() if v != expected[k]}
+                detail = f"sample {row['sample_id']} has (exported, expected) {differences}"
+                self.report_violation("O36", detail)
+        for first_step, sample_ids in self.final.get("range_exports", ()):
+            if sorted(sample_ids) != sorted(
+                k for k, v in self.trained.items() if v[0] >= first_step
+            ):
+                self.report_violation("O36", f"the export from step {first_step} has other rows")
+        least, greatest = self.compute_credit_bounds()
+        credits = {account["name"]: account["consumed_count"] for account in self.final["accounts"]}
+        for name in credits.keys() | least.keys():
+            if not least[name] <= credits.get(name, 0) <= greatest[name]:
+                detail = f"{name} has {credits.get(name)}; expected {least[name]}..{greatest[name]}"
+                self.report_violation("W7", detail)
+        for name in history.catch_times.keys() - banned_names:
+            if catch := history.find_binding_catch(name, self.final["invoked_at"], math.inf):
+                self.report_violation("P4b", f"`ban list` lacks {name}, caught by {catch}")
+
+    def check_ban_reports(self):
+        """A report concerns a public key, so it covers the machine's IDs in all cells."""
+        for command in self.events["command"]:
+            if command["action"] != "report" or command["code"]:
+                continue
+            self.counts["ban_reports"] += 1
+            report = command["output"]
+            name = self.history.names_by_key[report["public_key"]]
+            # Later steps may have samples from after a lift of the ban.
+            max_step = math.inf if report["is_lifted"] else report["version"]
+            steps = [s for s, _, r in self.trained.values() if r["name"] == name and s <= max_step]
+            clean_version = report["last_clean_checkpoint"]
+            if clean_version is not None and clean_version > min(steps, default=math.inf):
+                detail = (
+                    f"last_clean_checkpoint is {clean_version}, but step {min(steps)} has {name}"
+                )
+                self.report_violation("T16", detail)
+            if self.final is None or self.history.may_be_lifted(name, command["time"], math.inf):
+                continue
+            counts = Counter(str(step + 1) for step in steps)
+            excluded_ids = sorted(
+                key
+                for key, record in self.records.items()
+                if record["state"] == "excluded"
+                and self.find_reveal(key, record["digest"])[1]["name"] == name
+            )
+            if (report["excluded_sample_ids"], report["consumed_counts"]) != (excluded_ids, counts):
+                self.report_violation("O13", f"{report}; expected {excluded_ids} and {counts}")
+
+    def check_restore(self):
+        if self.restore is None:
+            return
+        started_at = self.restore["backup"]["invoked_at"]
+        for event in self.parent.events["publish_returned"]:
+            weights_hash = self.weights_hashes.get(event["version"])
+            if event["time"] < started_at and weights_hash != compute_weights_hash(event["chain"]):
+                self.report_violation("O21", f"version {event['version']} is lost")
+        reissued_ids = self.acknowledged_at.keys() & self.parent.acknowledged_at.keys()
+        if repeated_ids := [
+            key for key in reissued_ids if self.draw_uniform(key) == self.parent.draw_uniform(key)
+        ]:
+            detail = f"{len(repeated_ids)} samples repeat an audit draw of the lost run"
+            self.report_violation("V7", detail)
+        read_ids = {key for read in self.events["sample_read"] for key, _ in read["records"]}
+        for sample_id, acknowledged_at in self.parent.acknowledged_at.items():
+            is_lost = sample_id in self.reveals or (
+                sample_id in read_ids and sample_id not in self.records
+            )
+            if acknowledged_at < started_at and is_lost:
+                self.report_violation("O21", f"the record of sample {sample_id} is lost")
+        for sample_id, (batch, _, _) in self.parent.seals.items():
+            is_due = batch["time"] < started_at and batch["step"] < self.version
+            if is_due and self.trained.get(sample_id, [None])[0] != batch["step"]:
+                self.report_violation("O21", f"sealed sample {sample_id} is lost")
+
+    def measure_bans(self):
+        """Measure from a worker's failed re-execution to the return of the verdict's report."""
+        history = self.history
+        mismatches = group_events(history.events["mismatch"], "content_digest")
+        seal_times = defaultdict(list)
+        for sample_id, (_, call, _) in self.seals.items():
+            reveal = self.reveals[sample_id]
+            seal_times[reveal["name"]].append((call["time"], reveal))
+        seen_keys = set()
+        for event in self.events["failure_returned"]:
+            reveal = self.reveals[event["sample_id"]]
+            name = reveal["name"]
+            key = name, sum(begin < event["time"] for begin, _ in history.lifts[name])
+            if key in seen_keys:
+                continue
+            seen_keys.add(key)
+            self.counts["bans_by_verdict"] += 1
+            times = [e["time"] for e in mismatches[reveal["content_digest"]]]
+            if event["is_audit"] and times:
+                suffix = "near_faults" if history.is_near_fault(event["time"], 3) else "no_fault"
+                history.measurements[f"audit_to_ban_s_{suffix}"].append(event["time"] - times[0])
+                sealed = [r for at, r in seal_times[name] if times[0] < at < event["time"]]
+                self.counts[f"sealed_between_audit_and_ban_{suffix}"] += len(sealed)
+                forged_count = sum(each["forgery_kind"] is not None for each in sealed)
+                self.counts[f"forgeries_sealed_between_audit_and_ban_{suffix}"] += forged_count
+        for sample_id, verdicts in self.verdicts.items():
+            for _, _, outcome, _, detail in verdicts:
+                if outcome == "fail" and not self.reveals[sample_id]["forgery_kind"]:
+                    self.report_violation("P4d", f"honest {self.reveals[sample_id]}: {detail}")
+                elif outcome == "error":
+                    text = "".join(c for c in detail[:40] if not c.isdigit())
+                    self.counts[f"verdict_error: {text}"] += 1
+
+    def measure_steps(self):
+        measurements = self.history.measurements
+        rates = Counter(int(at_time) // 5 for at_time in self.acknowledged_at.values())
+        measurements["acknowledgements_per_s"] += [count / 5 for count in rates.values()]
+        measurements["step_size"] += map(len, self.lineage.values())
+
+
+def check_history(events):
+    """Return (violation details by predicate, counts and measurements)."""
+    history = History(events)
+    for run in history.runs.values():
+        run.check_run()
+    history.check_bans()
+    history.check_account_lifts()
+    history.check_checkpoints()
+    history.check_progress()
+    history.check_moves()
+    history.check_processes()
+    by_kind = history.events
+    history.measurements["recovery_s"] = [e["time"] - e["healed_at"] for e in by_kind["recovery"]]
+    history.counts.update(
+        {f"{kind}s": len(by_kind[kind]) for kind in ("fault", "restore", "new_run")}
+    )
+    history.counts["delayed_connections"] = sum(e["count"] for e in by_kind["delayed_connections"])
+    summaries = {key: summarize_values(values) for key, values in history.measurements.items()}
+    return dict(history.violations), {k: v for k, v in history.counts.items() if v} | summaries

@@ -1,0 +1,237 @@
+"""Runs unchanged rollex programs as separate processes, with a proxy on every link to a ledger."""
+
+import asyncio
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from proxy import HOST, Link, ProxyEndpoint
+
+HARNESS_DIRECTORY = Path(__file__).absolute().parent
+CLIENT_SOURCES = ["learner-0-0", "learner-0-1", "operator-0-0"]
+# It connects without a proxy.
+OBSERVER = "observer-0-0"
+
+
+class ScenarioTimeoutError(Exception):
+    """A condition did not hold within its timeout."""
+
+
+async def wait_until(condition, description, timeout_s=60.0, interval_s=0.1):
+    deadline = time.monotonic() + timeout_s
+    while True:
+        result = condition()
+        if asyncio.iscoroutine(result):
+            result = await result
+        if result:
+            return result
+        if time.monotonic() > deadline:
+            raise ScenarioTimeoutError(f"timeout of {timeout_s} s while waiting for {description}")
+        await asyncio.sleep(interval_s)
+
+
+def parse_name(name):
+    """A process is named ROLE-CELL-INDEX."""
+    role, cell_index, index = name.split("-")
+    return role, int(cell_index), int(index)
+
+
+def format_toml_value(value):
+    if isinstance(value, dict):
+        return "{" + ", ".join(f"{k} = {format_toml_value(v)}" for k, v in value.items()) + "}"
+    if isinstance(value, list):
+        return "[" + ", ".join(map(format_toml_value, value)) + "]"
+    return json.dumps(value)
+
+
+class Cluster:
+    def __init__(self, directory, base_port, cell_count, run_settings, record_event):
+        self.directory, self.cell_count = directory, cell_count
+        self.run_settings, self.record_event = run_settings, record_event
+        self.servers = self.list_names("replica") + self.list_names("store")
+        self.roles = self.servers + self.list_names("gateway") + self.list_names("verifier")
+        ports = iter(range(base_port, base_port + 200 * cell_count))
+        self.ports = {name: next(ports) for name in self.servers + self.list_names("gateway")}
+        self.sources = self.roles + CLIENT_SOURCES
+        self.admin_ports = {name: next(ports) for name in [*self.sources, OBSERVER]}
+        self.proxy_ports, self.links, call_times = {}, {}, {}
+        for source in self.sources:
+            role, cell_index, _ = parse_name(source)
+            for target in self.servers:
+                target_role, target_cell_index, _ = parse_name(target)
+                is_used = source in CLIENT_SOURCES or target_cell_index in (0, cell_index)
+                if is_used and source != target:
+                    is_recorded = role in ("verifier", "learner") and target_role == "replica"
+                    self.proxy_ports[source, target] = next(ports)
+                    self.links[source, target] = Link(
+                        self.ports[target], is_recorded, record_event, call_times
+                    )
+        self.processes, self.listeners = {}, []
+        # Later processes use this environment's release.
+        self.python_path = Path(sys.executable)
+        import_paths = [directory / "plugins", HARNESS_DIRECTORY, os.environ.get("PYTHONPATH")]
+        self.environment = os.environ | {
+            "PYTHONPATH": os.pathsep.join(map(str, filter(None, import_paths))),
+            "OPENBLAS_NUM_THREADS": "1",
+        }
+
+    @property
+    def rollex_path(self):
+        return self.python_path.with_name("rollex")
+
+    def list_names(self, role, cell_index=None):
+        cell_indexes = range(self.cell_count) if cell_index is None else [cell_index]
+        count = 3 if role in ("replica", "store") else 2
+        return [f"{role}-{cell}-{index}" for cell in cell_indexes for index in range(count)]
+
+    def list_gateway_urls(self, cell_index):
+        return [f"http://{HOST}:{self.ports[n]}" for n in self.list_names("gateway", cell_index)]
+
+    def get_config_path(self, source):
+        return self.directory / f"{source}.toml"
+
+    def get_node_directory(self, cell_index, node_index):
+        return self.directory / "data" / f"ledger-{3 * cell_index + node_index}"
+
+    def get_marker_directory(self, cell_index, node_index):
+        """No disk fault copies or restores it. Deleting it simulates a reboot."""
+        return self.directory / f"markers-{cell_index}-{node_index}"
+
+    def write_config(self, source):
+        def list_addresses(role, cell):
+            targets = self.list_names(role, cell)
+            return [f"{HOST}:{self.proxy_ports.get((source, t), self.ports[t])}" for t in targets]
+
+        role, cell_index, index = parse_name(source)
+        values = {
+            "data_directory": f"data/{source}" if role == "verifier" else "data",
+            "credentials_directory": "init/credentials",
+            "cell_index": cell_index,
+            "cells": [
+                {
+                    "replica_addresses": list_addresses("replica", cell),
+                    "store_addresses": list_addresses("store", cell),
+                    "gateway_urls": self.list_gateway_urls(cell),
+                }
+                for cell in range(1, self.cell_count)
+            ],
+            "ledger.replica_addresses": list_addresses("replica", 0),
+            "ledger.store_addresses": list_addresses("store", 0),
+            "ledger.marker_directory": self.get_marker_directory(cell_index, index).name,
+            "gateway.urls": self.list_gateway_urls(0),
+            "gateway.port": self.ports[source if role == "gateway" else "gateway-0-0"],
+            "verifier.process_count": 1,
+        }
+        for admin_role in ("replica", "store", "verifier", "learner", "dashboard", "gateway"):
+            values[f"admin.{admin_role}_port"] = self.admin_ports[source]
+        values |= {f"run.{key}": value for key, value in self.run_settings.items()}
+        lines = [f"{key} = {format_toml_value(value)}\n" for key, value in values.items()]
+        self.get_config_path(source).write_text("".join(lines))
+
+    def register_policy(self):
+        metadata_directory = self.directory / "plugins" / "recording_policy-1.dist-info"
+        metadata_directory.mkdir(parents=True)
+        (metadata_directory / "METADATA").write_text("Name: recording-policy\nVersion: 1\n")
+        (metadata_directory / "entry_points.txt").write_text(
+            "[rollex.policies]\nrecording = recording_policy:RecordingPolicy\n"
+        )
+
+    async def start_cluster(self):
+        self.register_policy()
+        await self.run_command("init", self.directory / "init", source=None)
+        (self.directory / "init" / "rollex.toml").unlink()
+        for source in [*self.sources, OBSERVER]:
+            self.write_config(source)
+        loop = asyncio.get_running_loop()
+        for key, port in self.proxy_ports.items():
+            self.listeners.append(
+                await loop.create_server(lambda k=key: ProxyEndpoint(self.links[k]), HOST, port)
+            )
+        self.start_roles(*self.roles)
+
+    async def stop_cluster(self):
+        await self.kill_processes(*self.processes)
+        for listener in self.listeners:
+            listener.close()
+
+    def spawn_process(self, name, command):
+        with (self.directory / f"{name}.log").open("ab") as log_file:
+            self.processes[name] = subprocess.Popen(
+                [str(part) for part in command],
+                stdin=subprocess.DEVNULL,
+                stdout=log_file,
+                stderr=log_file,
+                cwd=self.directory,
+                env=self.environment,
+                start_new_session=True,
+            )
+
+    def start_roles(self, *names):
+        for name in names:
+            if name not in self.processes:
+                role, _, index = parse_name(name)
+                arguments = ["ledger", role, "--index", index] if name in self.servers else [role]
+                config_path = self.get_config_path(name)
+                self.spawn_process(name, [self.rollex_path, *arguments, "--config", config_path])
+
+    def signal_processes(self, signal_number, *names):
+        """Signal the process groups that `spawn_process` created, by their IDs."""
+        for name in names:
+            if process := self.processes.get(name):
+                with contextlib.suppress(ProcessLookupError):
+                    os.killpg(process.pid, signal_number)
+
+    async def kill_processes(self, *names):
+        self.signal_processes(signal.SIGKILL, *names)
+        processes = [self.processes.pop(name) for name in names if name in self.processes]
+        await wait_until(
+            lambda: all(process.poll() is not None for process in processes),
+            f"the exit of {names}",
+            interval_s=0.01,
+        )
+
+    def list_links(self, sources, targets):
+        return [link for (s, t), link in self.links.items() if s in sources and t in targets]
+
+    def list_boundary_links(self, names):
+        return [link for (s, t), link in self.links.items() if (s in names) != (t in names)]
+
+    @contextlib.contextmanager
+    def block_links(self, links):
+        for link in links:
+            link.block_count += 1
+        try:
+            yield
+        finally:
+            for link in links:
+                link.unblock_traffic()
+
+    async def run_command(self, *arguments, source=OBSERVER, is_checked=True, timeout_s=120):
+        """Return (exit code, stdout, stderr). After `timeout_s`, the command gets SIGKILL."""
+        config_arguments = [] if source is None else ["--config", self.get_config_path(source)]
+        process = subprocess.Popen(
+            [str(part) for part in (self.rollex_path, *arguments, *config_arguments)],
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            text=True,
+            cwd=self.directory,
+            env=self.environment,
+        )
+        timer = asyncio.get_running_loop().call_later(timeout_s, process.kill)
+        try:
+            stdout, stderr = await asyncio.to_thread(process.communicate)
+        finally:
+            timer.cancel()
+            process.kill()
+        if is_checked and process.returncode:
+            raise RuntimeError(f"{arguments} exited with {process.returncode}: {stderr}")
+        return process.returncode, stdout, stderr
+
+    async def read_json(self, *arguments):
+        return json.loads((await self.run_command(*arguments, "--json"))[1])

@@ -1,0 +1,423 @@
+"""Random faults, operator commands and churn. All stay within docs/guarantees.md's assumptions."""
+
+import asyncio
+import contextlib
+import random
+import shutil
+import signal
+import subprocess
+import time
+
+from cluster import CLIENT_SOURCES, ScenarioTimeoutError, parse_name, wait_until
+from proxy import DelayRule
+from scenario import OPERATOR, WORKER_IDS_PER_CELL
+
+from rollex import RollexError
+
+FAULT_WEIGHTS = {
+    "kill_node": 3,
+    "pause_process": 3,
+    "damage_disk": 3,
+    "isolate_node": 2,
+    "block_random_links": 2,
+    "remove_quorum": 2,
+    "isolate_cell": 3,
+    "kill_stateless_role": 2,
+    "interrupt_trainer": 4,
+    "delay_command": 5,
+    "delay_failed_verdict": 2,
+    "recover_with_trusted_disks": 1,
+    "isolate_verifier_from_stores": 1,
+    "isolate_leader_from_root": 1,
+}
+# Versions must advance during these faults, so no other fault overlaps with them.
+EXCLUSIVE_FAULTS = {"isolate_verifier_from_stores", "isolate_leader_from_root"}
+FAILOVER_TIMEOUT_S, PROGRESS_TIMEOUT_S = 10, 20
+DELAYED_COMMANDS = {
+    "learner": "Claim Seal PrepareBatch CommitBatch ReleaseSamples PublishVersion FinishStep",
+    "verifier": "TakeChecks ReportVerdicts fail",
+    "gateway": "Intake",
+    "replica": "ReportCell FollowRoot ArchivePage GetCellUpdate",
+}
+TRAINER_PHASES = ["after_claim", "during_seal", "after_seal", "during_publish", "after_publish"]
+OPERATOR_ACTIONS = (
+    "ban,ban_and_lift,lift,lift,account,ban_during_account_ban,delay_lift,change,backup,"
+    "move,move,ban_old_id,ban_new_id,ban_during_commit,export_weights"
+)
+FORGERY_KINDS = ["score", "tokens", "tokens", "version", "doubtful"]
+
+
+async def sleep_randomly(min_s, max_s):
+    await asyncio.sleep(random.uniform(min_s, max_s))
+
+
+def list_node_processes(cell_index, *node_indexes):
+    return [f"{role}-{cell_index}-{i}" for i in node_indexes for role in ("replica", "store")]
+
+
+class FaultInjector:
+    def __init__(self, scenario, fault_names):
+        self.scenario, self.cluster, self.fault_names = scenario, scenario.cluster, fault_names
+        # Processes that a fault in progress has killed or paused, and cells with a damaged disk.
+        self.reserved_names = set()
+
+    @contextlib.contextmanager
+    def record_fault(self, description, names=()):
+        self.scenario.print_progress(f"fault: {description} {' '.join(names)}")
+        started_at = time.monotonic()
+        self.reserved_names.update(names)
+        try:
+            yield
+        finally:
+            self.reserved_names.difference_update(names)
+            fields = {"description": description, "names": names, "started_at": started_at}
+            self.scenario.record_event("fault", **fields)
+
+    def are_available(self, names):
+        return self.reserved_names.isdisjoint(names)
+
+    async def choose_node(self):
+        cell_index = random.randrange(self.cluster.cell_count)
+        leader_index = await self.scenario.find_leader_index(cell_index)
+        return cell_index, random.choice([leader_index, random.randrange(3)])
+
+    @contextlib.asynccontextmanager
+    async def disable_processes(self, mode, names):
+        if mode == "kill":
+            await self.cluster.kill_processes(*names)
+            yield
+            self.cluster.start_roles(*names)
+        elif mode == "pause":
+            self.cluster.signal_processes(signal.SIGSTOP, *names)
+            yield
+            self.cluster.signal_processes(signal.SIGCONT, *names)
+        else:
+            links = [link for name in names for link in self.cluster.list_boundary_links([name])]
+            with self.cluster.block_links(links):
+                yield
+
+    async def disable_temporarily(self, mode, names, max_s):
+        if self.are_available(names):
+            with self.record_fault(mode, names):
+                async with self.disable_processes(mode, names):
+                    await sleep_randomly(0.2, max_s)
+
+    async def kill_node(self):
+        names = list_node_processes(*await self.choose_node())
+        await self.disable_temporarily("kill", random.choice([names, names[:1], names[1:]]), 6)
+
+    async def pause_process(self):
+        names = list_node_processes(*await self.choose_node())
+        cell_index = random.randrange(self.cluster.cell_count)
+        verifiers = self.cluster.list_names("verifier", cell_index)
+        gateway = random.choice(self.cluster.list_names("gateway"))
+        choices = [names, names[:1], names[1:], verifiers, verifiers[:1], [gateway]]
+        await self.disable_temporarily("pause", random.choice(choices), 12)
+
+    async def kill_stateless_role(self):
+        names = self.cluster.list_names(random.choice(["gateway", "verifier"]))
+        mode = random.choice(["kill", "isolate"])
+        await self.disable_temporarily(mode, random.sample(names, random.randint(1, 2)), 8)
+
+    async def copy_disks(self):
+        for cell_index in range(self.cluster.cell_count):
+            for node_index in range(3):
+                path = self.cluster.get_node_directory(cell_index, node_index)
+                shutil.rmtree(f"{path}.old", ignore_errors=True)
+                command = ["cp", "-a", "--sparse=always", path, f"{path}.old"]
+                await asyncio.to_thread(subprocess.run, command, capture_output=True)
+
+    async def damage_disk(self):
+        cell_index, node_index = await self.choose_node()
+        names = list_node_processes(cell_index, node_index)
+        reserved_names = [*names, f"disk-{cell_index}"]
+        if not self.are_available(reserved_names):
+            return
+        mode = random.choice(["empty", "old", "old", "old_store", "empty_store", "corrupt"])
+        path = self.cluster.get_node_directory(cell_index, node_index)
+        with self.record_fault(f"disk_{mode}", reserved_names):
+            async with self.disable_processes("kill", names):
+                await sleep_randomly(0.3, 3)
+                part = "store" if mode.endswith("store") else ""
+                if not part:
+                    marker_directory = self.cluster.get_marker_directory(cell_index, node_index)
+                    shutil.rmtree(marker_directory, ignore_errors=True)
+                if mode == "corrupt":
+                    paths = [p for p in path.rglob("*") if p.is_file() and p.stat().st_size]
+                    for file_path in random.sample(paths, min(3, len(paths))):
+                        with file_path.open("r+b") as file:
+                            file.seek(random.randrange(min(file_path.stat().st_size, 2**21)))
+                            file.write(random.randbytes(1))
+                else:
+                    await asyncio.to_thread(shutil.rmtree, path / part)
+                if mode.startswith("old"):
+                    command = ["cp", "-a", "--sparse=always", f"{path}.old/{part}", path / part]
+                    await asyncio.to_thread(subprocess.run, command, check=True)
+            await asyncio.sleep(3)
+            await self.scenario.wait_for_repair([cell_index])
+
+    async def block_temporarily(self, description, links, max_s):
+        with self.record_fault(description), self.cluster.block_links(links):
+            await sleep_randomly(1, max_s)
+
+    async def isolate_node(self):
+        names = list_node_processes(*await self.choose_node())
+        links = self.cluster.list_boundary_links(names)
+        if random.random() < 0.5:
+            servers = self.cluster.servers
+            links = [link for link in self.cluster.list_links(servers, servers) if link in links]
+        await self.block_temporarily(f"partition {names[0]}", links, 8)
+
+    async def block_random_links(self):
+        links = [link for link in self.cluster.links.values() if random.random() < 0.2]
+        await self.block_temporarily("partition random", links, 8)
+
+    async def isolate_cell(self):
+        cluster = self.cluster
+        cell_index = random.randrange(cluster.cell_count)
+        names = [name for name in cluster.roles if parse_name(name)[1] == cell_index]
+        others = [name for name in cluster.roles if name not in names]
+        mode = random.choice(["all", "cells", "learner"])
+        links = [] if mode == "cells" else cluster.list_links(CLIENT_SOURCES[:2], names)
+        if mode != "learner":
+            links += cluster.list_links(names, others) + cluster.list_links(others, names)
+        await self.block_temporarily(f"partition cell {cell_index} from {mode}", links, 14)
+
+    async def remove_quorum(self):
+        cell_index = random.randrange(self.cluster.cell_count)
+        node_indexes = random.sample(range(3), random.choice([2, 2, 3]))
+        names = list_node_processes(cell_index, *node_indexes)
+        names = random.choice([names, names, names[::2], names[1::2]])
+        if not self.are_available(names):
+            return
+        mode = random.choice(["kill", "pause", "isolate"])
+        with self.record_fault(f"quorum_{mode}", names):
+            workers = self.scenario.workers
+            for worker in workers:
+                worker.is_withholding_reveals = random.random() < 0.5
+            await asyncio.sleep(0.3)
+            async with self.disable_processes(mode, names):
+                await asyncio.sleep(0.1)
+                started_at = time.monotonic()
+                for worker in workers:
+                    worker.is_withholding_reveals = False
+                await sleep_randomly(2, 7)
+                self.scenario.record_event("outage", cell=cell_index, started_at=started_at)
+
+    async def recover_with_trusted_disks(self):
+        """All three nodes reboot, and two resume with `--trust-disk` before the third returns."""
+        cluster, cell_index = self.cluster, random.randrange(self.cluster.cell_count)
+        names = list_node_processes(cell_index, 0, 1, 2)
+        reserved_names = [*names, f"disk-{cell_index}"]
+        if not self.are_available(reserved_names):
+            return
+        node_indexes = random.sample(range(3), 2)
+
+        async def has_leader():
+            arguments = "ledger", "recover", "--trust-disk", "--cell", cell_index
+            await cluster.run_command(*arguments, is_checked=False)
+            nodes = await self.scenario.cells[cell_index].ledger.get_node_statuses()
+            return any(node and node.role == "leader" for node in nodes)
+
+        with self.record_fault("trust_disk", reserved_names):
+            async with self.disable_processes("kill", names):
+                for node_index in range(3):
+                    shutil.rmtree(cluster.get_marker_directory(cell_index, node_index))
+                cluster.start_roles(*list_node_processes(cell_index, *node_indexes))
+                await wait_until(has_leader, "a leader after --trust-disk", interval_s=0.5)
+                await sleep_randomly(1, 5)
+            await self.scenario.wait_for_repair([cell_index])
+
+    async def measure_progress(self, description, links, cell_index):
+        """Block `links`, and record whether the cell gets a new version after a failover."""
+        has_progress = True
+        with self.record_fault(description), self.cluster.block_links(links):
+            await asyncio.sleep(FAILOVER_TIMEOUT_S)
+            try:
+                await self.scenario.wait_for_versions(1, PROGRESS_TIMEOUT_S, cell_index)
+            except ScenarioTimeoutError:
+                has_progress = False
+        self.scenario.record_event("progress", description=description, has_progress=has_progress)
+
+    async def isolate_verifier_from_stores(self):
+        """The verifier still takes checks from the replicas, and can read no payload."""
+        name = random.choice(self.cluster.list_names("verifier"))
+        links = self.cluster.list_links([name], self.cluster.list_names("store"))
+        await self.measure_progress(f"partition {name} from stores", links, parse_name(name)[1])
+
+    async def isolate_leader_from_root(self):
+        """The leader of a cell other than 0 still reaches its followers, which reach cell 0."""
+        if self.cluster.cell_count > 1:
+            cell_index = random.randrange(1, self.cluster.cell_count)
+            name = f"replica-{cell_index}-{await self.scenario.find_leader_index(cell_index)}"
+            links = self.cluster.list_links([name], self.cluster.list_names("replica", 0))
+            await self.measure_progress(f"partition {name} from cell 0", links, cell_index)
+
+    async def interrupt_trainer(self):
+        scenario, names = self.scenario, self.scenario.list_trainers()
+        if not names or not self.are_available(["trainer"]):
+            return
+        phase, signal_name = random.choice(TRAINER_PHASES), random.choice(["SIGKILL", "SIGSTOP"])
+        fault_path = scenario.directory / f"{names[-1]}.fault"
+        with self.record_fault(f"trainer_{signal_name} {phase}", ["trainer"]):
+            fault_path.write_text(f"{phase} {signal_name}")
+            await asyncio.sleep(3)
+            fault_path.unlink(missing_ok=True)
+            if signal_name == "SIGSTOP" and random.random() < 0.7:
+                scenario.start_trainer()
+            await sleep_randomly(2, 7)
+            self.cluster.signal_processes(signal.SIGCONT, names[-1])
+
+    async def delay_command(self):
+        role = random.choice(["learner", *DELAYED_COMMANDS])
+        sources = [name for name in self.cluster.sources if name.startswith(role)]
+        links = self.cluster.list_links(sources, self.cluster.list_names("replica"))
+        command, delays_reply = random.choice(DELAYED_COMMANDS[role].split()), random.random() < 0.3
+        rule = DelayRule(links, command, delays_reply, random.randint(1, 3))
+        with self.record_fault(f"delay_{'reply' if delays_reply else 'request'} {command}"):
+            await sleep_randomly(1, 3)
+            if role == "learner" and rule.endpoints and random.random() < 0.4:
+                await self.cluster.kill_processes(*self.scenario.list_trainers())
+            await sleep_randomly(0, 10)
+            rule.release_traffic()
+            self.scenario.record_event("delayed_connections", count=len(rule.endpoints))
+
+    async def delay_failed_verdict(self):
+        cluster = self.cluster
+        links = cluster.list_links(cluster.list_names("verifier"), cluster.list_names("replica"))
+        rule = DelayRule(links, "fail", count=1000)
+        with self.record_fault("delay_request fail"):
+            await sleep_randomly(4, 10)
+            rule.release_traffic()
+            self.scenario.record_event("delayed_connections", count=len(rule.endpoints))
+
+    async def run_episode(self):
+        """Inject up to three overlapping faults, and return when all have healed."""
+
+        async def inject_fault(name):
+            await sleep_randomly(0, 3)
+            await getattr(self, name)()
+
+        weights = [FAULT_WEIGHTS[name] for name in self.fault_names]
+        names = weights and random.choices(self.fault_names, weights, k=random.randint(1, 3))
+        exclusive_names = [name for name in names if name in EXCLUSIVE_FAULTS]
+        await asyncio.gather(*map(inject_fault, exclusive_names[:1] or names))
+
+
+class Fleet:
+    """Keeps the number of workers constant under churn and bans, and sends operator commands."""
+
+    def __init__(self, scenario, worker_count, invites, generation_s, actions, worker_options=()):
+        self.scenario, self.worker_count, self.invites = scenario, worker_count, invites
+        self.generation_s, self.actions = generation_s, actions
+        self.worker_options = dict(worker_options)
+        # Held during a restore, which gives worker IDs out again.
+        self.operator_lock = asyncio.Lock()
+
+    def start_worker(self, is_forger):
+        names = [name for name in self.invites if name.startswith("mixed") or not is_forger]
+        self.scenario.start_worker(
+            random.choice([4, 8, 8, 16]),
+            self.invites[random.choice(names)] if random.random() < 0.75 else None,
+            forgery_kind=random.choice(FORGERY_KINDS) if is_forger else None,
+            forgery_rate=random.choice([0.05, 0.3, 1.0]),
+            honest_sample_count=random.choice([0, 30, 100]),
+            generation_s=self.generation_s * random.choice([0.5, 1, 1, 2]),
+            late_reveal_rate=random.choice([0, 0, 0.02]),
+            **self.worker_options,
+        )
+
+    async def maintain_workers(self):
+        scenario = self.scenario
+        while True:
+            active = [worker for worker in scenario.workers if not worker.is_banned]
+            banned = [worker for worker in scenario.workers if worker.is_banned]
+            forger_count = sum(w.forgery_kind not in (None, "doubtful") for w in active)
+            for index in range(self.worker_count - len(active)):
+                self.start_worker(is_forger=forger_count + index < 4)
+            await asyncio.sleep(1)
+            await scenario.stop_workers(*random.sample(banned, max(0, len(banned) - 12)))
+            if active and (len(active) > self.worker_count or random.random() < 0.15):
+                await scenario.stop_workers(random.choice(active))
+
+    async def delay_lift(self, worker):
+        """Deliver a `ban remove` after its process was killed and a later `ban add` returned."""
+        cluster = self.scenario.cluster
+        rule = DelayRule(cluster.list_links([OPERATOR], cluster.servers), "RemoveBan", count=99)
+        try:
+            await self.scenario.remove_ban(worker, timeout_s=4)
+            await self.scenario.add_ban(worker)
+        finally:
+            rule.release_traffic()
+        self.scenario.record_event("delayed_connections", count=len(rule.endpoints))
+
+    async def ban_during_commit(self, worker, run_id):
+        """Ban `worker` and read its cell's recent samples while the learner's commit is delayed."""
+        scenario, cluster = self.scenario, self.scenario.cluster
+        links = cluster.list_links(CLIENT_SOURCES[:2], cluster.list_names("replica", 0))
+        rule, started_at = DelayRule(links, "CommitBatch", count=99), time.monotonic()
+        try:
+            await asyncio.sleep(4)
+            await scenario.add_ban(worker)
+            cell_index = worker.worker_id // WORKER_IDS_PER_CELL
+            sample_ids = sorted(set(scenario.acknowledged_ids[run_id, cell_index][-2000:]))
+            async with asyncio.timeout(5):
+                await scenario.read_records(cell_index, run_id, sample_ids)
+        except TimeoutError:
+            pass
+        finally:
+            rule.release_traffic()
+            fields = {"description": "delay_request CommitBatch", "started_at": started_at}
+            scenario.record_event("fault", names=(), **fields)
+
+    async def run_operator_command(self):
+        scenario, cell_count = self.scenario, self.scenario.cluster.cell_count
+        run_id = await scenario.read_run_id()
+        known_ids = {w: list(scenario.worker_ids[run_id, w.name]) for w in scenario.workers}
+        workers = [worker for worker, ids in known_ids.items() if worker.worker_id in ids]
+        banned = [worker for worker in workers if worker.is_banned]
+        moved = [worker for worker in workers if len(known_ids[worker]) > 1]
+        local = [w for w in workers if w.worker_id < WORKER_IDS_PER_CELL and not w.is_banned]
+        action = random.choice(self.actions)
+        if action in ("ban", "ban_and_lift") and workers:
+            await scenario.add_ban(worker := random.choice(workers))
+            if action == "ban_and_lift":
+                await scenario.remove_ban(worker)
+        elif action == "lift" and banned:
+            await scenario.remove_ban(random.choice(banned))
+        elif action == "delay_lift" and banned:
+            await self.delay_lift(random.choice(banned))
+        elif action in ("account", "ban_during_account_ban") and workers:
+            await scenario.add_account_ban((worker := random.choice(workers)).account)
+            if action == "ban_during_account_ban":
+                await scenario.add_ban(worker)
+            await scenario.remove_account_ban(worker.account)
+        elif action == "move" and local and cell_count > 1:
+            bans = await scenario.cluster.read_json("ban", "list")
+            accounts = sorted({w.account for w in local} - {ban["account"] for ban in bans})
+            if accounts := random.sample(accounts, min(2, len(accounts))):
+                arguments = "account", "move", "--to", random.randrange(1, cell_count), *accounts
+                await scenario.run_operator_command("move", *arguments, timeout_s=5)
+        elif action == "ban_old_id" and moved:
+            await scenario.add_ban(worker := random.choice(moved), known_ids[worker][0])
+        elif action == "ban_new_id" and moved:
+            if (await scenario.add_ban(worker := random.choice(moved)))["code"] == 0:
+                await scenario.report_ban(worker.worker_id)
+        elif action == "ban_during_commit" and workers and cell_count > 1:
+            await self.ban_during_commit(random.choice(workers), run_id)
+        elif action == "export_weights":
+            await scenario.export_kept_checkpoints()
+        elif action == "change":
+            max_size = scenario.run_settings["group_size"]
+            values = [f"group_size={random.randint(1, max_size)}"]
+            values.append(f"max_tokens={random.choice([20, 32, 40])}")
+            await scenario.run_operator_command("change", "run", "change", *values)
+        elif action == "backup":
+            await scenario.create_backup()
+
+    async def run_operator(self):
+        while True:
+            await sleep_randomly(0.1, 1.5)
+            async with self.operator_lock:
+                with contextlib.suppress(RollexError, RuntimeError):
+                    await self.run_operator_command()

@@ -1,0 +1,278 @@
+"""Plants one violation at a time in a recorded history, and requires the checker to report it."""
+
+import math
+
+from checker import SAMPLE_IDS_PER_CELL, History, check_history
+
+
+class MutationBuilder:
+    """Each `plant_*` method returns (predicate, removed events, added events)."""
+
+    def __init__(self, events):
+        self.history = History(events)
+        for run in self.history.runs.values():
+            run.check_run()
+        self.run = run = next(run for run in self.history.runs.values() if run.final)
+        self.events, self.final = run.events, run.final
+        self.end_time = run.final["time"] + 1000
+        # Newest first.
+        self.sealed_ids = [key for key in reversed(run.seals) if key in run.acknowledged_at]
+        self.sample_id = next(
+            key
+            for key in self.sealed_ids
+            if key < SAMPLE_IDS_PER_CELL
+            and not run.seals[key][2]["is_reexecuted"]
+            and not run.reveals[key]["forgery_kind"]
+            and not self.history.ban_causes[run.reveals[key]["name"]]
+            and not run.possible_window.is_stale(run.reveals[key], math.inf)
+            and run.key_counts[run.reveals[key]["task_id"], run.reveals[key]["seed"]] == 1
+        )
+        self.batch, self.call, self.sample = run.seals[self.sample_id]
+        self.reveal = run.reveals[self.sample_id]
+
+    def create_event(self, kind, at_time, **fields):
+        identity = {"run_id": self.run.run_id, "name": self.reveal["name"]}
+        return {"kind": kind, "time": at_time, "invoked_at": at_time, **identity, **fields}
+
+    def replace_event(self, event, **fields):
+        return [event], [event | fields]
+
+    def replace_sample(self, **fields):
+        samples = [s | fields if s is self.sample else s for s in self.batch["samples"]]
+        return self.replace_event(self.batch, samples=samples)
+
+    def add_read(self, state, sample_id=None, unreadable_ids=(), **fields):
+        sample_id = sample_id or self.sample_id
+        record = state and self.run.records[sample_id] | {"state": state, **fields}
+        values = {"records": [[sample_id, record]], "unreadable_ids": unreadable_ids}
+        return [], [self.create_event("sample_read", self.end_time, **values)]
+
+    def remove_verdicts(self, sample_ids, is_audit):
+        removed = self.events["report_invoked"]
+        return removed, [
+            e
+            | {"verdicts": [v for v in e["verdicts"] if v[0] not in sample_ids or v[1] != is_audit]}
+            for e in removed
+        ]
+
+    def add_refusal(self, at_time, reason):
+        fields = {"reason": reason, "detail": "", "sample_id": self.sample_id}
+        return [], [self.create_event("refusal", at_time, **fields)]
+
+    def add_failure(self, at_time):
+        fields = {"sample_id": self.sample_id, "worker_id": self.reveal["worker_id"]}
+        return [], [self.create_event("failure_returned", at_time, is_audit=True, **fields)]
+
+    def plant_lost_sample(self):
+        return "P1a", *self.add_read(None)
+
+    def plant_other_payload(self):
+        return "P1a", *self.add_read("consumed", digest="00")
+
+    def plant_unreadable_payload(self):
+        return "P1a", *self.add_read("verified", unreadable_ids=[self.sample_id])
+
+    def plant_early_expiry(self):
+        return "P1a", *self.add_read("expired")
+
+    def plant_exclusion_without_ban(self):
+        return "P1a", *self.add_read("excluded")
+
+    def plant_rejection_without_verdict(self):
+        return "P1a", *self.add_read("rejected")
+
+    def plant_false_duplicate(self):
+        return "P1a", *self.add_read("duplicate")
+
+    def plant_stale_read(self):
+        return "L13", *self.add_read("verified")
+
+    def plant_unknown_retry(self):
+        return "L2", *self.add_refusal(self.end_time, "unknown_lease")
+
+    def plant_altered_training_bytes(self):
+        return "P2a", *self.replace_sample(digest="00")
+
+    def plant_missing_rescore(self):
+        return "P2a", *self.remove_verdicts({self.sample_id}, False)
+
+    def plant_pending_audit(self):
+        fields = {"sample_ids": [self.sample_id]}
+        return "P2a", [], [self.create_event("audits_assigned", self.reveal["time"], **fields)]
+
+    def plant_repeated_key(self):
+        other = self.run.reveals[self.sealed_ids[-1]]
+        return "P2b", *self.replace_event(self.reveal, task_id=other["task_id"], seed=other["seed"])
+
+    def plant_repeated_seal(self):
+        return "P2b", [], [self.batch | {"index": 9999}]
+
+    def plant_excess_lag(self):
+        return "P2c", *self.replace_event(self.reveal, segments=[[self.batch["step"] - 20, 32]])
+
+    def plant_stale_acknowledgement(self):
+        return "P2d", *self.replace_event(self.reveal, segments=[[-20, 32]])
+
+    def plant_older_announcement(self):
+        event, version = self.events["announcement"][-1], 1
+        fields = {"version": version, "weights_hash": self.run.weights_hashes[version]}
+        return "P3a", [], [event | fields | {"time": self.end_time}]
+
+    def plant_forked_version(self):
+        event = self.events["announcement"][0]
+        return "P3b", *self.replace_event(event, weights_hash="00")
+
+    def plant_old_checkpoint(self):
+        times = {"time": self.end_time, "invoked_at": self.end_time}
+        return "P3c", [], [self.events["session"][0] | times]
+
+    def plant_lost_batch(self):
+        return "P3d", [self.batch], []
+
+    def plant_altered_replay(self):
+        return "P3d", [], [self.batch | {"samples": self.batch["samples"][1:], "invoked_at": None}]
+
+    def plant_fenced_write(self):
+        fields = {"epoch": 2**62, "token": 1, "run_id": self.run.run_id}
+        return "P3e", [], [self.events[kind][0] | fields for kind in ("trainer", "session")]
+
+    def plant_seal_after_refusal(self):
+        return "P4a", *self.add_refusal(self.call["time"] - 1e-4, "banned")
+
+    def plant_ban_during_seal(self):
+        ban_time, read_time = self.batch["time"] - 2e-6, self.batch["time"] - 1e-6
+        [read] = self.add_read("claimed")[1]
+        read |= {"invoked_at": read_time, "time": read_time}
+        return "B8", [], [*self.add_refusal(ban_time, "banned")[1], read]
+
+    def plant_forgotten_ban(self):
+        welcome = self.reveal | {"kind": "welcome", "invoked_at": self.end_time + 1}
+        added = self.add_refusal(self.end_time, "banned")[1]
+        return "P4b", [], [*added, welcome | {"time": self.end_time + 2}]
+
+    def plant_seal_after_verdict(self):
+        return "P4c", *self.add_failure(self.call["time"] - 1e-4)
+
+    def plant_verdict_without_ban(self):
+        read = self.create_event("ban_read", self.end_time + 1e-4, cell=0, bans=[])
+        return "P4c", [], [*self.add_failure(self.end_time)[1], read]
+
+    def plant_honest_ban(self):
+        return "P4d", *self.add_refusal(self.end_time, "banned")
+
+    def plant_audit_without_verifier(self):
+        return "P4d", *self.replace_sample(is_reexecuted=True)
+
+    def plant_acknowledgement_in_outage(self):
+        end_time = self.run.acknowledged_at[self.sample_id] + 1e-4
+        fields = {"cell": 0, "started_at": self.reveal["time"] - 1e-4}
+        return "P5a", [], [self.create_event("outage", end_time, **fields)]
+
+    def plant_claimed_score(self):
+        return "V4", *self.replace_event(self.reveal, reward=1 - self.reveal["reward"])
+
+    def plant_skipped_floor_audit(self):
+        sample_id = next(key for key in self.sealed_ids if self.run.draw_uniform(key) < 0.05)
+        return "V5", *self.remove_verdicts({sample_id}, True)
+
+    def plant_skipped_probation_audits(self):
+        sample_ids = {key for key in self.sealed_ids if self.run.draw_uniform(key) > 0.05}
+        return "V8", *self.remove_verdicts(sample_ids, True)
+
+    def plant_overtaken_audits(self):
+        sample_ids = [key for key in self.sealed_ids if self.run.draw_uniform(key) < 0.05]
+        return "V3", *self.remove_verdicts(set(sample_ids[:50]), True)
+
+    def plant_ignored_screen(self):
+        return "V25", *self.replace_event(self.call, withheld_ids=[self.sample_id])
+
+    def plant_wrong_advantage(self):
+        return "R19", *self.replace_sample(advantage=9.0)
+
+    def plant_missing_export_row(self):
+        return "O36", *self.replace_event(self.final, export=self.final["export"][1:])
+
+    def plant_lost_credit(self):
+        accounts = [each | {"consumed_count": 0} for each in self.final["accounts"]]
+        return "W7", *self.replace_event(self.final, accounts=accounts)
+
+    def create_command(self, action, at_time, output, **fields):
+        fields = {"arguments": [], "code": 0, "error": "", "output": output} | fields
+        event = self.create_event("command", at_time + 0.5, action=action, **fields)
+        if "account" in fields:
+            del event["name"]
+        return event | {"invoked_at": at_time}
+
+    def describe_ban(self):
+        name = self.reveal["name"]
+        public_key = next(key for key, each in self.history.names_by_key.items() if each == name)
+        return {"public_key": public_key, "worker_id": self.reveal["worker_id"]}
+
+    def plant_lifted_own_ban(self):
+        rows, account = [self.describe_ban()], self.reveal["account"]
+        ban = self.create_command("ban", self.end_time, rows)
+        lift = self.create_command("lift", self.end_time + 1, rows, account=account)
+        return "O15", [], [ban, lift]
+
+    def plant_unlifted_account_ban(self):
+        account = self.reveal["account"]
+        ban = self.create_command("ban", self.end_time, [self.describe_ban()], account=account)
+        lift = self.create_command("lift", self.end_time + 1, [], account=account)
+        return "O15", [], [ban, lift, *self.add_refusal(self.end_time + 2, "banned")[1]]
+
+    def add_ban_report(self, clean_version):
+        report = self.describe_ban() | {"is_lifted": False, "version": self.run.version}
+        report |= {"last_clean_checkpoint": clean_version, "excluded_sample_ids": []}
+        return [], [self.create_command("report", self.end_time, report | {"consumed_counts": {}})]
+
+    def plant_poisoned_clean_checkpoint(self):
+        return "T16", *self.add_ban_report(self.run.version)
+
+    def plant_incomplete_ban_report(self):
+        return "O13", *self.add_ban_report(None)
+
+    def plant_lost_last_checkpoint(self):
+        fields = {"code": 1, "error": "version 1 has no kept checkpoint"}
+        return "T14", [], [self.create_command("new_run", self.end_time, "", **fields)]
+
+    def plant_lost_kept_checkpoint(self):
+        fields = {"version": 1, "weights_hash": None}
+        return "T16", [], [self.create_event("weights_export", self.end_time, **fields)]
+
+    def plant_wrong_exported_weights(self):
+        fields = {"version": 1, "weights_hash": self.run.weights_hashes[2]}
+        return "O38", [], [self.create_event("weights_export", self.end_time, **fields)]
+
+    def plant_excess_checkpoints(self):
+        return "O39", [], [self.create_event("checkpoint_read", self.end_time, count=99)]
+
+    def plant_stalled_training(self):
+        fields = {"description": "", "has_progress": False}
+        return "B14", [], [self.create_event("progress", self.end_time, **fields)]
+
+    def plant_refused_first_reveal(self):
+        run_id = next(key for key, run in self.history.runs.items() if not run.parent)
+        fields = {"run_id": run_id, "reason": "duplicate", "detail": "", "sample_id": -1}
+        grant = self.create_event("grant", self.end_time, run_id=run_id, leases=[[-1, -1, -1]])
+        return "L49", [], [grant, self.create_event("refusal", self.end_time, **fields)]
+
+    def plant_incomplete_backup(self):
+        event = next(iter(self.history.events["restore"]))
+        backup = event["backup"] | {"invoked_at": event["invoked_at"]}
+        return "O21", *self.replace_event(event, backup=backup)
+
+
+def list_mutation_results(events, baseline_violations):
+    """Return "detected", "missed" or "not applicable" for each planted violation."""
+    builder, results = MutationBuilder(events), {}
+    for name in (name for name in vars(MutationBuilder) if name.startswith("plant_")):
+        try:
+            predicate, removed, added = getattr(builder, name)()
+        except StopIteration:
+            results[name] = "not applicable"
+            continue
+        removed_ids = set(map(id, removed))
+        violations, _ = check_history([e for e in events if id(e) not in removed_ids] + added)
+        is_new = len(violations.get(predicate, ())) > len(baseline_violations.get(predicate, ()))
+        results[f"{name} ({predicate})"] = "detected" if is_new else "missed"
+    return results

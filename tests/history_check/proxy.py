@@ -1,0 +1,160 @@
+"""TCP proxies that delay traffic and record ledger commands. They never alter or reorder bytes."""
+
+import asyncio
+import struct
+import time
+
+from msgspec.msgpack import decode
+
+HOST = "127.0.0.1"
+FRAME_HEADER = struct.Struct("<IBBQ")
+REQUEST_KIND, REPLY_KIND, REFUSAL_KIND, SUBMIT_METHOD = 3, 5, 6, 1
+RECORDED_COMMANDS = {"TakeChecks", "ReportVerdicts", "OpenSession", "CreateRun"}
+
+
+class CommandRecorder:
+    """Parses the unencrypted RPC frames of one connection to a replica."""
+
+    def __init__(self, link):
+        self.link = link
+        self.buffers = {True: bytearray(), False: bytearray()}
+        self.pending_commands = {}
+
+    def parse_chunk(self, is_from_client, data):
+        buffer = self.buffers[is_from_client]
+        buffer += data
+        while len(buffer) >= FRAME_HEADER.size:
+            size, kind, method, request_id = FRAME_HEADER.unpack_from(buffer)
+            end = FRAME_HEADER.size + size
+            if len(buffer) < end:
+                return
+            body = bytes(buffer[FRAME_HEADER.size : end])
+            del buffer[:end]
+            if is_from_client and (kind, method) == (REQUEST_KIND, SUBMIT_METHOD):
+                self.record_request(request_id, body)
+            elif not is_from_client and kind in (REPLY_KIND, REFUSAL_KIND):
+                pending = self.pending_commands.pop(request_id, None)
+                if pending and kind == REPLY_KIND and body[:1] == b"\0":
+                    self.record_reply(*pending, decode(body[1:]))
+
+    def record_request(self, request_id, body):
+        _, command, origin, *_ = decode(body[3:])
+        if command[0] not in RECORDED_COMMANDS:
+            return
+        self.pending_commands[request_id] = command, origin
+        call_times, key = self.link.call_times, (origin[1], origin[2])
+        if key in call_times:
+            return
+        call_times[key] = time.monotonic()
+        record_event, run_id = self.link.record_event, origin[0].hex()
+        if command[0] == "ReportVerdicts":
+            verdicts = [verdict[:5] for verdict in command[2]]
+            record_event("report_invoked", run_id=run_id, verdicts=verdicts)
+        elif command[0] == "CreateRun":
+            created_id = command[1]["description"]["run_id"].hex()
+            record_event("run_secret", run_id=created_id, secret=command[4].hex())
+
+    def record_reply(self, command, origin, result):
+        record_event, run_id = self.link.record_event, origin[0].hex()
+        if command[0] == "OpenSession":
+            record_event("session_run", run_id=run_id, token=command[1])
+        elif command[0] == "TakeChecks" and result["audits"]:
+            sample_ids = [sample[0] for sample in result["audits"]]
+            record_event("audits_assigned", run_id=run_id, sample_ids=sample_ids)
+        elif command[0] == "ReportVerdicts":
+            for verdict in command[2]:
+                if verdict[2] == "fail":
+                    record_event(
+                        "failure_returned",
+                        run_id=run_id,
+                        sample_id=verdict[0],
+                        is_audit=verdict[1],
+                        worker_id=verdict[5][5],
+                        invoked_at=self.link.call_times[origin[1], origin[2]],
+                    )
+
+
+class ProxyEndpoint(asyncio.Protocol):
+    """One socket of a proxied connection. It buffers what it receives while it is delayed."""
+
+    def __init__(self, link, peer=None):
+        self.link, self.peer, self.is_client_side = link, peer, peer is None
+        self.recorder = peer.recorder if peer else link.is_recorded and CommandRecorder(link)
+        self.transport, self.buffered_chunks = None, []
+        self.is_closed = self.is_delayed = False
+
+    def connection_made(self, transport):
+        self.transport = transport
+        self.link.endpoints.add(self)
+        if self.is_client_side:
+            self.connect_task = asyncio.create_task(self.connect_upstream())
+
+    async def connect_upstream(self):
+        try:
+            _, self.peer = await asyncio.get_running_loop().create_connection(
+                lambda: ProxyEndpoint(self.link, self), HOST, self.link.target_port
+            )
+        except OSError:
+            self.transport.abort()
+            self.link.endpoints.discard(self)
+            return
+        self.forward_chunks()
+
+    def data_received(self, data):
+        if self.recorder:
+            self.recorder.parse_chunk(self.is_client_side, data)
+        for rule in self.link.delay_rules if self.is_client_side else ():
+            if rule.remaining_count and rule.pattern in data and self.peer:
+                rule.remaining_count -= 1
+                endpoint = self.peer if rule.delays_reply else self
+                endpoint.is_delayed = True
+                rule.endpoints.append(endpoint)
+        self.buffered_chunks.append(data)
+        self.forward_chunks()
+
+    def connection_lost(self, error):
+        self.is_closed = True
+        self.forward_chunks()
+
+    def forward_chunks(self):
+        if self.link.block_count or self.is_delayed or self.peer is None:
+            return
+        if self.buffered_chunks and not self.peer.transport.is_closing():
+            self.peer.transport.write(b"".join(self.buffered_chunks))
+        # The server gets time to read delayed requests before the end of the stream.
+        close_delay_s = 0.5 if self.buffered_chunks else 0
+        self.buffered_chunks.clear()
+        if self.is_closed:
+            asyncio.get_running_loop().call_later(close_delay_s, self.peer.transport.close)
+            self.link.endpoints.discard(self)
+
+
+class DelayRule:
+    """Delays one direction of the next `count` connections on which a client sends `command`."""
+
+    def __init__(self, links, command, delays_reply=False, count=1):
+        self.links, self.delays_reply, self.remaining_count = links, delays_reply, count
+        self.pattern, self.endpoints = bytes([0xA0 + len(command)]) + command.encode(), []
+        for link in links:
+            link.delay_rules.append(self)
+
+    def release_traffic(self):
+        for link in self.links:
+            link.delay_rules.remove(self)
+        for endpoint in self.endpoints:
+            endpoint.is_delayed = False
+            endpoint.forward_chunks()
+
+
+class Link:
+    """All connections from one process to one server. Each partition adds 1 to `block_count`."""
+
+    def __init__(self, target_port, is_recorded, record_event, call_times):
+        self.target_port, self.is_recorded = target_port, is_recorded
+        self.record_event, self.call_times = record_event, call_times
+        self.block_count, self.delay_rules, self.endpoints = 0, [], set()
+
+    def unblock_traffic(self):
+        self.block_count -= 1
+        for endpoint in list(self.endpoints):
+            endpoint.forward_chunks()

@@ -1,0 +1,489 @@
+"""One cluster with its workers, trainer, operator and observer, and the history that they record.
+
+The product's clients serve only for reads: node statuses, bans, and the sample records and payloads
+that `rollex sample show` would print one at a time.
+"""
+
+import asyncio
+import contextlib
+import csv
+import json
+import random
+import shutil
+import struct
+import time
+from collections import Counter, defaultdict
+
+import aiohttp
+import msgspec
+from blake3 import blake3
+from cluster import HARNESS_DIRECTORY, OBSERVER, Cluster, wait_until
+from worker import TOKEN_COUNT, Worker
+
+from rollex import RollexError
+from rollex.admin.listing import list_all
+from rollex.cluster.clients import open_clients
+from rollex.cluster.config.schema import load_config
+from rollex.ledger.client.samples import read_samples
+from rollex.protocol.queries import (
+    GetCellUpdate,
+    GetPosition,
+    GetRun,
+    GetStatus,
+    ListBans,
+    ListMoves,
+    ListRestartPoints,
+)
+
+SAMPLE_IDS_PER_CELL, WORKER_IDS_PER_CELL = 10**13, 10**8
+OPERATOR = "operator-0-0"
+DEFAULT_RUN_SETTINGS = {
+    "policy": {"name": "recording", "options": {"audit_duration_s": 0.02}},
+    "environment": {"name": "synthetic", "options": {"problem_count": 256}},
+    "sampling": {"max_tokens": TOKEN_COUNT},
+    "group_size": 4,
+    "max_lag": 4,
+    "min_batch_samples": 200,
+    "max_batch_samples": 800,
+    "verification.probation_count": 12,
+    "verification.max_audit_rate": 0.1,
+    "verification.audit_hold_s": 0.1,
+    "retention.keep_checkpoint_every_versions": 10,
+    "retention.kept_checkpoint_count": 2,
+}
+DEFAULT_TRAINER_OPTIONS = {
+    "overrides": {},
+    "rank_count": 1,
+    "checkpoint_interval": 1,
+    "checkpoint_bytes": 0,
+    "is_checkpoint_external": False,
+    "stream_options": {"seal_size": 300},
+    "min_step_s": 1.0,
+    "screen_duration_s": 0.05,
+    "withhold_rate": 0.003,
+}
+
+
+def describe_record(record):
+    if record is None:
+        return None
+    return {
+        "state": record.state.name.lower(),
+        "digest": record.payload_digest[:8].hex(),
+        "worker_id": record.worker_id,
+        "step": record.step,
+    }
+
+
+def summarize_export_row(row):
+    tokens = row["token_ids"] and struct.pack(f"<{len(row['token_ids'])}I", *row["token_ids"])
+    keys = ["sample_id", "task_id", "seed", "version", "step", "worker_id", "account", "reward"]
+    return {key: row[key] for key in (*keys, "is_reexecuted", "is_worker_banned")} | {
+        "digest": row["payload_digest"][:16],
+        "target_count": row["token_count"] - row["context_token_count"],
+        "content_digest": tokens and blake3(tokens).hexdigest(8),
+    }
+
+
+class Scenario:
+    def __init__(self, directory, base_port, cell_count, run_settings=(), trainer_options=()):
+        self.directory, self.started_at = directory, time.monotonic()
+        self.event_file = (directory / "harness.jsonl").open("ab")
+        self.run_settings = DEFAULT_RUN_SETTINGS | dict(run_settings)
+        self.trainer_options = DEFAULT_TRAINER_OPTIONS | dict(trainer_options)
+        self.cluster = Cluster(
+            directory, base_port, cell_count, self.run_settings, self.record_event
+        )
+        self.resources = contextlib.AsyncExitStack()
+        self.worker_tasks, self.tasks, self.task_errors = {}, set(), []
+        self.worker_count = self.trainer_count = 0
+        self.restarts_trainer, self.choose_overrides = False, dict
+        self.acknowledged_ids, self.worker_ids = defaultdict(list), defaultdict(dict)
+        self.backups = []
+
+    def record_event(self, kind, **fields):
+        event = {"kind": kind, "time": time.monotonic(), **fields}
+        if not self.event_file.closed:
+            self.event_file.write(msgspec.json.encode(event) + b"\n")
+        if kind == "acknowledged":
+            key = event["run_id"], event["sample_id"] // SAMPLE_IDS_PER_CELL
+            self.acknowledged_ids[key].append(event["sample_id"])
+        elif kind == "welcome":
+            self.worker_ids[event["run_id"], event["name"]][event["worker_id"]] = None
+        elif kind == "failure_returned":
+            self.start_task(self.read_bans(event["worker_id"] // WORKER_IDS_PER_CELL))
+        return event
+
+    def print_progress(self, text):
+        print(f"{time.monotonic() - self.started_at:7.1f} {text}", flush=True)
+
+    def start_task(self, coroutine):
+        def finish_task(task):
+            self.tasks.discard(task)
+            if not task.cancelled() and task.exception():
+                self.task_errors.append(task.exception())
+                self.print_progress(f"harness error: {task.exception()!r}")
+
+        task = asyncio.create_task(coroutine)
+        self.tasks.add(task)
+        task.add_done_callback(finish_task)
+        return task
+
+    async def __aenter__(self):
+        try:
+            self.record_event("settings", cell_count=self.cluster.cell_count, **self.run_settings)
+            await self.cluster.start_cluster()
+            config = load_config(self.cluster.get_config_path(OBSERVER))
+            self.cells = (await self.resources.enter_async_context(open_clients(config))).cells
+            self.http_session = await self.resources.enter_async_context(
+                aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0))
+            )
+            self.start_task(self.supervise_processes())
+            await self.wait_for_repair()
+            self.invite = (await self.cluster.run_command("invite", "create"))[1].strip()
+        except BaseException:
+            await self.__aexit__()
+            raise
+        return self
+
+    async def __aexit__(self, *_):
+        while pending := [task for task in self.tasks if task.cancel()]:
+            await asyncio.wait(pending, timeout=0.5)
+        await self.cluster.stop_cluster()
+        await self.resources.aclose()
+        self.event_file.close()
+        if self.task_errors:
+            raise self.task_errors[0]
+
+    # Workers and trainers.
+
+    @property
+    def workers(self):
+        return list(self.worker_tasks)
+
+    def start_worker(self, slot_count, invite=None, **options):
+        self.worker_count += 1
+        name, invite = f"w{self.worker_count}", invite or self.invite
+        worker = Worker(self.record_event, self.http_session, invite, name, slot_count, **options)
+        self.worker_tasks[worker] = self.start_task(worker.run_connections())
+        return worker
+
+    async def stop_workers(self, *workers):
+        tasks = [self.worker_tasks.pop(worker) for worker in workers]
+        while pending := [task for task in tasks if task.cancel()]:
+            await asyncio.wait(pending, timeout=0.5)
+
+    async def import_accounts(self, reputations):
+        """Return the invite code of each account in `reputations`."""
+        rows = [f"{name},1000,{reputation}\n" for name, reputation in reputations.items()]
+        path = self.directory / "accounts.csv"
+        path.write_text("account,machines,reputation\n" + "".join(rows))
+        self.record_event("import", reputations=reputations)
+        lines = (await self.cluster.run_command("account", "import", path))[1].splitlines()
+        return {row[0]: row[-1] for row in csv.reader(lines[1:])}
+
+    def list_trainers(self):
+        return [name for name in self.cluster.processes if name.startswith("trainer")]
+
+    def start_trainer(self):
+        self.trainer_count += 1
+        self.restarts_trainer, name = True, f"trainer-0-{self.trainer_count}"
+        config_path = self.cluster.get_config_path(f"learner-0-{self.trainer_count % 2}")
+        options = self.trainer_options | {"name": name, "config_path": str(config_path)}
+        options["overrides"] = options["overrides"] | self.choose_overrides()
+        command = [self.cluster.python_path, HARNESS_DIRECTORY / "trainer.py", json.dumps(options)]
+        self.cluster.spawn_process(name, command)
+        return name
+
+    async def supervise_processes(self):
+        """Restart what exits by itself, as the documented supervisor does."""
+        cluster = self.cluster
+        while True:
+            for name, process in list(cluster.processes.items()):
+                if cluster.processes.get(name) is process and process.poll() is not None:
+                    await cluster.kill_processes(name)
+                    log_tail = (self.directory / f"{name}.log").read_text()[-600:]
+                    self.record_event("exit", name=name, code=process.returncode, log=log_tail)
+                    self.print_progress(f"{name} exited with {process.returncode}")
+                    if name in cluster.roles:
+                        cluster.start_roles(name)
+            if self.restarts_trainer and not self.list_trainers():
+                self.start_trainer()
+            await asyncio.sleep(0.3)
+
+    # The observer.
+
+    async def read_run_id(self, cell_index=0, timeout_s=30):
+        ledger = self.cells[cell_index].ledger
+        return (await ledger.query(GetPosition(), timeout_s=timeout_s)).run_id.hex()
+
+    async def read_status(self, cell_index=0, timeout_s=30):
+        return await self.cells[cell_index].ledger.query(GetStatus(), timeout_s=timeout_s)
+
+    async def read_kept_versions(self):
+        """Return the versions of the kept checkpoints that `rollex run new` has not superseded."""
+        points = (await self.cells[0].ledger.query(ListRestartPoints(), timeout_s=30)).points
+        self.record_event("checkpoint_read", count=len(points))
+        run_id = await self.read_run_id()
+        return {p.checkpoint.version for p in points if p.manifest.run_id.hex() == run_id}
+
+    async def read_bans(self, cell_index):
+        with contextlib.suppress(RollexError):
+            invoked_at, run_id = time.monotonic(), await self.read_run_id(cell_index, 5)
+            bans = await list_all(self.cells[cell_index].ledger, ListBans)
+            if run_id and run_id == await self.read_run_id(cell_index, 5):
+                rows = [
+                    [ban.public_key.hex(), ban.worker_id, ban.is_lifted, ban.cause.value]
+                    for ban in bans
+                ]
+                self.record_event(
+                    "ban_read", run_id=run_id, cell=cell_index, bans=rows, invoked_at=invoked_at
+                )
+
+    async def read_records(self, cell_index, run_id, sample_ids):
+        """Read records, then the payloads of live ones, then the records again."""
+        cell, invoked_at = self.cells[cell_index], time.monotonic()
+        records = await read_samples(cell.ledger, cell.blobs, sample_ids)
+        live = [r for r in records if r and r.payload_digest and not r.state.is_terminal]
+        payloads = await cell.blobs.get_blobs([record.payload_digest for record in live])
+        unreadable_ids = [
+            record.sample_id
+            for record, payload in zip(live, payloads, strict=True)
+            if payload is None or blake3(payload).digest() != record.payload_digest
+        ]
+        if unreadable_ids:
+            records = await read_samples(cell.ledger, cell.blobs, sample_ids)
+        if run_id == await self.read_run_id(cell_index):
+            self.record_event(
+                "sample_read",
+                run_id=run_id,
+                invoked_at=invoked_at,
+                records=list(zip(sample_ids, map(describe_record, records), strict=True)),
+                unreadable_ids=unreadable_ids,
+            )
+
+    async def observe_cell(self, cell_index):
+        while True:
+            await asyncio.sleep(1.0)
+            with contextlib.suppress(RollexError, TimeoutError):
+                async with asyncio.timeout(5):
+                    status = await self.read_status(cell_index)
+                    wait_reasons = Counter(
+                        str(worker.wait_reason)
+                        for worker in self.workers
+                        if (worker.worker_id or 0) // WORKER_IDS_PER_CELL == cell_index
+                    )
+                    self.record_event(
+                        "status",
+                        cell=cell_index,
+                        version=status.version,
+                        counts=status.sample_counts,
+                        backlogs=[status.rescore_backlog, status.audit_backlog],
+                        wait_reasons=wait_reasons,
+                        moving_accounts=await self.cells[cell_index].ledger.query(ListMoves()),
+                    )
+                    run_id = await self.read_run_id(cell_index)
+                    if known_ids := self.acknowledged_ids[run_id, cell_index]:
+                        chosen = random.choices(known_ids[-1500:], k=80) + random.choices(known_ids)
+                        await self.read_records(cell_index, run_id, sorted(set(chosen)))
+                    await self.read_bans(cell_index)
+
+    async def wait_for_repair(self, cell_indexes=None):
+        async def is_repaired():
+            indexes = cell_indexes or range(len(self.cells))
+            nodes = [n for i in indexes for n in await self.cells[i].ledger.get_node_statuses()]
+            self.waiting_reasons = [node.waiting_reason if node else "no reply" for node in nodes]
+            return not any(self.waiting_reasons)
+
+        try:
+            await wait_until(is_repaired, "node statuses without a waiting_reason", 120, 0.3)
+        except Exception:
+            self.print_progress(f"waiting_reasons: {self.waiting_reasons}")
+            raise
+
+    async def find_leader_index(self, cell_index):
+        nodes = await self.cells[cell_index].ledger.get_node_statuses()
+        leaders = [node for node in nodes if node and node.role == "leader"]
+        return max(leaders, key=lambda n: n.term).node_index if leaders else random.randrange(3)
+
+    async def wait_for_versions(self, count, timeout_s=90, cell_index=0):
+        expected_version = ((await self.read_status(cell_index)).version or 0) + count
+
+        async def is_published():
+            return ((await self.read_status(cell_index)).version or 0) >= expected_version
+
+        await wait_until(is_published, f"version {expected_version}", timeout_s, 0.3)
+
+    # The operator.
+
+    async def run_operator_command(self, action, *arguments, timeout_s=60, **fields):
+        """Record a command. `fields` has the worker `name` or the `account` that it concerns."""
+        invoked_at, (code, stdout, stderr) = time.monotonic(), (-9, "", "")
+        try:
+            code, stdout, stderr = await self.cluster.run_command(
+                *arguments, source=OPERATOR, is_checked=False, timeout_s=timeout_s
+            )
+        finally:
+            event = self.record_event(
+                "command",
+                action=action,
+                arguments=[str(argument) for argument in arguments],
+                invoked_at=invoked_at,
+                code=code,
+                output=json.loads(stdout) if code == 0 and "--json" in arguments else stdout,
+                error=stderr[-1500:],
+                **fields,
+            )
+        self.print_progress(f"rollex {' '.join(event['arguments'])}: {code} {stderr[-200:]!r}")
+        return event
+
+    async def add_ban(self, worker, worker_id=None, **options):
+        arguments = "ban", "add", worker_id or worker.worker_id, "--reason", "test", "--json"
+        return await self.run_operator_command("ban", *arguments, name=worker.name, **options)
+
+    async def remove_ban(self, worker, worker_id=None, **options):
+        arguments = "ban", "remove", worker_id or worker.worker_id, "--json"
+        return await self.run_operator_command("lift", *arguments, name=worker.name, **options)
+
+    async def add_account_ban(self, account):
+        arguments = "ban", "add", "--account", account, "--reason", "test", "--json"
+        return await self.run_operator_command("ban", *arguments, account=account)
+
+    async def remove_account_ban(self, account):
+        arguments = "ban", "remove", "--account", account, "--json"
+        return await self.run_operator_command("lift", *arguments, account=account)
+
+    async def report_ban(self, worker_id):
+        run_id = await self.read_run_id()
+        arguments = "ban", "report", worker_id, "--json"
+        await self.run_operator_command("report", *arguments, run_id=run_id)
+
+    async def export_weights(self, version):
+        """Return the hash of the exported weights, or None if the command fails."""
+        path = self.directory / f"weights-{random.getrandbits(32)}.safetensors"
+        arguments = "weights", "export", path, "--version", version
+        if (await self.run_operator_command("export_weights", *arguments))["code"]:
+            return None
+        weights_hash = blake3(path.read_bytes()).hexdigest()
+        path.unlink()
+        return weights_hash
+
+    async def export_kept_checkpoints(self, required_versions=()):
+        """Without `required_versions`, a failure is legal, since the ledger may release one."""
+        run_id = await self.read_run_id()
+        for version in required_versions or await self.read_kept_versions():
+            weights_hash = await self.export_weights(version)
+            if (weights_hash or required_versions) and run_id == await self.read_run_id():
+                fields = {"version": version, "weights_hash": weights_hash}
+                self.record_event("weights_export", run_id=run_id, **fields)
+
+    async def create_backup(self):
+        path = f"backup-{random.getrandbits(32)}.tar"
+        run_id, kept_versions = await self.read_run_id(), await self.read_kept_versions()
+        arguments = "backup", "create", path, "--index", random.randrange(3)
+        event = await self.run_operator_command("backup", *arguments)
+        if event["code"] == 0 and run_id == await self.read_run_id():
+            times = {"invoked_at": event["invoked_at"], "returned_at": event["time"]}
+            kept_versions = sorted(kept_versions & await self.read_kept_versions())
+            self.backups.append(
+                {"path": path, "run_id": run_id, "kept_versions": kept_versions, **times}
+            )
+
+    async def restore_backup(self, backup):
+        cluster, self.restarts_trainer = self.cluster, False
+        await cluster.kill_processes(*cluster.servers, *self.list_trainers())
+        # The documents allow for gateways and verifiers that were not stopped.
+        await cluster.kill_processes(*(n for n in cluster.roles if random.random() < 0.6))
+        invoked_at, run_flags = time.monotonic(), []
+        for cell_index in range(cluster.cell_count):
+            for node_index in range(3):
+                shutil.rmtree(cluster.get_node_directory(cell_index, node_index))
+            flags = ["--index", random.randrange(3), "--cell", cell_index, *run_flags]
+            stdout = (await cluster.run_command("backup", "restore", backup["path"], *flags))[1]
+            run_flags = run_flags or [w for w in stdout.split() if w.startswith("--run-id=")]
+        cluster.start_roles(*cluster.roles)
+        await self.wait_for_repair()
+        run_id = await self.read_run_id()
+        self.record_event("restore", run_id=run_id, backup=backup, invoked_at=invoked_at)
+        view = (await self.cells[0].ledger.query(GetCellUpdate(1), timeout_s=30)).view
+        self.record_event("run_secret", run_id=run_id, secret=view.secret.hex())
+        await self.export_kept_checkpoints(backup["kept_versions"])
+        self.start_trainer()
+        await cluster.run_command("invite", "resume", "--all")
+
+    async def start_new_run(self, *flags, is_ended_first=False):
+        """Return whether the run ended. With `is_ended_first`, a plain `run new` comes first."""
+        ended_id, invoked_at = await self.read_run_id(), time.monotonic()
+        if is_ended_first:
+            await self.run_operator_command("new_run", "run", "new", "--yes")
+        event = await self.run_operator_command("new_run", "run", "new", "--yes", *flags)
+        if event["code"] and ended_id == await self.read_run_id():
+            return False
+        if not self.list_trainers() and not self.restarts_trainer:
+            self.start_trainer()
+
+        async def read_next_run_id():
+            run_id = await self.read_run_id()
+            return run_id != ended_id and run_id
+
+        run_id = await wait_until(read_next_run_id, "the next run", 90, 0.3)
+        times = {"invoked_at": invoked_at, "returned_at": event["time"]}
+        flags = () if event["code"] and is_ended_first else flags
+        self.record_event("new_run", run_id=run_id, ended_id=ended_id, flags=flags, **times)
+        await self.read_kept_versions()
+        return True
+
+    # Final reads.
+
+    async def read_all_records(self):
+        run_id = await self.read_run_id()
+        for cell_index in range(len(self.cells)):
+            last_id = (await self.read_status(cell_index)).last_sample_id
+            for start in range(cell_index * SAMPLE_IDS_PER_CELL + 1, last_id + 1, 2048):
+                sample_ids = list(range(start, min(start + 2048, last_id + 1)))
+                await self.read_records(cell_index, run_id, sample_ids)
+
+    async def finish_run(self):
+        """Let the trainer publish its step, stop the workers, and read the final state."""
+        cluster = self.cluster
+        await self.wait_for_versions(3)
+        self.restarts_trainer = False
+        (self.directory / "stop-trainer").touch()
+        await wait_until(lambda: not self.list_trainers(), "the trainer's exit")
+        await self.stop_workers(*self.workers)
+        await asyncio.sleep(2)
+        invoked_at = time.monotonic()
+        await self.read_all_records()
+        step = random.randrange((await self.read_status()).version)
+        bans, accounts, *_ = await asyncio.gather(
+            cluster.read_json("ban", "list"),
+            cluster.read_json("account", "list"),
+            cluster.run_command("export", "export.jsonl"),
+            cluster.run_command("export", "range.jsonl", "--from-step", step),
+            cluster.run_command("weights", "export", "final.safetensors"),
+        )
+        with (self.directory / "export.jsonl").open("rb") as export_file:
+            rows = [summarize_export_row(msgspec.json.decode(line)) for line in export_file]
+        with (self.directory / "range.jsonl").open("rb") as export_file:
+            range_ids = [msgspec.json.decode(line)["sample_id"] for line in export_file]
+        for file_name in ("export.jsonl", "range.jsonl"):
+            (self.directory / file_name).unlink()
+        latest_bans = {ban["worker_id"]: ban for ban in bans}
+        proven_ids = [key for key, ban in latest_bans.items() if ban["evidence_sample_id"]]
+        for worker_id in random.sample(proven_ids, min(3, len(proven_ids))):
+            await asyncio.gather(
+                self.run_operator_command("verify", "ban", "verify", worker_id),
+                self.report_ban(worker_id),
+            )
+        manifest = (await self.cells[0].ledger.query(GetRun())).manifest
+        self.record_event(
+            "final_read",
+            run_id=manifest.run_id.hex(),
+            invoked_at=invoked_at,
+            version=manifest.version,
+            weights_hash=blake3((self.directory / "final.safetensors").read_bytes()).hexdigest(),
+            bans=bans,
+            accounts=accounts,
+            export=rows,
+            range_exports=[[step, range_ids]],
+        )
