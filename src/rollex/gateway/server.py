@@ -152,6 +152,7 @@ class _Gateway:
         self._source_key = blake3(b"network addresses", key=view.gateway_key).digest()
         purpose = b"downloads of " + view.manifest.run_id
         self._weights.set_token_key(blake3(purpose, key=view.gateway_key).digest())
+        self._weights.list_files(view.run.description, view.manifest)
         await self._tracker.update_manifest(view.manifest)
         if view.signed_documents is None:
             raise RollexError("the ledger did not sign the manifest")

@@ -7,6 +7,8 @@ from msgspec import Struct
 
 from rollex.protocol.cells import get_worker_cell_index
 from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.manifests import Manifest
+from rollex.protocol.records import RunDescription
 from rollex.weights.cache.chunks import ChunkCache
 from rollex.weights.cache.sources import BlobSource, GetBlobs
 from rollex.weights.swarm.grants import Root
@@ -55,6 +57,11 @@ class WeightService:
     def set_token_key(self, key: bytes) -> None:
         """Sign and check download tokens with `key`. Relays have their tokens checked here."""
         self._token_key = self.tracker.grants.token_key = key
+
+    def list_files(self, run: RunDescription, manifest: Manifest) -> None:
+        """Serve the run's current files however many unknown ones are being requested."""
+        files = [run.problems, *manifest.added_problems, *(a.file for a in manifest.artifacts)]
+        self._cache.listed_digests = {file.index_digest for file in files}
 
     def create_token(self, worker_id: int) -> str:
         return create_token(self._token_key, worker_id, ALL_FILES)

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import OrderedDict
-from collections.abc import AsyncGenerator, Coroutine, Sequence
+from collections.abc import AsyncGenerator, Container, Coroutine, Sequence
 from contextlib import aclosing
 from itertools import takewhile
 from typing import Any, TypeAlias
@@ -20,6 +20,7 @@ MAX_FETCH_BYTES = 16 * 1024 * 1024
 MAX_CACHED_INDEXES = 128
 # Bounds the load that requests for made-up digests put on the upstream.
 MAX_PENDING_INDEXES = 16
+MAX_PENDING_INDEXES_PER_WORKER = 4
 # A run of chunks is a copy that lives until its reader has taken it. Beyond this total, readers
 # get single chunks, which are not copied.
 MAX_COPIED_BYTES = 64 * 1024 * 1024
@@ -35,6 +36,8 @@ class ChunkCache(ChunkSource):
     """Fetches each chunk from `upstream` once, however many readers ask for it at a time."""
 
     def __init__(self, upstream: ChunkSource, max_bytes: int) -> None:
+        # The indexes of the run's current files, which no limit on pending fetches delays.
+        self.listed_digests: Container[bytes] = ()
         self._upstream = upstream
         self._free_bytes = max_bytes
         self._copied_bytes = 0
@@ -42,14 +45,21 @@ class ChunkCache(ChunkSource):
         self._indexes: OrderedDict[bytes, FileIndex] = OrderedDict()
         self._chunks: OrderedDict[bytes, bytes] = OrderedDict()
         self._pending_indexes: dict[bytes, asyncio.Task[FileIndex | RollexError]] = {}
+        # By pending index, the worker that began its fetch. Listed ones have no entry.
+        self._requester_ids: dict[bytes, int | None] = {}
         self._pending_chunks: dict[bytes, _ChunkFuture] = {}
         self._fetch_slots = asyncio.Semaphore(MAX_CONCURRENT_FETCHES)
         self._tasks: set[asyncio.Task[Any]] = set()
 
-    async def fetch_index(self, index_digest: bytes) -> FileIndex:
+    async def fetch_index(self, index_digest: bytes, worker_id: int | None = None) -> FileIndex:
         is_known = index_digest in self._indexes or index_digest in self._pending_indexes
-        if not is_known and len(self._pending_indexes) >= MAX_PENDING_INDEXES:
-            raise UnavailableError(f"{MAX_PENDING_INDEXES} other indexes are being fetched")
+        if not is_known and index_digest not in self.listed_digests:
+            own_count = 0 if worker_id is None else [*self._requester_ids.values()].count(worker_id)
+            if own_count >= MAX_PENDING_INDEXES_PER_WORKER:
+                raise UnavailableError(f"worker {worker_id} waits for {own_count} other indexes")
+            if len(self._requester_ids) >= MAX_PENDING_INDEXES:
+                raise UnavailableError(f"{MAX_PENDING_INDEXES} other indexes are being fetched")
+            self._requester_ids[index_digest] = worker_id
         return await self.fetch_listed_index(index_digest)
 
     async def fetch_listed_index(self, index_digest: bytes) -> FileIndex:
@@ -117,6 +127,7 @@ class ChunkCache(ChunkSource):
             return error
         finally:
             del self._pending_indexes[index_digest]
+            self._requester_ids.pop(index_digest, None)
         self._indexes[index_digest] = index
         if len(self._indexes) > MAX_CACHED_INDEXES:
             self._indexes.popitem(last=False)

@@ -10,7 +10,7 @@ from prometheus_client import Counter
 
 from rollex.protocol.errors import CorruptDataError, RefusedError, RollexError
 from rollex.protocol.swarm import Priority
-from rollex.weights.cache.sources import ChunkSource
+from rollex.weights.cache.chunks import ChunkCache
 from rollex.weights.format.index import FileIndex, encode_index
 from rollex.weights.parallel import Bytes
 from rollex.weights.swarm.http_source import PATH_PREFIX
@@ -42,7 +42,7 @@ class ChunkServer:
 
     def __init__(
         self,
-        source: ChunkSource,
+        source: ChunkCache,
         send_body: Callable[[Write, Bytes, Priority], Awaitable[None]],
         check_token: Callable[[str, bytes], Awaitable[None]],
         max_stream_count: int,
@@ -69,7 +69,7 @@ class ChunkServer:
         worker_id, index_digest = await self._authorize_request(request)
         try:
             with self._readers.open_stream(worker_id):
-                index = await self._fetch_index(index_digest)
+                index = await self._fetch_index(index_digest, worker_id)
                 if "start" not in request.match_info:
                     return web.Response(body=encode_index(index), headers=_IMMUTABLE)
                 return await self._send_chunks(request, worker_id, index_digest, index)
@@ -89,9 +89,9 @@ class ChunkServer:
             raise web.HTTPServiceUnavailable(headers=_UNCACHEABLE) from error
         return worker_id, index_digest
 
-    async def _fetch_index(self, index_digest: bytes) -> FileIndex:
+    async def _fetch_index(self, index_digest: bytes, worker_id: int) -> FileIndex:
         try:
-            return await self._source.fetch_index(index_digest)
+            return await self._source.fetch_index(index_digest, worker_id)
         except (RefusedError, CorruptDataError) as error:
             raise web.HTTPNotFound(headers=_UNCACHEABLE, text="unknown file") from error
         except RollexError as error:
