@@ -1,11 +1,13 @@
 """Ask a process's admin port whether the process can do its job."""
 
+import contextlib
 from pathlib import Path
 
 import aiohttp
+from cryptography import x509
 
-from rollex.cluster.config.credentials import load_client_context
-from rollex.cluster.config.schema import Config, load_config
+from rollex.cluster.config.credentials import Credential, load_client_context
+from rollex.cluster.config.schema import LOOPBACK_HOST, Config, load_config
 from rollex.cluster.local.processes import PROCESSES_DIRECTORY_NAME
 from rollex.cluster.monitoring import HEALTH_TIMEOUT_S, load_admin_token
 from rollex.protocol.errors import RollexError
@@ -40,7 +42,11 @@ async def find_health_problem(config: Config, host: str, port: int) -> str | Non
     try:
         async with (
             aiohttp.ClientSession(headers=headers, timeout=timeout) as session,
-            session.get(url, ssl=load_client_context(config) or True) as response,
+            session.get(
+                url,
+                ssl=load_client_context(config) or True,
+                server_hostname=_find_own_name(config) if host == LOOPBACK_HOST else None,
+            ) as response,
         ):
             if response.ok:
                 return None
@@ -53,3 +59,18 @@ async def find_health_problem(config: Config, host: str, port: int) -> str | Non
         return f"{url} is unreachable: {error.os_error}"
     except aiohttp.ClientError as error:
         return f"{url} did not answer: {error}"
+
+
+def _find_own_name(config: Config) -> str | None:
+    """Return a name in this host's certificate. One from the operator's CA may omit loopback."""
+    if not config.tls:
+        return None
+    with contextlib.suppress(OSError, ValueError, x509.ExtensionNotFound):
+        content = (config.credentials_directory / Credential.CERTIFICATE).read_bytes()
+        extensions = x509.load_pem_x509_certificate(content).extensions
+        names = extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+        hosts = [*map(str, names.get_values_for_type(x509.IPAddress))]
+        hosts += (name.replace("*", "any") for name in names.get_values_for_type(x509.DNSName))
+        if hosts and LOOPBACK_HOST not in hosts:
+            return hosts[0]
+    return None

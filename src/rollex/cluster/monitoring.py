@@ -33,7 +33,8 @@ def create_token_loader(config: Config) -> Callable[[], str]:
 
 def is_authorized(request: web.Request, token: str) -> bool:
     header = request.headers.get("Authorization", "").encode(errors="replace")
-    return hmac.compare_digest(header, f"Bearer {token}".encode())
+    # A client sends the file's hexadecimal digits in the case in which they were written.
+    return hmac.compare_digest(header.lower(), f"bearer {token}".encode())
 
 
 def build_unauthorized_error() -> web.HTTPException:

@@ -14,7 +14,7 @@ _PREFIX = "rollex1-"
 
 
 class InviteCode(msgspec.Struct, frozen=True, array_like=True):
-    """`ca_certificate` is the DER certificate that signs the gateways', unless a public CA does."""
+    """`ca_certificate` is the gateways' CA, unless it is a public one: concatenated DER."""
 
     gateway_urls: Annotated[list[str], Meta(min_length=1)]
     operator_key: PublicKey

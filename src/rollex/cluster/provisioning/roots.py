@@ -31,8 +31,13 @@ _ACTIVATED_DIRECTORY_NAME = "activated-root"
 def read_trust_root(config: Config, directory: Path) -> TrustRoot:
     operator_key, ca_certificate = read_operator_key(directory).verify_key, None
     if config.tls and config.gateway.certificate_file is None:
-        content = read_credential(directory, Credential.CA_CERTIFICATE)
-        ca_certificate = x509.load_pem_x509_certificates(content)[0].public_bytes(Encoding.DER)
+        # Until the retirement, `directory` also has the CA of the earlier signing key.
+        activated_directory = directory / _ACTIVATED_DIRECTORY_NAME
+        ca_directory = activated_directory if activated_directory.exists() else directory
+        chain = x509.load_pem_x509_certificates(
+            read_credential(ca_directory, Credential.CA_CERTIFICATE)
+        )
+        ca_certificate = b"".join(each.public_bytes(Encoding.DER) for each in chain)
     return TrustRoot(bytes(operator_key), ca_certificate)
 
 
@@ -75,7 +80,6 @@ def activate_root(directory: Path) -> None:
     for credential in (Credential.SIGNING_KEY, Credential.MANIFEST_KEY, Credential.CA_KEY):
         if (source_directory / credential).exists():
             write_credential(directory, credential, read_credential(source_directory, credential))
-    # Invites carry the first certificate.
     _write_authorities(directory, source_directory, directory)
     source_directory.rename(directory / _ACTIVATED_DIRECTORY_NAME)
 
