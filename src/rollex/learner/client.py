@@ -60,6 +60,7 @@ from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.cells import CellClients
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.protocol.batches import BatchId, StepPhase
+from rollex.protocol.cells import CELL_TIMEOUT_MS
 from rollex.protocol.commands import ChangeTask, ClaimScope, FinishStep, SealRequest
 from rollex.protocol.errors import ConfigError, Reason, RefusedError
 from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
@@ -345,6 +346,7 @@ class LearnerClient(LoopOwner):
         await submit_problem_weights(
             self._ledger, self.epoch, weights, len(self.problems), self.is_replaying
         )
+        await self._supply.wait_for_cells()
 
     @run_on_own_loop
     async def is_checkpoint_due(self) -> bool:
@@ -352,7 +354,7 @@ class LearnerClient(LoopOwner):
 
         Ask once the step's batches are sealed.
         """
-        return await self._ledger.query(IsCheckpointDue())
+        return await self._ledger.query(IsCheckpointDue(), wait_s=CELL_TIMEOUT_MS / 1000)
 
     @run_on_own_loop
     async def list_needed_checkpoints(self) -> set[str]:

@@ -25,7 +25,7 @@ from rollex.protocol.commands import (
 )
 from rollex.protocol.errors import Reason, RefusedError, RollexError
 from rollex.protocol.manifests import Manifest, Weights
-from rollex.protocol.records import Checkpoint, Run, RunDescription
+from rollex.protocol.records import Checkpoint, RestartPoint, Run, RunDescription
 from rollex.protocol.run import PluginSpec, Problem, encode_problems
 from rollex.protocol.settings import RunSettings
 from rollex.weights.files import store_file
@@ -53,7 +53,11 @@ class Publisher:
         self._policy_spec = policy
 
     async def create_run(
-        self, settings: RunSettings, problems: list[Problem], initial: TrainerState
+        self,
+        settings: RunSettings,
+        problems: list[Problem],
+        initial: TrainerState,
+        start: RestartPoint | None = None,
     ) -> Weights:
         """Store the problems and version 0, and return that version's weights."""
         await asyncio.to_thread(lambda: check_sampling(self._policy, settings.sampling))
@@ -77,7 +81,7 @@ class Publisher:
             problems_hash = compute_digest(encode_problems(problems))
             run = Run(description, private_file, problems_hash, len(problems), sets)
             publication = await self._store_version(uploader, None, weights, initial)
-            return CreateRun(run, uploads, settings, secrets.token_bytes(32), publication)
+            return CreateRun(run, uploads, settings, secrets.token_bytes(32), publication, start)
 
         await submit_with_uploads(self._ledger, self._blobs, build_command)
         return weights

@@ -11,7 +11,7 @@ from rollex.protocol.commands import Resumption
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.manifests import Manifest, Weights
 from rollex.protocol.queries import ListRestartPoints
-from rollex.protocol.records import Checkpoint
+from rollex.protocol.records import Checkpoint, RestartPoint
 from rollex.protocol.run import Problem
 from rollex.protocol.settings import RunSettings
 from rollex.protocol.swarm import Priority
@@ -40,13 +40,27 @@ class VersionChain:
         create_initial_state: Callable[[], TrainerState],
     ) -> None:
         """A restart point that the operator has chosen replaces `create_initial_state`."""
-        if start := (await self._ledger.query(ListRestartPoints())).start:
-            weights = await fetch_weights(self._source, start.manifest, start.manifest.version)
-            checkpoint = await self.fetch_checkpoint(start.checkpoint)
-            initial = TrainerState(bytes(weights.buffer), checkpoint)
-        else:
-            initial = await asyncio.to_thread(create_initial_state)
-        self._held_weights = await self._publisher.create_run(settings, problems, initial)
+        start = await self._fetch_start()
+        while True:
+            if start:
+                weights = await fetch_weights(self._source, start.manifest, start.manifest.version)
+                checkpoint = await self.fetch_checkpoint(start.checkpoint)
+                initial = TrainerState(bytes(weights.buffer), checkpoint)
+            else:
+                initial = await asyncio.to_thread(create_initial_state)
+            try:
+                self._held_weights = await self._publisher.create_run(
+                    settings, problems, initial, start
+                )
+                return
+            except RefusedError:
+                # The operator may have chosen another start meanwhile.
+                refused_start, start = start, await self._fetch_start()
+                if start == refused_start:
+                    raise
+
+    async def _fetch_start(self) -> RestartPoint | None:
+        return (await self._ledger.query(ListRestartPoints())).start
 
     def resume_session(self, resumption: Resumption, manifest: Manifest) -> None:
         first_version = resumption.checkpoint.version

@@ -237,6 +237,8 @@ class CreateRun(Command[None]):
     settings: RunSettings
     secret: Digest
     publication: Publication
+    # What version 0 was built from. It must be the start that the operator has chosen last.
+    start: RestartPoint | None = None
 
 
 class Resumption(Struct):

@@ -10,6 +10,7 @@ from rollex import TrainerState, connect_learner
 from rollex.admin import backup, runs
 from rollex.cluster.clients import open_clients
 from rollex.cluster.config.schema import load_config
+from rollex.learner.publishing import Publisher
 from rollex.protocol.errors import RollexError
 from rollex.protocol.queries import GetRun, ListNeededCheckpoints
 from tests.support.cluster import build_trainer_state, open_cluster, run_rollex, train_steps
@@ -57,6 +58,29 @@ async def test_commands_use_the_old_checkpoint_of_the_latest_run(tmp_path):
         async with connect_learner(cluster.config_path) as client:
             resume = await client.open_session(lambda: build_trainer_state(0))
         assert resume.checkpoint == build_trainer_state(5).checkpoint
+
+
+@pytest.mark.parametrize(("first_start", "last_start"), [(None, 1), (1, None)])
+async def test_start_that_changes_while_version_0_is_built_is_used(
+    tmp_path, monkeypatch, first_start, last_start
+):
+    create_run = Publisher.create_run
+
+    async def change_start_and_create_run(*arguments):
+        monkeypatch.setattr(Publisher, "create_run", create_run)
+        async with open_clients(cluster.config) as clients:
+            await runs.end_run(clients, last_start)
+        return await create_run(*arguments)
+
+    async with open_cluster(tmp_path / "run") as cluster:
+        await publish_versions(cluster, 1, checkpoint_version=1)
+        await runs.end_run(cluster.clients, first_start)
+        monkeypatch.setattr(Publisher, "create_run", change_start_and_create_run)
+        async with connect_learner(cluster.config_path) as client:
+            resume = await client.open_session(lambda: build_trainer_state(100))
+        expected = build_trainer_state(last_start or 100)
+        assert resume.checkpoint == expected.checkpoint
+        assert await export_version(cluster, 0) == expected.weights
 
 
 async def test_run_whose_checkpoint_has_no_weights_ends_only_on_request(tmp_path, monkeypatch):
