@@ -1,16 +1,18 @@
 """The backup file: a tar archive of a header, each cell's state, and one member for each blob.
 
 A backup directory has such an archive without blobs, and a file for each blob under its member's
-name. A later backup to the directory writes only the blobs that are new.
+name. A later backup to the directory writes only the blobs that are new or damaged. Its archive has
+a new name and lists its blobs, so a copy that deletes last holds a whole backup at every moment.
 """
 
 import contextlib
 import io
+import logging
 import os
 import re
 import tarfile
-from collections.abc import Iterator
-from itertools import chain, islice
+from collections.abc import Iterator, Sequence
+from itertools import islice
 from pathlib import Path
 from typing import Protocol
 
@@ -26,29 +28,38 @@ from rollex.storage.locks import lock_directory
 BACKUP_FORMAT = 1
 _HEADER_NAME = "backup.json"
 _STATE_NAME = "state"
-_DIRECTORY_ARCHIVE_NAME = "state.tar"
+# The group is a sequence number, which the archive of 0.5.0 lacks.
+_ARCHIVE_PATTERN = re.compile(r"state(?:-(\d+)-[0-9a-f]+)?\.tar")
 _DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
+_TEMPORARY_FILE_PATTERNS = ("state*.tar.partial", "public/*.tmp", "private/*.tmp")
 _BLOB_FLAGS = {"public": BULK_FLAG | PUBLIC_FLAG, "private": BULK_FLAG}
+_FORMAT_ERRORS = (tarfile.TarError, msgspec.DecodeError, UnicodeError, CorruptDataError)
+
+_logger = logging.getLogger(__name__)
 
 
 class _Header(msgspec.Struct):
     format: int
     state_digest: str
     remote_state_digests: list[str] = []
+    # The files of a backup directory that the states need. 0.5.0 did not list them.
+    blob_names: list[str] | None = None
 
 
 class BackupWriter(Protocol):
     def reuse_blob(self, digest: bytes, *, is_public: bool) -> bool:
-        """Keep the blob if the previous backup has it, and return whether it does."""
+        """Keep the blob if the previous backup has it intact, and return whether it does."""
 
     def add_blob(self, digest: bytes, data: bytes, *, is_public: bool) -> None: ...
 
 
 class ArchiveWriter:
-    def __init__(self, archive: tarfile.TarFile, *states: bytes) -> None:
+    def __init__(
+        self, archive: tarfile.TarFile, *states: bytes, blob_names: list[str] | None = None
+    ) -> None:
         self._archive = archive
         digests = [compute_digest(state).hex() for state in states]
-        header = _Header(BACKUP_FORMAT, digests[0], digests[1:])
+        header = _Header(BACKUP_FORMAT, digests[0], digests[1:], blob_names)
         self._add_member(_HEADER_NAME, msgspec.json.encode(header))
         for index, state in enumerate(states):
             self._add_member(f"{_STATE_NAME}-{index}" if index else _STATE_NAME, state)
@@ -68,56 +79,128 @@ class ArchiveWriter:
 class _DirectoryWriter:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
-        self.unused_names = set(_list_member_names(directory))
+        self.blob_names: set[str] = set()
 
     def reuse_blob(self, digest: bytes, *, is_public: bool) -> bool:
         name = _format_member_name(digest, is_public)
-        is_present = name in self.unused_names
-        self.unused_names.discard(name)
-        return is_present
+        if not (self._directory / name).exists() or _read_blob_file(self._directory, name) is None:
+            return False
+        self.blob_names.add(name)
+        return True
 
     def add_blob(self, digest: bytes, data: bytes, *, is_public: bool) -> None:
-        Disk().replace_file(self._directory / _format_member_name(digest, is_public), data)
+        name = _format_member_name(digest, is_public)
+        Disk().replace_file(self._directory / name, data)
+        self.blob_names.add(name)
 
 
 @contextlib.contextmanager
 def open_backup_writer(path: Path, *states: bytes) -> Iterator[BackupWriter]:
     """The previous backup in the file or directory `path` stays whole until the block succeeds."""
     if not path.is_dir():
-        with write_atomically(path) as partial_path:
-            # The state holds the secret of the audit draw.
-            partial_path.touch(mode=0o600)
-            with tarfile.open(partial_path, "w") as archive:
-                yield ArchiveWriter(archive, *states)
+        with _create_archive(path) as archive:
+            yield ArchiveWriter(archive, *states)
         return
     names = {entry.name for entry in path.iterdir()} - {"lost+found"}
-    if names and not names >= _BLOB_FLAGS.keys():
+    if not (names >= _BLOB_FLAGS.keys() or names <= _BLOB_FLAGS.keys()):
         raise RollexError(f"cannot write {path}: it is a directory that holds other files")
-    with lock_directory(path):
-        for visibility in _BLOB_FLAGS:
-            Disk().create_directory(path / visibility)
-        with open_backup_writer(path / _DIRECTORY_ARCHIVE_NAME, *states):
+    try:
+        with lock_directory(path):
+            for visibility in _BLOB_FLAGS:
+                Disk().create_directory(path / visibility)
             writer = _DirectoryWriter(path)
             yield writer
-        for name in writer.unused_names:
-            (path / name).unlink()
+            _replace_archives(path, states, writer.blob_names)
+    except OSError as error:
+        raise RollexError(f"cannot write {path}: {error}") from error
 
 
 @contextlib.contextmanager
 def read_backup(path: Path) -> Iterator[tuple[list[bytes], Iterator[Blob]]]:
     """Yield the cells' encoded states and the blobs, each checked against its digest."""
-    archive_path = path / _DIRECTORY_ARCHIVE_NAME if path.is_dir() else path
     try:
-        file = archive_path.open("rb")
-    except OSError as error:
-        raise RollexError(f"cannot read {archive_path}: {error.strerror}") from error
-    try:
-        with file, tarfile.open(fileobj=file, mode="r|") as archive:
-            members = ((member.name, _read_member(archive, member)) for member in archive)
-            files = ((name, (path / name).read_bytes()) for name in _list_member_names(path))
-            yield _read_states(members), _read_blobs(chain(members, files))
-    except (tarfile.TarError, msgspec.DecodeError, UnicodeError, CorruptDataError) as error:
+        if path.is_dir():
+            header, states = _read_newest_complete_archive(path)
+            yield states, _read_directory_blobs(path, header.blob_names)
+        else:
+            with _open_archive(path) as members:
+                yield _read_states(members)[1], (_decode_blob(*member) for member in members)
+    except _FORMAT_ERRORS as error:
         raise CorruptDataError(f"{path} is not an intact rollex backup: {error}") from error
+
+
+@contextlib.contextmanager
+def _create_archive(path: Path) -> Iterator[tarfile.TarFile]:
+    # The state holds the secret of the audit draw.
+    with write_atomically(path, 0o600) as partial_path, tarfile.open(partial_path, "w") as archive:
+        yield archive
+
+
+@contextlib.contextmanager
+def _open_archive(path: Path) -> Iterator[Iterator[tuple[str, bytes]]]:
+    try:
+        file = path.open("rb")
+    except OSError as error:
+        raise RollexError(f"cannot read {path}: {error.strerror}") from error
+    with file, tarfile.open(fileobj=file, mode="r|") as archive:
+        yield ((member.name, _read_member(archive, member)) for member in archive)
+
+
+def _list_archives(directory: Path) -> list[tuple[int, Path]]:
+    """Return the sequence number and path of each archive in `directory`, newest first."""
+    matches = (_ARCHIVE_PATTERN.fullmatch(path.name) for path in directory.iterdir())
+    return sorted(((int(m[1] or 0), directory / m[0]) for m in matches if m), reverse=True)
+
+
+def _replace_archives(directory: Path, states: Sequence[bytes], blob_names: set[str]) -> None:
+    """Write the archive of `states`, and then delete every file of the earlier backups."""
+    earlier_archives = _list_archives(directory)
+    sequence_number = earlier_archives[0][0] + 1 if earlier_archives else 1
+    # The digest keeps the names distinct if `directory` is emptied, and its copy is not.
+    name = f"state-{sequence_number:08d}-{compute_digest(states[0]).hex()[:16]}.tar"
+    with _create_archive(directory / name) as archive:
+        ArchiveWriter(archive, *states, blob_names=sorted(blob_names))
+    obsolete_paths = [path for _, path in earlier_archives]
+    obsolete_paths += [directory / n for n in _list_member_names(directory) if n not in blob_names]
+    for pattern in _TEMPORARY_FILE_PATTERNS:
+        obsolete_paths += directory.glob(pattern)
+    for path in obsolete_paths:
+        path.unlink()
+
+
+def _read_newest_complete_archive(directory: Path) -> tuple[_Header, list[bytes]]:
+    """A directory has several archives if a copy to it, or an update, was interrupted."""
+    present_names, defects = set(_list_member_names(directory)), []
+    for _, path in _list_archives(directory):
+        try:
+            with _open_archive(path) as members:
+                header, states = _read_states(members)
+            if missing_names := set(header.blob_names or ()) - present_names:
+                raise CorruptDataError(f"it lacks {len(missing_names)} blobs")
+        except _FORMAT_ERRORS as error:
+            defects.append(f"{path.name}: {error}")
+            continue
+        if defects:
+            _logger.warning("using the earlier backup %s; %s", path.name, "; ".join(defects))
+        return header, states
+    raise CorruptDataError("; ".join(defects) or "it has no state-*.tar")
+
+
+def _read_directory_blobs(directory: Path, names: list[str] | None) -> Iterator[Blob]:
+    """Without `names`, yield every intact blob, since the state may not need a damaged one."""
+    for name in _list_member_names(directory) if names is None else names:
+        if (blob := _read_blob_file(directory, name)) is not None:
+            yield blob
+        elif names is not None:
+            raise CorruptDataError(f"member {name!r} is unreadable or fails its checksum")
+
+
+def _read_blob_file(directory: Path, name: str) -> Blob | None:
+    try:
+        return _decode_blob(name, (directory / name).read_bytes())
+    except (OSError, CorruptDataError) as error:
+        _logger.warning("%s is damaged: %s", directory / name, error)
+        return None
 
 
 def _format_member_name(digest: bytes, is_public: bool) -> str:
@@ -142,7 +225,7 @@ def _read_member(archive: tarfile.TarFile, member: tarfile.TarInfo) -> bytes:
     return file.read()
 
 
-def _read_states(members: Iterator[tuple[str, bytes]]) -> list[bytes]:
+def _read_states(members: Iterator[tuple[str, bytes]]) -> tuple[_Header, list[bytes]]:
     header = msgspec.json.decode(next(members, ("", b""))[1], type=_Header)
     if header.format != BACKUP_FORMAT:
         raise CorruptDataError(f"its format is {header.format}; this release reads {BACKUP_FORMAT}")
@@ -150,13 +233,12 @@ def _read_states(members: Iterator[tuple[str, bytes]]) -> list[bytes]:
     states = [state for _, state in islice(members, len(digests))]
     if [compute_digest(state).hex() for state in states] != digests:
         raise CorruptDataError("the state fails its checksum")
-    return states
+    return header, states
 
 
-def _read_blobs(members: Iterator[tuple[str, bytes]]) -> Iterator[Blob]:
-    for name, data in members:
-        visibility, _, stated_digest = name.partition("/")
-        digest = compute_digest(data)
-        if visibility not in _BLOB_FLAGS or digest.hex() != stated_digest:
-            raise CorruptDataError(f"member {name!r} fails its checksum")
-        yield create_blob(digest, _BLOB_FLAGS[visibility], data)
+def _decode_blob(name: str, data: bytes) -> Blob:
+    visibility, _, stated_digest = name.partition("/")
+    digest = compute_digest(data)
+    if visibility not in _BLOB_FLAGS or digest.hex() != stated_digest:
+        raise CorruptDataError(f"member {name!r} fails its checksum")
+    return create_blob(digest, _BLOB_FLAGS[visibility], data)

@@ -1,6 +1,7 @@
 """Output files that are either complete and durable, or absent."""
 
 import contextlib
+import fcntl
 import os
 from collections.abc import Iterator
 from pathlib import Path
@@ -10,19 +11,43 @@ from rollex.storage.disk import Disk
 
 
 @contextlib.contextmanager
-def write_atomically(path: Path) -> Iterator[Path]:
-    """Yield a temporary path, which replaces `path` if the block succeeds."""
+def write_atomically(path: Path, mode: int = 0o666) -> Iterator[Path]:
+    """Yield the path of an empty file with `mode`, which replaces `path` if the block succeeds.
+
+    Raise `RollexError` while another call writes the same `path`.
+    """
     if path.is_dir():
         raise RollexError(f"cannot write {path}: it is a directory")
     partial_path = path.with_name(f"{path.name}.partial")
     try:
-        yield partial_path
-        with partial_path.open("rb") as file:
-            os.fsync(file.fileno())
-        partial_path.replace(path)
+        with _lock_file(partial_path, mode) as descriptor:
+            try:
+                os.ftruncate(descriptor, 0)
+                yield partial_path
+                os.fsync(descriptor)
+                partial_path.replace(path)
+            except BaseException:
+                with contextlib.suppress(OSError):
+                    partial_path.unlink()
+                raise
         Disk().sync_directory(path.parent)
     except OSError as error:
         raise RollexError(f"cannot write {path}: {error}") from error
+
+
+@contextlib.contextmanager
+def _lock_file(path: Path, mode: int) -> Iterator[int]:
+    """Create and lock `path`, and yield its descriptor. The holder may rename or delete it."""
+    descriptor = os.open(path, os.O_RDWR | os.O_CREAT, mode)
+    try:
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            # The previous holder may have renamed the file between the two calls.
+            is_locked = os.path.samestat(os.fstat(descriptor), path.stat())
+        except (BlockingIOError, FileNotFoundError):
+            is_locked = False
+        if not is_locked:
+            raise RollexError(f"{path} is in use by another rollex process")
+        yield descriptor
     finally:
-        with contextlib.suppress(OSError):
-            partial_path.unlink()
+        os.close(descriptor)
