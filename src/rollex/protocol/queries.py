@@ -48,7 +48,8 @@ class RunView(Struct):
     run: Run
     settings: RunSettings
     manifest: Manifest
-    # Fixed for the run. Gateways derive from it the keys that they must share.
+    # Fixed for the run. Gateways derive from it the keys that they must share. Empty for the other
+    # limited roles.
     gateway_key: bytes
     # Only for a gateway: `run.description` and `manifest`, which it passes on to workers.
     signed_documents: tuple[SignedDocument, SignedDocument] | None = None

@@ -77,7 +77,9 @@ async def test_a_role_secret_allows_only_the_calls_of_its_role(tmp_path):
                     assert await find_refusal(send(request)) is expected
                 assert await find_refusal(ledger.query(queries.ListInvites())) is Reason.FORBIDDEN
                 view = await ledger.query(queries.GetRun())
-                assert (view.run.problems_hash == bytes(32)) == (role is Role.GATEWAY)
+                assert (view.run.problems_hash == bytes(32)) == (
+                    role in (Role.GATEWAY, Role.DASHBOARD)
+                )
             security = load_security(config, role)
             for method in {*Method} - {Method.SUBMIT, Method.QUERY, Method.GET_NODE_STATUS}:
                 assert await call_server(replica, security, method) is Reason.FORBIDDEN

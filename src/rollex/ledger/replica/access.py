@@ -1,4 +1,4 @@
-"""What each role may ask of a replica, and the run as a gateway may see it."""
+"""What each role may ask of a replica, and the run as each may see it."""
 
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -14,6 +14,7 @@ from rollex.protocol.blobs import DIGEST_BYTES
 from rollex.protocol.commands import Command
 from rollex.protocol.errors import RefusedError
 from rollex.protocol.queries import Query, RunView
+from rollex.protocol.records import Run
 from rollex.protocol.roles import LIMITED_ROLES, Role, check_role
 from rollex.protocol.signing import Signer
 
@@ -64,26 +65,48 @@ def create_gateway_view(view: RunView, signer: Signer) -> RunView:
     description = view.run.description
     return replace(
         view,
-        run=replace(
-            view.run,
-            problems=description.problems,
-            problems_hash=bytes(DIGEST_BYTES),
-            problem_sets=(),
-        ),
+        run=replace(_omit_references(view.run), problem_sets=()),
         signed_documents=(signer.sign_document(description), signer.sign_document(view.manifest)),
     )
 
 
+def create_role_view(
+    role: Role, load_signer: Callable[[], Signer] | None, view: RunView
+) -> RunView:
+    """Only a gateway gets the key of download tokens, and a dashboard needs only the prompts."""
+    if role is Role.GATEWAY:
+        return view if load_signer is None else create_gateway_view(view, load_signer())
+    run = _omit_references(view.run) if role is Role.DASHBOARD else view.run
+    return replace(view, run=run, gateway_key=b"")
+
+
+def _omit_references(run: Run) -> Run:
+    problem_sets = tuple(
+        replace(each, added=each.added and replace(each.added, problems=each.added.prompts))
+        for each in run.problem_sets
+    )
+    return replace(
+        run,
+        problems=run.description.problems,
+        problems_hash=bytes(DIGEST_BYTES),
+        problem_sets=problem_sets,
+    )
+
+
 @dataclass(frozen=True)
-class GatewayViewResponder:
-    """Answers a gateway's `GetRun`."""
+class RoleViewResponder:
+    """Answers the `GetRun` of a limited role."""
 
     responder: Responder
-    load_signer: Callable[[], Signer]
+    role: Role
+    load_signer: Callable[[], Signer] | None
 
     def reply(self, *parts: bytes) -> None:
         if parts[0] == DONE and (view := _view_decoder.decode(parts[1])) is not None:
-            parts = DONE, msgspec.msgpack.encode(create_gateway_view(view, self.load_signer()))
+            parts = (
+                DONE,
+                msgspec.msgpack.encode(create_role_view(self.role, self.load_signer, view)),
+            )
         self.responder.reply(*parts)
 
     def refuse(self, error: RefusedError) -> None:

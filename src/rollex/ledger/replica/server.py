@@ -26,7 +26,7 @@ from rollex.ledger.client.replica_protocol import (
     NodeStatus,
 )
 from rollex.ledger.replica import files, metrics, quarantine
-from rollex.ledger.replica.access import ROLES_BY_METHOD, GatewayViewResponder, check_access
+from rollex.ledger.replica.access import ROLES_BY_METHOD, RoleViewResponder, check_access
 from rollex.ledger.replica.applier_client import ApplierClient, start_applier
 from rollex.ledger.replica.calls import Call, Responder, count_reveals
 from rollex.ledger.replica.core import ReplicaCore
@@ -39,7 +39,7 @@ from rollex.ledger.replica.transfers import SPEED_SAMPLE_INTERVAL_S
 from rollex.protocol.envelopes import decode_submitted_command
 from rollex.protocol.errors import Reason, RefusedError, RollexError
 from rollex.protocol.queries import GetRun, decode_query
-from rollex.protocol.roles import Role
+from rollex.protocol.roles import LIMITED_ROLES
 from rollex.protocol.signing import Signer
 from rollex.storage.disk import Disk
 from rollex.storage.replica_storage import ReplicaStorage
@@ -206,8 +206,8 @@ class _Replica:
         role, load_signer = request.connection.role, self._options.load_signer
         check_access(role, message)
         responder: Responder = request
-        if role is Role.GATEWAY and isinstance(message, GetRun) and load_signer is not None:
-            responder = GatewayViewResponder(request, load_signer)
+        if role in LIMITED_ROLES and isinstance(message, GetRun):
+            responder = RoleViewResponder(request, role, load_signer)
         wait_ms = min(wait_ms, MAX_WAIT_MS)
         call = Call(responder, is_query, body, wait_ms, is_final, count_reveals(message))
         self._core.handle_call(call)
