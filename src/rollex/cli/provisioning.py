@@ -18,6 +18,10 @@ from rollex.cli.options import (
 )
 from rollex.protocol.cells import MAX_CELL_COUNT
 
+_EDITS_NOTICE = (
+    "A copy replaces the host's rollex.toml. If that was edited on the host, as for [run], make "
+    "the same edits in its directory here first."
+)
 _HOST_CREDENTIALS_PATH = "/etc/rollex/credentials"
 
 CertificatesOption = Annotated[
@@ -100,6 +104,7 @@ def add_cell(
         "Start their roles. Then copy every other host's rollex.toml as well, and restart the "
         f"learner and the dashboard. From then on, cell {index} gets new accounts."
     )
+    print(_EDITS_NOTICE)
 
 
 def add_host(
@@ -132,6 +137,7 @@ def add_host(
     path = locate_config(config_path)
     directory = write_host_directory(path, host, roles, certificate_directory, cell_index)
     print(f"Copy {directory} to /etc/rollex on {host}.")
+    print(_EDITS_NOTICE)
 
 
 def prepare_root(
@@ -185,6 +191,7 @@ def replace_ledger_node(
             f"The node's address has changed. Copy every other host's rollex.toml from "
             f"{directory.parent} as well, and restart its roles, one host at a time."
         )
+    print(_EDITS_NOTICE)
 
 
 def _print_hosts(

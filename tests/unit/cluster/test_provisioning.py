@@ -10,6 +10,7 @@ from rollex.cluster.config.credentials import (
     load_security,
 )
 from rollex.cluster.config.schema import load_config
+from rollex.cluster.config.writer import update_config_file
 from rollex.cluster.invites import InviteEncoder
 from rollex.cluster.provisioning.certificates import generate_authority, issue_certificate
 from rollex.cluster.provisioning.directories import (
@@ -17,6 +18,7 @@ from rollex.cluster.provisioning.directories import (
     create_distributed_cluster,
     create_local_cluster,
     replace_ledger_host,
+    write_host_directory,
 )
 from rollex.protocol.errors import ConfigError
 from rollex.protocol.invites import decode_invite
@@ -191,3 +193,16 @@ def test_gateway_offers_only_its_key_exchange_group(tmp_path):
     perform_handshake(config, "prime256v1")
     with pytest.raises(ssl.SSLError):
         perform_handshake(config, "secp384r1")
+
+
+def test_edits_of_a_host_file_survive_every_provisioning_command(tmp_path):
+    create_distributed_cluster(tmp_path, Topology(HOSTS), {})
+    path, host_path = tmp_path / "rollex.toml", tmp_path / "hosts/a/rollex.toml"
+    update_config_file(host_path, {"run.max_lag": 1})
+    update_config_file(path, {"gateway.urls": ["https://a:7443"]})
+    write_host_directory(path, "a", [Role.LEARNER], None)
+    replace_ledger_host(path, 0, "a", None)
+    replace_ledger_host(path, 1, "new", None)
+    config = load_config(host_path)
+    assert (config.run.max_lag, config.ledger.node_index) == (1, 0)
+    assert config.list_cells() == load_config(path).list_cells()

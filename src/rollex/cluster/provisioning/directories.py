@@ -358,7 +358,12 @@ def _write_host(
     values = {**overrides, "credentials_directory": output_directory.name}
     if host in (ledger_hosts := _list_ledger_hosts(config.get_own_cell())):
         values["ledger.node_index"] = ledger_hosts.index(host)
-    write_config_file(host_directory / CONFIG_FILE_NAME, read_config_text(config_path), values)
+    host_path = host_directory / CONFIG_FILE_NAME
+    if host_path.exists():
+        # The host's other keys may have been edited.
+        update_config_file(host_path, encode_cells(config.list_cells()) | values)
+    else:
+        write_config_file(host_path, read_config_text(config_path), values)
     return host_directory
 
 
