@@ -5,6 +5,7 @@ import errno
 import itertools
 import logging
 import math
+import os
 import time
 from collections import deque
 from collections.abc import Callable, Iterable
@@ -13,6 +14,7 @@ from typing import NamedTuple
 
 from rollex.exchange.tables import DigestMap
 from rollex.storage.disk import Disk
+from rollex.storage.missing_files import MissingFileError
 from rollex.storage.pack_file import Location, Pack, Scan, create_pack_name, find_pack_paths
 
 # A pack that holds no blob is kept this long for reuse. Overwriting a file is up to four times
@@ -157,6 +159,15 @@ class PackDirectory:
             pack = self._spares.popleft()[1]
             missing_bytes -= pack.file_bytes
             await asyncio.to_thread(self._delete_pack, pack)
+
+    async def check_files(self) -> None:
+        """Raise `MissingFileError` if a pack's file is gone, and OSError if that is unknown."""
+        packs = list(self.packs)
+        names = set(await asyncio.to_thread(os.listdir, self._path))
+        for pack in packs:
+            # A pack that was released meanwhile may have been renamed or deleted.
+            if pack.path.name not in names and pack in self.packs:
+                raise MissingFileError(pack.path)
 
     async def measure_space(self) -> Space:
         return await asyncio.to_thread(self._read_space)

@@ -21,6 +21,7 @@ from msgspec import Struct
 from rollex.protocol.errors import RollexError
 from rollex.storage.blob_batch import COUNT, ENTRY, Blob, encode_entries
 from rollex.storage.disk import Disk
+from rollex.storage.missing_files import check_file_linked
 from rollex.storage.page_cache import PageCacheReader
 
 PACK_FORMAT = 2
@@ -112,6 +113,7 @@ class Pack:
         parts = [prefix, entries, *[blob.data for blob in blobs], padding]
         try:
             self._disk.write_durably(self.descriptor, parts, self.end_offset)
+            check_file_linked(self.descriptor, self.path)
         except OSError:
             # The page cache may hold bytes that the disk does not. A restart must not find them.
             with contextlib.suppress(OSError):

@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import time
 from pathlib import Path
 
 from rollex.consensus.durability import DurableState, Replay, Write
@@ -10,6 +11,7 @@ from rollex.protocol.errors import CorruptDataError, RollexError
 from rollex.storage.disk import Disk
 from rollex.storage.locks import lock_directory
 from rollex.storage.marker import MarkerFile
+from rollex.storage.missing_files import FILE_CHECK_INTERVAL_S, MissingFileError
 from rollex.storage.snapshot_files import SnapshotFiles
 from rollex.storage.write_ahead_log import WriteAheadLog
 
@@ -29,6 +31,7 @@ class ReplicaStorage:
         self._log = WriteAheadLog(directory, cluster_id, disk)
         self._marker = MarkerFile(marker_path)
         self._snapshot = Snapshot()
+        self._next_check_at = 0.0
 
     def load_state(self, *, is_store_lost: bool = False) -> tuple[DurableState, list[bytes]]:
         """Return the state and its snapshot's chunks. Damage gives a state that is not current."""
@@ -47,6 +50,8 @@ class ReplicaStorage:
 
     def perform_write(self, write: Write) -> list[Path]:
         """Make `write` durable; repeat it after an `OSError`. Return the files to delete."""
+        if time.monotonic() >= self._next_check_at:
+            self._check_files()
         snapshot = write.record.snapshot
         if write.snapshot_chunks is not None:
             self.snapshots.write_snapshot(snapshot.index, write.snapshot_chunks)
@@ -71,3 +76,13 @@ class ReplicaStorage:
         self._log.close()
         self._marker.close()
         self._lock.close()
+
+    def _check_files(self) -> None:
+        """Raise unless every file that the last record depends on still exists."""
+        paths = self._log.list_paths()
+        if self._snapshot.chunk_count:
+            paths.append(self.snapshots.get_path(self._snapshot.index))
+        for path in paths:
+            if not path.exists():
+                raise MissingFileError(path)
+        self._next_check_at = time.monotonic() + FILE_CHECK_INTERVAL_S

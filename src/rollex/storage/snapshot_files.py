@@ -26,7 +26,7 @@ class SnapshotFiles:
 
     def write_snapshot(self, index: int, chunks: Iterable[bytes]) -> int:
         """Durably store `chunks` and return their count. A failure leaves no file."""
-        disk, path = self._disk, self._get_path(index)
+        disk, path = self._disk, self.get_path(index)
         temporary_path = path.with_suffix(".partial")
         descriptor = disk.open_file(temporary_path)
         try:
@@ -51,7 +51,7 @@ class SnapshotFiles:
 
     def read_chunk(self, snapshot: Snapshot, chunk_index: int) -> bytes:
         """Raise `CorruptDataError` unless the chunk is readable and intact."""
-        path = self._get_path(snapshot.index)
+        path = self.get_path(snapshot.index)
         try:
             with path.open("rb", buffering=0) as file:
                 has_known_format = file.read(len(_FORMAT_FRAME)) == _FORMAT_FRAME
@@ -67,8 +67,8 @@ class SnapshotFiles:
         return [self.read_chunk(snapshot, index) for index in range(snapshot.chunk_count)]
 
     def list_older_paths(self, snapshot: Snapshot) -> list[Path]:
-        stem = self._get_path(snapshot.index).stem
+        stem = self.get_path(snapshot.index).stem
         return [path for path in self._directory.glob("snapshot-*") if path.stem < stem]
 
-    def _get_path(self, index: int) -> Path:
+    def get_path(self, index: int) -> Path:
         return self._directory / f"snapshot-{index:020d}.bin"

@@ -7,6 +7,7 @@ Each loss increments the marker's `disk_id`, and the counter stays 0 until the r
 
 import contextlib
 import secrets
+import threading
 from pathlib import Path
 from typing import NamedTuple
 
@@ -30,6 +31,9 @@ class StoreMarker:
     def __init__(self, store_directory: Path, path: Path) -> None:
         self.path = path
         self._counter_path = store_directory / _COUNTER_FILE_NAME
+        # The thread of a cancelled `advance_counter` may still run during `record_loss`.
+        self._lock = threading.Lock()
+        self._has_recorded_loss = False
 
     def read_condition(self) -> DirectoryCondition | None:
         """Return None without a marker: after a reboot the whole node recovers in any case."""
@@ -45,7 +49,18 @@ class StoreMarker:
             return DirectoryCondition(found.disk_id, False, is_repaired=found.write_count > 0)
         return DirectoryCondition(expected.disk_id + 1, is_lost=True, is_repaired=False)
 
+    def record_loss(self, disk: Disk) -> None:
+        """Make `read_condition` report the directory as lost. This object then writes no more."""
+        with self._lock:
+            self._has_recorded_loss = True
+            disk.delete_file(self._counter_path)
+
     def advance_counter(self, disk: Disk, *, is_store_current: bool) -> None:
+        with self._lock:
+            if not self._has_recorded_loss:
+                self._write_counter(disk, is_store_current)
+
+    def _write_counter(self, disk: Disk, is_store_current: bool) -> None:
         condition, found = self.read_condition(), MarkerFile(self._counter_path).read_marker()
         if condition and not (condition.is_repaired or is_store_current):
             marker = Marker(condition.generation, 0)

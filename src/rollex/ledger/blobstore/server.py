@@ -25,6 +25,7 @@ from rollex.protocol.errors import Reason, RefusedError, RollexError, Unavailabl
 from rollex.protocol.roles import LIMITED_ROLES, Role
 from rollex.storage.blob_batch import BULK_FLAG, COUNT, Blob, decode_batch, encode_batch
 from rollex.storage.disk import Disk, SynchronousDisk
+from rollex.storage.missing_files import FILE_CHECK_INTERVAL_S, MissingFileError
 from rollex.storage.pack_directory import PackDirectory
 from rollex.storage.pack_reader import PackReader
 from rollex.storage.pack_writer import PackWriter
@@ -136,9 +137,13 @@ class _Store:
                 tasks.create_task(maintenance.run_compactions())
                 tasks.create_task(self._follow_feed())
                 tasks.create_task(self._maintain_registration())
+                tasks.create_task(self._monitor_files())
                 if options.marker is not None:
                     tasks.create_task(self._maintain_marker(options.marker, disk))
         except* RollexError as group:
+            if options.marker is not None and group.subgroup(MissingFileError):
+                # The whole node then recovers, and so does not vote before the repair has ended.
+                options.marker.record_loss(disk)
             raise group.exceptions[0] from None
         finally:
             server.close()
@@ -242,6 +247,12 @@ class _Store:
                 )
         finally:
             await ledger.close()
+
+    async def _monitor_files(self) -> None:
+        while True:
+            await asyncio.sleep(FILE_CHECK_INTERVAL_S)
+            with contextlib.suppress(OSError):
+                await self._directory.check_files()
 
     async def _maintain_marker(self, marker: StoreMarker, disk: Disk) -> None:
         has_written = False
