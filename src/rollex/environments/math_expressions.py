@@ -5,9 +5,11 @@ drops the repeated items of a list, and reads only the right side of an equation
 equations that need solving.
 """
 
+import contextlib
 import itertools
 import re
-from collections.abc import Callable, Sequence
+import signal
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import math_verify
@@ -55,9 +57,9 @@ def compare_expressions(
     references: Sequence[str], answers: Sequence[str], timeout_s: int | None
 ) -> Score:
     """Each sequence has the terms of a ratio, or one expression."""
-    compare = math_verify.utils.timeout(timeout_s)(_compare_terms)
     try:
-        is_equal = compare(references, answers)
+        with _limit_cpu_time(timeout_s) if timeout_s else contextlib.nullcontext():
+            is_equal = _compare_terms(references, answers)
     except math_verify.errors.TimeoutException:
         return Score(0.0, ScoreStatus.TIMEOUT, is_reproducible=False)
     except MemoryError:
@@ -66,6 +68,22 @@ def compare_expressions(
         # The parser and SymPy raise errors of many types for input that they cannot handle.
         is_equal = False
     return Score(float(is_equal), is_reproducible=False)
+
+
+@contextlib.contextmanager
+def _limit_cpu_time(timeout_s: float) -> Iterator[None]:
+    """Math-Verify's own timeout would also count a pause, and give 0 to a correct answer."""
+
+    def raise_timeout(*_arguments: object) -> None:
+        raise math_verify.errors.TimeoutException
+
+    previous_handler = signal.signal(signal.SIGVTALRM, raise_timeout)
+    signal.setitimer(signal.ITIMER_VIRTUAL, timeout_s)
+    try:
+        yield
+    finally:
+        signal.setitimer(signal.ITIMER_VIRTUAL, 0)
+        signal.signal(signal.SIGVTALRM, previous_handler)
 
 
 def _compare_terms(references: Sequence[str], answers: Sequence[str]) -> bool:

@@ -57,12 +57,16 @@ class MathEnvironment:
         self._weights = msgspec.convert(rewards or {CORRECTNESS: 1.0}, dict[str, float])
         if not all(map(math.isfinite, self._weights.values())):
             raise ValueError(f"rewards is {rewards}; expected finite weights")
+        function_names = sorted(self._weights.keys() - {CORRECTNESS})
+        # A function of weight 0 is turned off, but a later change may need the columns.
+        self._stores_columns = bool(function_names)
         self._functions = {
             name: load_entry_point("rollex.rewards", name)
-            for name in sorted(self._weights.keys() - {CORRECTNESS})
+            for name in function_names
+            if self._weights[name]
         }
         # Another release of a third-party scorer may disagree, which must not ban a worker.
-        self.is_deterministic = not self._functions
+        self.is_deterministic = not function_names
 
     def load_problems(self) -> list[Problem]:
         problems = read_problems(self._path, self._sha256, self._parse_row)
@@ -95,21 +99,17 @@ class MathEnvironment:
     def score_completion(
         self, problem: Problem, completion: str, final_text: str | None = None
     ) -> Score:
-        names = {
-            name for name, weight in self._weights.items() if weight or _has_inputs(problem, name)
-        }
         values = {
             name: _call_reward(function, problem, completion)
             for name, function in self._functions.items()
-            if name in names
         }
         score = Score(0.0)
-        if CORRECTNESS in names:
+        if CORRECTNESS in self._weights and _has_inputs(problem, CORRECTNESS):
             text = strip_reasoning(completion) if final_text is None else final_text
             score = self._check_answer(problem, text)
             values[CORRECTNESS] = score.value
         terms = [self._weights[name] * value for name, value in values.items() if value is not None]
-        if not terms:
+        if values and not terms:
             raise ValueError(f"every reward function returned None: {', '.join(values)}")
         is_reproducible = score.is_reproducible and _has_current_rules(problem)
         return Score(math.fsum(terms), score.status, is_reproducible)
@@ -134,7 +134,7 @@ class MathEnvironment:
         reference: dict[str, Any] = {"rules_version": RULES_VERSION}
         if CORRECTNESS in self._weights:
             reference["answer"] = normalize_reference(_find_answer(row))
-        if self._functions:
+        if self._stores_columns:
             reference["is_conversation"] = isinstance(value, list)
             reference["columns"] = {name: row[name] for name in row if name != "prompt"}
         return Problem(prompt, reference)
@@ -164,7 +164,13 @@ def _parse_messages(value: list[object]) -> list[Message]:
 
 def _find_answer(row: Row) -> object:
     reward_model = row.get("reward_model")
-    fields = {**row, **reward_model} if isinstance(reward_model, dict) else row
+    if isinstance(reward_model, dict) and reward_model.get("ground_truth") is not None:
+        return reward_model["ground_truth"]
+    # Its other keys, and the nulls with which Parquet pads it, must not hide the row's fields.
+    fields = dict(reward_model) if isinstance(reward_model, dict) else {}
+    fields |= {
+        name: value for name, value in row.items() if value is not None or name not in fields
+    }
     return find_field(fields, "ground_truth", "answer", "solution")[1]
 
 

@@ -6,12 +6,15 @@ import json
 import logging
 import re
 import zlib
-from collections.abc import Callable, Iterator, Mapping
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 import msgspec
+import numpy as np
 
 from rollex.protocol.errors import RollexError
 from rollex.protocol.run import Problem
@@ -22,6 +25,7 @@ Row = Mapping[str, Any]
 
 _MAX_REPORTED_ROWS = 20
 _CHECK_THREAD_COUNT = 8
+_NARROW_FLOAT_TYPES = {"halffloat": np.float16, "float": np.float32}
 _GZIP_MAGIC = b"\x1f\x8b"
 _PARQUET_MAGIC = b"PAR1"
 # `str.splitlines` would also split at characters that a JSON string may contain, such as U+2028.
@@ -41,6 +45,8 @@ def read_problems(
     sha256: str | None,
     parse_row: Callable[[Row], Problem],
     find_defect: Callable[[Row, Problem], str | None] | None = None,
+    *,
+    allows_repeated_keys: bool = False,
 ) -> list[Problem]:
     """Return one problem per solvable row, and log the other rows.
 
@@ -48,7 +54,7 @@ def read_problems(
     `UnsolvableRowError`. `find_defect` runs in threads, and returns why a row is unsolvable.
     """
     locations, rows, problems, skipped = [], [], [], []
-    for location, row in _read_rows(path, _read_pinned_file(path, sha256)):
+    for location, row in _read_rows(path, _read_pinned_file(path, sha256), allows_repeated_keys):
         try:
             if not isinstance(row, dict):
                 raise ValueError(f"the row is {row!r:.60}; expected an object")
@@ -108,16 +114,17 @@ def _read_pinned_file(path: str, sha256: str | None) -> bytes:
         raise ProblemFileError(f"cannot read {path}: {error}") from error
 
 
-def _read_rows(path: str, data: bytes) -> Iterator[tuple[str, object]]:
+def _read_rows(path: str, data: bytes, allows_repeated_keys: bool) -> Iterator[tuple[str, object]]:
     """Yield each row with its location for error messages."""
     if data.startswith(_PARQUET_MAGIC):
-        rows = _read_parquet(path, data)
+        rows = _read_parquet(path, data, allows_repeated_keys)
     elif (text := _decode_text(path, data)).lstrip().startswith("["):
-        rows = _parse_json(path, text)
+        rows = _parse_json(path, text, allows_repeated_keys)
     else:
         for number, line in enumerate(_LINE_BREAK.split(text), 1):
             if line.strip():
-                yield f"{path}:{number}", _parse_json(f"{path}:{number}", line)
+                location = f"{path}:{number}"
+                yield location, _parse_json(location, line, allows_repeated_keys)
         return
     for number, row in enumerate(rows, 1):
         yield f"{path}: row {number}", row
@@ -131,19 +138,49 @@ def _decode_text(path: str, data: bytes) -> str:
         raise ProblemFileError(f"{path}:{number}: {error}; save the file as UTF-8") from error
 
 
-def _parse_json(location: str, text: str) -> Any:
+def _check_keys(location: str, pairs: Iterable[tuple[str, object]]) -> dict[str, object]:
+    """A parser would silently keep the last value of a repeated key."""
+    table: dict[str, object] = {}
+    for key, value in pairs:
+        if (first := table.setdefault(key, value)) != value:
+            raise ProblemFileError(
+                f"{location}: the key {key!r} is both {first!r:.60} and {value!r:.60}; remove one"
+            )
+    return table
+
+
+def _parse_json(location: str, text: str, allows_repeated_keys: bool) -> Any:
     try:
-        return msgspec.json.decode(text)
+        value = msgspec.json.decode(text)
+        if not allows_repeated_keys:
+            json.loads(text, object_pairs_hook=partial(_check_keys, location), parse_int=str)
+        return value
     except (msgspec.DecodeError, RecursionError) as error:
         raise ProblemFileError(f"{location}: {error}; expected one JSON object per line") from error
 
 
-def _read_parquet(path: str, data: bytes) -> Any:
+def _read_parquet(path: str, data: bytes, allows_repeated_keys: bool) -> Any:
     try:
         import pyarrow.parquet
     except ImportError as error:
         raise ProblemFileError(f"{path} is Parquet; install the `parquet` extra") from error
     try:
-        return pyarrow.parquet.ParquetFile(pyarrow.BufferReader(data)).read().to_pylist()
+        table = pyarrow.parquet.ParquetFile(pyarrow.BufferReader(data)).read()
+        repeated_names = [name for name, count in Counter(table.column_names).items() if count > 1]
+        if repeated_names and not allows_repeated_keys:
+            raise ProblemFileError(f"{path} has several columns {repeated_names[0]!r}; remove one")
+        row_type = pyarrow.struct(table.schema)
+        return [_widen_floats(row, row_type) for row in table.to_pylist()]
     except (pyarrow.ArrowException, OSError, UnicodeDecodeError) as error:
         raise ProblemFileError(f"cannot read {path} as Parquet: {error}") from error
+
+
+def _widen_floats(value: Any, arrow_type: Any) -> Any:
+    """Return 2.4 for the float32 that is nearest to it, and not 2.4000000953674316."""
+    if isinstance(value, dict):
+        return {f.name: _widen_floats(value[f.name], f.type) for f in arrow_type}
+    if isinstance(value, float | np.floating) and (
+        kind := _NARROW_FLOAT_TYPES.get(str(arrow_type))
+    ):
+        return float(str(kind(value)))
+    return value

@@ -26,6 +26,11 @@ from rollex.protocol.run import Problem, encode_problems
 _CODE_BLOCK = re.compile(
     r"(?:^(?P<indent> *)```[^\n`]*|```\w+ *)\n(?P<code>.*?)(?:^ *```|\Z)", re.DOTALL | re.MULTILINE
 )
+_TILDE_BLOCK = re.compile(r"^~~~(\w*\n)(.*?)^~~~$", re.DOTALL | re.MULTILINE)
+_LEADING_FENCE = re.compile(r"^ *```|```\w+ *$", re.MULTILINE)
+# A closing fence on the last line of code.
+_TRAILING_FENCE = re.compile(r"(?<=[^\s`])``` *$", re.MULTILINE)
+_FUNCTION_BODY = re.compile(r"\n* (?:.*\n)*?[^#\n]*\breturn\b")
 _FUTURE_IMPORT = re.compile(r"^from __future__ import [\w, ]+\n", re.MULTILINE)
 _Definition = ast.FunctionDef | ast.ClassDef
 
@@ -65,14 +70,23 @@ class PythonEnvironment:
                 None if encode_problems([problem]) in encoded else "the run was created without it"
             )
 
-        return read_problems(self._path, self._sha256, _parse_row, find_defect)
+        # An earlier release may have created the run from a file with repeated keys.
+        problems = read_problems(
+            self._path, self._sha256, _parse_row, find_defect, allows_repeated_keys=True
+        )
+        # A skipped row can give the same problem as a stored one, if only their solutions differ.
+        kept: list[Problem] = []
+        for problem in problems:
+            if encode_problems([problem]) == encode_problems(stored[len(kept) : len(kept) + 1]):
+                kept.append(problem)
+        return kept
 
     def score_completion(
         self, problem: Problem, completion: str, final_text: str | None = None
     ) -> Score:
         reference = msgspec.convert(problem.reference, _Reference)
         text = strip_reasoning(completion) if final_text is None else final_text
-        code = extract_code(text, reference.names)
+        code = extract_code(text, reference.names, can_continue=bool(reference.prefix))
         if not code.strip():
             return Score(0.0, ScoreStatus.UNPARSED)
         program = _hoist_future_imports(reference.prefix + code)
@@ -100,19 +114,31 @@ class PythonEnvironment:
         return self._sandbox.run_tests(program, tests, names) != Score(0.0)
 
 
-def extract_code(completion: str, names: Sequence[str]) -> str:
+def extract_code(completion: str, names: Sequence[str], *, can_continue: bool = True) -> str:
     """Return the last fenced block that is a solution, or else the last block, or else all.
 
-    A solution defines one of `names` or is a function's body, unlike an example of its use.
+    A solution defines one of `names`, unlike an example of its use. If no block does and the code
+    `can_continue` a prompt, it is a function's body. A quotation of an earlier block is none.
     """
     text = normalize_line_breaks(completion)
+    if "```" not in text:
+        text = _TILDE_BLOCK.sub(r"```\1\2```", text)
+    text = _TRAILING_FENCE.sub("\n```", text) if len(_LEADING_FENCE.findall(text)) % 2 else text
     blocks = [
         re.sub(f"(?m)^{indent}", "", code) if indent else code
         for indent, code in _CODE_BLOCK.findall(text)
     ]
     name = "|".join(map(re.escape, names))
-    pattern = rf"(?ms)^(def|class) +({name})\b|^({name}) *= *lambda\b|\A\n* .*\breturn\b"
-    solutions = [block for block in blocks if re.search(pattern, block)]
+    originals = [
+        block
+        for index, block in enumerate(blocks)
+        if not any(block != other and block.strip() in other for other in blocks[:index])
+        or _list_statements(block)
+    ]
+    pattern = rf"(?m)^(def|class) +({name})\b|^({name}) *= *lambda\b"
+    solutions = [block for block in originals if re.search(pattern, block)]
+    if can_continue and not solutions:
+        solutions = [block for block in originals if _FUNCTION_BODY.match(block)]
     # A lone fence after code closes a block that the prompt was taken to have opened.
     before, _, after = f"{text}\n".partition("\n```\n")
     if not solutions and "```" not in before + after and re.match(r"\n*( |def |class )", before):

@@ -5,15 +5,18 @@ and a read-only file system that holds only the interpreter and the system's lib
 `sandbox_harness` adds the system call filter and the memory limit from inside.
 """
 
+import contextlib
 import json
 import os
 import shutil
 import subprocess
 import sys
+import threading
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated
 
+import psutil
 from msgspec import Meta, Struct
 
 from rollex.environments.interface import Score, ScoreStatus
@@ -21,6 +24,7 @@ from rollex.protocol.errors import RollexError
 
 # Exit codes of the harness. They differ from those of bubblewrap and of a failing interpreter.
 _SCORES = {64: Score(1.0), 65: Score(0.0)}
+_POLL_INTERVAL_S = 0.1
 _SELF_TEST_TIMEOUT_S = 60.0
 # The system calls of an import depend on the interpreter's build. A refused one would score 0.
 _SELF_TEST_PROGRAM = "import dataclasses, fractions, heapq, math, random, typing\nanswer = 42"
@@ -61,23 +65,60 @@ class Sandbox:
     def run_tests(self, program: str, tests: str, names: Sequence[str]) -> Score:
         """Score 1 if `tests` runs to its end, with `names` bound to those of `program`."""
         try:
-            # The harness closes stderr before it runs either source, so the capture is bounded.
-            result = subprocess.run(
-                self._command,
-                input=json.dumps([program, tests, names]).encode(),
-                stdout=subprocess.DEVNULL,
-                stderr=subprocess.PIPE,
-                env={},
-                timeout=self._timeout_s,
-            )
+            request = json.dumps([program, tests, names]).encode()
+            exit_code, errors = _run_command(self._command, request, self._timeout_s)
         except subprocess.TimeoutExpired:
             return Score(0.0, ScoreStatus.TIMEOUT)
         except OSError as error:
             raise SandboxError(f"the sandbox did not start: {error}") from error
-        if result.returncode not in _SCORES:
-            detail = result.stderr.decode(errors="replace").strip().rpartition("\n")[2]
-            raise SandboxError(f"the sandbox failed with exit code {result.returncode}: {detail}")
-        return _SCORES[result.returncode]
+        if exit_code not in _SCORES:
+            detail = errors.decode(errors="replace").strip().rpartition("\n")[2]
+            raise SandboxError(f"the sandbox failed with exit code {exit_code}: {detail}")
+        return _SCORES[exit_code]
+
+
+def _run_command(command: list[str], request: bytes, timeout_s: float) -> tuple[int, bytes]:
+    """Return the exit code and stderr. Time in which the command could not run does not count."""
+    # `communicate` cannot resume writing to a pipe after a timeout.
+    read_descriptor, write_descriptor = os.pipe()
+    threading.Thread(target=_write_request, args=(write_descriptor, request), daemon=True).start()
+    try:
+        process = subprocess.Popen(
+            command,
+            stdin=read_descriptor,
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.PIPE,
+            env={},
+        )
+    finally:
+        os.close(read_descriptor)
+    with process:
+        try:
+            # A pause of this machine or process uses up only one interval.
+            elapsed_s = 0.0
+            while elapsed_s < timeout_s or elapsed_s < timeout_s + _measure_cpu_wait(process.pid):
+                with contextlib.suppress(subprocess.TimeoutExpired):
+                    # The harness closes stderr before it runs either source, which bounds this.
+                    _, errors = process.communicate(timeout=_POLL_INTERVAL_S)
+                    return process.returncode, errors
+                elapsed_s += _POLL_INTERVAL_S
+            raise subprocess.TimeoutExpired(command, timeout_s)
+        finally:
+            process.kill()
+
+
+def _write_request(descriptor: int, request: bytes) -> None:
+    with contextlib.suppress(BrokenPipeError), os.fdopen(descriptor, "wb") as pipe:
+        pipe.write(request)
+
+
+def _measure_cpu_wait(pid: int) -> float:
+    """Return the seconds for which the descendants of `pid` were runnable and had no processor."""
+    wait_ns = 0
+    with contextlib.suppress(psutil.Error, OSError):
+        for child in psutil.Process(pid).children(recursive=True):
+            wait_ns += int(Path(f"/proc/{child.pid}/schedstat").read_text().split()[1])
+    return wait_ns / 10**9
 
 
 def _build_command(bubblewrap: str, memory_mb: int) -> list[str]:

@@ -16,10 +16,12 @@ from rollex.execution.interface import Failure, Job, Output, build_failure
 from rollex.policies.interface import (
     Agreement,
     Comparison,
+    ContinuingPolicy,
     GenerationRequest,
     Policy,
     ReasoningPolicy,
     Replay,
+    RequestCheckingPolicy,
     StepwisePolicy,
     ValidatingPolicy,
 )
@@ -32,7 +34,7 @@ from rollex.protocol.payloads import (
     decode_payload,
     encode_payload,
 )
-from rollex.protocol.reasoning import strip_reasoning
+from rollex.protocol.reasoning import find_open_delimiter, strip_reasoning
 from rollex.protocol.run import PluginSpec, SamplingParameters
 
 T = TypeVar("T")
@@ -52,17 +54,23 @@ class Engine:
         # These tests take longer than most scores, so they run once.
         self._validating_policy = policy if isinstance(policy, ValidatingPolicy) else None
         self._reasoning_policy = policy if isinstance(policy, ReasoningPolicy) else None
+        self._continuing_policy = policy if isinstance(policy, ContinuingPolicy) else None
+        self._checking_policy = policy if isinstance(policy, RequestCheckingPolicy) else None
         self._stepwise_policy = policy if isinstance(policy, StepwisePolicy) else None
         self._batch: ContinuousBatch | None = None
         self._scorer = None if environment is None else bind_scorer(environment)
 
     def generate_tokens(self, weights: Weights, jobs: Sequence[Job]) -> list[Generation | Failure]:
         requests = self._build_requests(jobs)
-        return _run_batch(
+        results = _run_batch(
             lambda start, stop: self.policy.generate_tokens(weights, requests[start:stop]),
             0,
             len(jobs),
         )
+        return [
+            self._find_refusal(request) or result if isinstance(result, Failure) else result
+            for request, result in zip(requests, results, strict=True)
+        ]
 
     def decode_steps(
         self, weights: Weights, kept_ids: Sequence[int], added: Sequence[Job]
@@ -76,7 +84,12 @@ class Engine:
                 self._batch = ContinuousBatch(decoder, weights)
             sample_ids = [job.sample_id for job in added]
             requests = dict(zip(sample_ids, self._build_requests(added), strict=True))
-            results = self._batch.update_sequences(weights, kept_ids, requests)
+            results: dict[int, Output | Failure] = {}
+            for sample_id in sample_ids:
+                if (refusal := self._find_refusal(requests[sample_id])) is not None:
+                    results[sample_id] = refusal
+                    del requests[sample_id]
+            results |= self._batch.update_sequences(weights, kept_ids, requests)
             while not self._batch.is_empty:
                 results |= self._batch.decode_step()
                 if time.monotonic() >= deadline:
@@ -147,18 +160,46 @@ class Engine:
             raise ValueError("the runner was started without an environment")
         completion = self.policy.decode_tokens(generation)
         get_final_text = partial(self._decode_final_text, generation, completion)
+        texts = self._decode_continuation(job.problem.prompt, generation, completion)
+        # The fingerprint does not cover decoding, and earlier releases decode without the prompt.
+        depends_on_prompt = texts is not None and texts != (completion, get_final_text())
+        if texts is not None:
+            completion, get_final_text = texts[0], partial(str, texts[1])
         if job.encoded_environment:
             score = _load_scorer(job.encoded_environment)(job.problem, completion, get_final_text)
             # Workers have only the environment of the signed description, so no claim convicts.
             score = replace(score, is_reproducible=False)
         else:
             score = self._scorer(job.problem, completion, get_final_text)
+        if depends_on_prompt:
+            score = replace(score, is_reproducible=False)
         # NaN fails this comparison too.
         if not abs(score.value) <= MAX_ABSOLUTE_SCORE:
             raise ValueError(
                 f"the score is {score.value}; expected ±{MAX_ABSOLUTE_SCORE:g} at most"
             )
         return score if type(score.value) is float else replace(score, value=float(score.value))
+
+    def _decode_continuation(
+        self, prompt: str, generation: Generation, completion: str
+    ) -> tuple[str, str] | None:
+        """Return the completion and its final text, or None if `prompt` cannot affect them."""
+        if self._continuing_policy is not None:
+            completion, final_text = self._continuing_policy.decode_continuation(prompt, generation)
+        elif self._reasoning_policy is None and (delimiter := find_open_delimiter(prompt)):
+            final_text = strip_reasoning(delimiter + completion)
+        else:
+            return None
+        return completion, "" if generation.finish_reason is FinishReason.LENGTH else final_text
+
+    def _find_refusal(self, request: GenerationRequest) -> Failure | None:
+        """Return a failure that is the problem's fault, and not this machine's."""
+        try:
+            if self._checking_policy is not None:
+                self._checking_policy.check_request(request)
+        except Exception as error:
+            return replace(build_failure(error), is_impossible=isinstance(error, ValueError))
+        return None
 
     def _decode_final_text(self, generation: Generation, completion: str) -> str:
         # The prompt may have opened a reasoning section, so a truncated one can look like text.

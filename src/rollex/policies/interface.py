@@ -124,7 +124,10 @@ class ValidatingPolicy(Protocol):
 @runtime_checkable
 class RequestCheckingPolicy(Protocol):
     def check_request(self, request: GenerationRequest) -> None:
-        """Raise `ValueError` if no weights could complete `request`. It runs on each added set."""
+        """Raise `ValueError` if no weights could complete `request`. It runs on each added set.
+
+        A worker does not back off for a request that this refuses.
+        """
 
 
 @runtime_checkable
@@ -141,6 +144,14 @@ class ReasoningPolicy(Protocol):
 
     def decode_final_text(self, generation: Generation) -> str:
         """Return the text after the reasoning."""
+
+
+@runtime_checkable
+class ContinuingPolicy(Protocol):
+    """For a policy whose text depends on the prompt, through a chat template or a tokenizer."""
+
+    def decode_continuation(self, prompt: str, generation: Generation) -> tuple[str, str]:
+        """Return what `decode_tokens` and `decode_final_text` would if they knew `prompt`."""
 
 
 def check_sampling(policy: Policy, sampling: SamplingParameters) -> None:

@@ -22,5 +22,10 @@ def strip_reasoning(completion: str) -> str:
     return "" if _START.search(final_text) else final_text
 
 
+def find_open_delimiter(prompt: str) -> str:
+    """Return the start of a reasoning section that `prompt` ends with, or ""."""
+    return next(filter(prompt.removesuffix("<|message|>").rstrip().endswith, _DELIMITERS), "")
+
+
 def is_delimiter_token(token: str) -> bool:
     return any(token in start or token in end for start, end in _DELIMITERS.items())

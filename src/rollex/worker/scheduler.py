@@ -163,7 +163,8 @@ class Scheduler:
             self._prefetcher.record_duration(duration_s)
             self._failure_count = 0
             self._failure_backoff.reset()
-        elif failed_ids:
+        # A prompt that the policy refuses fails on every machine, so a delay would not help.
+        elif not all(isinstance(output, Failure) and output.is_impossible for _, output in results):
             self._failure_count += 1
             if self._failure_count >= MAX_CONSECUTIVE_FAILURES:
                 self._failing_until = time.monotonic() + self._failure_backoff.draw_delay()

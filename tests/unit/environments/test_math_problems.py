@@ -1,6 +1,7 @@
 import gzip
 import hashlib
 import json
+import time
 
 import pyarrow.parquet
 import pytest
@@ -81,6 +82,7 @@ def test_an_answer_loads_the_same_however_it_was_written(tmp_path, answer):
         (b'{"question": "a", ', "expected one JSON object per line"),
         (b'{"question": "caf\xe9", "answer": 1}', "save the file as UTF-8"),
         (b'"text"', "expected an object"),
+        (b'{"question": "a", "answer": "1", "answer": "2"}', "'answer' is both '1' and '2'"),
         (b'{"query": "a", "answer": 1}', "no prompt or question or problem; its fields: query"),
         (b'{"question": " ", "answer": 1}', "expected text"),
         (b'{"question": "a", "answer": null}', r"no ground_truth or answer.*answer \(null\)"),
@@ -257,6 +259,56 @@ def test_a_file_in_the_form_of_math_loads_without_its_unanswered_rows(tmp_path, 
     assert [problem.reference["answer"] for problem in problems] == ["-2,1", "2"]
     assert "math.jsonl:2: the solution's last \\boxed is empty" in caplog.text
     assert "'-2,1' are read as lists" in caplog.text
+
+
+def test_reward_model_hides_a_field_only_with_its_ground_truth(tmp_path):
+    rows = [
+        {
+            "question": "a",
+            "ground_truth": "1",
+            "answer": "9",
+            "reward_model": {"ground_truth": None},
+        },
+        {"question": "b", "answer": "2", "reward_model": {"answer": "exact match"}},
+    ]
+    problems = MathEnvironment(write_rows(tmp_path / "train.jsonl", rows)).load_problems()
+    assert [problem.reference["answer"] for problem in problems] == ["1", "2"]
+
+
+def test_parquet_with_a_repeated_column_is_refused(tmp_path):
+    table = pyarrow.table([["a"], ["1"], ["2"]], names=["question", "answer", "answer"])
+    pyarrow.parquet.write_table(table, tmp_path / "train.parquet")
+    with pytest.raises(ProblemFileError, match="several columns 'answer'"):
+        MathEnvironment(str(tmp_path / "train.parquet")).load_problems()
+
+
+def test_a_float32_answer_is_the_number_that_was_written(tmp_path):
+    answers = pyarrow.array([2.4], pyarrow.float32())
+    nested = pyarrow.StructArray.from_arrays([answers], ["ground_truth"])
+    for columns in ({"answer": answers}, {"reward_model": nested}):
+        pyarrow.parquet.write_table(
+            pyarrow.table({"question": ["a"], **columns}), tmp_path / "rows"
+        )
+        [problem] = MathEnvironment(str(tmp_path / "rows")).load_problems()
+        assert problem.reference["answer"] == "12/5"
+
+
+def test_a_reward_of_weight_0_is_neither_loaded_nor_called(tmp_path):
+    path = write_rows(tmp_path / "train.jsonl", ROWS)
+    environment = MathEnvironment(path, rewards={"correctness": 1, "uninstalled": 0})
+    problem = environment.load_problems()[0]
+    assert problem.reference["columns"] == ROWS[0]
+    assert environment.score_completion(problem, "#### 1250").value == 1
+
+
+def test_only_processor_time_counts_toward_the_timeout(monkeypatch):
+    from rollex.environments import math_expressions
+
+    monkeypatch.setattr(math_expressions, "_compare_terms", lambda *_: time.sleep(1.5) or True)
+    assert math_expressions.compare_expressions(["x"], ["x"], timeout_s=1).value == 1
+    monkeypatch.undo()
+    score = math_expressions.compare_expressions(["1"], ["9^{9^{9^9}}"], timeout_s=1)
+    assert score == Score(0.0, ScoreStatus.TIMEOUT, is_reproducible=False)
 
 
 def test_options_cannot_name_code_that_no_package_registered():

@@ -46,6 +46,11 @@ def test_an_mbpp_prompt_shows_one_test_and_no_solution(tmp_path):
         "<think>\n```python\ndef add(a, b): return 0\n```\n</think>\n{}",
         "Here it is: ```python\n{}\n```\nIt adds.",
         "{}\n```\nIt adds.",
+        "```python\n{}\n```\nThe key line is:\n```python\n    return a + b\n```",
+        "```python\n{}\n```\nIt starts with:\n```python\ndef add(a, b):\n```",
+        "```python\n{}\n```\nUse:\n```python\n    add(1, 2)  # will return 3\n```",
+        "```python\n{}```\nIt adds.",
+        "Here it is:\n~~~python\n{}\n~~~\nIt adds.",
         "{}\nif __name__ == '__main__':\n    input()",
     ],
 )
@@ -97,6 +102,9 @@ def test_a_human_eval_completion_continues_or_replaces_the_prompt(tmp_path):
     assert score("```python\ndef decode(n):\n    return n - 1\n```") == Score(1.0)
     assert score("    return n - 1\n```\nIt subtracts.") == Score(1.0)
     assert score("```python\n    return n - 1\n```") == Score(1.0)
+    assert score("```\n    m = n - 1\n    return m\n```\nNote:\n```\n    return m\n```") == Score(
+        1.0
+    )
     assert score("    return n\ndef encode(n):\n    return n") == Score(0.0)
 
 
@@ -156,3 +164,12 @@ def test_an_unsolvable_row_is_reported_and_skipped(tmp_path, caplog, row, messag
     write_rows(tmp_path / "code.jsonl", [row])
     with pytest.raises(ProblemFileError, match=message):
         environment.load_problems()
+
+
+def test_a_skipped_row_stays_skipped_although_another_has_its_task(tmp_path):
+    broken, other = MBPP_ROW | {"code": "def add(a, b): return 0"}, MBPP_ROW | {"text": "Sum."}
+    rows = [broken, other, MBPP_ROW, broken]
+    environment = PythonEnvironment(write_rows(tmp_path / "code.jsonl", rows), timeout_s=30)
+    stored = decode_problems(encode_problems(environment.load_problems()))
+    assert len(stored) == 2
+    assert environment.reload_problems(stored) == stored

@@ -1,8 +1,10 @@
 """Each limit of the sandbox, against files and a loopback server that the test sets up."""
 
+import asyncio
 import os
 import socket
 import sys
+from asyncio.subprocess import PIPE
 
 import psutil
 import pytest
@@ -121,6 +123,33 @@ async def test_a_timeout_leaves_no_process_behind(program):
             (p.info["cmdline"] or [])[-2:] != suffix for p in psutil.process_iter(["cmdline"])
         )
     )
+
+
+async def test_a_pause_does_not_count_toward_the_timeout():
+    timeout_s = 4
+    script = (
+        "from rollex.environments.sandbox import *\n"
+        f"sandbox = Sandbox(SandboxLimits({timeout_s}, 200))\nprint(flush=True)\n"
+        "program = 'import time\\nfor _ in range(10): time.sleep(0.1)'\n"
+        "print(sandbox.run_tests(program, '', []).value)"
+    )
+    scorer = await asyncio.create_subprocess_exec(sys.executable, "-c", script, stdout=PIPE)
+    await scorer.stdout.readline()
+    parent = psutil.Process(scorer.pid)
+    await wait_until(lambda: len(parent.children(recursive=True)) >= 3)
+    processes = [parent, *parent.children(recursive=True)]
+    try:
+        for process in processes:
+            process.suspend()
+        await asyncio.sleep(timeout_s + 0.5)
+    finally:
+        for process in reversed(processes):
+            process.resume()
+    assert await scorer.communicate() == (b"1.0\n", None)
+
+
+def test_a_program_may_be_larger_than_a_pipe(sandbox):
+    assert sandbox.run_tests(f"size = len('{'x' * 10**6}')", "assert size", ["size"]) == PASSED
 
 
 @pytest.mark.parametrize(

@@ -28,8 +28,10 @@ from rollex.policies.tolerant import (
 )
 from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import Generation
-from rollex.protocol.reasoning import strip_reasoning
+from rollex.protocol.reasoning import find_open_delimiter, strip_reasoning
 
+# Enough for a delimiter of reasoning, also in tokens of one byte.
+_PROMPT_END_TOKEN_COUNT = 40
 _FINGERPRINT_PROMPT = "Ünïcode, 数学 and  1,234.5\n\tdef f(): pass"
 
 
@@ -117,8 +119,21 @@ class HuggingFacePolicy:
         return str(self.files.tokenizer.decode(generation.token_ids, skip_special_tokens=True))
 
     def decode_final_text(self, generation: Generation) -> str:
-        is_text = ~np.isin(generation.token_ids, list(self.files.control_ids))
-        return strip_reasoning(self.files.tokenizer.decode(generation.token_ids[is_text].tolist()))
+        return strip_reasoning(self._decode_with_delimiters(generation))
+
+    def decode_continuation(self, prompt: str, generation: Generation) -> tuple[str, str]:
+        end_ids = self.encode_prompt(prompt)[-_PROMPT_END_TOKEN_COUNT:]
+        prompt_end, indentation = self._decode_text(end_ids), ""
+        # SentencePiece drops the first space of a text, which after a line break is indentation.
+        if prompt.endswith("\n") and not (
+            self._use_chat_template and self.files.tokenizer.chat_template
+        ):
+            first_ids = generation.token_ids[:1].tolist()
+            joined = self._decode_text(end_ids + first_ids)
+            indentation = " " * (joined == f"{prompt_end} {self._decode_text(first_ids)}")
+        text = indentation + self._decode_with_delimiters(generation)
+        final_text = strip_reasoning(find_open_delimiter(prompt_end) + text)
+        return indentation + self.decode_tokens(generation), final_text
 
     def copy_model_files(self, directory: Path) -> None:
         """Write what `from_pretrained` needs beside the weights."""
@@ -149,6 +164,10 @@ class HuggingFacePolicy:
         # The fingerprint does not cover decoding, which decides where a stop string ends it.
         is_forged = is_forged and not request.sampling.stop
         return Comparison(Agreement.MISMATCH if is_forged else Agreement.DOUBTFUL, detail)
+
+    def _decode_with_delimiters(self, generation: Generation) -> str:
+        is_text = ~np.isin(generation.token_ids, list(self.files.control_ids))
+        return self._decode_text(generation.token_ids[is_text].tolist())
 
     def _decode_text(self, token_ids: list[int]) -> str:
         """Keep special tokens, which a stop string may name."""

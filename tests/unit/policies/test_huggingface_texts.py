@@ -1,0 +1,69 @@
+"""The texts that a scorer gets depend on the prompt."""
+
+import numpy as np
+import pytest
+
+from rollex.environments.interface import Score
+from rollex.execution.engine import Engine
+from rollex.execution.interface import Job
+from rollex.policies import load_policy
+from rollex.protocol.payloads import FinishReason, Generation, Payload, encode_payload
+from rollex.protocol.run import PluginSpec, Problem, SamplingParameters
+from tests.support.plugins import ScriptedPolicy
+from tests.unit.policies.test_huggingface import create_policy, tokenizers
+
+
+class RecordingEnvironment:
+    def score_completion(self, problem, completion, final_text):
+        self.texts = completion, final_text
+        return Score(1.0)
+
+
+def score_tokens(policy, prompt, token_ids):
+    """Return the completion, the final text, and whether a claim can convict."""
+    environment, row = RecordingEnvironment(), np.array(token_ids, np.uint32)
+    generation = Generation(row, np.zeros(len(row), np.float32), FinishReason.STOP)
+    score = Engine(policy, environment, SamplingParameters(16)).score_payload(
+        Job(1, 1, Problem(prompt), 0), encode_payload(Payload(generation, None))
+    )
+    return *environment.texts, score.is_reproducible
+
+
+@pytest.mark.parametrize(
+    ("template", "completion", "expected"),
+    [
+        ("a [THINK]\n", "b", ("", False)),
+        ("a [THINK]\n", "a [/THINK] b", ("b", True)),
+        ("a [THINK] [/THINK]", "b", ("b", True)),
+        ("[THINK] a", "b", ("b", True)),
+    ],
+)
+def test_reasoning_that_the_template_opens_must_end(tmp_path, template, completion, expected):
+    create_policy(tmp_path, vocab_size=22)
+    (tmp_path / "chat_template.jinja").write_text(template)
+    policy = load_policy(PluginSpec("huggingface", {"model": str(tmp_path)}))
+    token_ids = policy.files.tokenizer.encode(f"{completion} end")
+    _, final_text, is_reproducible = score_tokens(policy, "a", token_ids)
+    assert (final_text.strip(), is_reproducible) == expected
+
+
+def test_reasoning_that_a_plain_prompt_opens_must_end():
+    assert score_tokens(ScriptedPolicy([]), "1+1? <think>\n", list(b"2")) == ("2", "", False)
+    assert score_tokens(ScriptedPolicy([]), "Use <think>.", list(b"2")) == ("2", "2", True)
+
+
+@pytest.mark.parametrize(
+    ("prompt", "expected"), [("f\n", ("    x", "    x", False)), ("f", ("   x", "   x", True))]
+)
+def test_a_continued_line_keeps_its_indentation(tmp_path, prompt, expected):
+    create_policy(tmp_path)
+    vocabulary = {token: index for index, token in enumerate(["end", "f", "\n", "▁▁▁", "▁x"])}
+    tokenizer = tokenizers.Tokenizer(tokenizers.models.BPE(vocabulary, []))
+    decoders = tokenizers.decoders
+    tokenizer.decoder = decoders.Sequence(
+        [decoders.Replace("▁", " "), decoders.Fuse(), decoders.Strip(" ", left=1)]
+    )
+    tokenizer.save(str(tmp_path / "tokenizer.json"))
+    options = {"model": str(tmp_path), "use_chat_template": False}
+    policy = load_policy(PluginSpec("huggingface", options))
+    assert score_tokens(policy, prompt, [3, 4, 0]) == expected
