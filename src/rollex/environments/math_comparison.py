@@ -24,7 +24,9 @@ _NOT_LATEX = re.compile(
 _INSIGNIFICANT_SPACE = re.compile(r"(?<![\d,]) | (?!\d)")
 _SUBSCRIPT_BRACES = re.compile(r"(?<=\d_)\{ ?(\w+) ?\}|(?<=[_^])\{(\w)\}(?!\d)")
 # Other letters are variables, whose case matters.
-_ENGLISH_WORD = re.compile(r"\b(?=\w*(?i:[aeiouy]))(?:[A-Z]?[a-z]{2,}|[A-Z]{3,})(?<=\w{3})\b")
+_ENGLISH_WORD = re.compile(
+    r"\b(?:(?=\w*(?i:[aeiouy]))[A-Z]?[a-z]{2,}|[A-Z]+[AEIOUY][A-Z]*)(?<=\w{3})\b"
+)
 _CHOICE = re.compile(r"\(([A-Za-z])\)|([A-Za-z])\)?")
 _ASSIGNMENT = re.compile(r"[a-zA-Z](?:_\w|_\{\w+\})?(?: ?: ?[a-zA-Z])* ?= ?(?=[^=]+$)")
 _GROUPED_DIGITS = re.compile(r"(?<![\w.^,])[1-9]\d{0,2}(?:,\d{3})+(?!\d|,\d)")

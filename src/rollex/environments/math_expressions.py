@@ -44,11 +44,16 @@ _REWRITES = [
         # The parser adds an integer and a rational that are adjacent, also in `2(3)`.
         (rf"({_OPERAND_START}\d+|\d\)) ?(?=\((?:[\d/]+\)|\\frac)|\\[dt]?binom)", r"\1 \\cdot "),
         (rf"{_OPERAND_START}(\d+) ?(\\frac\{{\d+\}}\{{\d+\}})", r"{(\1+\2)}"),
-        # It reads these as the imaginary unit and Euler's constant.
+        # It reads `I` as the imaginary unit, and `\Gamma` as Euler's constant.
         (r"(?<!\\)I", r"\\Iota "),
+        (r"\\varnothing", r"\\emptyset"),
         (r"\\Gamma(?! ?\()", r"\\Chi_{0}"),
     )
 ]
+# The parser reads the product `d h` as a differential, and `i` as a variable.
+_DIFFERENTIAL = re.compile(r"(?<![a-zA-Z\\])([a-zA-Z]?)d ?(?=[a-zA-Z]\b)")
+_IMAGINARY_UNIT = re.compile(r"(?<![a-zA-Z\\_])(?<!_\{)i(?![a-zA-Z_]| ?=)")
+_BOUND_VARIABLE = re.compile(r"\\(?:int|sum|prod)|\\frac\{d[^{}]*\}\{d")
 _DECIMAL = re.compile(r"\d*\.\d+")
 _EVALUATION_ERROR = (sympy.nan, sympy.zoo)
 
@@ -106,7 +111,9 @@ def _normalize_expression(text: str) -> str:
     text = normalize_latex(text, _NORMALIZATION)
     for pattern, replacement in _REWRITES:
         text = pattern.sub(replacement, text)
-    return text
+    if _BOUND_VARIABLE.search(text):
+        return text
+    return _DIFFERENTIAL.sub(r"\1{d}", _IMAGINARY_UNIT.sub("I", text))
 
 
 def _parse_expression(text: str, is_real: bool) -> Any:
@@ -222,8 +229,9 @@ class _Comparison:
 
     def _is_same_collection(self, expected: Any, actual: Any) -> bool:
         if isinstance(expected, sympy.Interval) and isinstance(actual, sympy.Interval):
-            return expected.args[2:] == actual.args[2:] and self.is_same_sequence(
-                expected.args[:2], actual.args[:2]
+            are_open = [(each.left_open, each.right_open) for each in (expected, actual)]
+            return are_open[0] == are_open[1] and self.is_same_sequence(
+                [expected.start, expected.end], [actual.start, actual.end]
             )
         expected_items, actual_items = _list_items(expected), _list_items(actual)
         if expected_items is not None and actual_items is not None:
@@ -274,7 +282,7 @@ def _list_items(value: Any) -> Sequence[Any] | None:
     """Return the items as written, or None for a set that is not a list."""
     if isinstance(value, sympy.Interval):
         # The parser reads the pair `(1, 2)` as an interval.
-        return value.args[:2] if value.left_open and value.right_open else None
+        return (value.start, value.end) if value.left_open and value.right_open else None
     if isinstance(value, sympy.FiniteSet | sympy.Tuple):
         return tuple(getattr(value, "_unsorted_args", value.args))
     return None if isinstance(value, sympy.Set) else [value]

@@ -21,10 +21,14 @@ _TEX_GROUPED_DIGITS = re.compile(rf"(?<![\d.,}}])[1-9]\d{{0,2}}(?:{_TEX_SEPARATO
 _REPEATING_DECIMAL = re.compile(
     r"(\d*)\.(\d*) ?\\(?:overline|bar|dot) ?(?:\{(\d+)\}|(\d))(?![\d\\]|\.\d)"
 )
+_DOTTED_PERIOD = re.compile(r"\\dot\{(\d)\}(\d*)\\dot\{(\d)\}")
+_SUBSCRIPT_DIGITS = re.compile("[₀-₉]+")
 _VULGAR_FRACTION = re.compile("(?<=\\d) ?[¼-¾⅐-⅞]|[¼-¾⅐-⅞]")
 _REWRITES = [
     (re.compile(pattern), replacement)
     for pattern, replacement in (
+        # A completion keeps the stop string that ended it.
+        (r"</\w+>[\s.]*$", ""),
         (r"\{,\}|,\\! *|\u066c", ","),
         (r"(?<!\\)\\(?:[,;: ]|q?quad)|~(?<=[\d}]~)", " "),
         (rf"\\(?:left|right|displaystyle)(?![a-z])|(?<!\\)\\[!()\[\]]|{_CURRENCY}|\$", ""),
@@ -36,6 +40,10 @@ _REWRITES = [
         (r"(?<![\w.])(\d+(?:\.\d+)?)(?=(?:[cmk]m|kg|m[lL]|ft|lbs?|oz|mph)\b)", r"\1 "),
         (r"(?i)\b([ap])\.m\b\.?", r"\1m"),
         (r"\s+", " "),
+        (r"\b(sq|cu)\. ?", r"\1 "),
+        (r"(?<=\d) \( ?([a-z]{3}[a-z ]*)\)$", r" \1"),
+        (r"^(\d+)(?:st|nd|rd|th|\^\{? ?(?:st|nd|rd|th)\}?)(?= |$)", r"\1"),
+        (r"\((\d+)\)_", r"\1_"),
         (r"(?i)^[a-z ]{0,30}\b(?:answer|result|total)(?: is:?| ?:)", ""),
     )
 ]
@@ -99,6 +107,8 @@ def list_reference_words(reference: str) -> str:
 def _remove_formatting(text: str) -> str:
     text = _TEXT_COMMAND.sub(r" \1", text)
     text = _TEX_GROUPED_DIGITS.sub(lambda match: re.sub(r"\D", "", match[0]), text)
+    text = _SUBSCRIPT_DIGITS.sub(lambda m: f"_{{{unicodedata.normalize('NFKC', m[0])}}}", text)
+    text = _DOTTED_PERIOD.sub(r"\\overline{\1\2\3}", text)
     text = _REPEATING_DECIMAL.sub(_expand_repeating_decimal, text)
     text = _VULGAR_FRACTION.sub(_expand_vulgar_fraction, text)
     for pattern, replacement in _REWRITES:

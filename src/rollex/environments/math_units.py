@@ -27,7 +27,8 @@ _UNIT_NOUN = re.compile(
     |\w*(?:met|lit)(?:er|re)|\w*gram|inch|foot|feet|yard|mile|acre|pound|ounce|ton|gallon|cup
     |second|minute|hour|day|week|month|year|degree|unit|celsius|fahrenheit|kelvin
     |dollar|cent|euro|pence|yen|yuan|won|people|\w*men|\w*children|teeth|geese|mice|dice|oxen
-    |\w*fish|sheep|deer|cattle|salmon|trout|shrimp|fruit|candy|\w*craft|staff|cacti|pizza""",
+    |\w*fish|sheep|deer|cattle|salmon|trout|shrimp|fruit|candy|\w*craft|staff|cacti|pizza
+    |bacteria|kiwis|taxis|skis|menus""",
     re.VERBOSE,
 )
 _LENGTH_POWER = re.compile(
@@ -54,10 +55,11 @@ _NUMERAL = re.compile(
 # Logic, modality and mathematics, which change the value also next to a noun.
 _OPERATOR = re.compile(
     r"""or|nor|and|no|not|never|but|if|unless|except|is|maybe|perhaps|might|could|guess|wrong
-    |incorrect|false|least|most|about|around|approx|below|under|over|\w+wards
-    |plus|minus|neg(?:at\w+)?|(?:divid|multipli|squar|cub|invert|revers)ed|inverse|reciprocals?
+    |incorrect|false|least|most|(?:there)?abouts?|around|sometimes|besides
+    |approx|below|under|over|\w+wards|plus|minus
+    |neg(?:at\w+)?|(?:divid|multipli|squar|cub|invert|revers)ed|inverse|reciprocals?
     |factorials?|sqrt|root|point|power|mod(?:ulo)?|equals|itself|abs|exp|log|percent
-    |(?:arc)?(?:sin|cos|tan|cot|csc)h?|(?:co)?sine|pis?|alpha|beta|gamma|delta|theta|lambda|sigma
+    |(?:arc)?(?:sin|cos|tan|cot|csc)h?|(?:co)?sines?|pis?|alpha|beta|gamma|delta|theta|lambda|sigma
     |tau|phi|omega|infinity""",
     re.VERBOSE,
 )
@@ -126,7 +128,7 @@ def _is_noun(word: str, context: UnitContext) -> bool:
         return True
     if word in _FUNCTION_WORDS or (word.isascii() and not re.search("[aeiouy]", word)):
         return False
-    if word.endswith("s") and not word.endswith("ss"):
+    if word.endswith("s") and not word.endswith(("ss", "is", "us")):
         return True
     # Without its last letters, a long word also matches its other inflections.
     stem = re.escape(word[: max(4, len(word) - 2)])

@@ -31,6 +31,8 @@ _LEADING_FENCE = re.compile(r"^ *```|```\w+ *$", re.MULTILINE)
 # A closing fence on the last line of code.
 _TRAILING_FENCE = re.compile(r"(?<=[^\s`])``` *$", re.MULTILINE)
 _FUNCTION_BODY = re.compile(r"\n* (?:.*\n)*?[^#\n]*\breturn\b")
+# A completion keeps the stop string that ended it.
+_STOP_KEYWORD = re.compile(r"(?<=\n)(?:def|class|if|assert|if __name__) *\Z")
 _FUTURE_IMPORT = re.compile(r"^from __future__ import [\w, ]+\n", re.MULTILINE)
 _Definition = ast.FunctionDef | ast.ClassDef
 
@@ -120,7 +122,7 @@ def extract_code(completion: str, names: Sequence[str], *, can_continue: bool = 
     A solution defines one of `names`, unlike an example of its use. If no block does and the code
     `can_continue` a prompt, it is a function's body. A quotation of an earlier block is none.
     """
-    text = normalize_line_breaks(completion)
+    text = _STOP_KEYWORD.sub("", normalize_line_breaks(completion))
     if "```" not in text:
         text = _TILDE_BLOCK.sub(r"```\1\2```", text)
     text = _TRAILING_FENCE.sub("\n```", text) if len(_LEADING_FENCE.findall(text)) % 2 else text

@@ -145,6 +145,18 @@ x^5 - x^4 + x - 1 == (x-1)(x^4+1)
 4:30 \text{ p.m.} == 4:30 pm | 4:30 \text{ PM}
 4:30 \text{ p.m.} != 4:30 am
 -\infty != \infty
+\mathbb{R} == (-\infty, \infty)
+\emptyset == \varnothing
+2i == (1+i)^2 | \sqrt{-4}
+2i != 2I
+x_i != x_j
+6 == \sum_{i=1}^{3} i
+\pi d h == \pi h d
+ABC != abc
+12 == 12 sq. ft. | 12 (apples) | 12th | 12^{\text{th}} | 12 bacteria | 12 logs
+7 != 7 radius | 7 this | 7 thereabouts | 7 (doubled) | 7 sevenths
+101_2 == (101)_2 | 101₂
+\frac{4}{33} == 0.\dot{1}\dot{2}
 \begin{pmatrix} -1/3 \\ 2/3 \end{pmatrix} == \begin{pmatrix} -\frac13 \\ \frac23 \end{pmatrix}
 \begin{pmatrix} -1/3 \\ 2/3 \end{pmatrix} != \begin{pmatrix} 2/3 \\ -1/3 \end{pmatrix} | 1
 """

@@ -142,6 +142,7 @@ def test_any_bytes_load_or_are_reported(tmp_path_factory, prefix, data):
     ("reference", "completion", "expected"),
     [
         ("72", "#### 72.0", 1),
+        ("72", "<answer>#### 72</answer>", 1),
         ("72", "####72\nLet me know if you need more help with 3 problems.", 1),
         ("72", "#### 70\nNo, wait.\n#### **72** clips.", 1),
         ("72", "#### Final answer: $72", 1),

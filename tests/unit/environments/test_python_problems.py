@@ -49,6 +49,7 @@ def test_an_mbpp_prompt_shows_one_test_and_no_solution(tmp_path):
         "```python\n{}\n```\nThe key line is:\n```python\n    return a + b\n```",
         "```python\n{}\n```\nIt starts with:\n```python\ndef add(a, b):\n```",
         "```python\n{}\n```\nUse:\n```python\n    add(1, 2)  # will return 3\n```",
+        "{}\n\ndef",
         "```python\n{}```\nIt adds.",
         "Here it is:\n~~~python\n{}\n~~~\nIt adds.",
         "{}\nif __name__ == '__main__':\n    input()",

@@ -63,6 +63,11 @@ def test_an_architecture_without_a_context_length_generates(tmp_path):
     assert {comparison.agreement for comparison in comparisons} == {Agreement.MATCH}
 
 
+def test_a_run_may_have_a_tiny_vocabulary(tmp_path):
+    policy = create_policy(tmp_path, model_type="bloom", vocab_size=3)
+    policy.check_weights(create_weights(policy, 0))
+
+
 def test_a_configuration_that_holds_infinity_loads(tmp_path):
     limit = [0.0, {"__float__": "Infinity"}]
     policy = create_policy(tmp_path, model_type="mamba2", num_heads=1, time_step_limit=limit)

@@ -98,9 +98,12 @@ def check_architecture(network: Network, weights: Weights, tolerance: Tolerance)
 
 
 def _audit_probes(network: Network, weights: Weights, tolerance: Tolerance) -> list[Comparison]:
+    vocabulary_size = network.model.config.get_text_config(decoder=True).vocab_size
+
     def encode_request(request: GenerationRequest) -> tuple[list[int], int]:
         prompt_length, max_length = _PROBE_LENGTHS[request.seed]
-        return list(range(request.seed + 1, request.seed + 1 + prompt_length)), max_length
+        token_ids = range(request.seed + 1, request.seed + 1 + prompt_length)
+        return [token_id % vocabulary_size for token_id in token_ids], max_length
 
     requests = [
         GenerationRequest("", seed, SamplingParameters()) for seed in range(len(_PROBE_LENGTHS))
