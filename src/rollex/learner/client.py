@@ -111,8 +111,8 @@ class LearnerClient(LoopOwner):
         self._ledger = ledger
         self._cells = [CellClients(ledger, blobs), *remote_cells]
         self._source = BlobSource(partial(blobs.get_blobs, is_bulk=True))
-        publisher = Publisher(ledger, blobs, settings.policy, options or PublisherOptions())
-        self._versions = VersionChain(ledger, self._source, publisher)
+        self._publisher = Publisher(ledger, blobs, settings.policy, options or PublisherOptions())
+        self._versions = VersionChain(ledger, self._source, self._publisher)
         self._buffer: ClaimBuffer | None = None
         self._seal_sequences = itertools.count()
         self._comparison = GroupComparison()
@@ -407,6 +407,9 @@ class LearnerClient(LoopOwner):
             view = await fetch_run(self._ledger)
         else:
             view = view or await (fetch_run if self._rank.index else wait_for_run)(self._ledger)
+            # `OpenSession` refuses another policy on rank 0, with a more precise error.
+            if self._rank.index or self.settings.policy == view.settings.policy:
+                await self._publisher.check_fingerprint(view.run.description.fingerprint)
             async with abort_when_fenced(partial(check_run, self._ledger, view)):
                 self.problems = await reload_problems(environment, view.run, self._source)
         check_problems(self.problems, view.run)

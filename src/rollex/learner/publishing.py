@@ -121,6 +121,16 @@ class Publisher:
             build_with_snapshot = partial(build_command, has_snapshot=True)
             await submit_with_uploads(self._ledger, self._blobs, build_with_snapshot)
 
+    async def check_fingerprint(self, expected: bytes) -> None:
+        fingerprint = await asyncio.to_thread(lambda: self._policy.compute_fingerprint())
+        if fingerprint != expected:
+            raise RefusedError(
+                Reason.SELF_TEST_FAILED,
+                f"run.policy has fingerprint {fingerprint.hex()} on this machine, but the run has "
+                f"{expected.hex()}; restore the model files and library versions that it was "
+                "created with, or use `rollex run new --from-version`",
+            )
+
     def record_last_snapshot(self, manifest: Manifest) -> None:
         snapshots = (artifact for artifact in manifest.artifacts if artifact.base_version is None)
         self._snapshot_version = max(snapshot.version for snapshot in snapshots)
