@@ -38,6 +38,7 @@ from rollex.protocol.commands import (
     SealBatch,
     Tick,
 )
+from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
 from rollex.protocol.messages import Credit
 from rollex.protocol.queries import (
@@ -82,9 +83,24 @@ def seal_batch(state: State, command: SealBatch) -> SealedBatch:
 def commit_prepared_batch(state: State, command: CommitBatch) -> int:
     if find_batch_index(state.root, command.batch.batch_id) is None:
         cells.check_forwarded_bans(state.root, command)
+        _check_ban_counts(state, command)
     index = commit_batch(state.root, command.batch)
     update_host_cell(state)
     return index
+
+
+def _check_ban_counts(state: State, command: CommitBatch) -> None:
+    """A commit may arrive at any time after its prepare, and must not overtake a ban."""
+    ban_counts = {HOST_CELL_INDEX: len(state.cell.bans)}
+    for index, remote in state.root.remote_cells.items():
+        if remote.is_up(state.cell.time_ms):
+            ban_counts[index] = remote.report.ban_count
+    for index, prepared_count in command.ban_counts.items():
+        if index not in ban_counts or ban_counts[index] > prepared_count:
+            raise RefusedError(
+                Reason.UNAVAILABLE,
+                f"cell {index} is down, or has banned a worker since the prepare",
+            )
 
 
 def publish_version(state: State, command: PublishVersion) -> None:

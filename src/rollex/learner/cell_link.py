@@ -17,7 +17,7 @@ from rollex.environments.stored import StoredProblems
 from rollex.learner.batches import TrainingSample
 from rollex.learner.reading import SampleReader
 from rollex.ledger.client.cells import CellClients
-from rollex.protocol.batches import BatchContents, BatchId, SampleCounts, SampleRecord, StoredBatch
+from rollex.protocol.batches import BatchId, PreparedPart, SampleCounts, SampleRecord, StoredBatch
 from rollex.protocol.commands import ClaimSamples, PrepareBatch, ReleaseSamples, SealRequest
 from rollex.protocol.errors import Reason, RefusedError, RollexError
 from rollex.protocol.queries import CountReadySamples, GetBatch, GetStatus
@@ -84,7 +84,7 @@ class CellLink:
             self._lost_ids |= {record.sample_id for record in records} - read_ids
         return samples
 
-    async def prepare_batch(self, request: SealRequest) -> BatchContents | None:
+    async def prepare_batch(self, request: SealRequest) -> PreparedPart | None:
         """After None, this cell's part of the batch must not be committed."""
         lost_ids = [key for key in request.unreadable_sample_ids if key in self._lost_ids]
         self._lost_ids.difference_update(lost_ids)

@@ -79,8 +79,12 @@ class MultiCellSupply:
             contents.add_part(part)
         cell_indexes = tuple(link.index for link in parts)
         batch = CommittedBatch(request.batch_id, cell_indexes, len(contents.sample_ids))
-        ban_counts = {link.index: part.forwarded_ban_count for link, part in parts.items()}
-        index, is_withdrawn = await self._commit_batch(CommitBatch(batch, ban_counts))
+        command = CommitBatch(
+            batch,
+            {link.index: part.forwarded_ban_count for link, part in parts.items()},
+            {link.index: part.ban_count for link, part in parts.items()},
+        )
+        index, is_withdrawn = await self._commit_batch(command)
         if not is_withdrawn:
             return SealedBatch(index, contents)
         for link in parts:

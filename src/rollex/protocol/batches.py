@@ -80,6 +80,12 @@ class BatchContents(Struct, array_like=True):
         self.reexecuted_ids += part.reexecuted_ids
 
 
+class PreparedPart(BatchContents, array_like=True):
+    """`ban_count` is the cell's at the prepare, or 0 if the cell had prepared the part before."""
+
+    ban_count: int = 0
+
+
 class SealedBatch(Struct):
     """`index` is the batch's position among those of all ranks in its step."""
 

@@ -7,10 +7,10 @@ import msgspec
 from msgspec import Meta, Struct
 
 from rollex.protocol.batches import (
-    BatchContents,
     BatchId,
     ClaimedSamples,
     CommittedBatch,
+    PreparedPart,
     SealedBatch,
 )
 from rollex.protocol.blobs import Upload
@@ -332,11 +332,11 @@ class SealRequest(Struct, array_like=True):
     contested_sample_ids: Annotated[list[int], _BatchLimit] = []
 
 
-class PrepareBatch(Command[BatchContents]):
+class PrepareBatch(Command[PreparedPart]):
     """In a cell: fixes a batch. No ban, audit or expiry changes it until the root has decided."""
 
     role = Role.LEARNER
-    result_type = BatchContents
+    result_type = PreparedPart
 
     request: SealRequest
 
@@ -358,7 +358,8 @@ class CommitBatch(Command[int]):
     """In the root: adds a prepared batch to the open step, and gives its index there.
 
     If the step already has a batch with that ID, it stays, and its index is given. It is refused
-    if a part was prepared without a ban that the root has forwarded.
+    if a part was prepared without a ban that the root has forwarded. For a cell in `ban_counts`, it
+    is also refused if the cell has had another ban since, or is down and so may have had one.
     """
 
     role = Role.LEARNER
@@ -367,6 +368,7 @@ class CommitBatch(Command[int]):
     batch: CommittedBatch
     # By cell.
     forwarded_ban_counts: dict[int, int] = {}
+    ban_counts: dict[int, int] = {}
 
 
 class SealBatch(Command[SealedBatch], tag="Seal"):

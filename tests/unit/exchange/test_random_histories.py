@@ -7,6 +7,7 @@ import msgspec
 import pytest
 
 from rollex.exchange.machine import Exchange
+from rollex.protocol.batches import BatchContents
 from rollex.protocol.commands import (
     AddBan,
     ChangeTask,
@@ -150,6 +151,10 @@ class RandomHistory(Harness):
                 assert state.workers[sample.worker_id].ban_index is None
                 assert sample.reward is not None
                 assert sample.sample_id not in state.audits
+        # Only the reply to a first `PrepareBatch` has the cell's ban count.
+        contents = BatchContents(
+            *(getattr(contents, key) for key in BatchContents.__struct_fields__)
+        )
         assert self.contents.setdefault(batch_id, contents) == contents
 
     def seal_and_check(self, request):

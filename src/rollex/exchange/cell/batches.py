@@ -6,6 +6,8 @@ A cell aborts a batch only on the word of the root or of the batch's rank, never
 import sys
 from collections.abc import Container
 
+from msgspec.structs import asdict
+
 from rollex.exchange.cell.accounts import trim_leaderboard
 from rollex.exchange.cell.admission import count_excess_waiting_samples
 from rollex.exchange.cell.archive import release_consumed_samples
@@ -23,7 +25,7 @@ from rollex.exchange.cell.placement import count_lengths
 from rollex.exchange.cell.rewards import compute_baseline, is_split, record_rewards
 from rollex.exchange.cell.state import AbortAction, AuditKind, CellState, Group, increment_count
 from rollex.exchange.cell.task_limit import record_backlog
-from rollex.protocol.batches import BatchContents, BatchId, StoredBatch
+from rollex.protocol.batches import BatchContents, BatchId, PreparedPart, StoredBatch
 from rollex.protocol.cells import RootView
 from rollex.protocol.commands import ReleaseSamples, SealRequest
 from rollex.protocol.errors import Reason, RefusedError
@@ -51,6 +53,8 @@ def prepare_batch(state: CellState, request: SealRequest) -> BatchContents:
     batch.reexecuted_ids = [sample.sample_id for sample in samples if sample.is_reexecuted]
     batch.forwarded_ban_count = state.forwarded_ban_count
     state.prepared_ids |= dict.fromkeys(batch.sample_ids, AbortAction.RELEASE)
+    if state.rules_version >= 5:
+        return PreparedPart(**asdict(batch), ban_count=len(state.bans))
     return batch
 
 
