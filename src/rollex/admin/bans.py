@@ -5,7 +5,13 @@ from collections import Counter
 
 from msgspec import Struct
 
-from rollex.admin.cells import check_cell_run, find_account_cell, find_worker_cell
+from rollex.admin.cells import (
+    PROPAGATION_WAIT_S,
+    check_cell_run,
+    find_account_cell,
+    find_worker_cell,
+    wait_for_version,
+)
 from rollex.admin.history import find_pages, read_page
 from rollex.admin.listing import get_worker, list_all, list_machine_records
 from rollex.admin.runs import list_restart_points
@@ -14,9 +20,9 @@ from rollex.ledger.client.cells import CellClients
 from rollex.ledger.client.run_watcher import check_run_id
 from rollex.protocol.cells import get_worker_cell_index
 from rollex.protocol.commands import AddBan, RemoveBan, SetAccountBan
-from rollex.protocol.errors import Reason, RefusedError, RollexError
+from rollex.protocol.errors import Reason, RefusedError, RollexError, UnavailableError
 from rollex.protocol.limits import MAX_BAN_DETAIL_LENGTH, SAMPLES_PER_SHORT_COMMAND
-from rollex.protocol.queries import GetPosition, ListBans, WorkerSummary
+from rollex.protocol.queries import GetPosition, HasPreparedSamples, ListBans, WorkerSummary
 from rollex.protocol.records import ACCOUNT_BAN_PREFIX, Ban, BanCause, is_account_ban
 from rollex.protocol.samples import SampleState
 
@@ -171,11 +177,12 @@ async def fetch_ban_report(
     """
     position = await clients.ledger.query(GetPosition(), timeout_s=ADMIN_TIMEOUT_S)
     workers, bans = await list_current_run_bans(clients, worker_id)
+    kept_versions = [*await list_restart_points(clients)]
     impact = WorkerImpact([], {}, {}, 0)
     for worker in workers:
         cell = await find_worker_cell(clients, worker.worker_id)
+        await _wait_for_outcomes(cell, worker, max(kept_versions, default=0))
         impact.add_impact(await trace_worker(cell, bans, step_count, worker.worker_id))
-    kept_versions = [*await list_restart_points(clients)]
     # Cell 0 ends a run before any other cell does.
     await check_run_id(clients.ledger, position.run_id, ADMIN_TIMEOUT_S)
     ban = bans[-1]
@@ -218,6 +225,22 @@ async def trace_worker(
         dict(sorted(unchecked_counts.items())),
         max(0, unlisted_count),
     )
+
+
+async def _wait_for_outcomes(cell: CellClients, worker: WorkerSummary, version: int) -> None:
+    """Raise unless the cell knows which of the worker's samples the root has committed.
+
+    A worker whose ban is lifted prepares more, so for it only the steps before `version` count.
+    """
+    if not worker.is_banned:
+        await wait_for_version(cell, version)
+    elif await cell.ledger.query(
+        HasPreparedSamples(worker.worker_id), wait_s=PROPAGATION_WAIT_S, timeout_s=ADMIN_TIMEOUT_S
+    ):
+        raise UnavailableError(
+            f"the cell of worker {worker.worker_id} has not heard whether its last samples were "
+            "trained on; repeat the command once that cell reaches cell 0"
+        )
 
 
 async def _list_bans(cell: CellClients, worker_id: int) -> list[Ban]:

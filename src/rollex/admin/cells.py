@@ -8,7 +8,14 @@ from rollex.ledger.client.cells import CellClients
 from rollex.protocol.cells import get_worker_cell_index
 from rollex.protocol.commands import FollowRoot
 from rollex.protocol.errors import ConfigError, RollexError, UnavailableError
-from rollex.protocol.queries import GetCellUpdate, GetPosition, GetStatus, LocateAccount
+from rollex.protocol.queries import (
+    CheckCellUpdate,
+    GetCellUpdate,
+    GetPosition,
+    GetStatus,
+    ListSteps,
+    LocateAccount,
+)
 
 T = TypeVar("T")
 
@@ -68,6 +75,15 @@ async def update_cell(clients: Clients, cell_index: int) -> None:
     await clients.cells[cell_index].ledger.submit(FollowRoot(update), timeout_s=ADMIN_TIMEOUT_S)
 
 
+async def wait_for_version(cell: CellClients, version: int) -> None:
+    """A cell that has `version` knows which of its samples the earlier steps consumed."""
+    query = ListSteps(after_version=version - 1)
+    await cell.ledger.query(query, wait_s=PROPAGATION_WAIT_S, timeout_s=ADMIN_TIMEOUT_S)
+    status = await cell.ledger.query(GetStatus(), timeout_s=ADMIN_TIMEOUT_S)
+    if (status.version or 0) < version:
+        raise UnavailableError(f"it has not received version {version} from cell 0")
+
+
 async def call_cells(clients: Clients, call: Callable[[CellClients], Awaitable[T]]) -> list[T]:
     """Return the result of `call` for each cell, in order."""
     await check_cell_count(clients)
@@ -76,10 +92,18 @@ async def call_cells(clients: Clients, call: Callable[[CellClients], Awaitable[T
         try:
             if index == 0:
                 run_id = (await cell.ledger.query(GetPosition(), timeout_s=ADMIN_TIMEOUT_S)).run_id
-            await check_cell_run(cell, index, run_id)
+            else:
+                await check_cell_run(cell, index, run_id)
+                await _check_cell_data(clients, index)
             results.append(await call(cell))
         except UnavailableError as error:
             if not clients.remote_cells:
                 raise
             raise UnavailableError(f"cell {index}: {error}") from error
     return results
+
+
+async def _check_cell_data(clients: Clients, cell_index: int) -> None:
+    """Raise if the cell has lost data, and so would answer with only a part of its records."""
+    update = await clients.ledger.query(GetCellUpdate(cell_index), timeout_s=ADMIN_TIMEOUT_S)
+    await clients.cells[cell_index].ledger.query(CheckCellUpdate(update), timeout_s=ADMIN_TIMEOUT_S)

@@ -9,14 +9,13 @@ from typing import Any
 import msgspec
 from msgspec import inspect
 
-from rollex.admin.cells import PROPAGATION_WAIT_S, call_cells
+from rollex.admin.cells import call_cells, wait_for_version
 from rollex.admin.history import find_pages, read_page
 from rollex.admin.listing import get_run_view, list_workers
 from rollex.admin.samples import SampleReport, SampleReporter
-from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
+from rollex.cluster.clients import Clients
 from rollex.ledger.client.cells import CellClients
-from rollex.protocol.errors import RollexError, UnavailableError
-from rollex.protocol.queries import GetStatus, ListSteps
+from rollex.protocol.errors import RollexError
 from rollex.storage.atomic_files import write_atomically
 
 EXPORT_FORMAT = 1
@@ -39,7 +38,7 @@ async def export_samples(clients: Clients, path: Path, steps: range) -> ExportCo
     reporter = await SampleReporter.open(clients)
     workers = {worker.worker_id: worker for worker in await list_workers(clients, None)}
     version = min(steps.stop, (await get_run_view(clients.ledger)).manifest.version)
-    await call_cells(clients, lambda cell: _wait_for_version(cell, version))
+    await call_cells(clients, lambda cell: wait_for_version(cell, version))
     counts = ExportCounts()
 
     async def export_cell(cell: CellClients, write_reports: _WriteReports) -> None:
@@ -55,15 +54,6 @@ async def export_samples(clients: Clients, path: Path, steps: range) -> ExportCo
         await call_cells(clients, lambda cell: export_cell(cell, write_reports))
         await reporter.check_run()
     return counts
-
-
-async def _wait_for_version(cell: CellClients, version: int) -> None:
-    """A cell that has `version` knows which of its samples the earlier steps consumed."""
-    query = ListSteps(after_version=version - 1)
-    await cell.ledger.query(query, wait_s=PROPAGATION_WAIT_S, timeout_s=ADMIN_TIMEOUT_S)
-    status = await cell.ledger.query(GetStatus(), timeout_s=ADMIN_TIMEOUT_S)
-    if (status.version or 0) < version:
-        raise UnavailableError(f"it has not received version {version} from cell 0")
 
 
 @contextlib.contextmanager

@@ -36,6 +36,7 @@ from rollex.protocol.commands import (
     ReportCell,
     Resumption,
     SealBatch,
+    SetAccountBan,
     Tick,
 )
 from rollex.protocol.errors import Reason, RefusedError
@@ -48,6 +49,7 @@ from rollex.protocol.queries import (
     ListCurrentCells,
     RunView,
 )
+from rollex.protocol.records import Account
 
 
 def create_run(state: State, command: CreateRun) -> None:
@@ -159,6 +161,7 @@ def get_cell_update(state: State, query: GetCellUpdate) -> CellUpdate:
         remote.report.ban_count,
         dict(islice(enumerate(remote.forwarded_bans), remote.report.forwarded_ban_count, None)),
         root.backup_count,
+        progress=remote.progress,
     )
     if query.known_revision != root.revision and (view := get_run_view(state, GetRun())):
         update.manifest = view.manifest
@@ -194,6 +197,14 @@ def list_current_cells(state: State, query: ListCurrentCells) -> list[int]:
 def import_accounts(state: State, command: ImportAccounts) -> None:
     accounts.import_accounts(state.cell, command)
     invites.import_invites(state.root, command)
+
+
+def set_account_ban(state: State, command: SetAccountBan) -> Account:
+    """An account that only an invite names has no record until its first machine enrolls."""
+    is_new = state.cell.rules_version >= 5 and command.account not in state.cell.accounts
+    if is_new and any(each.account == command.account for each in state.root.invites.values()):
+        accounts.ensure_account(state.cell, command.account)
+    return accounts.set_account_ban(state.cell, command)
 
 
 def get_credit(state: State, query: GetCredit) -> Credit:

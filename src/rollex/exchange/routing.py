@@ -5,7 +5,6 @@ from typing import Any, TypeVar
 
 from rollex.exchange import disk_limit, enrollment, hosting, moves, runs, task_changes, uploads
 from rollex.exchange.cell import (
-    accounts,
     archive,
     bans,
     batches,
@@ -15,6 +14,7 @@ from rollex.exchange.cell import (
     scheduling,
     sessions,
     submissions,
+    updates,
     verifiers,
 )
 from rollex.exchange.cell.state import CellState, get_run
@@ -73,6 +73,8 @@ def is_request_ready(state: State, request: Command[Any] | Query[Any]) -> bool:
             return handle_request(state, request) is not None
         case queries.GetBatch():
             return request.batch_id not in cell.prepared_batches
+        case queries.HasPreparedSamples():
+            return not bans.has_prepared_samples(cell, request)
         case queries.ListBanChanges():
             return bans.has_ban_changes(cell, request)
         case queries.ListSteps():
@@ -122,7 +124,6 @@ _CELL_HANDLERS: _Handlers[CellState] = {
     commands.StageUploads: uploads.stage_uploads,
     commands.EndStaging: uploads.end_staging,
     commands.AddBan: bans.add_ban,
-    commands.SetAccountBan: accounts.set_account_ban,
     commands.ReleaseSamples: batches.release_samples,
     commands.PrepareBatch: lambda state, command: batches.prepare_batch(state, command.request),
     queries.GetStatus: reports.get_status,
@@ -137,6 +138,8 @@ _CELL_HANDLERS: _Handlers[CellState] = {
     queries.GetPreviousWorkerId: lambda state, query: state.previous_worker_ids.get(
         query.worker_id, query.worker_id
     ),
+    queries.CheckCellUpdate: lambda state, query: updates.check_update(state, query.update),
+    queries.HasPreparedSamples: bans.has_prepared_samples,
     queries.ListBans: reports.list_bans,
     queries.ListBanChanges: bans.list_ban_changes,
     queries.ListAccounts: reports.list_accounts,
@@ -177,6 +180,7 @@ _HOST_HANDLERS: _Handlers[State] = {
         state.root, command, state.cell.rules_version
     ),
     commands.ImportAccounts: hosting.import_accounts,
+    commands.SetAccountBan: hosting.set_account_ban,
     commands.RemoveBan: moves.remove_ban,
     commands.MoveAccounts: moves.begin_moves,
     commands.ReportCell: hosting.report_cell,

@@ -2,7 +2,7 @@
 
 from rollex.exchange.cell.checkpoints import describe_disk_use
 from rollex.exchange.cell.runs import end_cell_run
-from rollex.exchange.cell.updates import apply_update, check_update
+from rollex.exchange.cell.updates import apply_update, check_update, get_progress
 from rollex.exchange.root import checkpoints
 from rollex.exchange.root.learner import list_ended_tokens
 from rollex.exchange.root.state import RemoteCell, RootState
@@ -70,6 +70,8 @@ def follow_series(state: State, update: CellUpdate) -> CellReport:
     if update.series.ended_count > state.cell.run_series.ended_count:
         state.cell = end_cell_run(state.cell, update.series, update.ended_batch_ids)
     report = apply_update(state.cell, update)
+    if state.cell.rules_version >= 5:
+        report.progress = get_progress(state.cell)
     if state.cell.rules_version >= 5 and state.cell.settings.retention.disk_limit_mb:
         report.disk_use = describe_disk_use(state.cell)
     return report

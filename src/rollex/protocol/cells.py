@@ -104,6 +104,10 @@ class ForwardedBan(Struct, array_like=True):
     detail: str
 
 
+# A cell's epoch, version and last sample ID. In this order, they only grow.
+CellProgress = tuple[int, int, int]
+
+
 class CellUpdate(Struct):
     """What a cell other than cell 0 needs from the root.
 
@@ -128,6 +132,8 @@ class CellUpdate(Struct):
     backup_count: int = 0
     # Sent with a manifest: the highest credits in tokens of the other cells' accounts, ascending.
     top_token_counts: list[int] = []
+    # The highest that the cell has reported.
+    progress: CellProgress | None = None
 
 
 class CellDiskUse(Struct, frozen=True, array_like=True):
@@ -159,6 +165,7 @@ class CellReport(Struct):
     top_token_counts: list[int] = []
     # Results are stored in the state, so the result of an entry of 0.5.0 must encode without it.
     disk_use: CellDiskUse | UnsetType = UNSET
+    progress: CellProgress | UnsetType = UNSET
 
 
 def get_worker_cell_index(worker_id: int) -> int:

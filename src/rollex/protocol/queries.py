@@ -277,6 +277,22 @@ class GetCellUpdate(Query[CellUpdate]):
     known_revision: int = 0
 
 
+class CheckCellUpdate(Query[None]):
+    """Refused if the cell would refuse `update`, because it lacks data that the root knows of."""
+
+    result_type = None
+
+    update: CellUpdate
+
+
+class HasPreparedSamples(Query[bool]):
+    """Whether the cell awaits the root's outcome for a sample. A long poll waits until not."""
+
+    result_type = bool
+
+    worker_id: int
+
+
 class GetPreviousWorkerId(Query[int]):
     """The ID that a moved worker had in cell 0, and otherwise `worker_id`."""
 

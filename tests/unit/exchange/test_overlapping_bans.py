@@ -9,10 +9,11 @@ from rollex.admin.bans import ban_account, ban_worker, lift_account_ban, lift_ba
 from rollex.cluster.clients import Clients
 from rollex.protocol import commands
 from rollex.protocol.commands import Outcome
+from rollex.protocol.errors import RefusedError
 from rollex.protocol.queries import ListBans, ListWorkers
 from rollex.protocol.records import BanCause
 from rollex.protocol.settings import VerificationSettings
-from tests.support.exchange import Harness, check_invariants
+from tests.support.exchange import Harness, check_invariants, hash_text
 from tests.unit.exchange.test_cells import TwoCells
 
 ALL_AUDITS = VerificationSettings(min_audit_rate=1, max_audit_rate=1, probation_count=0)
@@ -129,3 +130,13 @@ async def test_lift_of_the_account_ban_covers_an_enrollment_that_the_ban_overtoo
     remote = Mock(ledger=create_ledger(cells.remote))
     await lift_account_ban(Clients(create_ledger(cells.exchange), Mock(), [remote]), "lab")
     assert not any(worker.is_banned for worker in cells.remote.query(ListWorkers()))
+
+
+async def test_account_that_has_only_an_invite_can_be_banned():
+    lab = Lab()
+    lab.apply(commands.CreateInvite(hash_text("mallory"), "", "mallory"))
+    assert await ban_account(lab.clients, "mallory", "again, after a restore") == []
+    with pytest.raises(RefusedError, match="has banned account"):
+        lab.add_volunteer(account="mallory")
+    with pytest.raises(RefusedError, match="there is no account"):
+        await ban_account(lab.clients, "malory", "a typing error")

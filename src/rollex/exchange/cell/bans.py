@@ -10,7 +10,7 @@ from rollex.exchange.cell.state import AbortAction, CellState, LeaseLoss, Worker
 from rollex.protocol.commands import AddBan, RemoveBan
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.manifests import Artifact
-from rollex.protocol.queries import BanChanges, ListBanChanges
+from rollex.protocol.queries import BanChanges, HasPreparedSamples, ListBanChanges
 from rollex.protocol.records import Ban, BanCause, Evidence, is_account_ban
 from rollex.protocol.samples import Sample
 
@@ -96,6 +96,11 @@ def set_evidence_route(state: CellState, ban_index: int, route: list[Artifact]) 
     """Record which artifacts the root keeps for a ban."""
     if (evidence := state.bans[ban_index].evidence) is not None:
         evidence.route = route
+
+
+def has_prepared_samples(state: CellState, query: HasPreparedSamples) -> bool:
+    worker = state.workers.get(query.worker_id)
+    return worker is not None and any(key in state.prepared_ids for key in worker.sample_ids)
 
 
 def has_ban_changes(state: CellState, query: ListBanChanges) -> bool:

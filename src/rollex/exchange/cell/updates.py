@@ -9,6 +9,7 @@ from rollex.exchange.cell.following import follow_root
 from rollex.exchange.cell.state import CellState
 from rollex.protocol.cells import (
     SAMPLE_IDS_PER_CELL,
+    CellProgress,
     CellReport,
     CellUpdate,
     Enrollment,
@@ -57,7 +58,7 @@ def apply_update(state: CellState, update: CellUpdate) -> CellReport:
 
 
 def check_update(state: CellState, update: CellUpdate) -> None:
-    """Either mismatch would give out the IDs of workers and tasks a second time."""
+    """Each mismatch would give out the IDs of workers and tasks a second time."""
     own_id, root_id = state.run_series.first_run_id, update.series.first_run_id
     if own_id not in (b"", root_id):
         raise RefusedError(
@@ -71,6 +72,18 @@ def check_update(state: CellState, update: CellUpdate) -> None:
             f"cell {update.cell_index} has lost its data: it has {len(state.workers)} workers, "
             f"but had {update.worker_count}",
         )
+    if update.progress and (
+        get_progress(state) < update.progress or len(state.bans) < update.ban_count
+    ):
+        raise RefusedError(
+            Reason.CONFLICT,
+            f"cell {update.cell_index} has lost its data: it is behind its own last report, of "
+            f"version {update.progress[1]}; restore every cell from the same backup",
+        )
+
+
+def get_progress(state: CellState) -> CellProgress:
+    return state.epoch, state.version, state.last_sample_id
 
 
 def _assign_id_ranges(state: CellState, group_size: int) -> None:

@@ -41,6 +41,8 @@ def record_report(state: RootState, command: ReportCell, time_ms: int) -> dict[i
         evidence={},
         top_token_counts=report.top_token_counts or known.top_token_counts,
     )
+    if report.progress:
+        cell.progress = max(report.progress, cell.progress or report.progress)
     cell.ended_batch_ids = []
     cell.gateway_urls, cell.reported_at_ms = command.gateway_urls, time_ms
     return {key: sample for key, sample in report.evidence.items() if key >= known.ban_count}

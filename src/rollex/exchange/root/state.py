@@ -7,6 +7,7 @@ from rollex.protocol.batches import BatchId, CommittedBatch, StepPhase
 from rollex.protocol.cells import (
     CELL_TIMEOUT_MS,
     WORKER_IDS_PER_CELL,
+    CellProgress,
     CellReport,
     Enrollment,
     ForwardedBan,
@@ -48,6 +49,8 @@ class RemoteCell(Struct):
     enrollments: list[Enrollment] = []
     forwarded_bans: list[ForwardedBan] = []
     ended_batch_ids: list[BatchId] = []
+    # The highest of all its reports, also of ended runs.
+    progress: CellProgress | None = None
 
     @property
     def next_worker_id(self) -> int:
