@@ -235,3 +235,19 @@ async def test_rotation_refuses_a_directory_that_an_earlier_replacement_left(tmp
         with pytest.raises(ConfigError, match="no longer a ledger node"):
             step(path, None)
     assert [each.name for each in directory.glob("credentials/*-secret")] == ["cluster-secret"]
+
+
+async def test_worker_trusts_the_next_authority_before_any_host_uses_it(tmp_path):
+    await run_rollex("init", tmp_path, *INIT_FLAGS)
+    path, ledger_host = tmp_path / "rollex.toml", tmp_path / "hosts/b"
+    trust = OperatorTrust(build_invite(load_config(path)), MemoryDisk())
+    earlier_signer = create_signer_loader(load_config(ledger_host))()
+    for _ in range(2):
+        prepare_root(path, None)
+        for signer in (create_signer_loader(load_config(ledger_host))(), earlier_signer):
+            assert trust.open_document(signer.sign_document(DOCUMENT), PluginSpec) == DOCUMENT
+
+    rotate_credentials(path, None)
+    assert build_invite(load_config(path)).ca_certificate in trust.list_authorities()
+    signer = create_signer_loader(load_config(ledger_host))()
+    assert trust.open_document(signer.sign_document(DOCUMENT), PluginSpec) == DOCUMENT

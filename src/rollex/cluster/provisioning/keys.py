@@ -32,6 +32,7 @@ from rollex.protocol.signing import (
 )
 from rollex.transport.security import MAX_SECRET_COUNT
 
+PREPARED_DIRECTORY_NAME = "prepared-root"
 _COMMON_CREDENTIALS = (Credential.CLUSTER_ID, Credential.ADMIN_TOKEN, Credential.CA_CERTIFICATE)
 _LEDGER_CREDENTIALS = (Credential.CLUSTER_SECRET, Credential.MANIFEST_KEY)
 
@@ -48,11 +49,18 @@ def generate_keys(directory: Path) -> None:
     replace_manifest_key(directory)
 
 
+def has_prepared_root(directory: Path) -> bool:
+    return (directory / PREPARED_DIRECTORY_NAME / Credential.MANIFEST_KEY).exists()
+
+
 def write_host_keys(directory: Path, output_directory: Path, roles: Collection[Role]) -> None:
     """Write what `roles` need, apart from a certificate, and delete what 0.4.0 gave in excess."""
     copied = (*_COMMON_CREDENTIALS, *(_LEDGER_CREDENTIALS if Role.LEDGER in roles else ()))
     for credential in copied:
-        write_credential(output_directory, credential, read_credential(directory, credential))
+        # Workers learn a prepared root from what its key signs, before its CA is in use.
+        is_prepared = credential is Credential.MANIFEST_KEY and has_prepared_root(directory)
+        source = directory / PREPARED_DIRECTORY_NAME if is_prepared else directory
+        write_credential(output_directory, credential, read_credential(source, credential))
     for role in ROLE_SECRETS.keys() & roles:
         write_secrets(output_directory, ROLE_SECRETS[role], derive_role_secrets(directory, role))
     for credential in {Credential.SIGNING_KEY, *_LEDGER_CREDENTIALS}.difference(copied):

@@ -20,11 +20,15 @@ from rollex.cluster.config.credentials import (
 )
 from rollex.cluster.config.schema import Config
 from rollex.cluster.provisioning.certificates import generate_authority
-from rollex.cluster.provisioning.keys import read_operator_key, sign_succession
+from rollex.cluster.provisioning.keys import (
+    PREPARED_DIRECTORY_NAME,
+    has_prepared_root,
+    read_operator_key,
+    sign_succession,
+)
 from rollex.protocol.errors import ConfigError
 from rollex.protocol.signing import TrustRoot
 
-_PREPARED_DIRECTORY_NAME = "prepared-root"
 _ACTIVATED_DIRECTORY_NAME = "activated-root"
 
 
@@ -41,14 +45,10 @@ def read_trust_root(config: Config, directory: Path) -> TrustRoot:
     return TrustRoot(bytes(operator_key), ca_certificate)
 
 
-def has_prepared_root(directory: Path) -> bool:
-    return (directory / _PREPARED_DIRECTORY_NAME / Credential.MANIFEST_KEY).exists()
-
-
 def find_newest_root(directory: Path) -> Path:
     """Return the directory whose CA remains after the next retirement."""
     if has_prepared_root(directory):
-        return directory / _PREPARED_DIRECTORY_NAME
+        return directory / PREPARED_DIRECTORY_NAME
     activated_directory = directory / _ACTIVATED_DIRECTORY_NAME
     return activated_directory if activated_directory.exists() else directory
 
@@ -60,7 +60,8 @@ def prepare_root(config: Config, certificate_directory: Path | None) -> None:
     read_operator_key(directory)
     if (directory / _ACTIVATED_DIRECTORY_NAME).exists():
         raise ConfigError("two trust roots are in use; run `rollex credentials retire` first")
-    output_directory = directory / _PREPARED_DIRECTORY_NAME
+    prepared_directory = directory / PREPARED_DIRECTORY_NAME
+    output_directory = prepared_directory.with_suffix(".partial")
     shutil.rmtree(output_directory, ignore_errors=True)
     write_secrets(output_directory, Credential.SIGNING_KEY, [secrets.token_bytes(KEY_BYTES)])
     if certificate_directory is None and (directory / Credential.CA_KEY).exists():
@@ -68,14 +69,18 @@ def prepare_root(config: Config, certificate_directory: Path | None) -> None:
     else:
         _write_authorities(output_directory, certificate_directory or directory)
     _write_authorities(directory, directory, output_directory)
-    sign_succession(directory, output_directory, read_trust_root(config, output_directory))
+    # Workers may have followed a root that is already prepared, and accept one successor of a key.
+    predecessor = prepared_directory if has_prepared_root(directory) else directory
+    sign_succession(predecessor, output_directory, read_trust_root(config, output_directory))
+    shutil.rmtree(prepared_directory, ignore_errors=True)
+    output_directory.rename(prepared_directory)
 
 
 def activate_root(directory: Path) -> None:
     """Sign and issue with the prepared root from now on, if there is one."""
     if not has_prepared_root(directory):
         return
-    source_directory = directory / _PREPARED_DIRECTORY_NAME
+    source_directory = directory / PREPARED_DIRECTORY_NAME
     (directory / Credential.CA_KEY).unlink(missing_ok=True)
     for credential in (Credential.SIGNING_KEY, Credential.MANIFEST_KEY, Credential.CA_KEY):
         if (source_directory / credential).exists():

@@ -24,6 +24,7 @@ from rollex.cluster.provisioning.directories import (
 )
 from rollex.cluster.provisioning.keys import (
     add_cluster_secret,
+    has_prepared_root,
     replace_manifest_key,
     retire_manifest_keys,
     write_host_keys,
@@ -76,7 +77,7 @@ def retire_credentials(config_path: Path) -> dict[Path, list[Role]]:
     """Keep only the newest credentials. Return the roles by credentials directory."""
     check_host_roles(config_path)
     directory = load_config(config_path).credentials_directory
-    if roots.has_prepared_root(directory):
+    if has_prepared_root(directory):
         raise ConfigError("the prepared root is not in use; run `rollex credentials rotate` first")
     _check_installed_certificates(config_path)
     retire_manifest_keys(directory)
