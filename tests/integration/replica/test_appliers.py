@@ -9,6 +9,7 @@ import sys
 import psutil
 import pytest
 
+from rollex.exchange.machine import Exchange
 from rollex.ledger.replica import applier_process
 from rollex.ledger.replica.applier import Job
 from rollex.ledger.replica.applier_client import read_snapshot_chunks, start_applier
@@ -18,6 +19,7 @@ from rollex.protocol.errors import RollexError
 from rollex.subprocesses import FRAME_HEADER
 from tests.support.replicas import TIMEOUT_S
 from tests.support.stores import NODE_INDEXES
+from tests.support.waiting import wait_until
 
 REPLICA_PROGRAM = """
 import asyncio
@@ -123,3 +125,28 @@ def test_truncated_snapshot_is_an_error(kept_bytes):
     assert b"".join(read_snapshot_chunks(io.BytesIO(frame))) == frame[FRAME_HEADER.size :]
     with pytest.raises(ChildProcessError):
         list(read_snapshot_chunks(io.BytesIO(frame[:kept_bytes])))
+
+
+async def test_stopped_snapshot_child_times_out_and_the_next_snapshot_replaces_it():
+    # The state exceeds the pipe's buffer, so the child cannot end before it is read.
+    exchange = Exchange()
+    exchange.state.cell.secret = bytes(2**21)
+    state = exchange.encode_snapshot()
+    async with start_applier(0) as applier:
+        applier.send_job(Job(snapshot_chunks=[state]))
+        await applier.receive_report()
+
+        async def start_snapshot(timeout_s):
+            pipe = applier.open_snapshot_pipe(timeout_s)
+            applier.send_job(Job(takes_snapshot=True))
+            await applier.receive_report()
+            return read_snapshot_chunks(pipe)
+
+        chunks = await start_snapshot(0.1)
+        [child] = find_applier(0).children()
+        child.suspend()
+        await wait_until(lambda: child.status() == psutil.STATUS_STOPPED)
+        with pytest.raises(TimeoutError):
+            list(chunks)
+        assert b"".join(await start_snapshot(TIMEOUT_S)) == state
+        await wait_until(lambda: not child.is_running())

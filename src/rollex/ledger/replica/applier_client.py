@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import io
 import os
+import select
 import socket
 import subprocess
 import sys
 from collections.abc import AsyncIterator, Iterator
-from typing import BinaryIO
+from typing import Any, BinaryIO
 
 import msgspec
 
@@ -18,9 +20,35 @@ from rollex.storage.snapshot_files import CHUNK_BYTES
 from rollex.subprocesses import FRAME_HEADER, encode_frame
 
 # Reading from the socket is paused while twice this much is buffered.
+FIRST_SNAPSHOT_TIMEOUT_S = 10.0
 _READ_BUFFER_BYTES = 4 * 2**20
 
 _decoder: "msgspec.msgpack.Decoder[Report | str]" = msgspec.msgpack.Decoder(Report | str)
+
+
+class _PipeReader(io.RawIOBase):
+    """Owns `descriptor`. A read raises `TimeoutError` if no byte arrives for `timeout_s`."""
+
+    def __init__(self, descriptor: int, timeout_s: float) -> None:
+        self._descriptor = descriptor
+        self._timeout_s = timeout_s
+        self._poller = select.poll()
+        self._poller.register(descriptor, select.POLLIN)
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int:
+        if not self._poller.poll(1000 * self._timeout_s):
+            raise TimeoutError(
+                f"the process that encodes the state was silent for {self._timeout_s:g} s"
+            )
+        return os.readv(self._descriptor, [buffer])
+
+    def close(self) -> None:
+        if not self.closed:
+            super().close()
+            os.close(self._descriptor)
 
 
 class ApplierClient:
@@ -51,7 +79,7 @@ class ApplierClient:
             raise RollexError(report)
         return report
 
-    def open_snapshot_pipe(self) -> BinaryIO:
+    def open_snapshot_pipe(self, timeout_s: float = FIRST_SNAPSHOT_TIMEOUT_S) -> BinaryIO:
         """Return the pipe that the next job with `takes_snapshot` fills."""
         read_descriptor, write_descriptor = os.pipe()
         try:
@@ -61,7 +89,7 @@ class ApplierClient:
             raise
         finally:
             os.close(write_descriptor)
-        return os.fdopen(read_descriptor, "rb")
+        return io.BufferedReader(_PipeReader(read_descriptor, timeout_s))
 
     def close(self) -> None:
         self._process.kill()

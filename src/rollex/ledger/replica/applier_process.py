@@ -17,6 +17,7 @@ import time
 from typing import NoReturn
 
 import msgspec
+import psutil
 
 from rollex.exchange.machine import Exchange
 from rollex.ledger.blob_feed import BlobFeed
@@ -29,6 +30,7 @@ from rollex.subprocesses import FRAME_HEADER, encode_frame, exit_with_parent, re
 def serve_jobs(applier: Applier, job_socket: socket.socket, pipe_socket: socket.socket) -> None:
     """Run jobs until the replica closes `job_socket`. A `RollexError` is sent as a string."""
     decoder, collapser = msgspec.msgpack.Decoder(Job), HeapCollapser()
+    child: psutil.Process | None = None
     for body in read_frames(job_socket.makefile("rb")):
         started_at = time.perf_counter()
         job = decoder.decode(body)
@@ -38,20 +40,30 @@ def serve_jobs(applier: Applier, job_socket: socket.socket, pipe_socket: socket.
             job_socket.sendall(encode_frame(str(error)))
             return
         if job.takes_snapshot:
-            _start_snapshot(applier.exchange, socket.recv_fds(pipe_socket, 1, 1)[1][0], job_socket)
+            if child is not None:
+                # It has ended, or it hangs and the replica has given up on it.
+                with contextlib.suppress(psutil.Error):
+                    child.kill()
+            pipe_descriptor = socket.recv_fds(pipe_socket, 1, 1)[1][0]
+            child = _start_snapshot(applier.exchange, pipe_descriptor, job_socket)
         report.duration_s = time.perf_counter() - started_at
         job_socket.sendall(encode_frame(report))
         collapser.collapse_next_range()
 
 
-def _start_snapshot(exchange: Exchange, pipe_descriptor: int, job_socket: socket.socket) -> None:
-    """If the fork fails, the replica reads an empty pipe and tries again later."""
-    with contextlib.suppress(OSError):
-        if os.fork() == 0:
+def _start_snapshot(
+    exchange: Exchange, pipe_descriptor: int, job_socket: socket.socket
+) -> psutil.Process | None:
+    """Return the child. If the fork fails, the replica reads an empty pipe and tries again."""
+    child = None
+    with contextlib.suppress(OSError, psutil.Error):
+        if (process_id := os.fork()) == 0:
             # An inherited socket would hide this process's crash from the replica.
             os.close(job_socket.fileno())
             _write_snapshot(exchange, pipe_descriptor)
+        child = psutil.Process(process_id)
     os.close(pipe_descriptor)
+    return child
 
 
 def _write_snapshot(exchange: Exchange, pipe_descriptor: int) -> NoReturn:

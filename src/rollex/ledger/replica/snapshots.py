@@ -11,7 +11,11 @@ from msgspec.structs import replace
 from rollex.consensus.log import Snapshot
 from rollex.consensus.messages import FetchReply, Message, SnapshotChunk
 from rollex.ledger.replica import metrics
-from rollex.ledger.replica.applier_client import ApplierClient, read_snapshot_chunks
+from rollex.ledger.replica.applier_client import (
+    FIRST_SNAPSHOT_TIMEOUT_S,
+    ApplierClient,
+    read_snapshot_chunks,
+)
 from rollex.ledger.replica.core import MAX_SNAPSHOT_DEFERRAL, ReplicaCore
 from rollex.protocol.errors import CorruptDataError
 from rollex.storage.snapshot_files import CHUNK_BYTES, SnapshotFiles
@@ -51,6 +55,7 @@ class Snapshots:
         self._corrupt_snapshot: Snapshot | None = None
         self._early_snapshot_at = time.monotonic() + MIN_EARLY_SNAPSHOT_PAUSE_S
         self._written_at = -math.inf
+        self._timeout_s = FIRST_SNAPSHOT_TIMEOUT_S
 
     @property
     def snapshot_bytes(self) -> int:
@@ -71,7 +76,9 @@ class Snapshots:
             await asyncio.sleep(POLL_INTERVAL_S)
             try:
                 await self._update_snapshot()
-            except ChildProcessError as error:
+            except (ChildProcessError, TimeoutError) as error:
+                # A large state may need longer to encode.
+                self._timeout_s *= 2 if isinstance(error, TimeoutError) else 1
                 _logger.warning("cannot get the bytes of a snapshot: %s", error)
                 await asyncio.sleep(RETRY_INTERVAL_S)
             except OSError as error:
@@ -98,7 +105,7 @@ class Snapshots:
         if not core.is_snapshot_due(0 if is_corrupt else self._compute_log_limit_bytes()):
             return
         started_at = time.monotonic()
-        chunks = read_snapshot_chunks(self._applier.open_snapshot_pipe())
+        chunks = read_snapshot_chunks(self._applier.open_snapshot_pipe(self._timeout_s))
         snapshot, job = core.start_snapshot()
         self._applier.send_job(job)
         chunk_count = await asyncio.get_running_loop().run_in_executor(
