@@ -82,6 +82,7 @@ T = TypeVar("T")
 # Returns the IDs of the claimed samples that should be re-executed before they are trained on.
 Screen = Callable[[list[TrainingSample]], Iterable[int]]
 
+_WAIT_COUNT_INTERVAL_S = 1.0
 _WAIT_SECONDS = Counter("rollex_learner_wait_seconds", "Time spent waiting for claimed samples")
 _SEALED_SAMPLES = Counter("rollex_learner_sealed_samples", "Samples sealed, without replayed ones")
 _VERSION = Gauge("rollex_learner_version", "The base version of the step in progress")
@@ -438,7 +439,22 @@ class LearnerClient(LoopOwner):
 
 
 async def _measure_wait(call: Awaitable[T]) -> T:
-    started_at = time.monotonic()
-    result = await call
-    _WAIT_SECONDS.inc(time.monotonic() - started_at)
-    return result
+    """Count the wait while it lasts, since a starved learner's may never end."""
+    counted_until = time.monotonic()
+
+    def count_wait() -> None:
+        nonlocal counted_until
+        previous, counted_until = counted_until, time.monotonic()
+        _WAIT_SECONDS.inc(counted_until - previous)
+
+    async def count_periodically() -> None:
+        while True:
+            await asyncio.sleep(_WAIT_COUNT_INTERVAL_S)
+            count_wait()
+
+    task = asyncio.create_task(count_periodically())
+    try:
+        return await call
+    finally:
+        task.cancel()
+        count_wait()
