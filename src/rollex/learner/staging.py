@@ -5,6 +5,7 @@ import contextlib
 import logging
 import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from functools import partial
 from typing import Any
 
 from rollex.ledger.client.blobs import BlobClient
@@ -17,20 +18,22 @@ from rollex.transport.backoff import Backoff
 # An upload that is faster than this costs no extra command.
 STAGING_INTERVAL_S = BULK_RECEIPT_LIFETIME_MS / 1000 / 10
 _END_TIMEOUT_S = 2.0
+# Well within the lifetime of the first two receipts.
+_SPARE_RECEIPT_WAIT_S = STAGING_INTERVAL_S
 
 logger = logging.getLogger(__name__)
 
 
 class Uploader:
-    def __init__(self, blobs: BlobClient) -> None:
-        self._blobs = blobs
+    def __init__(self, blobs: BlobClient, spare_wait_s: float) -> None:
+        self._put_blobs = partial(blobs.put_blobs, is_bulk=True, spare_wait_s=spare_wait_s)
         self.unstaged_uploads: list[Upload] = []
 
     async def put_public(self, blobs: Sequence[bytes]) -> Upload:
-        return self._record_upload(await self._blobs.put_blobs(blobs, is_bulk=True, is_public=True))
+        return self._record_upload(await self._put_blobs(blobs, is_public=True))
 
     async def put_private(self, blobs: Sequence[bytes]) -> Upload:
-        return self._record_upload(await self._blobs.put_blobs(blobs, is_bulk=True))
+        return self._record_upload(await self._put_blobs(blobs))
 
     def _record_upload(self, upload: Upload) -> Upload:
         self.unstaged_uploads.append(upload)
@@ -38,9 +41,11 @@ class Uploader:
 
 
 @contextlib.asynccontextmanager
-async def open_uploader(ledger: LedgerClient, blobs: BlobClient) -> AsyncIterator[Uploader]:
+async def open_uploader(
+    ledger: LedgerClient, blobs: BlobClient, spare_wait_s: float
+) -> AsyncIterator[Uploader]:
     """Submit the command that pins the uploads inside the block."""
-    uploader, staging_id, is_staged = Uploader(blobs), secrets.randbits(63), False
+    uploader, staging_id, is_staged = Uploader(blobs, spare_wait_s), secrets.randbits(63), False
 
     async def stage_uploads() -> None:
         nonlocal is_staged
@@ -67,14 +72,16 @@ async def submit_with_uploads(
     build_command: Callable[[Uploader], Awaitable[Command[Any]]],
 ) -> None:
     """Submit a command, and upload again if a store restarted before it committed."""
-    backoff = Backoff()
+    backoff, spare_wait_s = Backoff(), 0.0
     while True:
         try:
-            async with open_uploader(ledger, blobs) as uploader:
+            async with open_uploader(ledger, blobs, spare_wait_s) as uploader:
                 await ledger.submit(await build_command(uploader))
             return
         except RefusedError as error:
             if error.reason is not Reason.INVALID_RECEIPT:
                 raise
             logger.warning("repeating an upload: %s", error)
+            # With only two receipts, each attempt would depend on the same restarting store.
+            spare_wait_s = _SPARE_RECEIPT_WAIT_S
             await backoff.sleep()

@@ -85,11 +85,13 @@ class BlobClient:
         is_public: bool = False,
         digests: Sequence[bytes] | None = None,
         timeout_s: float | None = None,
+        spare_wait_s: float = 0.0,
     ) -> Upload:
         """Return once two stores have fsynced all of `blobs`, which must not be modified.
 
         The blobs are deleted unless a ledger command pins them before the receipts expire.
         `digests` save hashing the blobs again. No read returns a blob whose digest is wrong.
+        It waits up to `spare_wait_s` more for a third receipt, with which one store may restart.
         """
         if digests is None:
             digests = [compute_digest(data) for data in blobs]
@@ -98,7 +100,7 @@ class BlobClient:
             create_blob(digest, flags, data) for digest, data in zip(digests, blobs, strict=True)
         ]
         batches = [encode_batch(batch) for batch in _split_blobs(flagged)]
-        put = _Put(batches, is_bulk, self._record_error)
+        put = _Put(batches, is_bulk, self._record_error, spare_wait_s)
         for store in self._writers[is_bulk]:
             put.send_batch(store, [])
         receipts = await self._wait_for_result(put.result, timeout_s)
@@ -219,12 +221,19 @@ class _Put:
     """
 
     def __init__(
-        self, batches: list[list[Buffer]], is_bulk: bool, on_error: Callable[[Exception], None]
+        self,
+        batches: list[list[Buffer]],
+        is_bulk: bool,
+        on_error: Callable[[Exception], None],
+        spare_wait_s: float,
     ) -> None:
         self.result: asyncio.Future[list[Receipt]] = asyncio.Future()
         self._batches = batches
         self._is_bulk = is_bulk
         self._on_error = on_error
+        self._spare_wait_s = spare_wait_s
+        # No put waits for a third receipt from one of these.
+        self._disconnected_stores: set[StoreConnection] = set()
         self._backoff = Backoff(max_s=MAX_RETRY_DELAY_S)
         # Each of these covers every batch.
         self._receipts: dict[StoreConnection, Receipt] = {}
@@ -246,6 +255,9 @@ class _Put:
             receipts.append(_receipt_decoder.decode(reply))
         except (RollexError, msgspec.DecodeError) as error:
             self._on_error(error)
+            if not store.is_connected:
+                self._disconnected_stores.add(store)
+                self._finish_put()
             self._send_later(self._backoff.draw_delay(), store, receipts)
             return
         if receipts[0].incarnation != receipts[-1].incarnation:
@@ -262,7 +274,17 @@ class _Put:
         for stale_store in _find_stale_receipts(self._receipts, self._is_bulk):
             del self._receipts[stale_store]
             self._send_later(MAX_RETRY_DELAY_S, stale_store, [])
-        if len(self._receipts) == REQUIRED_COPY_COUNT:
+        if (
+            self._spare_wait_s
+            and len(self._receipts) == REQUIRED_COPY_COUNT
+            and self._disconnected_stores <= self._receipts.keys()
+        ):
+            self.result.get_loop().call_later(self._spare_wait_s, self._finish_put)
+        else:
+            self._finish_put()
+
+    def _finish_put(self) -> None:
+        if len(self._receipts) >= REQUIRED_COPY_COUNT and not self.result.done():
             self.result.set_result(list(self._receipts.values()))
             # The call to the slowest store refers to this object until it expires.
             self._batches = []

@@ -63,6 +63,10 @@ class StoreConnection:
         # One timer for all calls, which is set while there are any.
         self._expiry_timer: asyncio.TimerHandle | None = None
 
+    @property
+    def is_connected(self) -> bool:
+        return self._client.is_connected
+
     def estimate_latency(self) -> float:
         """Return the seconds that a call is expected to take."""
         if not self._client.is_connected:
