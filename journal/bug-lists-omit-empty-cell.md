@@ -9,6 +9,6 @@
 **Fix.** A command that covers every cell first asks each whether it would accept the root's update. That is the check by which
 [such a cell refuses to rejoin](bug-015-one-cell-restored-alone.md).
 
-**Left.** `status` still gives another cause for that cell.
+Status [names that cell](bug-077-unhealthy-cell-shown-as-healthy.md) too.
 
 **Test.** `test_lists_fail_if_a_cell_is_empty_that_had_workers` in tests/unit/exchange/test_lost_cell_data.py.

@@ -1,6 +1,7 @@
 """The state of the quorum and of the run, in one report."""
 
 import asyncio
+import contextlib
 import statistics
 
 from msgspec import Struct, structs
@@ -13,7 +14,7 @@ from rollex.ledger.client.replicas import LedgerClient
 from rollex.protocol.errors import RefusedError, UnavailableError
 from rollex.protocol.manifests import Manifest
 from rollex.protocol.merging import merge_statuses
-from rollex.protocol.queries import GetRun, GetStatus, RunView, Status
+from rollex.protocol.queries import GetRun, GetStatus, ListSilentCells, RunView, Status
 
 # Long enough for an election.
 QUORUM_TIMEOUT_S = 3.0
@@ -46,6 +47,8 @@ class CellStatus(Struct):
 
 class ClusterStatus(Struct):
     cells: list[CellStatus]
+    # Those that cell 0 has stopped hearing from.
+    silent_cell_indexes: list[int] = []
 
     @property
     def has_quorum(self) -> bool:
@@ -78,7 +81,10 @@ class ClusterStatus(Struct):
             return problem if len(self.cells) == 1 else f"cell 0: {problem}"
         problems = self.find_cell_problems()
         cells = [self.cells[0], *(c for i, c in enumerate(self.cells) if i and i not in problems)]
-        return explain_stall(merge_statuses([cell.run for cell in cells if cell.run is not None]))
+        cause = explain_stall(merge_statuses([cell.run for cell in cells if cell.run is not None]))
+        if cause and (omitted_indexes := [str(index) for index in problems if index]):
+            return f"{cause}; no samples come from cell {', '.join(omitted_indexes)}"
+        return cause
 
     def find_cell_problems(self) -> dict[int, str]:
         """Return, by index, why a cell supplies no samples. Empty for a cluster of one cell."""
@@ -116,6 +122,8 @@ class ClusterStatus(Struct):
             return "the learner does not read it; restart the learner with the current rollex.toml"
         if (cell.run.version or 0) < root.version - 1:
             return f"it has not received version {root.version - 1} from cell 0"
+        if index in self.silent_cell_indexes:
+            return "it does not report to cell 0; it is cut off, or its leader logs why it refuses"
         if not cell.run.verifier_count:
             return "no verifier is online"
         return None
@@ -126,7 +134,13 @@ async def get_cluster_status(clients: Clients) -> ClusterStatus:
     cells = [await get_cell_status(clients.ledger)]
     cells += await asyncio.gather(*(get_cell_status(cell.ledger) for cell in clients.remote_cells))
     unlisted_count = cells[0].run.cell_count - len(cells) if cells[0].run else 0
-    return ClusterStatus(cells + [CellStatus(None, [])] * unlisted_count)
+    status = ClusterStatus(cells + [CellStatus(None, [])] * unlisted_count)
+    if clients.remote_cells and cells[0].run:
+        with contextlib.suppress(RefusedError, UnavailableError):
+            status.silent_cell_indexes = await clients.ledger.query(
+                ListSilentCells(), timeout_s=QUORUM_TIMEOUT_S
+            )
+    return status
 
 
 async def get_cell_status(ledger: LedgerClient) -> CellStatus:

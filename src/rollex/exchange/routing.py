@@ -185,6 +185,9 @@ _HOST_HANDLERS: _Handlers[State] = {
     commands.MoveAccounts: moves.begin_moves,
     commands.ReportCell: hosting.report_cell,
     queries.GetCellUpdate: hosting.get_cell_update,
+    queries.ListSilentCells: lambda state, _: [
+        key for key, cell in state.root.remote_cells.items() if not cell.is_up(state.cell.time_ms)
+    ],
     queries.ListCurrentCells: hosting.list_current_cells,
     queries.GetRun: hosting.get_run_view,
     queries.GetPosition: lambda state, _: queries.LedgerPosition(

@@ -277,6 +277,12 @@ class GetCellUpdate(Query[CellUpdate]):
     known_revision: int = 0
 
 
+class ListSilentCells(Query[list[int]]):
+    """The cells that have reported to the root, but not within `CELL_TIMEOUT_MS`."""
+
+    result_type = list[int]
+
+
 class CheckCellUpdate(Query[None]):
     """Refused if the cell would refuse `update`, because it lacks data that the root knows of."""
 

@@ -26,6 +26,7 @@ _ROLES_BY_QUERY: dict[type, tuple[Role, ...]] = {
     queries.GetPosition: LIMITED_ROLES,
     queries.GetRun: LIMITED_ROLES,
     queries.GetStatus: LIMITED_ROLES,
+    queries.ListSilentCells: LIMITED_ROLES,
     queries.ReadSamples: LIMITED_ROLES,
     queries.ListBanChanges: (Role.GATEWAY,),
     queries.GetPreviousWorkerId: (Role.GATEWAY,),
