@@ -264,13 +264,16 @@ class LearnerClient(LoopOwner):
         batches = self._batches
         if claim.sealed_batch:
             return batches.deliver_claimed_batch(claim.sealed_batch)
+        if await batches.must_defer_seal():
+            # The claim was taken ahead, in an earlier step. Its samples go to later claims.
+            self._get_buffer().restore_claim(claim)
+            return Batch(self.step, batches.seal_count, [], {})
         if self.is_replaying:
             raise RefusedError(
                 Reason.CONFLICT,
                 f"step {self.step} is published, and takes no new samples; while is_replaying, "
                 "train only on read_sealed_batches()",
             )
-        await batches.check_delivery(allow_claimed=True)
         by_id = {sample.record.sample_id: sample for sample in claim.samples}
         withheld_ids = [int(sample_id) for sample_id in withheld_sample_ids]
         compared = claim.samples if self.settings.verification.max_audit_rate else []
@@ -300,8 +303,7 @@ class LearnerClient(LoopOwner):
         deterministic. It is refused if the rank has not received one of the step's sealed batches.
         """
         buffer = self._get_buffer()
-        if not self.is_replaying:
-            await self._batches.check_delivery()
+        await self._batches.check_delivery()
         if self._rank.index == 0:
             if state is None:
                 raise TypeError("state is None, but rank 0 must pass a TrainerState")
@@ -391,7 +393,14 @@ class LearnerClient(LoopOwner):
     def _begin_step(self, step: int) -> None:
         self.step, seal_count = step, self._seal_counts.pop(step, 0)
         self._batches = StepBatches(
-            self._ledger, self._supply, self.settings, self._rank, self.epoch, step, seal_count
+            self._ledger,
+            self._supply,
+            self.settings,
+            self._rank,
+            self.epoch,
+            step,
+            seal_count,
+            self.is_replaying,
         )
         _VERSION.set(step)
 

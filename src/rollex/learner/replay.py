@@ -24,6 +24,7 @@ class StepBatches:
         epoch: int,
         step: int,
         seal_count: int,
+        is_published: bool,
     ) -> None:
         self.seal_count = seal_count
         self._ledger = ledger
@@ -31,6 +32,9 @@ class StepBatches:
         self._settings = settings
         self._rank = rank
         self._query = ListBatches(epoch, step)
+        self._is_published = is_published
+        # Those of a published step, which the ledger drops once a checkpoint covers it.
+        self._final_assignments: Assignments | None = None
         self._delivered_indexes: set[int] = set()
         # The undelivered batches that an open claim holds.
         self._claimed_indexes: set[int] = set()
@@ -40,9 +44,13 @@ class StepBatches:
     async def list_assignments(self) -> Assignments:
         if not self.seal_count:
             return {}
+        if self._final_assignments is not None:
+            return self._final_assignments
         committed = await self._ledger.query(self._query)
         ranges = assign_batches(committed, self._settings, self._rank.index, self._rank.count)
-        return {index: (committed[index], positions) for index, positions in ranges.items()}
+        assignments = {index: (committed[index], positions) for index, positions in ranges.items()}
+        self._final_assignments = assignments if self._is_published else None
+        return assignments
 
     async def read_batch(self, index: int, batch: CommittedBatch, positions: range) -> Batch:
         samples, statistics = await self._supply.replay_batch(batch, positions)
@@ -83,10 +91,14 @@ class StepBatches:
             self._claimed_indexes.discard(batch.index)
             self._is_fully_delivered = False
 
-    async def check_delivery(self, *, allow_claimed: bool = False) -> None:
-        """Refuse to continue the step without one of its sealed batches."""
-        undelivered = await self._list_undelivered()
-        if indexes := sorted(undelivered.keys() - (self._claimed_indexes if allow_claimed else ())):
+    async def must_defer_seal(self) -> bool:
+        """Return whether a sealed batch must reach the trainer before any new one is sealed."""
+        undelivered = (await self._list_undelivered()).keys()
+        return bool(undelivered if self._is_published else undelivered - self._claimed_indexes)
+
+    async def check_delivery(self) -> None:
+        """Refuse to end the step without one of its sealed batches."""
+        if indexes := sorted(await self._list_undelivered()):
             raise RefusedError(
                 Reason.CONFLICT,
                 f"batches {indexes} are sealed for step {self._query.step}, but rank "

@@ -52,6 +52,36 @@ async def test_claims_and_seals_replay_published_steps_and_the_open_one():
     assert harness.root.step_sample_count == STEP_SIZE
 
 
+async def test_replayed_step_is_not_published_without_one_of_its_batches():
+    harness = await create_harness()
+    state = TrainerState(build_trainer_state(1).weights)
+    await seal_batches(harness.learner, 4)
+    await harness.learner.publish_version(state)
+    await harness.restart_learner()
+    await seal_batches(harness.learner, 2)
+    with pytest.raises(RefusedError, match=r"batches \[2, 3\] are sealed"):
+        await harness.learner.publish_version(state)
+
+
+async def test_claim_that_is_taken_ahead_does_not_end_a_replay():
+    harness = await create_harness()
+    states, expected = [TrainerState(build_trainer_state(n).weights) for n in (1, 2)], []
+    for state in states:
+        expected += await seal_batches(harness.learner, 2)
+        await harness.learner.publish_version(state)
+    await harness.restart_learner()
+    learner, claims, batches = harness.learner, [], []
+    for state in [*states, build_trainer_state(3)]:
+        while len(batches) < 2 * (learner.step + 1):
+            while len(claims) < 2:
+                claims.append(await learner.claim_samples(BATCH_SIZE))
+            if (batch := await learner.seal_batch(claims.pop(0))).samples:
+                batches.append(describe_batch(batch))
+        await learner.publish_version(state)
+    assert batches[:4] == expected
+    assert len({key for _, _, samples in batches for key, _ in samples}) == 6 * BATCH_SIZE
+
+
 async def test_open_claims_get_different_sealed_batches_and_each_is_returned_once():
     harness = await create_harness()
     expected = await seal_batches(harness.learner, 2)
