@@ -37,6 +37,7 @@ class HttpTransport:
         self._gateway_prefixes: tuple[str, ...] = ()
         self._session: aiohttp.ClientSession | None = None
         self._is_session_expired = False
+        self._open_responses: set[aiohttp.ClientResponse] = set()
 
     def add_gateway(self, base_url: str) -> None:
         """Authenticate the URLs under `base_url` with `ssl`."""
@@ -57,9 +58,10 @@ class HttpTransport:
         if self._is_session_expired:
             self._is_session_expired = False
             await self.close()
+        session = self._get_session()
         try:
             # Without redirects, no source can direct this machine at a third party.
-            async with self._get_session().get(
+            async with session.get(
                 url,
                 headers=headers,
                 proxy=find_proxy(url) if self.has_proxy else None,
@@ -72,13 +74,22 @@ class HttpTransport:
                     raise RefusedError(Reason.UNAUTHENTICATED, f"GET {url} returned status 403")
                 if response.status != web.HTTPOk.status_code:
                     raise UnavailableError(f"GET {url} returned status {response.status}")
-                async for data in response.content.iter_any():
-                    yield data
+                self._open_responses.add(response)
+                try:
+                    if session is not self._session:
+                        _fail_body(response)
+                    async for data in response.content.iter_any():
+                        yield data
+                finally:
+                    self._open_responses.discard(response)
         except (aiohttp.ClientError, OSError, ValueError) as error:
             raise UnavailableError(f"GET {url}: {describe_connection_error(error)}") from None
 
     async def close(self) -> None:
+        """Close every connection. A `stream_body` in progress raises `UnavailableError`."""
         session, self._session = self._session, None
+        for response in self._open_responses:
+            _fail_body(response)
         if session is not None:
             await session.close()
 
@@ -98,3 +109,9 @@ class HttpTransport:
                 read_bufsize=_READ_BUFFER_BYTES,
             )
         return self._session
+
+
+def _fail_body(response: aiohttp.ClientResponse) -> None:
+    """Closing an aiohttp session cancels its read timeouts without waking the body's reader."""
+    if not response.content.is_eof():
+        response.content.set_exception(aiohttp.ClientConnectionError("the connection was closed"))
