@@ -292,4 +292,6 @@ def _cancel_until_done(task: asyncio.Task[None]) -> None:
     download that loses its gateway at that moment would be retried for ever.
     """
     if task.cancel():
-        task.get_loop().call_later(CANCEL_REPEAT_INTERVAL_S, _cancel_until_done, task)
+        timer = task.get_loop().call_later(CANCEL_REPEAT_INTERVAL_S, _cancel_until_done, task)
+        # The timer would keep the task's frames, and so the weights, in memory.
+        task.add_done_callback(lambda _: timer.cancel())

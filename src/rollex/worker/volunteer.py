@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import gc
 import logging
 import math
 import signal
+import time
 from collections.abc import Awaitable, Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -24,6 +26,7 @@ from rollex.protocol.invites import InviteCode
 from rollex.protocol.manifests import Weights
 from rollex.protocol.records import RunDescription
 from rollex.runtime import run_event_loop
+from rollex.transport.backoff import Backoff
 from rollex.weights.cache.memory import read_memory_limit
 from rollex.weights.cache.storage import DiskStorage
 from rollex.weights.swarm.network import PeerNetwork
@@ -58,6 +61,11 @@ from rollex.worker.weights import FollowerOptions, WeightFollower
 # The outbox gets this share of the disk cap, up to its default size.
 OUTBOX_DISK_SHARE = 0.05
 PAUSE_POLL_INTERVAL_S = 0.5
+# Gateways that disagree on the run cause one restart after another, and each loads the policy.
+MIN_RESTART_DELAY_S = 1.0
+MAX_RESTART_DELAY_S = 60.0
+# A `Worker` that ran for this long resets the restart delay.
+STABLE_RUN_DURATION_S = 300.0
 CODE_NOTICE = (
     "this run scores samples by running model-generated code on this machine, in a sandbox "
     "without network or file access; pass --no-run-code to leave scoring to the operator"
@@ -153,6 +161,9 @@ class _Volunteer:
         self._directory = directory
         self._settings = settings
         self._runner: GenerationRunner | None = None
+        self._worker: Worker | None = None
+        self._exit_requested = asyncio.Event()
+        self._pause_policy = PausePolicy(directory, settings)
         self._invite = invite
         self._key = key
         self._start_runner = start_runner
@@ -166,20 +177,43 @@ class _Volunteer:
     async def run(self) -> None:
         link = WebSocketLink(self._ssl_context, self._settings.max_upload_bytes_per_s)
         try:
-            while True:
-                try:
-                    return await self._run_worker(link)
-                except RunChangedError as error:
-                    logger.info("%s", error)
-                except _MemoryLimitError as error:
-                    self._reduce_memory(error)
+            # psutil measures CPU use since the previous call of the same thread.
+            with _handle_signals(self._request_exit), ThreadPoolExecutor(1) as pause_executor:
+                await self._run_workers(link, pause_executor)
         finally:
             await link.close()
 
-    async def _run_worker(self, link: WebSocketLink) -> None:
+    def _request_exit(self, should_drain: bool) -> None:
+        self._exit_requested.set()
+        if self._worker is not None:
+            (self._worker.drain if should_drain else self._worker.stop)()
+
+    async def _run_workers(self, link: WebSocketLink, pause_executor: ThreadPoolExecutor) -> None:
+        """Replace the `Worker` after a run change or a memory overrun, until a signal."""
+        backoff = Backoff(MIN_RESTART_DELAY_S, MAX_RESTART_DELAY_S)
+        while not self._exit_requested.is_set():
+            started_at, delay_s = time.monotonic(), 0.0
+            try:
+                await self._run_worker(link, pause_executor)
+                return
+            except RunChangedError as error:
+                logger.info("%s", error)
+                if time.monotonic() - started_at >= STABLE_RUN_DURATION_S:
+                    backoff.reset()
+                delay_s = backoff.draw_delay()
+            except _MemoryLimitError as error:
+                self._reduce_memory(error)
+            self._worker = self._runner = None
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(delay_s):
+                    await self._exit_requested.wait()
+            # The previous `Worker` is in reference cycles, which hold its copy of the weights.
+            gc.collect()
+
+    async def _run_worker(self, link: WebSocketLink, pause_executor: ThreadPoolExecutor) -> None:
         tracker = StatusTracker()
         disk = DirectoryDisk(self._directory)
-        worker = Worker(
+        self._worker = worker = Worker(
             self._invite,
             self._key,
             self._build_worker_options(),
@@ -191,16 +225,15 @@ class _Volunteer:
             trust=self._trust,
         )
         coroutines = (
-            self._apply_pauses(worker, tracker),
+            self._apply_pauses(worker, tracker, pause_executor),
             publish_status(self._directory, tracker.get_status),
             show_status(self._console, tracker.get_status),
         )
         memory_task = asyncio.create_task(self._enforce_memory_limit(worker))
         tasks = [memory_task, *map(asyncio.create_task, coroutines)]
         try:
-            with _handle_signals(worker):
-                await worker.run()
-            if memory_task.done():
+            await worker.run()
+            if memory_task.done() and not self._exit_requested.is_set():
                 memory_task.result()
         finally:
             disk.flush_outbox()
@@ -213,20 +246,24 @@ class _Volunteer:
         self._runner = await self._start_runner(self._settings, description)
         return self._runner
 
-    async def _apply_pauses(self, worker: Worker, tracker: StatusTracker) -> None:
-        policy, loop = PausePolicy(self._directory, self._settings), asyncio.get_running_loop()
-        # psutil measures CPU use since the previous call of the same thread.
-        with ThreadPoolExecutor(1) as executor:
-            while True:
-                reason = await loop.run_in_executor(executor, policy.find_pause_reason)
-                tracker.set_pause_reason(reason)
-                worker.set_paused(reason is not None)
-                await asyncio.sleep(PAUSE_POLL_INTERVAL_S)
+    async def _apply_pauses(
+        self, worker: Worker, tracker: StatusTracker, executor: ThreadPoolExecutor
+    ) -> None:
+        loop = asyncio.get_running_loop()
+        while True:
+            reason = await loop.run_in_executor(executor, self._pause_policy.find_pause_reason)
+            tracker.set_pause_reason(reason)
+            worker.set_paused(reason is not None)
+            await asyncio.sleep(PAUSE_POLL_INTERVAL_S)
 
     async def _enforce_memory_limit(self, worker: Worker) -> None:
         while limit_mb := self._settings.max_memory_mb:
             await asyncio.sleep(MEASUREMENT_INTERVAL_S)
             used_mb = await asyncio.to_thread(measure_memory_bytes) // 10**6
+            if used_mb > limit_mb:
+                # A pending timer can keep a previous `Worker` alive beyond the restart.
+                gc.collect()
+                used_mb = await asyncio.to_thread(measure_memory_bytes) // 10**6
             if used_mb > limit_mb:
                 worker.stop()
                 raise _MemoryLimitError(f"{used_mb} MB in use exceed --max-memory-mb {limit_mb}")
@@ -284,7 +321,7 @@ class _Volunteer:
 
 
 @contextlib.contextmanager
-def _handle_signals(worker: Worker) -> Iterator[None]:
+def _handle_signals(request_exit: Callable[[bool], None]) -> Iterator[None]:
     """Uses `signal.signal`, because event loops have no signal handlers on Windows."""
     loop = asyncio.get_running_loop()
     is_draining = False
@@ -293,7 +330,7 @@ def _handle_signals(worker: Worker) -> Iterator[None]:
         nonlocal is_draining
         should_drain = signal_number == signal.SIGINT and not is_draining
         is_draining = True
-        loop.call_soon_threadsafe(worker.drain if should_drain else worker.stop)
+        loop.call_soon_threadsafe(request_exit, should_drain)
 
     previous = {
         signal_number: signal.signal(signal_number, handle_signal)
