@@ -4,6 +4,7 @@ import shutil
 from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -268,3 +269,28 @@ async def test_file_that_is_still_mapped_is_deleted_once_it_is_not(
         await read_version(store, chain, version)
         mapped_prefixes = {"rollex-"} if version < 4 else set()
         assert len(list(tmp_path.glob("*.download"))) == version % 5
+
+
+@pytest.mark.parametrize("spare_delta_count", [0, 2])
+async def test_cache_fits_a_small_file_system(
+    chain: VersionChain, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, spare_delta_count: int
+) -> None:
+    snapshot_bytes = chain.artifacts[0].file.size
+    delta_bytes = max(item.file.size for item in chain.artifacts if item.base_version is not None)
+    capacity = snapshot_bytes + spare_delta_count * delta_bytes
+
+    def count_free_bytes() -> int:
+        sizes = {path.stat().st_ino: path.stat().st_size for path in tmp_path.glob("rollex-*")}
+        return capacity - sum(sizes.values())
+
+    class SmallDiskStorage(DiskStorage):
+        async def open_download(self, index_digest, index):
+            assert index.size <= count_free_bytes(), "no space left on the device"
+            return await super().open_download(index_digest, index)
+
+    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=count_free_bytes()))
+    store = await open_store(chain, SmallDiskStorage(tmp_path))
+    for version in range(6):
+        await read_version(store, chain, version)
+    assert store.get_newest(5).buffer[:] == chain.versions[5].buffer
+    assert count_free_bytes() == (capacity - snapshot_bytes if spare_delta_count else capacity)

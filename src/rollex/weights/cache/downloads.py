@@ -41,8 +41,10 @@ class DownloadCache:
         download = self._downloads.get(index_digest)
         if download is None:
             index = await self._source.fetch_index(index_digest)
-            self._sizes.pop(index_digest, None)
+            is_resumed = self._sizes.pop(index_digest, None) is not None
             self._evict_bytes(index.size)
+            if not is_resumed:
+                await self._free_disk_space(index.size)
             download = await self._storage.open_download(index_digest, index)
             self._downloads[index_digest] = download
             self._sizes[index_digest] = index.size
@@ -57,6 +59,18 @@ class DownloadCache:
         self._downloads.pop(index_digest, None)
         self._sizes.pop(index_digest, None)
         self._storage.delete_download(index_digest)
+
+    async def _free_disk_space(self, byte_count: int) -> None:
+        """Delete cached files until the file system has `byte_count` bytes free, if possible."""
+        if (log := self._storage.log) is None:
+            return
+        if log.count_free_disk_bytes() < byte_count:
+            # A pending snapshot replaces older files, and must not be deleted before it exists.
+            await log.wait_for_writes()
+        while self._sizes and log.count_free_disk_bytes() < byte_count:
+            self.delete_download(next(iter(self._sizes)))
+        while log.count_bytes() and log.count_free_disk_bytes() < byte_count:
+            log.delete_newest_file()
 
     def _evict_bytes(self, byte_count: int) -> None:
         if byte_count > self._max_bytes:

@@ -21,6 +21,8 @@ logger = logging.getLogger(__name__)
 
 # A snapshot per version would wear out a home SSD in months.
 VERSIONS_PER_SNAPSHOT = 100
+# The log does not grow into this free space, which the outbox and the next download need.
+DISK_RESERVE_BYTES = 64 * 10**6
 _SNAPSHOT_SUFFIX, _DELTA_SUFFIX = ".safetensors", ".delta"
 # A file's name has the version and the hash of the weights that it yields.
 _FILE_NAME = re.compile(r"rollex-(\d+)-([0-9a-f]{64})\.(safetensors|delta)")
@@ -46,6 +48,9 @@ class VersionLog:
 
     def count_bytes(self) -> int:
         return sum(entry.size for entry in self._entries)
+
+    def count_free_disk_bytes(self) -> int:
+        return shutil.disk_usage(self._directory.create_path("")).free
 
     def load_weights(self) -> Weights | None:
         """Rebuild the newest intact version, and delete the files that do not lead to it."""
@@ -82,6 +87,7 @@ class VersionLog:
         if entries and not entries[0].path.exists():
             self._truncate_log(0)
             self._next_snapshot_version = 0
+        free_bytes = min(free_bytes, max(0, self.count_free_disk_bytes() - DISK_RESERVE_BYTES))
         if base_hash is None:
             self._truncate_log(0)
             self._link_download(self._add_entry(weights, _SNAPSHOT_SUFFIX, size), download)
@@ -102,7 +108,6 @@ class VersionLog:
 
     def _write_snapshot(self, weights: Weights, free_bytes: float) -> None:
         size = len(weights.buffer)
-        free_bytes = min(free_bytes, shutil.disk_usage(self._directory.create_path("")).free)
         if size > free_bytes + self.count_bytes():
             return
         if size > free_bytes:
