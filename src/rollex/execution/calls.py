@@ -19,6 +19,8 @@ class Setup(Struct):
     policy: PluginSpec
     environment: PluginSpec | None
     sampling: SamplingParameters
+    # That of the runner's first children. A later child that computes another one exits.
+    fingerprint: bytes | None = None
 
 
 class Capabilities(Struct):
@@ -28,6 +30,7 @@ class Capabilities(Struct):
     is_scoring_deterministic: bool
     runs_code: bool
     is_stepwise: bool
+    fingerprint: bytes
 
 
 class WeightsReference(Struct):

@@ -108,13 +108,23 @@ def serve_requests(frames: Iterator[bytes], replies: BinaryIO) -> None:
     except RollexError as error:
         _write_replies(replies, [Failure(str(error))])
         return
+    try:
+        fingerprint = policy.compute_fingerprint()
+    except Exception as error:
+        detail = build_failure(error).detail
+        _write_replies(replies, [Failure(f"the policy's self-test failed: {detail}")])
+        return
     capabilities = calls.Capabilities(
         policy.batch_size,
         is_scoring_deterministic=environment is not None and environment.is_deterministic,
         runs_code=environment is not None and environment.runs_code,
         is_stepwise=isinstance(policy, StepwisePolicy),
+        fingerprint=fingerprint,
     )
     _write_replies(replies, [capabilities])
+    # The parent compares them too, but not after a start that was cancelled.
+    if setup.fingerprint not in (None, fingerprint):
+        return
     server = _Server(Engine(policy, environment, setup.sampling))
     decoder = msgspec.msgpack.Decoder(calls.AnyRequest)
     for frame in frames:

@@ -13,7 +13,12 @@ import msgspec
 from rollex.environments.interface import Score
 from rollex.execution import calls
 from rollex.execution.interface import Failure, Job, UseVersion
-from rollex.execution.process import STARTUP_TIMEOUT_S, ChildError, ChildProcess
+from rollex.execution.process import (
+    STARTUP_TIMEOUT_S,
+    ChildError,
+    ChildProcess,
+    FingerprintChangedError,
+)
 from rollex.execution.replay import replay_segments
 from rollex.plugins import PluginError
 from rollex.policies.interface import Comparison
@@ -116,7 +121,7 @@ class ChildPool:
     async def _recover_child(self, child: ChildProcess) -> None:
         try:
             await child.recover()
-        except PluginError as error:
+        except (PluginError, FingerprintChangedError) as error:
             logger.warning("a child process did not restart: %s", error)
         self._idle_children.put_nowait(child)
 
@@ -238,7 +243,9 @@ class ProcessRunner:
         return results
 
     async def _run_probe(self, jobs: Sequence[Job], payloads: Sequence[bytes]) -> None:
-        await self._rescore_jobs(self._probe, jobs, payloads, self._options.score_timeout_s)
+        # The child that timed out restarts too, and its next call raises this error.
+        with contextlib.suppress(FingerprintChangedError):
+            await self._rescore_jobs(self._probe, jobs, payloads, self._options.score_timeout_s)
         await self._probe.kill()
 
 

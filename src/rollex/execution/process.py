@@ -14,6 +14,7 @@ import psutil
 from rollex.execution import calls
 from rollex.execution.interface import Failure
 from rollex.plugins import PluginError, PluginProcessError
+from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.manifests import Weights
 from rollex.subprocesses import FRAME_HEADER, encode_frame
 from rollex.weights.cache.memory import SharedBuffer, copy_to_shared_buffer
@@ -42,8 +43,23 @@ class ChildError(Exception):
     """The child crashed or timed out, and has been killed."""
 
 
+class FingerprintChangedError(RefusedError):
+    """A new child has loaded another policy than the one that passed the self-test."""
+
+    def __init__(self, fingerprint: bytes, expected_fingerprint: bytes) -> None:
+        super().__init__(
+            Reason.SELF_TEST_FAILED,
+            f"a new policy process has the fingerprint {fingerprint.hex()[:16]}; expected "
+            f"{expected_fingerprint.hex()[:16]}. The policy's files or libraries have changed "
+            "since the start. Install the same versions as the operator",
+        )
+
+
 class ChildProcess:
-    """Runs one request at a time. After a `ChildError`, `start` makes a new process."""
+    """Runs one request at a time. After a `ChildError`, `start` makes a new process.
+
+    The children of a runner share one `setup`, in which the first to start sets the fingerprint.
+    """
 
     def __init__(self, setup: calls.Setup, thread_count: int) -> None:
         self._setup = setup
@@ -66,7 +82,7 @@ class ChildProcess:
         return is_running and self._unread_reply_count == 0
 
     async def start(self) -> calls.Capabilities:
-        """Replace the process by a new one, or raise `PluginError`."""
+        """Replace the process by a new one, or raise `PluginError` or `FingerprintChangedError`."""
         await self.kill()
         started_at = time.monotonic()
         thread_limits = dict.fromkeys(_THREAD_VARIABLES, str(self._thread_count))
@@ -87,11 +103,16 @@ class ChildProcess:
         if isinstance(result, Failure):
             await self.kill()
             raise PluginError(result.detail)
+        if self._setup.fingerprint is None:
+            self._setup.fingerprint = result.fingerprint
+        elif result.fingerprint != self._setup.fingerprint:
+            await self.kill()
+            raise FingerprintChangedError(result.fingerprint, self._setup.fingerprint)
         self._startup_duration_s = time.monotonic() - started_at
         return result
 
     async def recover(self) -> None:
-        """Make the child ready after a crash or a cancelled call, or raise `PluginError`.
+        """Make the child ready after a crash or a cancelled call, or raise as `start` does.
 
         A cancelled call may finish for as long as a restart would take.
         """

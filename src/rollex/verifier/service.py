@@ -16,6 +16,7 @@ from prometheus_client import Counter
 
 from rollex.environments.stored import StoredProblems
 from rollex.execution.interface import Runner
+from rollex.execution.process import FingerprintChangedError
 from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.ledger.client.run_watcher import watch_run
@@ -191,6 +192,8 @@ class _Verifier:
             return
         except MachineFaultError:
             raise
+        except FingerprintChangedError as error:
+            raise MachineFaultError(f"the verifier's self-test failed: {error}") from error
         except RollexError as error:
             is_audit = version is not None
             verdicts = [create_verdict(s, is_audit, Outcome.ERROR, str(error)) for s in samples]
