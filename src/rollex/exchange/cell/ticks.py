@@ -11,6 +11,7 @@ from rollex.exchange.cell import (
     sessions,
     shares,
     verifiers,
+    volunteer_checks,
 )
 from rollex.exchange.cell.state import CellState
 from rollex.exchange.uploads import expire_stagings
@@ -28,6 +29,8 @@ def apply_tick(state: CellState, command: Tick) -> bool:
     if not state.has_released_rules:
         has_more_work |= reclamation.mark_late_leases(state, 2 * limit)
         shares.advance_period(state)
+    if state.rules_version >= 5:
+        volunteer_checks.cancel_overdue_volunteer_checks(state)
     enrollment_pacing.drop_paid_debt(state)
     has_more_work |= audits.expire_holds(state, limit)
     has_more_work |= audits.drain_probation_queue(state, limit // 2)

@@ -16,6 +16,8 @@ from rollex.protocol.samples import Sample
 # Pending audits that one account's accusations may cause.
 _MAX_ACCUSATIONS_PER_ACCOUNT = 8
 _MAX_CANDIDATES = 64
+_MIN_CHECK_TIMEOUT_MS = 5_000
+_TIMEOUT_TO_SAMPLE_TIME_RATIO = 4
 
 
 def lease_volunteer_checks(
@@ -64,6 +66,16 @@ def cancel_late_volunteer_checks(state: CellState) -> None:
     for sample_id in list(state.volunteer_checks):
         if state.samples[sample_id].version <= last_fresh_version:
             cancel_volunteer_check(state, sample_id)
+
+
+def cancel_overdue_volunteer_checks(state: CellState) -> None:
+    """A check holds its worker's later samples, so it can stop the versions that would end it."""
+    timeout_ms = max(_MIN_CHECK_TIMEOUT_MS, _TIMEOUT_TO_SAMPLE_TIME_RATIO * state.mean_sample_ms)
+    while state.volunteer_checks:
+        sample_id, check_id = next(iter(state.volunteer_checks.items()))
+        if state.time_ms - state.samples[check_id].leased_at_ms <= timeout_ms:
+            return
+        cancel_volunteer_check(state, sample_id)
 
 
 def _can_accuse(state: CellState, account: str) -> bool:
