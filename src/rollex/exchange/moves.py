@@ -40,7 +40,7 @@ def begin_moves(state: State, command: MoveAccounts) -> None:
 
 
 def finish_moves(state: State) -> None:
-    """Transfer the accounts that have no live sample left.
+    """Transfer the accounts that have no live sample and no pending audit left.
 
     A ban cancels a move. So do a destination that is down, and a stalled step, which may be
     waiting for the stopped machines.
@@ -48,11 +48,15 @@ def finish_moves(state: State) -> None:
     cell, moves = state.cell, state.root.moves
     usable_cells = find_usable_cells(state.root, cell.time_ms)
     stall_ms = max(_STALLED_STEP_FACTOR * cell.step_duration_ms, _MIN_STALLED_STEP_MS)
+    audits = cell.audits.values() if moves and cell.rules_version >= 5 else ()
+    audited_ids = {audit.sample.worker_id for audit in audits}
     for name in list(islice(moves, _MOVES_PER_TICK)):
         index, account = moves.pop(name), cell.accounts[name]
         if account.has_bans or index not in usable_cells:
             continue
-        if not any(cell.workers[worker_id].sample_ids for worker_id in account.worker_ids):
+        if not any(
+            cell.workers[key].sample_ids or key in audited_ids for key in account.worker_ids
+        ):
             _transfer_account(state, account, index)
         elif cell.time_ms - cell.step.started_at_ms < stall_ms:
             moves[name] = index

@@ -79,6 +79,8 @@ class Trust(Struct, array_like=True, gc=False):
     reputation: int = 0
     sample_count: int = 0
     token_count: int = 0
+    # This many of its next samples are re-executed, in place of audits that could not run.
+    owed_audit_count: int = 0
 
 
 class Account(Struct, gc=False):

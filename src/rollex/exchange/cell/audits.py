@@ -213,6 +213,9 @@ def _draw_audit(state: CellState, worker: Worker, sample: Sample) -> AuditKind |
         rate = compute_audit_rate(worker.trust, settings.probation_count, sample.token_count)
     else:
         rate = 1.0 if worker.probation_remaining else 0.0
+    if worker.trust.owed_audit_count:
+        worker.trust.owed_audit_count -= 1
+        rate = 1.0
     earn_credit(worker.trust, sample.token_count)
     draw = state.draw_uniform(b"audit", sample.sample_id)
     if draw < settings.min_audit_rate:

@@ -122,11 +122,18 @@ def _summarize_step(state: CellState, weights_hash: bytes, metrics: dict[str, fl
 
 
 def _advance_window(state: CellState, view: RootView) -> None:
+    last_min_context_version = state.min_context_version
+    has_skipped_versions = view.version > state.version + 1
     state.version, state.min_version = view.version, view.min_version
     state.min_context_version = view.min_context_version
     state.weights_hashes = dict(view.weights_hashes)
     state.searched_page_indexes.clear()
     trim_group_flags(state)
     cancel_late_volunteer_checks(state)
-    drop_audits_below(state, get_oldest_kept_version(view.min_context_version))
+    oldest_kept_version = get_oldest_kept_version(view.min_context_version)
+    # After an outage of the cell, which no worker can cause, audits end without their grace period.
+    is_outage = has_skipped_versions and oldest_kept_version > last_min_context_version
+    drop_audits_below(
+        state, oldest_kept_version, keeps_trust=is_outage and state.rules_version >= 5
+    )
     expire_context_only_samples(state)

@@ -30,6 +30,12 @@ def forfeit_credit(worker: Worker) -> None:
     worker.trust = Trust()
 
 
+def defer_audit(worker: Worker) -> None:
+    """Keep the worker on probation until a later sample has passed in place of a lost audit."""
+    worker.trust.owed_audit_count += 1
+    worker.probation_remaining = max(worker.probation_remaining, worker.trust.owed_audit_count)
+
+
 def is_above_floor(state: CellState, worker: Worker) -> bool:
     """Return whether a sample of the worker's mean length is drawn more often than the floor."""
     settings = state.settings.verification

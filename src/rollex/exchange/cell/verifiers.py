@@ -17,7 +17,7 @@ from rollex.exchange.cell.enrollment_pacing import refund_working_key
 from rollex.exchange.cell.leases import discard_sample
 from rollex.exchange.cell.lifecycle import ACKNOWLEDGED, EXPIRED, REJECTED
 from rollex.exchange.cell.state import AuditKind, CellState, Verifier, increment_count
-from rollex.exchange.cell.trust import forfeit_credit
+from rollex.exchange.cell.trust import defer_audit, forfeit_credit
 from rollex.protocol.commands import Checks, Outcome, ReportVerdicts, TakeChecks, Verdict
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.records import BanCause
@@ -204,7 +204,8 @@ def _can_retry(state: CellState, verdict: Verdict) -> bool:
 
 def _drop_audit(state: CellState, sample_id: int, *, keeps_trust: bool = False) -> None:
     """End an inconclusive audit. A forger may have caused that, so it costs the trust."""
-    worker = state.workers[state.audits[sample_id].sample.worker_id]
+    audit = state.audits[sample_id]
+    worker = state.workers[audit.sample.worker_id]
     end_audit(state, sample_id)
     sample = _find_unverified_sample(state, sample_id)
     if sample is not None and state.is_fresh(sample):
@@ -214,4 +215,6 @@ def _drop_audit(state: CellState, sample_id: int, *, keeps_trust: bool = False) 
     if not keeps_trust:
         forfeit_credit(worker)
         start_probation(state, worker)
+    elif state.rules_version >= 5 and audit.kind is not AuditKind.SPARE:
+        defer_audit(worker)
     advance_worker(state, worker)

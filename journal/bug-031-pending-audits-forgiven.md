@@ -1,0 +1,20 @@
+# A new run, a restore and a move forgave pending audits
+
+**Found by** an independent model tester of the known issues, on 0.5.0.
+
+**How it showed.** While the verifier was down, a trusted worker submitted 144 forgeries, of which some were drawn. After
+`run new`, a restore or `account move` it was neither banned nor on probation, and its next forgeries were verified.
+
+**Cause.** `end_work_in_flight` dropped the audits with no trace. A move waited for the account's samples, but an audit outlives
+its sample, and its expiry then forfeited the credit of the old worker ID.
+
+**Fix.** A move waits for the account's audits. A run's end and a backup cannot, since they delete the payloads. Each drawn audit
+that they end is added to `Trust.owed_audit_count`: that many of the worker's next samples are re-executed, and it is on
+probation until they pass.
+
+**Left.** The replacement audits are predictable, so a forger that is honest in those keeps its credit. Forfeiting the credit would
+close that gap, but `run new` promises to keep trust, and the fastest honest workers nearly always have an audit pending.
+
+**Cost.** A few more audits at the start of a run. A moving account can idle for four more versions.
+
+**Test.** `tests/unit/exchange/test_pending_audits.py`.

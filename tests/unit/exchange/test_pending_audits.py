@@ -1,0 +1,93 @@
+"""A pending audit is not lost to an event that ends it, and a held volunteer check times out."""
+
+import pytest
+
+from rollex.exchange.backups import reduce_to_backup
+from rollex.protocol import commands
+from rollex.protocol.queries import GetCellUpdate
+from rollex.protocol.samples import SampleState
+from rollex.protocol.settings import VerificationSettings
+from tests.support.exchange import Harness, check_invariants
+from tests.unit.exchange.test_cells import TwoCells
+from tests.unit.exchange.test_verification import CHECKERS_ONLY, get_ids, start_volunteer_check
+
+
+def withhold_sample(harness, account="open"):
+    """Return a volunteer whose only sample has a pending audit."""
+    volunteer = harness.add_volunteer(account=account)
+    [lease] = volunteer.submit_samples(1)
+    harness.rescore_all()
+    harness.seal_samples(harness.claim_samples()[0], [lease.sample_id])
+    assert list(harness.state.audits) == [lease.sample_id]
+    return volunteer
+
+
+def test_audit_that_a_backup_ends_is_replaced_by_one_of_the_next_sample():
+    harness = Harness(verification=VerificationSettings(0, 0))
+    harness.import_account("veteran", 1, 10**9)
+    volunteer = withhold_sample(harness, "veteran")
+    reduce_to_backup(harness.exchange.state)
+    worker = harness.state.workers[volunteer.worker_id]
+    assert (worker.probation_remaining, worker.trust.reputation) == (1, 10**9)
+
+    first, _ = harness.add_volunteer(worker.name, "veteran").submit_samples(2)
+    audits = harness.take_checks().audits
+    assert get_ids(audits) == [first.sample_id]
+    harness.report_verdicts(audits, True)
+    assert worker.probation_remaining == 0
+
+
+def test_move_waits_for_the_audit_of_an_expired_sample():
+    cells = TwoCells()
+    cells.advance_time(5)
+    cells.import_account("lab", 1)
+    withhold_sample(cells, "lab")
+    cells.publish(cells.settings.context_lag_limit + 1)
+    cells.reconcile_cell()
+    assert cells.state.state_counts[SampleState.EXPIRED] == 1
+
+    cells.apply(commands.MoveAccounts(["lab"], 1))
+    cells.reconcile_cell()
+    assert cells.state.moved_worker_count == 0
+    cells.report_verdicts(cells.take_checks().audits, True)
+    cells.reconcile_cell()
+    assert cells.state.moved_worker_count == 1
+
+
+@pytest.mark.parametrize("is_outage", [False, True])
+def test_audit_that_expires_in_an_outage_of_its_cell_keeps_the_trust(is_outage):
+    cells = TwoCells()
+    root_exchange = cells.exchange
+    cells.import_account("lab", 1)
+    assert cells.enroll_key("first") == 0
+    assert cells.enroll_key("machine", "lab") == 1
+    cells.reconcile_cell()
+    cells.exchange = cells.remote
+    for node_index in range(3):
+        cells.apply(commands.RegisterStore(node_index, 1))
+    [lease] = cells.add_volunteer("machine", "lab").submit_samples(1)
+    verdict = commands.Verdict(lease.sample_id, False, commands.Outcome.PASS)
+    cells.apply(commands.ReportVerdicts(1, [verdict]))
+    request = cells.create_seal_request(cells.claim_samples()[0])
+    request.withheld_sample_ids.append(lease.sample_id)
+    cells.apply(commands.PrepareBatch(request))
+    assert cells.state.audits
+
+    cells.exchange = root_exchange
+    for _ in range(1 if is_outage else 20):
+        cells.publish(20 if is_outage else 1)
+        cells.remote.apply(commands.FollowRoot(root_exchange.query(GetCellUpdate(1))), 0)
+    [worker] = cells.remote.state.cell.workers.values()
+    assert not cells.remote.state.cell.audits
+    assert (worker.trust.reputation, worker.probation_remaining) == (1000 * is_outage, 1)
+
+
+def test_volunteer_check_that_is_held_stops_blocking_without_a_new_version():
+    harness = Harness(verification=CHECKERS_ONLY)
+    original, _, check = start_volunteer_check(harness)
+    harness.advance_time(4)
+    assert harness.get_sample_state(check) is SampleState.LEASED
+    harness.advance_time(2)
+    assert harness.get_sample_state(check) is SampleState.ABANDONED
+    assert get_ids(harness.consume()) == [original.sample_id]
+    check_invariants(harness.state)
