@@ -30,6 +30,8 @@ logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
+# A call that is cancelled after this long demotes its upstream. Workers time out after 5 s.
+SLOW_UPSTREAM_DURATION_S = 2.0
 _MAX_FILES_WITH_TOKENS = 1024
 
 
@@ -77,8 +79,13 @@ class FailoverSource(ChunkSource):
     async def _call_any(self, call: Callable[[HttpSource], Awaitable[T]]) -> T:
         *others, last = self._sources
         for source in others:
+            started_at = time.monotonic()
             try:
                 return await call(source)
+            except asyncio.CancelledError:
+                if (duration_s := time.monotonic() - started_at) >= SLOW_UPSTREAM_DURATION_S:
+                    self._demote_source(source, UnavailableError(f"no reply in {duration_s:.1f} s"))
+                raise
             except RollexError as error:
                 self._demote_source(source, error)
         return await call(last)
