@@ -104,6 +104,7 @@ class Participant:
         self._problem_files = [description.problems]
         self._has_new_problems = asyncio.Event()
         self._was_attached = asyncio.Event()
+        self._has_pause_changed = asyncio.Event()
         self._is_outbox_empty = asyncio.Event()
         if submissions:
             observer.on_outbox_restored(submissions)
@@ -168,6 +169,7 @@ class Participant:
 
     def set_paused(self, is_paused: bool) -> None:
         self._constraints.is_paused = self._follower.network.is_paused = is_paused
+        self._has_pause_changed.set()
         if is_paused:
             self._scheduler.return_leases(includes_running=True)
         elif self._manifest is not None:
@@ -274,6 +276,9 @@ class Participant:
         disk = self._machine.disk
         backoff = Backoff(0.2, MAX_PROBLEMS_RETRY_DELAY_S)
         while (problems := disk.load_problems(file)) is None:
+            while self._constraints.is_paused:
+                self._has_pause_changed.clear()
+                await self._has_pause_changed.wait()
             try:
                 data = await self._follower.fetch_file(file)
             except RollexError as error:

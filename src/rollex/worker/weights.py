@@ -134,6 +134,9 @@ class WeightFollower:
             weights = self.store.get_newest(manifest.version)
             if weights is not None and weights.version >= manifest.min_version:
                 self._announce_weights(weights)
+            # `follow_manifest` is called again when the pause ends.
+            if self.network.is_paused:
+                return
             if weights is not None and weights.version == manifest.version:
                 await self._keep_snapshot(manifest)
                 return
