@@ -14,8 +14,13 @@ MAX_ANSWER_LENGTH = 1000
 _BOX = re.compile(r"\\(?:boxed|fbox)(?:\s*\{| +(?P<digits>\d+))")
 _BOX_SEPARATOR = re.compile(r"(?:[\s$]|\\[()])*(?:,? ?(?:and|or)|,)(?:[\s$]|\\[()])*")
 _MARKED_LINE = re.compile(r"(?<!#)####++\s*+([^#\s][^\n]*)")
-_SECTION_NUMBER = re.compile(r"\**(?P<number>\d{1,2})(?:\.\d{1,2})?\**(?P<mark>[.):])?\**")
-_STATED_ANSWER = re.compile(r"(?i)\b(?:answer|result|total)(?: is\b:?| ?[:=])([^\n]*)")
+_SECTION_NUMBER = re.compile(
+    r"\**(?P<number>\d{1,2})(?:\.\d{1,2})?\**(?P<mark>[.):]| [A-Z][a-z][A-Za-z ]*)?\**"
+)
+# A larger number starts a section only if it continues a numbering.
+_MAX_FIRST_SECTION_NUMBER = 9
+_STATED_ANSWER = re.compile(r"(?i)\b(answer|result|total)(?: is\b:?| ?[:=])([^\n]*)")
+_OPERATION = re.compile(r"\d[\d.,]*(?: ?(?:[-+*/x\u00d7]|\\[a-z]+|and|plus|by) ?\$?\d[\d.,]*)+")
 _DIGITS = re.compile(r"\d+(?:[.,]\d+)*")
 _DECIMAL_COMMA_NUMBER = re.compile(r"[-+]?\d{1,3}\.\d{3}(?:(?:\.\d{3})*,\d+|(?:\.\d{3})+)")
 
@@ -34,7 +39,11 @@ def extract_answer(text: str) -> str | None:
         # `####` also starts a Markdown heading, which has text below it.
         if box_end and (body or successor) and parse_answer(line).number is None:
             continue
-        is_heading = body and _is_heading(line, body, is_next_section and section_count > 1)
+        is_first = section is not None and int(section["number"]) <= _MAX_FIRST_SECTION_NUMBER
+        follows_box = bool(box_end and is_first and section and section["mark"])
+        is_numbered = follows_box or (is_next_section and section_count > 1)
+        preceding_text = text[max(0, match.start() - MAX_ANSWER_LENGTH) : match.start()]
+        is_heading = body and _is_heading(line, preceding_text, body, is_numbered)
         answer = boxed_answer if is_heading else line
     return answer if 0 < len(answer) <= MAX_ANSWER_LENGTH else None
 
@@ -61,21 +70,28 @@ def normalize_reference(value: object) -> str:
     return str(answer.number) if is_plain_number else " ".join(text.split())
 
 
-def _is_heading(line: str, body: str, continues_numbering: bool) -> bool:
-    """Whether `line` numbers the section `body`, which does not end in the same number."""
+def _is_heading(line: str, preceding_text: str, body: str, is_numbered: bool) -> bool:
+    """Whether `line` numbers the section `body`, which does not end in the same number.
+
+    `is_numbered` is true if `line` continues a numbering, or is an enumerator after a box.
+    """
     numbers, body_numbers = _list_numbers(line), _list_numbers(body)
     if not numbers or numbers[-1:] == body_numbers[-1:]:
         return False
-    statements = _STATED_ANSWER.findall(body)
-    stated_numbers = _list_numbers(statements[-1]) if statements else []
-    if stated_numbers and numbers[0] in stated_numbers:
+    subject, statement = [("", ""), *_STATED_ANSWER.findall(body)][-1]
+    stated_numbers = _list_numbers(_OPERATION.sub("", statement.rpartition("=")[2]))
+    if numbers[0] in stated_numbers:
         return False
     section = _SECTION_NUMBER.fullmatch(line)
-    is_enumerator = section is not None and section["mark"] is not None
-    is_contradicted = section and stated_numbers
-    return bool(
-        continues_numbering or is_contradicted or (is_enumerator and (body_numbers or statements))
-    )
+    is_contradicted = bool(stated_numbers and re.match(r"[^a-zA-Z]*\d", statement))
+    if is_numbered or (section and is_contradicted and subject.lower() == "answer"):
+        return True
+    # The text around an answer derives or repeats it.
+    last_line = preceding_text.rstrip().rpartition("\n")[2]
+    results = _list_numbers(_OPERATION.sub("", f"{last_line}\n{body}"))
+    if not section or int(section["number"]) > _MAX_FIRST_SECTION_NUMBER or numbers[0] in results:
+        return False
+    return is_contradicted or bool(section["mark"] and (body_numbers or subject))
 
 
 def _list_numbers(text: str) -> list[str]:

@@ -5,7 +5,7 @@ import re
 import threading
 from fractions import Fraction
 
-from rollex.environments.interface import Score
+from rollex.environments.interface import Score, ScoreStatus
 from rollex.environments.math_notation import (
     PERCENT,
     Answer,
@@ -28,7 +28,14 @@ _ENGLISH_WORD = re.compile(
     r"\b(?:(?=\w*(?i:[aeiouy]))[A-Z]?[a-z]{2,}|[A-Z]+[AEIOUY][A-Z]*)(?<=\w{3})\b"
 )
 _CHOICE = re.compile(r"\(([A-Za-z])\)|([A-Za-z])\)?")
-_ASSIGNMENT = re.compile(r"[a-zA-Z](?:_\w|_\{\w+\})?(?: ?: ?[a-zA-Z])* ?= ?(?=[^=]+$)")
+# The name of a variable, a segment or a function's value at a number, which the parser may reject.
+_ASSIGNMENT = re.compile(
+    r"""(?: [a-zA-Z](?:_\w|_\{\w+\})?(?:\ ?:\ ?[a-zA-Z])* | [A-Z]{2,4}
+    | (?:[a-zA-Z](?:\^\{-1\}|'+)?\ ?\(\ ?)+ -?[\d.]+ (?:\ ?\))+ ) \ ?=\ ?(?=[^=]+$)""",
+    re.VERBOSE,
+)
+_ALTERNATIVE_SEPARATOR = re.compile(r",? or |, |\\text\{ ?or ?\}")
+_LETTERS = re.compile(r"[a-zA-Z]{2,}")
 _GROUPED_DIGITS = re.compile(r"(?<![\w.^,])[1-9]\d{0,2}(?:,\d{3})+(?!\d|,\d)")
 _REWRITES = [
     (re.compile(pattern), replacement)
@@ -53,7 +60,23 @@ def compare_answers(
     unscaled = [remove_requested_scale(text, problem_text) for text in (reference, answer)]
     if score == Score(0.0) and unscaled != [reference, answer]:
         return _compare_texts(unscaled[0], unscaled[1], context, use_math_verify)
+    if not score.value and score.status is ScoreStatus.SCORED:
+        for spelling in _list_spellings(answer, context):
+            partial_score = _compare_texts(reference, spelling, context, use_math_verify)
+            is_reproducible = score.is_reproducible and partial_score.is_reproducible
+            score = Score(partial_score.value, partial_score.status, is_reproducible)
+            if not score.value:
+                break
     return score
+
+
+def _list_spellings(answer: str, context: str) -> list[str]:
+    """Return the items of `answer` if they may be spellings of one value, as in `1/2 or 0.5`."""
+    items = [text.strip() for text in _ALTERNATIVE_SEPARATOR.split(answer)]
+    if "=" in answer or len(set(items)) < 2:
+        return []
+    units = {parse_answer(item, context).unit for item in items} - {"", PERCENT}
+    return items if len(units) < 2 else []
 
 
 def _compare_texts(reference: str, answer: str, context: str, use_math_verify: bool) -> Score:
@@ -69,9 +92,11 @@ def _compare_texts(reference: str, answer: str, context: str, use_math_verify: b
         actual = right_side._replace(unit=actual.unit, text=actual.text[assignment.end() :])
         if _is_same_answer(expected, actual):
             return Score(1.0)
+    if _are_letter_sequences(expected.value, actual.value, reference + answer):
+        return Score(0.0)
     score = Score(0.0)
     for expected_text, actual_text in _list_readings(expected, actual):
-        if (score := _compare_expressions(expected_text, actual_text)).value:
+        if (score := _compare_expressions(expected_text, actual_text, context)).value:
             break
     return score
 
@@ -95,6 +120,12 @@ def _is_same_choice(reference: str, expected: Answer, actual: Answer) -> bool:
     letters = [(match[1] or match[2]).lower() for match in matches if match]
     is_label = "(" in reference or "\\text" in reference
     return is_label and len(letters) == 2 and letters[0] == letters[1]
+
+
+def _are_letter_sequences(expected: str, actual: str, source: str) -> bool:
+    """Whether both are letters whose order matters, unlike in a product."""
+    is_text = "\\text" in source or (expected.isupper() and len(expected) > 2)
+    return is_text and all(map(_LETTERS.fullmatch, (expected, actual)))
 
 
 def _get_factor(answer: Answer) -> Fraction:
@@ -148,7 +179,7 @@ def _split_ratio(text: str) -> list[str]:
     return text.split(":") if re.search(r":[^,=]*:", text) else [text]
 
 
-def _compare_expressions(reference: str, answer: str) -> Score:
+def _compare_expressions(reference: str, answer: str, problem_text: str) -> Score:
     reference, answer = _rewrite_as_latex(reference), _rewrite_as_latex(answer)
     references, answers = _split_ratio(reference), _split_ratio(answer)
     if len(references) != len(answers) or _NOT_LATEX.search(f"{reference}\n{answer}"):
@@ -158,4 +189,5 @@ def _compare_expressions(reference: str, answer: str) -> Score:
 
     # The timeout is a POSIX signal. Elsewhere, only the runner's own timeout applies.
     has_alarm = os.name == "posix" and threading.current_thread() is threading.main_thread()
-    return compare_expressions(references, answers, _MATH_VERIFY_TIMEOUT_S if has_alarm else None)
+    timeout_s = _MATH_VERIFY_TIMEOUT_S if has_alarm else None
+    return compare_expressions(references, answers, timeout_s, problem_text)

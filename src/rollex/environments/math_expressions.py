@@ -14,13 +14,8 @@ from typing import Any
 
 import math_verify
 import sympy
-from latex2sympy2_extended import (
-    NormalizationConfig,
-    is_expr_of_only_symbols,
-    latex2sympy,
-    normalize_latex,
-)
-from latex2sympy2_extended.latex2sympy2 import ConversionConfig
+from latex2sympy2_extended import NormalizationConfig, is_expr_of_only_symbols, normalize_latex
+from latex2sympy2_extended.latex2sympy2 import ConversionConfig, _Latex2Sympy
 from math_verify.grader import should_treat_as_complex, sympy_expr_eq, unwrap_fcs
 from sympy.core.evalf import PrecisionExhausted
 from sympy.core.relational import Relational
@@ -37,14 +32,16 @@ _FLOAT_ERROR = sympy.Rational(1, 10**15)
 # Its removal of units would also turn `2ab` into 2.
 _NORMALIZATION = NormalizationConfig(units=False, malformed_operators=True, boxed="none")
 _CONVERSION = ConversionConfig(lowercase_symbols=False)
-_OPERAND_START = r"(?<![\w^.])(?<![\^_]\{)"
 _REWRITES = [
     (re.compile(pattern), replacement)
     for pattern, replacement in (
-        # The parser adds an integer and a rational that are adjacent, also in `2(3)`.
-        (rf"({_OPERAND_START}\d+|\d\)) ?(?=\((?:[\d/]+\)|\\frac)|\\[dt]?binom)", r"\1 \\cdot "),
-        (rf"{_OPERAND_START}(\d+) ?(\\frac\{{\d+\}}\{{\d+\}})", r"{(\1+\2)}"),
-        # It reads `I` as the imaginary unit, and `\Gamma` as Euler's constant.
+        (r"\{(\d+) ?\\over ?(\d+)\}", r"{\\frac{\1}{\2}}"),
+        # Only this spelling is a mixed number.
+        (
+            r"(?<![\d^_.])(\d+) ?(\{)?(\\frac ?\{ ?\d+ ?\} ?\{ ?\d+ ?\})(?(2)\})",
+            r"{(\1+\3)}",
+        ),
+        # The parser reads `I` as the imaginary unit, and `\Gamma` as Euler's constant.
         (r"(?<!\\)I", r"\\Iota "),
         (r"\\varnothing", r"\\emptyset"),
         (r"\\Gamma(?! ?\()", r"\\Chi_{0}"),
@@ -56,15 +53,31 @@ _IMAGINARY_UNIT = re.compile(r"(?<![a-zA-Z\\_])(?<!_\{)i(?![a-zA-Z_]| ?=)")
 _BOUND_VARIABLE = re.compile(r"\\(?:int|sum|prod)|\\frac\{d[^{}]*\}\{d")
 _DECIMAL = re.compile(r"\d*\.\d+")
 _EVALUATION_ERROR = (sympy.nan, sympy.zoo)
+# A request, and then a formula or the plain text up to the next word.
+_REQUESTED_EXPRESSION = re.compile(
+    r"\b(?i:find|compute|determine|evaluate|calculate|what is|solve for)"
+    r"(?: (?:the|all)(?: (?!for |at |over )\w+){0,3}? values? of)?:?\s+"
+    r"(?:\$+([^$]{1,100})\$|\\[(\[](.{1,100}?)\\[)\]]"
+    r"|((?:(?![a-z]{2})[^$?.,\n]){1,40})(?=[?.,\n]| [a-z]{2}|$))"
+)
+
+
+class _Parser(_Latex2Sympy):  # type: ignore[misc]
+    """The base class adds an integer and a rational that are adjacent, also in `2(3)`."""
+
+    def convert_postfix_list(self, arr: Any, i: int = 0) -> Any:
+        factor = super().convert_postfix_list(arr, i)
+        is_rational = i > 0 and isinstance(factor, sympy.Rational)
+        return sympy.Mul(1, factor, evaluate=False) if is_rational else factor
 
 
 def compare_expressions(
-    references: Sequence[str], answers: Sequence[str], timeout_s: int | None
+    references: Sequence[str], answers: Sequence[str], timeout_s: int | None, problem_text: str = ""
 ) -> Score:
     """Each sequence has the terms of a ratio, or one expression."""
     try:
         with _limit_cpu_time(timeout_s) if timeout_s else contextlib.nullcontext():
-            is_equal = _compare_terms(references, answers)
+            is_equal = _compare_terms(references, answers, problem_text)
     except math_verify.errors.TimeoutException:
         return Score(0.0, ScoreStatus.TIMEOUT, is_reproducible=False)
     except MemoryError:
@@ -91,14 +104,14 @@ def _limit_cpu_time(timeout_s: float) -> Iterator[None]:
         signal.signal(signal.SIGVTALRM, previous_handler)
 
 
-def _compare_terms(references: Sequence[str], answers: Sequence[str]) -> bool:
+def _compare_terms(references: Sequence[str], answers: Sequence[str], problem_text: str) -> bool:
     texts = [_normalize_expression(text) for text in (*references, *answers)]
     if texts[: len(references)] == texts[len(references) :] and all(texts):
         return True
     is_real = not should_treat_as_complex(" ".join(texts))
     terms = [_parse_expression(text, is_real) for text in texts]
     expected, actual = terms[: len(references)], terms[len(references) :]
-    comparison = _Comparison(_DECIMAL.findall(" ".join(texts)))
+    comparison = _Comparison(_DECIMAL.findall(" ".join(texts)), problem_text, is_real)
     if len(expected) == 1:
         return comparison.is_equal(expected[0], actual[0])
     expected_sum, actual_sum = (sympy.Add(*map(abs, side)) for side in (expected, actual))
@@ -125,18 +138,15 @@ def _parse_expression(text: str, is_real: bool) -> Any:
 
     text = re.sub(r"(\d*\.\d+|\d+) ?\\%", r"{(\1 \\cdot 0.01)}", text)
     text = re.sub(r"(?<=[\d.])E([-+]?\d+)", r" \\cdot 10^{\1}", text)
-    return latex2sympy(
-        _DECIMAL.sub(format_fraction, text),
-        is_real=is_real,
-        normalization_config=None,
-        conversion_config=_CONVERSION,
-    )
+    parser = _Parser(is_real=is_real, config=_CONVERSION)
+    return parser.parse(_DECIMAL.sub(format_fraction, text))
 
 
 class _Comparison:
     """Compares the parts of two expressions. `decimals` are the decimal literals in their text."""
 
-    def __init__(self, decimals: Sequence[str]) -> None:
+    def __init__(self, decimals: Sequence[str], problem_text: str, is_real: bool) -> None:
+        self._problem_text, self._is_real = problem_text, is_real
         self._place_counts = {
             sympy.Rational(text): len(text.rstrip("0").partition(".")[2]) for text in decimals
         }
@@ -189,7 +199,7 @@ class _Comparison:
             return False
         if not _is_equation(expected):
             left, *_, right = _list_sides(actual)
-            return not _is_unsolved(left) and self.is_equal(expected, right)
+            return not self._is_unsolved(left) and self.is_equal(expected, right)
         left, *_, right = _list_sides(expected)
         is_assignment = is_expr_of_only_symbols(left) or _is_function_value(left)
         if not _is_equation(actual):
@@ -209,6 +219,30 @@ class _Comparison:
             sympy.solve(equations[0])
             and sympy_expr_eq(*equations, _PRECISION_DIGITS, _PRECISION_DIGITS)
         )
+
+    def _is_unsolved(self, left_side: Any) -> bool:
+        """Whether an equation such as `2x = 14` constrains its one variable without giving it."""
+        if not isinstance(left_side, sympy.Expr) or left_side.is_Symbol:
+            return False
+        if len(left_side.free_symbols) != 1 or left_side.has(sympy.Derivative):
+            return False
+        requested = _list_requested_expressions(self._problem_text, self._is_real)
+        if left_side.doit() in requested:
+            return False
+        (variable,) = left_side.free_symbols
+        return variable in requested or bool(left_side.doit().is_polynomial(variable))
+
+    def _sort_by_name(self, items: Sequence[Any]) -> Sequence[Any]:
+        """Order assignments as the problem's tuple of their names does, or else as `(x, y, z)`."""
+        if not all(map(_is_equation, items)):
+            return items
+        names = [str(_list_sides(item)[0]) for item in items]
+        text = re.sub(r"\\(?:left|right)|[\s\\{}]", "", self._problem_text)
+        orders = [each.split(",") for each in re.findall(r"\(([\w,]+)\)", text)]
+        for order in [*reversed(orders), ["x", "y"], ["x", "y", "z"]]:
+            if sorted(order) == sorted(set(names)) == sorted(names):
+                return [items[names.index(name)] for name in order]
+        return items
 
     def _is_consistent_chain(self, expression: Any) -> bool:
         """Whether all sides without variables are equal. The last may be a rounded decimal."""
@@ -236,8 +270,13 @@ class _Comparison:
         expected_items, actual_items = _list_items(expected), _list_items(actual)
         if expected_items is not None and actual_items is not None:
             is_named = _has_distinct_names(expected_items) != _has_distinct_names(actual_items)
-            if is_named or isinstance(expected, sympy.Tuple | sympy.Interval):
-                return self.is_same_sequence(expected_items, actual_items)
+            is_ordered = isinstance(expected, sympy.Tuple | sympy.Interval) or (
+                isinstance(actual, sympy.Tuple | sympy.Interval) and _is_equation(expected_items[0])
+            )
+            if is_named or is_ordered:
+                return self.is_same_sequence(
+                    self._sort_by_name(expected_items), self._sort_by_name(actual_items)
+                )
             return _match_items(expected_items, actual_items, self.is_equal)
         if not (isinstance(expected, sympy.Set) and isinstance(actual, sympy.Set)):
             return False
@@ -289,7 +328,9 @@ def _list_items(value: Any) -> Sequence[Any] | None:
 
 
 def _has_distinct_names(items: Sequence[Any]) -> bool:
-    return len({_list_sides(item)[0] for item in items if _is_equation(item)}) > 1
+    """Indexes do not count, since `x_1` and `x_2` name roots in any order."""
+    names = (str(_list_sides(item)[0]) for item in items if _is_equation(item))
+    return len({re.sub(r"_\{?\d+\}?$", "", name) for name in names}) > 1
 
 
 def _list_relations(expression: Any) -> Sequence[Any]:
@@ -315,14 +356,15 @@ def _is_function_value(expression: Any) -> bool:
     return isinstance(expression, sympy.core.function.AppliedUndef)
 
 
-def _is_unsolved(left_side: Any) -> bool:
-    """Whether an equation such as `2x = 14` constrains its one variable without giving it."""
-    return (
-        isinstance(left_side, sympy.Expr)
-        and not left_side.is_Symbol
-        and len(left_side.free_symbols) == 1
-        and bool(left_side.doit().is_polynomial(*left_side.free_symbols))
-    )
+def _list_requested_expressions(problem_text: str, is_real: bool) -> list[Any]:
+    """Return the expressions that the problem asks for, such as `x^2` in "Find $x^2$"."""
+    expressions = []
+    for groups in _REQUESTED_EXPRESSION.findall(problem_text):
+        # The parser raises `Exception` for text that is no expression.
+        with contextlib.suppress(Exception):
+            text = _normalize_expression("".join(groups).strip(" .,?"))
+            expressions.append(_parse_expression(text, is_real).doit())
+    return expressions
 
 
 def _compute_factor(expected: Any, actual: Any) -> Any:

@@ -152,7 +152,9 @@ def _has_unit(quantity: re.Match[str], source: str, problem_text: str) -> bool:
     if _is_product(quantity["value"], phrase, source, problem_text):
         return False
     has_symbol = bool(quantity["percent"] or re.search(rf"{_CURRENCY}|^[^$]*\$[^$]*$", source))
-    is_singular = abs(number) <= 1 if number is not None else quantity["value"][:6] == r"\frac{"
+    # In math mode, the letters after a fraction may be a product.
+    is_text_after_fraction = quantity["value"][:6] == r"\frac{" and "\\text" in source
+    is_singular = abs(number) <= 1 if number is not None else is_text_after_fraction
     context = UnitContext(problem_text, has_symbol, is_singular)
     return is_unit(re.sub(r" ?\^\{?[23]\}?|[²³]|['\u2019]s", "", phrase.lower()), context)
 
@@ -166,6 +168,9 @@ def _is_product(value: str, phrase: str, source: str, problem_text: str) -> bool
         return True
     if re.search(rf"\b{letters}\b", " ".join(_TEXT_COMMAND.findall(source))):
         return False
+    # Of the units with one letter, only the meter has powers.
+    if re.match(r"[^m] ?[\^²³]", phrase):
+        return True
     right_side = value.rpartition("=")[2].strip()
     if _parse_number(right_side) is None and not _SCALE.fullmatch(right_side):
         is_rate = re.match(r"\w+ ?/", phrase) is not None

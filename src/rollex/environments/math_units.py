@@ -41,8 +41,10 @@ _FUNCTION_WORDS = frozenset(
 # Phrases that follow a value without a noun.
 _ADVERBIAL = re.compile(
     r"(?:(?:in )?total|in all|altogether|overall|each|apiece|left(?: over)?|remaining|exactly"
-    r"|to be exact|(?:hour|dai|night|week|month|year|annual)l?y|annually)\b"
+    r"|to be exact|(?:hour|dai|night|week|month|year|annual)l?y|annually|\b(?:more|fewer)$)\b"
 )
+# Before the name of a thing, these describe the thing and not the value.
+_ATTRIBUTE = re.compile(r"\b(negative|false|wrong|incorrect|double|triple) (?=(\w+))")
 _RATE = re.compile(r"(?:per|an?|each|every) \w{3}")
 _NUMERAL = re.compile(
     r"""(?:zero|one|two|three|four|five|six|seven|eight|nine|ten|eleven|twelve
@@ -89,13 +91,19 @@ def is_unit(phrase: str, context: UnitContext) -> bool:
     if len(_WORD.findall(phrase)) > MAX_UNIT_WORD_COUNT:
         return False
     phrase = _ADVERBIAL.sub("", phrase).strip() if not _RATE.match(phrase) else f"unit {phrase}"
+    phrase = _ATTRIBUTE.sub(lambda match: _remove_attribute(match, context.text), phrase)
     words = _WORD.findall(re.sub(r"\b\w-", "", phrase).replace("/", " per "))
     if words[:1] == ["times"] and words[1:] and not _is_comparison_or_rate(words[1]):
         return False
     if not all(_is_descriptive(word, context.text) for word in words):
         return False
-    if not words or context.has_symbol:
+    if not words:
         return True
+    # After a currency sign, `m` and `mln` abbreviate a scale.
+    if context.has_symbol and re.search("[aeiouy]", words[0]):
+        return True
+    if context.has_symbol and words[0] in ("m", "mm"):
+        return False
     # `7 in base eight` has no unit: `in` is an inch only on its own.
     if words[0] in _FUNCTION_WORDS - {"sq", "cu"} and words[1:] and words[:2] != ["in", "per"]:
         return words[0] in ("of", "per") and any(_is_noun(word, context) for word in words[1:])
@@ -109,6 +117,15 @@ def is_requested_unit(word: str, problem_text: str) -> bool:
     return re.search(pattern, problem_text) is not None
 
 
+def _is_mentioned(pattern: str, problem_text: str) -> bool:
+    return re.search(rf"(?i)\b{pattern}\b", problem_text) is not None
+
+
+def _remove_attribute(match: re.Match[str], problem_text: str) -> str:
+    is_thing = match[2].endswith("s") and not _UNIT_NOUN.fullmatch(match[2][:-1])
+    return "" if is_thing and _is_mentioned(match[1], problem_text) else match[0]
+
+
 def _is_comparison_or_rate(word: str) -> bool:
     return word in _FUNCTION_WORDS - {"the"} or word.endswith(("er", "more", "every"))
 
@@ -116,18 +133,25 @@ def _is_comparison_or_rate(word: str) -> bool:
 def _is_descriptive(word: str, problem_text: str) -> bool:
     if word in _FUNCTION_WORDS or _UNIT_NOUN.fullmatch(word):
         return True
+    # The coin, unlike the fraction in "three quarters of".
+    if word == "quarters" and _is_mentioned("(?<!three.)quarters(?! of)", problem_text):
+        return True
     if _NUMERAL.fullmatch(word) or _OPERATOR.fullmatch(word):
         return is_requested_unit(word, problem_text) and word not in ("or", "and", "not")
     if _HEDGING_ADVERB.fullmatch(word):
         return is_requested_unit(word, problem_text) or word.endswith("fly")
-    return len(word) > 2
+    is_abbreviated_scale = any(scale.startswith(word) for scale in SCALES)
+    return len(word) > 2 and (not is_abbreviated_scale or _is_mentioned(f"{word}s?", problem_text))
 
 
 def _is_noun(word: str, context: UnitContext) -> bool:
     if _UNIT_NOUN.fullmatch(word) or is_requested_unit(word, context.text):
         return True
-    if word in _FUNCTION_WORDS or (word.isascii() and not re.search("[aeiouy]", word)):
+    if word in _FUNCTION_WORDS:
         return False
+    if word.isascii() and not re.search("[aeiouy]", word):
+        # An acronym, such as `CDs`.
+        return re.search(rf"\b{word.removesuffix('s').upper()}s?\b", context.text) is not None
     if word.endswith("s") and not word.endswith(("ss", "is", "us")):
         return True
     # Without its last letters, a long word also matches its other inflections.

@@ -1,0 +1,137 @@
+"""Rewards of `math` that depend on the prompt or on the text around an answer.
+
+The cases are model-labelled. Each has a control, which lacks the trigger and has the same reward.
+"""
+
+import pytest
+
+from tests.unit.environments.test_math_equivalence import (  # noqa: F401
+    disable_timeout,
+    score_completion,
+)
+
+SELLS = "\nShe makes 18 dollars by selling 9 eggs."
+QUARTERS = "Tom has 2 quarters and finds 3. How many does he have?"
+
+
+def check_rewards(expected, reference, completions, prompt="Solve it."):
+    rewards = [score_completion(reference, each, prompt).value for each in completions]
+    assert rewards == [expected] * len(completions)
+
+
+def format_boxes(*answers):
+    return [rf"\boxed{{{answer}}}" for answer in answers]
+
+
+@pytest.mark.parametrize(
+    ("expected", "reference", "answer", "control"),
+    [
+        (0, "3.5", "3(0.5)", r"3 \cdot 0.5"),
+        (1, "1.5", "3(0.5)", r"3 \cdot 0.5"),
+        (1, "31.4", "10(3.14) = 31.4", r"10 \cdot 3.14 = 31.4"),
+        *((0, "7", answer, r"3 \cdot 4") for answer in ("(3)4", "{3}{4}", "3[4]")),
+        *((1, "12", answer, r"3 \cdot 4") for answer in ("(3)4", "{3}{4}", "3[4]")),
+        (1, "-1.5", "-3(0.5)", r"-3 \cdot 0.5"),
+        (1, "3x", "2(1.5)x", r"3 \cdot x"),
+        (1, "3.5", r"3{1\over2}", r"3\frac12"),
+        (1, "8", r"4^{1\frac{1}{2}}", "4^{1.5}"),
+        (1, "5", r"2\cdot2\dfrac{1}{2}", r"2 \cdot 2{\frac{1}{2}}"),
+    ],
+)
+def test_adjacent_numbers_are_a_product(expected, reference, answer, control):
+    check_rewards(expected, reference, format_boxes(answer, control))
+
+
+@pytest.mark.parametrize(
+    ("expected", "reference", "completion", "control"),
+    [
+        (1, "18", f"#### 18.{SELLS}", f"#### 18{SELLS}"),
+        (1, "18", "#### 18\n\nCheck: total = 9 * 2", "#### 18\n\nCheck: 9 * 2"),
+        (1, "18", "#### 18\nThe total is made of 9 eggs at 2 dollars.", "#### 18\nIt is 9 eggs."),
+        (1, "6", "#### 6.\nShe makes 6 dollars from 3 eggs.", "#### 6\nShe has 3 eggs."),
+        (1, "6", "#### 6\n\nCheck: total = 3 * 2", "#### 6\n\nCheck: 3 * 2"),
+        (1, "6", "2 * 3 = 6\n#### 6.\nCheck: 6 / 2 = 3", "#### 6\nCheck: 6 / 2 = 3"),
+        (0, "3", "#### 3.\nAdd 3 and 6 to get 9.", "#### 3.\nAdd 4 and 5 to get 9."),
+        (0, "3", "#### 3\nThe total is 4 + 5 = 9.", "#### 3\nThe answer is 9."),
+        (0, "3", "#### 3 Compute totals\nSo the answer is 9.", "#### 3\nSo the answer is 9."),
+        (
+            1,
+            "9",
+            "\\boxed{9}\n#### 2 Checks\nIt passes with 9.",
+            "\\boxed{9}\n#### Checks\nIt is 9.",
+        ),
+    ],
+)
+def test_text_below_an_answer_makes_it_no_heading(expected, reference, completion, control):
+    check_rewards(expected, reference, [completion, control])
+
+
+@pytest.mark.parametrize(
+    ("expected", "reference", "answer", "control", "prompt"),
+    [
+        (1, "5", "5 CDs", "5 discs", "Tom has 2 CDs and buys 3 CDs. What does he own now?"),
+        (1, "5", "5 more", "5 more apples", "Tom has 8 and Ann has 3. What is the difference?"),
+        (0, "5", "5 or more", "5 and more", ""),
+        (1, "5", "5 quarters", "5 dimes", QUARTERS),
+        (0, "5", "5 quarters", "5 thirds", "She eats three quarters of a pie."),
+        (1, "5", "5 negative reviews", "5 reviews", "How many reviews were negative?"),
+        (0, "5", "5 negative degrees", "5 negative", "Is the temperature negative?"),
+        *((0, "7", f"$7 {scale}", "$7 million", "") for scale in ("mil", "mln", "m", "thou")),
+        (0, r"\frac{1}{2}", r"\frac{1}{2} abc", r"\frac{1}{2} ab", ""),
+        (0, r"\frac{1}{2} abc", r"\frac{1}{2}", r"\frac{1}{3}", ""),
+        (1, r"\frac{1}{2}", r"\frac{1}{2} \text{ pie}", r"\frac{1}{2} cup", ""),
+        (0, "6", "6 s^2", "6s^2", "A cube has side s. Find its surface area."),
+    ],
+)
+def test_a_unit_leaves_the_value_unchanged(expected, reference, answer, control, prompt):
+    check_rewards(expected, reference, [f"#### {answer}", f"#### {control}"], prompt)
+
+
+@pytest.mark.parametrize(
+    ("expected", "reference", "answer", "control", "prompt"),
+    [
+        (1, "5", "x^2 = 5", "5", "Find $x^2$."),
+        (1, "14", "2x = 14", "14", "What is the value of $2x$?"),
+        (1, "14", "2x + 1 = 14", "14", "What is the value of 2x + 1 if x is 6.5?"),
+        (1, "5", "f^{-1}(2) = 5", "f(2) = 5", "Find $f^{-1}(2)$."),
+        (1, "5", "f(g(2)) = 5", "f(2) = 5", "Find $f(g(2))$."),
+        (1, "5", "AI = 5", "AB = 5", "Find the length."),
+        (1, "2x", r"\frac{dy}{dx} = 2x", "2x", ""),
+        (1, "7", r"\tan x = 7", "7", "Find the tangent of $x$."),
+        (1, "x+1", "f(x) = x+1", "x+1", "Find the function for all values of $x$."),
+        (0, "5", "x=5, y=5", "5, 5", ""),
+        (1, "3, 5", "x_1 = 5, x_2 = 3", "x_1 = 3, x_2 = 5", "Find all roots."),
+        (0, "(3, 5)", "x_1 = 5, x_2 = 3", "(5, 3)", "Find $(x_1, x_2)$."),
+        (0, "x_1 = 3, x_2 = 5", "(5, 3)", "x_1 = 5, x_2 = 3", ""),
+        (0, "7", "2^x = 7", "2x = 7", "Find $x$."),
+        (0, "7", r"\sqrt{x} = 7", "x^2 = 7", "Find $x$."),
+        (0, "(1,2)", "y=1, x=2", "x=2, y=1", "Find $(x,y)$."),
+        (1, "(1,2)", "y=2, x=1", "x=1, y=2", "Find the point."),
+        (1, "(1,2)", "b=2, m=1", "m=1, b=2", "Find $(m, b)$."),
+    ],
+)
+def test_an_equation_must_name_what_the_prompt_asks(expected, reference, answer, control, prompt):
+    check_rewards(expected, reference, format_boxes(answer, control), prompt)
+
+
+def test_two_spellings_of_a_value_are_one_answer():
+    spellings = [r"\boxed{\frac{1}{2}} or \boxed{0.5}", r"\boxed{\frac{1}{2} \text{ or } 0.5}"]
+    check_rewards(1, r"\frac12", spellings)
+    check_rewards(0, r"\frac12", [each.replace("0.5", "0.6") for each in spellings])
+    check_rewards(0, "0.6", [each.replace("0.5", "0.6") for each in spellings])
+
+
+@pytest.mark.parametrize(
+    ("reference", "anagram"),
+    [
+        (r"\text{MAKE}", r"\text{KAME}"),
+        (r"\text{TTF}", r"\text{FTT}"),
+        (r"\text{ABCD}", "DCBA"),
+        ("HTH", "HHT"),
+    ],
+)
+def test_the_order_of_a_word_s_letters_matters(reference, anagram):
+    check_rewards(0, reference, format_boxes(anagram))
+    check_rewards(
+        1, reference, format_boxes(reference, reference.removeprefix(r"\text{").strip("}"))
+    )
