@@ -38,6 +38,8 @@ _EFFICIENT_PAYLOAD_COUNT = 16
 _EFFICIENT_OPERATION_COUNT = 128
 _CONCURRENT_WRITES = 8
 _MAX_PAYLOADS_PER_WRITE = 256
+# All concurrent writes must cross a slow link well within the lifetime of their receipts.
+_MAX_BYTES_PER_WRITE = 512 * 1024
 # The ledger refuses an oversized command as a whole, and applies one without yielding.
 _MAX_LISTED_IDS_PER_COMMAND = 32_768
 _MAX_QUEUED_OPERATIONS = 100_000
@@ -111,6 +113,10 @@ class IntakeQueue:
         )
 
     async def _store_payloads(self, reveals: list[_PendingReveal]) -> None:
+        for batch in _split_by_payload_bytes(reveals):
+            await self._write_payloads(batch)
+
+    async def _write_payloads(self, reveals: list[_PendingReveal]) -> None:
         write = self._blobs.put_blobs(
             [payload for _, payload, _ in reveals],
             digests=[operation.payload_digest for operation, _, _ in reveals],
@@ -147,6 +153,17 @@ class IntakeQueue:
         results = await self.ledger_calls.track_call(call)
         for (_, on_result), result in zip(batch, results, strict=True):
             on_result(result)
+
+
+def _split_by_payload_bytes(reveals: list[_PendingReveal]) -> Iterator[list[_PendingReveal]]:
+    """Only a batch of a single payload exceeds _MAX_BYTES_PER_WRITE."""
+    start_index = byte_count = 0
+    for index, (_, payload, _) in enumerate(reveals):
+        if index > start_index and byte_count + len(payload) > _MAX_BYTES_PER_WRITE:
+            yield reveals[start_index:index]
+            start_index, byte_count = index, 0
+        byte_count += len(payload)
+    yield reveals[start_index:]
 
 
 def _split_by_size(queued: list[_PendingOperation]) -> Iterator[list[_PendingOperation]]:

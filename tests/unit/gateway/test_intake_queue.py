@@ -4,6 +4,8 @@ import asyncio
 from types import SimpleNamespace
 
 from rollex.gateway.intake import IntakeQueue
+from rollex.protocol.errors import Reason
+from rollex.protocol.messages import Refusal
 from rollex.protocol.operations import DetachSession, RevealSample
 
 TIMEOUT_S = 5.0
@@ -58,3 +60,43 @@ async def test_only_reveals_overtake_an_unanswered_command():
             assert operations == [second]
     finally:
         task.cancel()
+
+
+class SlowLink:
+    """Stores behind one link, and their ledger. The clock is the count of bytes sent."""
+
+    # 10 s at 100 Mbit/s, with three copies of each payload.
+    RECEIPT_LIFETIME_BYTES = 40_000_000
+
+    def __init__(self):
+        self.sent_bytes = 0
+
+    async def put_blobs(self, payloads, digests):
+        expires_at = self.sent_bytes + self.RECEIPT_LIFETIME_BYTES
+        for payload in payloads:
+            self.sent_bytes += len(payload)
+            await asyncio.sleep(0)
+        return SimpleNamespace(receipts=[expires_at])
+
+    async def submit(self, command):
+        return [
+            None if reveal.receipts[0] >= self.sent_bytes else Refusal(Reason.INVALID_RECEIPT, "")
+            for reveal in command.operations
+        ]
+
+
+async def test_backlog_drains_over_a_slow_link_without_expired_receipts():
+    link, results, payload, count = SlowLink(), asyncio.Queue(), bytes(32_000), 3000
+    intake = IntakeQueue(link, link)
+    # While a command is unanswered, each write submits its own at once. No timer is then involved.
+    intake._is_submitting_in_order = True
+    for sample_id in range(count):
+        reveal = RevealSample(2, sample_id, bytes(32), b"salt", bytes(32), len(payload), 1, [])
+        intake.submit_reveal(reveal, payload, results.put_nowait)
+    task = asyncio.create_task(intake.run())
+    try:
+        while results.qsize() < count and link.sent_bytes <= count * len(payload):
+            await asyncio.sleep(0)
+    finally:
+        task.cancel()
+    assert (results.qsize(), link.sent_bytes) == (count, count * len(payload))
