@@ -11,7 +11,7 @@ T = TypeVar("T")
 
 
 class CallTracker:
-    def __init__(self, durations: Histogram) -> None:
+    def __init__(self, durations: Histogram | None = None) -> None:
         self._durations = durations
         # Of the unanswered calls.
         self._start_times: list[float] = []
@@ -23,7 +23,8 @@ class CallTracker:
         result = await call
         self._start_times.remove(started_at)
         self._answered_at = time.monotonic()
-        self._durations.observe(self._answered_at - started_at)
+        if self._durations is not None:
+            self._durations.observe(self._answered_at - started_at)
         return result
 
     def get_stall_s(self) -> float:

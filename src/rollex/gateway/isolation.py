@@ -2,7 +2,7 @@
 
 In an outage, workers should stay connected: moving them all only causes a storm of handshakes.
 But if another gateway does reach the ledger, they should move there at once. The same holds for
-the blob stores, of which a write needs two.
+the blob stores, of which a write needs two, and for cell 0's stores, which hold the weights.
 """
 
 import asyncio
@@ -15,13 +15,16 @@ import aiohttp
 from aiohttp import web
 
 from rollex.gateway import metrics
+from rollex.gateway.calls import CallTracker
 from rollex.gateway.intake import IntakeQueue
+from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.replicas import LedgerClient
 
 logger = logging.getLogger(__name__)
 
 _LEDGER_PATH = "/v1/ledger-reachability"
 _STORES_PATH = "/v1/store-reachability"
+_WEIGHTS_PATH = "/v1/weight-reachability"
 
 _POLL_INTERVAL_S = 0.2
 # Longer than an election, including the time that it takes to notice a silent leader.
@@ -46,6 +49,7 @@ class IsolationMonitor:
         self._intake = intake
         self._gateway_urls = gateway_urls
         self._ssl_context = ssl_context
+        self._weight_calls = CallTracker()
         # The probe paths of the services that only other gateways reach.
         self._isolated_paths: set[str] = set()
 
@@ -57,6 +61,7 @@ class IsolationMonitor:
         return [
             web.get(_LEDGER_PATH, self._handle_ledger_probe),
             web.get(_STORES_PATH, self._handle_stores_probe),
+            web.get(_WEIGHTS_PATH, self._handle_weights_probe),
         ]
 
     async def run(self, on_isolation: Callable[[], None]) -> None:
@@ -69,8 +74,18 @@ class IsolationMonitor:
             for arguments in (
                 (_LEDGER_PATH, self._is_partitioned_from_ledger, _LEDGER_CONFIRMATION_COUNT),
                 (_STORES_PATH, self._is_partitioned_from_stores, _STORES_CONFIRMATION_COUNT),
+                (_WEIGHTS_PATH, self._is_partitioned_from_weights, _STORES_CONFIRMATION_COUNT),
             ):
                 tasks.create_task(self._monitor_service(*arguments, on_isolation))
+
+    async def poll_weight_stores(self, blobs: BlobClient, digest: bytes) -> None:
+        """Read `digest`, a small blob that cell 0 keeps for the whole run, until cancelled.
+
+        Downloads cannot serve as the test: they are cached, and end when the workers leave.
+        """
+        while True:
+            await self._weight_calls.track_call(blobs.get_blobs([digest]))
+            await asyncio.sleep(_POLL_INTERVAL_S)
 
     async def _monitor_service(
         self,
@@ -99,6 +114,13 @@ class IsolationMonitor:
         """Overloaded stores answer often but late, so a write in progress counts by its age."""
         calls = self._intake.store_calls
         return web.Response(text=f"{max(calls.get_answer_age_s(), calls.get_stall_s()):.3f}")
+
+    async def _handle_weights_probe(self, _request: web.Request) -> web.Response:
+        return web.Response(text=f"{self._weight_calls.get_answer_age_s():.3f}")
+
+    async def _is_partitioned_from_weights(self) -> bool:
+        is_stalled = self._weight_calls.get_stall_s() >= _STALL_S
+        return is_stalled and await self._is_any_served(_WEIGHTS_PATH)
 
     async def _is_partitioned_from_ledger(self) -> bool:
         if self._intake.ledger_calls.get_stall_s() < _STALL_S:

@@ -11,6 +11,8 @@ from aiohttp import web
 from rollex.gateway import isolation
 from rollex.gateway.intake import IntakeQueue
 from rollex.gateway.isolation import IsolationMonitor
+from rollex.gateway.server import run_gateway as run_gateway_server
+from rollex.ledger.client.cells import CellClients
 from rollex.protocol.operations import DetachSession
 from rollex.transport.http import serve_http
 from tests.support.volunteers import open_memory_cluster
@@ -113,3 +115,31 @@ async def test_gateway_is_isolated_only_if_it_alone_cannot_write(monkeypatch):
         await first.wait_for_acknowledged(1)
         assert first.gateway_url == second.gateway_url
         assert not second.events["disconnected"]
+
+
+async def test_gateway_that_alone_cannot_read_weights_sends_its_workers_away(monkeypatch):
+    stalled_ports = set()
+
+    async def get_blobs(port, digests, **options):
+        await wait_until(lambda: port not in stalled_ports)
+        return await cluster.stores.get_blobs(digests, **options)
+
+    async def run_remote_gateway(options, ledger, blobs):
+        host_blobs = SimpleNamespace(get_blobs=partial(get_blobs, options.port))
+        await run_gateway_server(options, ledger, blobs, CellClients(ledger, host_blobs))
+
+    async with open_memory_cluster(gateway_count=2) as cluster:
+        monkeypatch.setattr("tests.support.volunteers.run_gateway", run_remote_gateway)
+        for url in cluster.urls:
+            await cluster.stop_gateway(url)
+            await cluster.start_gateway(url, advertised_urls=cluster.urls)
+        volunteer = cluster.add_volunteer()
+        await volunteer.wait_for_running()
+
+        # The second round needs the first gateway to accept workers again.
+        for _ in range(2):
+            stalled_url = volunteer.gateway_url
+            stalled_ports.clear()
+            stalled_ports.add(int(stalled_url.rpartition(":")[2]))
+            [other_url] = set(cluster.urls) - {stalled_url}
+            await wait_until(lambda url=other_url: volunteer.gateway_url == url)
