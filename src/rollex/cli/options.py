@@ -87,11 +87,11 @@ def choose_cell(config: "Config", cell_index: int | None) -> int:
 
 def call_cluster(config: "Config", call: Callable[["Clients"], Awaitable[T]]) -> T:
     """Connect, await `call` and disconnect."""
-    from rollex.cluster.clients import open_clients
+    from rollex.admin.fencing import open_operator_clients
     from rollex.runtime import run_event_loop
 
     async def run_call() -> T:
-        async with open_clients(config) as clients:
+        async with open_operator_clients(config) as clients:
             return await call(clients)
 
     return run_event_loop(run_call())

@@ -17,6 +17,8 @@ from rollex.protocol.errors import Reason, RefusedError
 MAX_CLIENT_COUNT = 4096
 MAX_RESULT_BYTES = 64 * 2**20
 MAX_IDLE_MS = 3_600_000
+# No client has this ID.
+_ROOT_CLIENT_ID = -1
 
 
 class Client(Struct, array_like=True, gc=False):
@@ -75,6 +77,11 @@ class ClientTable(Struct):
         if others and others[-1][1] > origin.position:
             raise RefusedError(Reason.SUPERSEDED, "another client's command has overtaken this one")
         self.conditional_positions = dict([*others[-1:], (origin.client_id, self.call_count + 1)])
+
+    def fence_conditional_commands(self) -> None:
+        """Refuse every conditional command whose position was read before now."""
+        self.call_count += 1
+        self.conditional_positions = {_ROOT_CLIENT_ID: self.call_count}
 
     def _evict_clients(self, time_ms: int) -> None:
         result_bytes = sum(client.count_result_bytes() for client in self.clients.values())

@@ -124,6 +124,7 @@ _CELL_HANDLERS: _Handlers[CellState] = {
     commands.StageUploads: uploads.stage_uploads,
     commands.EndStaging: uploads.end_staging,
     commands.AddBan: bans.add_ban,
+    commands.FenceCommands: lambda _state, _command: None,
     commands.ReleaseSamples: batches.release_samples,
     commands.PrepareBatch: lambda state, command: batches.prepare_batch(state, command.request),
     queries.GetStatus: reports.get_status,

@@ -480,6 +480,10 @@ class EndStaging(Command[None]):
 # The operator.
 
 
+class FenceCommands(Command[None]):
+    """Changes no record. Like any conditional command, it cancels those that it overtakes."""
+
+
 class CreateInvite(Command[None]):
     invite_id: Digest
     label: Name

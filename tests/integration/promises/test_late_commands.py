@@ -12,14 +12,17 @@ from rollex.cluster.clients import open_clients
 from rollex.cluster.config.credentials import load_security
 from rollex.cluster.config.schema import LEDGER_NODE_COUNT
 from rollex.cluster.exit_codes import ExitCode
+from rollex.cluster.local.processes import LocalCluster
 from rollex.cluster.trainer import connect_learner
 from rollex.ledger.client.replica_protocol import Method
 from rollex.protocol.commands import AddBan, ImportAccounts, ImportedAccount, OpenSession, RemoveBan
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import ListAccounts, ListBans
 from rollex.transport.client import RpcClient
+from tests.integration.cluster.test_cell_operations import wait_for_cell
 from tests.support.cluster import (
     BATCH_SAMPLE_COUNT,
+    SYNTHETIC_RUN,
     build_trainer_state,
     run_rollex,
     start_worker,
@@ -29,7 +32,7 @@ from tests.support.cluster import (
 from tests.support.waiting import wait_until
 
 
-async def stall_command(cluster, command):
+async def stall_command(cluster, command, cell_index=0):
     """Submit `command` from a client that then dies. Return the request, which has not arrived."""
     request = asyncio.get_running_loop().create_future()
     start_call = RpcClient.start_call
@@ -42,15 +45,16 @@ async def stall_command(cluster, command):
 
     async with open_clients(cluster.config) as clients:
         with mock.patch.object(RpcClient, "start_call", stall_call):
-            call = asyncio.create_task(clients.ledger.submit(command))
+            call = asyncio.create_task(clients.cells[cell_index].ledger.submit(command))
             await request
             call.cancel()
     return request.result()
 
 
-async def deliver_request(cluster, parts):
-    for address in cluster.config.ledger.replica_addresses:
-        client = RpcClient(address, load_security(cluster.config))
+async def deliver_request(cluster, parts, cell_index=0):
+    config = cluster.config.select_cell(cell_index)
+    for address in config.get_own_cell().replica_addresses:
+        client = RpcClient(address, load_security(config))
         with contextlib.closing(client), contextlib.suppress(RefusedError):
             await client.call(Method.SUBMIT, *parts)
 
@@ -71,6 +75,26 @@ async def test_commands_of_dead_processes_do_nothing_after_their_successors(clus
     await run_rollex("ban", "add", 0, "--reason=second", *flags)
     await deliver_request(cluster, late_lift)
     assert [ban.is_lifted for ban in await ledger.query(ListBans())] == [True, False]
+
+
+async def test_command_in_one_cell_cancels_a_late_one_in_another(tmp_path):
+    options = {"cell_count": 2, "overrides": SYNTHETIC_RUN}
+    async with LocalCluster(tmp_path / "cluster", **options) as cluster:
+        flags = ["--config", cluster.directory]
+        await train_steps(cluster.config_path, 0)
+        await wait_for_cell(cluster, 1, lambda status: status.cell_count == 2)
+        command = ImportAccounts([ImportedAccount("late", 1, 0, bytes(32))])
+
+        async def deliver_import(parts, cell_index):
+            await deliver_request(cluster, parts, cell_index)
+            accounts = await cluster.clients.cells[cell_index].ledger.query(ListAccounts())
+            return [account.name for account in accounts]
+
+        late_import = await stall_command(cluster, command, 1)
+        await run_rollex("invite", "create", *flags)
+        assert await deliver_import(late_import, 1) == []
+        # Without a later command, the same request takes effect.
+        assert await deliver_import(await stall_command(cluster, command, 1), 1) == ["late"]
 
 
 async def test_late_import_does_not_undo_a_newer_one(cluster):

@@ -1,0 +1,68 @@
+"""Makes an operator's command cancel, in every cell, the earlier ones that have not arrived.
+
+A log orders only its own conditional commands, so each other cell gets an empty one first.
+"""
+
+import asyncio
+import contextlib
+import dataclasses
+import logging
+from collections.abc import AsyncIterator
+from typing import TypeVar
+
+from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients, create_ledger_client, open_clients
+from rollex.cluster.config.credentials import load_security
+from rollex.cluster.config.schema import Config
+from rollex.ledger.client.replicas import LedgerClient
+from rollex.protocol.commands import Command, FenceCommands
+from rollex.protocol.errors import RollexError
+
+R = TypeVar("R")
+
+logger = logging.getLogger(__name__)
+
+# Longer than an election. A cell that is down delays a process by this, once.
+_FENCE_TIMEOUT_S = ADMIN_TIMEOUT_S / 2
+
+
+class _FencingLedgerClient(LedgerClient):
+    """`reachable_indexes` is shared by the clients of all cells."""
+
+    def __init__(self, config: Config, cell_index: int, reachable_indexes: set[int]) -> None:
+        own = config.select_cell(cell_index)
+        super().__init__(own.get_own_cell().replica_addresses, load_security(own))
+        self._config = config
+        self._cell_index = cell_index
+        self._reachable_indexes = reachable_indexes
+
+    async def submit(
+        self, command: Command[R], *, wait_s: float = 0, timeout_s: float | None = None
+    ) -> R:
+        if command.is_conditional:
+            other_indexes = self._reachable_indexes - {self._cell_index}
+            await asyncio.gather(*map(self._fence_cell, other_indexes))
+        return await super().submit(command, wait_s=wait_s, timeout_s=timeout_s)
+
+    async def _fence_cell(self, cell_index: int) -> None:
+        # A new client, since a client belongs to the first run that it sees.
+        ledger = create_ledger_client(self._config.select_cell(cell_index))
+        try:
+            await ledger.submit(FenceCommands(), timeout_s=_FENCE_TIMEOUT_S)
+        except RollexError as error:
+            self._reachable_indexes.discard(cell_index)
+            logger.warning(
+                "a command that timed out in cell %d may still take effect: %s", cell_index, error
+            )
+        finally:
+            await ledger.close()
+
+
+@contextlib.asynccontextmanager
+async def open_operator_clients(config: Config) -> AsyncIterator[Clients]:
+    async with open_clients(config) as clients, contextlib.AsyncExitStack() as stack:
+        reachable_indexes, cells = set(range(len(clients.cells))), []
+        for index, cell in enumerate(clients.cells):
+            ledger = _FencingLedgerClient(config, index, reachable_indexes)
+            stack.push_async_callback(ledger.close)
+            cells.append(dataclasses.replace(cell, ledger=ledger))
+        yield Clients(cells[0].ledger, cells[0].blobs, cells[1:])
