@@ -1,4 +1,4 @@
-"""Takes back borrowed leases when others need the capacity.
+"""Takes back borrowed leases when others need the capacity, and those that block a step.
 
 Only late leases are reclaimed, and only for a worker that would otherwise be idle. The holder is
 not told to stop, and still wins if it reveals first.
@@ -8,11 +8,16 @@ from itertools import islice
 
 from rollex.exchange.cell.leases import lose_lease
 from rollex.exchange.cell.shares import is_borrowing, restrict_borrower
-from rollex.exchange.cell.state import CellState, LeaseLoss, Session
+from rollex.exchange.cell.state import CellState, LeaseLoss, Session, Worker
+from rollex.exchange.cell.throttling import is_reliable
+from rollex.protocol.samples import Sample
 
 # A lease is late after this many times the fleet's mean duration.
 _LATE_FACTOR = 2
 _MIN_LATE_MS = 1000
+# The same for a lease within its account's share, which is reclaimed only if it blocks the step.
+_BLOCKING_FACTOR = 8
+_MIN_BLOCKING_MS = 3000
 # Late leases within their accounts' shares that one request may pass over.
 _MAX_SKIPPED_LEASES = 16
 
@@ -47,10 +52,26 @@ def reclaim_leases(
             and is_borrowing(state, holder)
         ):
             restrict_borrower(state, holder)
-            lose_lease(state, sample, LeaseLoss.RECLAIMED)
-            reclaimed_count += 1
-            if reclaimed_count == count:
-                break
-        else:
+        elif only_newcomers or not _is_blocking_step(state, sample, requester):
             late_ids[sample.sample_id] = late_ids.pop(sample.sample_id)
+            continue
+        lose_lease(state, sample, LeaseLoss.RECLAIMED)
+        reclaimed_count += 1
+        if reclaimed_count == count:
+            break
     return reclaimed_count
+
+
+def _is_blocking_step(state: CellState, sample: Sample, requester: Worker) -> bool:
+    """At `max_lag = 0` no spare task is admitted, so a step that lacks samples needs each one."""
+    blocking_ms = max(_BLOCKING_FACTOR * state.mean_lease_ms, _MIN_BLOCKING_MS)
+    return (
+        state.rules_version >= 5
+        and state.settings.max_lag == 0
+        and state.time_ms - sample.leased_at_ms >= blocking_ms
+        and sample.repeated_sample_id is None
+        and sample.worker_id != requester.worker_id
+        # Otherwise keys that never deliver could pass the task among themselves.
+        and requester.acknowledged_count > 0
+        and is_reliable(requester)
+    )

@@ -1,0 +1,100 @@
+"""One account can neither close a task by itself, nor hold up a step."""
+
+import pytest
+
+from rollex.protocol.settings import VerificationSettings
+from tests.support.exchange import Harness, check_invariants
+
+VERIFICATION = VerificationSettings(min_audit_rate=0, max_audit_rate=0, probation_count=0)
+
+
+def create_fleet(duration_s, **settings):
+    """Return a harness, two keys of one account and a key of another, which have all delivered."""
+    harness = Harness(verification=VERIFICATION, **settings)
+    harness.import_account("pair", 2)
+    harness.import_account("honest", 1)
+    volunteers = [harness.add_volunteer(account=name) for name in ("pair", "pair", "honest")]
+    leases = [volunteer.take_lease() for volunteer in volunteers]
+    harness.advance_time(duration_s)
+    for volunteer, lease in zip(volunteers, leases, strict=True):
+        volunteer.submit(lease)
+    harness.verify_all()
+    return harness, *volunteers
+
+
+def take_task(volunteer, task_id):
+    return next((x for x in volunteer.request_grant(1).leases if x.task_id == task_id), None)
+
+
+@pytest.mark.parametrize("max_attempts", [1, 3])
+def test_one_account_cannot_close_a_task_by_failing_it(max_attempts):
+    harness, first, second, honest = create_fleet(5, max_attempts=max_attempts)
+    lease = first.take_lease()
+    for holder, successor in ((first, second), (second, first), (first, second), (second, honest)):
+        holder.release(lease, is_failure=True)
+        assert harness.state.totals.closed_task_count == 0
+        harness.advance_time(5)
+        lease = take_task(successor, lease.task_id)
+    honest.submit(lease)
+    assert all(harness.state.workers[key.worker_id].loss_rate for key in (first, second))
+    check_invariants(harness.state)
+
+
+def test_failed_task_is_offered_to_another_account_first():
+    _, first, second, honest = create_fleet(5)
+    lease = first.take_lease()
+    first.release(lease, is_failure=True)
+    assert take_task(second, lease.task_id) is None
+    assert take_task(honest, lease.task_id) is not None
+
+
+def test_task_that_every_active_account_fails_is_closed():
+    harness, first, second, honest = create_fleet(5)
+    task_id = (lease := first.take_lease()).task_id
+    first.release(lease, is_failure=True)
+    for volunteer in (honest, second):
+        harness.advance_time(5)
+        volunteer.release(take_task(volunteer, task_id), is_failure=True)
+    assert harness.state.totals.closed_task_count == 1
+
+
+@pytest.mark.parametrize("is_delivered", [True, False])
+def test_long_task_is_closed_only_if_it_ages_out_on_a_second_account(is_delivered):
+    harness, withholder, _, honest = create_fleet(10, max_lag=0)
+
+    def age_out_leases():
+        harness.advance_time(10)
+        harness.publish()
+        harness.advance_time()
+
+    harness.consume()
+    task_id = withholder.take_lease().task_id
+    age_out_leases()
+    assert harness.state.totals.closed_task_count == 0
+    lease = take_task(honest, task_id)
+    if is_delivered:
+        honest.submit(lease)
+    else:
+        age_out_leases()
+    assert harness.state.totals.closed_task_count == (not is_delivered)
+    assert bool(harness.state.workers[withholder.worker_id].loss_rate) == is_delivered
+
+
+@pytest.mark.parametrize("is_holder_first", [True, False])
+def test_lease_that_blocks_a_synchronous_step_is_reopened_within_seconds(is_holder_first):
+    harness, _, _, honest = create_fleet(0.5, max_lag=0, min_batch_samples=4, max_batch_samples=4)
+    holder, stranger = harness.add_volunteer(), harness.add_volunteer()
+    held = holder.take_lease()
+    harness.advance_time(2)
+    assert honest.request_grant(1).leases == []
+    harness.advance_time(3)
+    assert stranger.request_grant(1).leases == []
+    lease = take_task(honest, held.task_id)
+    assert lease is not None
+    if is_holder_first:
+        holder.submit(held)
+    else:
+        honest.submit(lease)
+    harness.verify_all()
+    assert harness.state.complete_sample_count == 4
+    check_invariants(harness.state)
