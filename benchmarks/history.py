@@ -26,7 +26,7 @@ from rollex.cluster.clients import Clients
 from rollex.exchange.cell.state import Worker
 from rollex.exchange.machine import Exchange
 from rollex.protocol.limits import SAMPLES_PER_ARCHIVE_PAGE
-from rollex.protocol.pages import encode_page, reduce_record
+from rollex.protocol.pages import COMMITMENT_PREFIX_BYTES, encode_page, reduce_record
 from rollex.protocol.queries import Query
 from rollex.protocol.records import Ban, BanCause
 from rollex.protocol.samples import Sample, SampleState
@@ -61,6 +61,7 @@ def generate_page(page_index: int) -> list[Sample]:
             session_id=0,
             state=SampleState.CONSUMED,
             payload_digest=draw.randbytes(32),
+            commitment=draw.randbytes(COMMITMENT_PREFIX_BYTES),
             payload_size=8 * token_count + 40,
             token_count=token_count,
             reward=float(draw.randrange(2)),

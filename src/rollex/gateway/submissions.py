@@ -77,7 +77,7 @@ class SubmissionHandler:
         finish = partial(self._finish_commit, commit)
         self._context.intake.submit_operation(
             CommitSample(self._worker_id, commit),
-            partial(self._resolve_result, commit.sample_id, None, finish),
+            partial(self._resolve_result, commit, None, finish),
         )
 
     def _submit_reveal(self, reveal: Reveal) -> None:
@@ -115,12 +115,12 @@ class SubmissionHandler:
         self._context.intake.submit_reveal(
             operation,
             reveal.payload,
-            partial(self._resolve_result, reveal.sample_id, digest, finish),
+            partial(self._resolve_result, commit, digest, finish),
         )
 
     def _resolve_result(
         self,
-        sample_id: int,
+        commit: Commit,
         digest: bytes | None,
         finish: Callable[[Refusal | None], None],
         result: OperationResult,
@@ -128,7 +128,7 @@ class SubmissionHandler:
         """Pass the outcome to `finish`, from the archive if the ledger no longer has the sample."""
 
         async def finish_from_archive() -> None:
-            finish(await self._check_archived_sample(sample_id, digest))
+            finish(await self._check_archived_sample(commit, digest))
 
         if not isinstance(result, Refusal):
             finish(None)
@@ -137,8 +137,9 @@ class SubmissionHandler:
         else:
             finish(result)
 
-    async def _check_archived_sample(self, sample_id: int, digest: bytes | None) -> Refusal | None:
+    async def _check_archived_sample(self, commit: Commit, digest: bytes | None) -> Refusal | None:
         """Give the retry of an acknowledged sample its original outcome, however late it is."""
+        sample_id = commit.sample_id
         try:
             sample = await self._read_archived_sample(sample_id)
         except (TimeoutError, RollexError):
@@ -147,7 +148,11 @@ class SubmissionHandler:
             return Refusal(Reason.UNKNOWN_LEASE, f"this worker has no lease {sample_id}")
         if sample.state is SampleState.ABANDONED:
             return Refusal(Reason.STALE, f"the lease of sample {sample_id} has ended")
-        # A reduced record has no digest.
+        # A record that 0.5.0 archived has no commitment, and a reduced record has no digest.
+        if not (sample.commitment or sample.payload_digest):
+            return Refusal(Reason.STALE, f"the record of sample {sample_id} is too old to compare")
+        if not commit.commitment.startswith(sample.commitment):
+            return Refusal(Reason.COMMITMENT_MISMATCH, f"sample {sample_id} has another commitment")
         if sample.payload_digest and digest not in (None, sample.payload_digest):
             return Refusal(Reason.COMMITMENT_MISMATCH, f"sample {sample_id} has another payload")
         return None

@@ -15,6 +15,8 @@ PAGE_FORMAT = 2
 BUNDLE_FORMAT = 1
 # The `seed` of a reduced record.
 REDUCED_SEED = -1
+# An archived record keeps this much of its commitment, to tell a retry from another submission.
+COMMITMENT_PREFIX_BYTES = 4
 
 # These columns change little from one sample to the next, and are stored as differences.
 _DELTA_COLUMN_INDEXES = [

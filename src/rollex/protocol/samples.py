@@ -61,7 +61,7 @@ class Sample(Struct, array_like=True, gc=False):
     # For a volunteer's check, the sample that this one repeats.
     repeated_sample_id: int | None = None
     state: SampleState = SampleState.LEASED
-    # Evidence for a ban. A terminal sample keeps only the commitment, until it is archived.
+    # Evidence for a ban. A terminal sample keeps only the commitment; an archived one, a prefix.
     commitment: bytes = b""
     signature: bytes = b""
     salt: bytes = b""

@@ -95,10 +95,10 @@ class PlainWorker:
         self.last_sample_id = leases[-1][0]
         return leases
 
-    async def submit(self, lease, weights_hash=None, payload=PAYLOAD):
+    async def submit(self, lease, weights_hash=None, payload=PAYLOAD, salt=bytes(16)):
         """Return the last reply: an acknowledgement or a refusal."""
         sample_id, task_id, _, seed, version, *_ = lease
-        weights_hash, salt = weights_hash or self.manifest["weights_hash"], bytes(16)
+        weights_hash = weights_hash or self.manifest["weights_hash"]
         prefix = b"rollex/1/commitment\0"
         numbers = struct.pack("<4Q", sample_id, task_id, seed, version)
         hashes = weights_hash + blake3(payload).digest()
@@ -151,6 +151,8 @@ async def test_retry_of_an_archived_sample_keeps_its_outcome(run):
     assert (await worker.submit(unfinished))[:2] == ["refusal", "stale"]
     other_payload = msgspec.msgpack.encode([1, 1.0, "stop", bytes(8), bytes(8)])
     reply = await worker.submit(acknowledged, payload=other_payload)
+    assert reply[:2] == ["refusal", "commitment_mismatch"]
+    reply = await worker.submit(acknowledged, salt=b"1" * 16)
     assert reply[:2] == ["refusal", "commitment_mismatch"]
 
 

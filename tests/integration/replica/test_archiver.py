@@ -26,9 +26,11 @@ def finish_two_pages():
     return harness, ledger, stores
 
 
-async def test_concurrent_archivers_keep_every_field_but_the_commitment():
+async def test_concurrent_archivers_keep_every_field_but_shorten_the_commitment():
     harness, ledger, stores = finish_two_pages()
-    expected = [replace(sample, commitment=b"") for sample in harness.state.samples]
+    expected = [
+        replace(sample, commitment=sample.commitment[:4]) for sample in harness.state.samples
+    ]
 
     archivers = []
     # The later ones are still reading a page when the first has archived it.

@@ -12,7 +12,7 @@ from rollex.ledger.replica.compactor import run_compactor
 from rollex.protocol.commands import ArchivePage
 from rollex.protocol.errors import RefusedError
 from rollex.protocol.limits import SAMPLES_PER_ARCHIVE_PAGE
-from rollex.protocol.pages import encode_page
+from rollex.protocol.pages import COMMITMENT_PREFIX_BYTES, encode_page
 from rollex.protocol.queries import ListFinishedPages, ReadSamples
 from rollex.protocol.samples import Sample
 
@@ -78,8 +78,7 @@ async def _archive_page(ledger: LedgerClient, blobs: BlobClient, page_index: int
             if not isinstance(sample, Sample):
                 # Another archiver has archived the page.
                 return
-            # It matters only until the sample is terminal.
-            sample.commitment = b""
+            sample.commitment = sample.commitment[:COMMITMENT_PREFIX_BYTES]
             samples.append(sample)
     try:
         upload = await blobs.put_blobs([encode_page(samples)], is_bulk=True)
