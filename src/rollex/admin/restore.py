@@ -16,6 +16,7 @@ from rollex.cluster.config.schema import Config
 from rollex.cluster.roles import REPLICA_DIRECTORY_NAME, STORE_DIRECTORY_NAME
 from rollex.consensus.durability import Record, Write
 from rollex.consensus.log import Snapshot
+from rollex.consensus.recovery import MIN_SKIPPED_TERMS
 from rollex.exchange.backups import begin_restored_run
 from rollex.exchange.machine import Exchange
 from rollex.exchange.state import State
@@ -32,6 +33,8 @@ _RUN_ID_BYTES = 16
 _RANDOM_BYTES = 12
 # Over twice as many entries as any cluster commits in a second.
 _INDEXES_PER_SECOND = 1_000_000
+# As many as the two nodes of one `--trust-disk` recovery can skip.
+_TERMS_PER_SECOND = 4 * MIN_SKIPPED_TERMS
 
 
 async def restore_node(
@@ -54,10 +57,10 @@ async def restore_node(
         raise RollexError(f"{directory} exists; move it away to replace it with the backup")
     partial_directory = directory.with_name(f"{directory.name}.partial")
     shutil.rmtree(partial_directory, ignore_errors=True)
-    term = int(time.time())
+    time_s = int(time.time())
     try:
         with read_backup(path) as (encoded_states, blobs):
-            states = _restore_states(config, encoded_states, run_id, term)
+            states = _restore_states(config, encoded_states, run_id, time_s)
             adopt_sibling_checkpoints(states[0].root, path)
             exchange = Exchange(states[config.cell_index])
             digests = {*exchange.blobs.pinned, *exchange.blobs.permanent}
@@ -65,7 +68,7 @@ async def restore_node(
             stored_digests = await _write_blobs(partial_directory / STORE_DIRECTORY_NAME, own_blobs)
             if missing := digests - stored_digests:
                 raise CorruptDataError(f"it lacks {len(missing)} blobs")
-        _write_replica(partial_directory, load_cell_id(config), exchange, term)
+        _write_replica(partial_directory, load_cell_id(config), exchange, time_s)
         partial_directory.rename(directory)
         Disk().sync_directory(directory.parent)
     except OSError as error:
@@ -76,7 +79,7 @@ async def restore_node(
 
 
 def _restore_states(
-    config: Config, encoded_states: list[bytes], run_id: bytes | None, term: int
+    config: Config, encoded_states: list[bytes], run_id: bytes | None, epoch: int
 ) -> list[State]:
     cell_count = len(encoded_states)
     if cell_count > len(config.list_cells()):
@@ -90,7 +93,7 @@ def _restore_states(
         raise ConfigError("--run-id is mistyped, or cell 0 was restored from another backup")
     state, *remote_states = (Exchange.decode_snapshot(data).state for data in encoded_states)
     # Another cell gets the root's epoch with its first update, and must not be ahead of it.
-    begin_restored_run(state, checked_run_id, term if run_id is None else 0, remote_states)
+    begin_restored_run(state, checked_run_id, epoch if run_id is None else 0, remote_states)
     return [state, *remote_states]
 
 
@@ -119,13 +122,16 @@ def _take_blobs(blobs: Iterator[Blob]) -> list[Blob]:
     return group
 
 
-def _write_replica(node_directory: Path, cluster_id: bytes, exchange: Exchange, term: int) -> None:
+def _write_replica(
+    node_directory: Path, cluster_id: bytes, exchange: Exchange, time_s: int
+) -> None:
     # The term and the index come from the clock, and so exceed those of any earlier disk of this
     # cluster. A node that kept such a disk installs this snapshot instead of extending its log.
     data = exchange.encode_snapshot()
     chunks = [data[offset : offset + CHUNK_BYTES] for offset in range(0, len(data), CHUNK_BYTES)]
     # Raft takes equal positions for equal states. Of several restores in one second, one must win.
-    index = term * _INDEXES_PER_SECOND + secrets.randbelow(_INDEXES_PER_SECOND // 2)
+    index = time_s * _INDEXES_PER_SECOND + secrets.randbelow(_INDEXES_PER_SECOND // 2)
+    term = time_s * _TERMS_PER_SECOND
     snapshot = Snapshot(index, term, exchange.time_ms, len(chunks))
     record = Record(term, None, snapshot, snapshot.index + 1, [])
     directory, unused_marker = node_directory / REPLICA_DIRECTORY_NAME, node_directory / "marker"

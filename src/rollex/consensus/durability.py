@@ -13,6 +13,7 @@ class Record(Struct, frozen=True, array_like=True):
     snapshot: Snapshot
     first_index: int
     entries: list[Entry]
+    commit_index: int = 0
 
 
 class Write(Struct, frozen=True):
@@ -23,6 +24,8 @@ class Write(Struct, frozen=True):
     snapshot_chunks: list[bytes] | None
     # False during recovery. If True, the marker is updated after the fsync.
     is_disk_current: bool
+    # Replaced entries that may have been committed. A copy must be durable before `record`.
+    discarded_records: tuple[Record, ...] = ()
 
 
 class Marker(Struct, frozen=True, array_like=True):
@@ -40,6 +43,7 @@ class DurableState(Struct):
     snapshot: Snapshot = Snapshot()
     entries: list[Entry] = field(default_factory=list)
     is_current: bool = False
+    commit_index: int = 0
 
 
 class Replay:
@@ -70,4 +74,5 @@ class Replay:
         if covered_count >= 0:
             state.entries = self._entries[covered_count:]
             state.is_current = self._has_marked_record
+            state.commit_index = record.commit_index
         return state

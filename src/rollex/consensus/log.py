@@ -8,6 +8,8 @@ from msgspec import Struct
 
 # The approximate memory of an entry apart from its command.
 ENTRY_OVERHEAD_BYTES = 128
+# A snapshot records each step of at least this many terms between two consecutive entries.
+MIN_TERM_GAP = 1024
 
 
 class Entry(Struct, frozen=True, array_like=True, gc=False):
@@ -25,6 +27,13 @@ class Position(NamedTuple):
     log_index: int
 
 
+class TermGap(NamedTuple):
+    """The entry after `last_position` is in `next_term`."""
+
+    last_position: Position
+    next_term: int
+
+
 class Snapshot(Struct, frozen=True, array_like=True, gc=False):
     """Describes the state after the entry at `index`, encoded in `chunk_count` chunks."""
 
@@ -32,6 +41,13 @@ class Snapshot(Struct, frozen=True, array_like=True, gc=False):
     term: int = 0
     time_ms: int = 0
     chunk_count: int = 0
+    term_gaps: tuple[TermGap, ...] = ()
+
+    def excludes_position(self, position: Position) -> bool:
+        """Whether `term_gaps` shows that the snapshot's log has no entry at `position`."""
+        return any(
+            gap.last_position < position and position.term < gap.next_term for gap in self.term_gaps
+        )
 
 
 class Log:
@@ -84,6 +100,18 @@ class Log:
         """
         entry_count = bisect_right(self._entries, position.term, key=attrgetter("term"))
         return min(position.log_index, self.base_index + entry_count - 1)
+
+    def describe_snapshot(self, index: int) -> Snapshot:
+        """Return the snapshot of the state at `index`, without its chunk count."""
+        gaps, entry = list(self.snapshot.term_gaps), self.get_entry(index)
+        term = self.snapshot.term
+        while term < entry.term:
+            last_index = self.find_possible_match(Position(term, index))
+            next_term = self.get_entry(last_index + 1).term
+            if next_term - term >= MIN_TERM_GAP:
+                gaps.append(TermGap(Position(term, last_index), next_term))
+            term = next_term
+        return Snapshot(index, entry.term, entry.time_ms, term_gaps=tuple(gaps))
 
     def append_entries(self, entries: list[Entry]) -> None:
         offset = self._end_offsets[-1]

@@ -24,7 +24,7 @@ from rollex.consensus.messages import (
     VoteReply,
     VoteRequest,
 )
-from rollex.consensus.recovery import Recovery, answer_fetch, answer_probe
+from rollex.consensus.recovery import MIN_SKIPPED_TERMS, Recovery, answer_fetch, answer_probe
 from rollex.consensus.state import State
 
 
@@ -146,6 +146,10 @@ class Node:
     def _finish_recovery(self, recovery: Recovery) -> None:
         state = self.state
         if recovery.is_complete:
+            if recovery.silent_peer_indexes:
+                # The count is random, so that two recoveries from one disk share no term.
+                skipped_count = MIN_SKIPPED_TERMS + self._random.randrange(MIN_SKIPPED_TERMS)
+                self._enter_term(state.term + skipped_count)
             # The node may have voted in this term. A vote for itself rules out a second one.
             state.set_term(state.term, voted_for=state.node_index)
             state.become_voter()

@@ -15,6 +15,9 @@ from rollex.consensus.state import State
 
 # The time, in election timeouts, that a quorum of peers gets to elect a leader on its own.
 ELECTION_WAIT_TIMEOUTS = 3
+# A node that recovers without a peer's reply skips one to two times this many terms, since that
+# peer may have used terms that no other disk records.
+MIN_SKIPPED_TERMS = 2**20
 
 
 def answer_probe(state: State, probe: Probe, commit_age_ms: int) -> None:
@@ -114,7 +117,8 @@ class Recovery:
             return
         if not isinstance(part, Append):
             state.accept_chunk(part)
-        elif self._contradicts_committed_entry(part):
+        elif state.find_contradicted_index(part) is not None:
+            # The source's log may predate entries that this node has since had from a leader.
             return
         elif (match_index := state.accept_append(part)) is None:
             self._send_fetch(state.find_conflict_hint(part.previous))
@@ -140,11 +144,3 @@ class Recovery:
         required_count = config.quorum_size if self._is_disk_trusted else config.node_count
         if len(self._peer_positions) + 1 >= required_count:
             self.target = max(self._peer_positions.values())
-
-    def _contradicts_committed_entry(self, append: Append) -> bool:
-        """The source's log may predate entries that this node has since had from a leader."""
-        state, previous_index = self._state, append.previous.log_index
-        index = min(state.commit_index, previous_index + len(append.entries))
-        return index > previous_index and state.contradicts_commit(
-            Position(append.entries[index - previous_index - 1].term, index)
-        )

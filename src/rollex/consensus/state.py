@@ -2,7 +2,7 @@
 
 from rollex.consensus.config import Config
 from rollex.consensus.durability import DurableState, Record, Write
-from rollex.consensus.log import Log, Position, Snapshot
+from rollex.consensus.log import MIN_TERM_GAP, Log, Position, Snapshot
 from rollex.consensus.messages import Append, Message, SnapshotChunk
 from rollex.protocol.errors import RollexError
 
@@ -14,7 +14,8 @@ class InconsistentLogError(RollexError):
         super().__init__(
             f"the leader's log differs from this node's at index {index}, although commit_index "
             f"is {commit_index}. The other nodes have lost data, as after `--trust-disk` with an "
-            "old disk. Move this node's data directory away and start it again"
+            "old disk, and this disk may hold its only copy. Move this node's data directory away "
+            "and start it again"
         )
 
 
@@ -29,6 +30,7 @@ class State:
         self.is_voter = durable.is_current
         self.log = Log(durable.snapshot, durable.entries)
         self.commit_index = durable.snapshot.index
+        self._loaded_commit_index = durable.commit_index
         # What was read at the start may be in the page cache only, until the first write is done.
         self.durable_index = 0
         self.outbox: list[tuple[int, Message]] = []
@@ -44,6 +46,12 @@ class State:
         self._unwritten_chunks: list[bytes] | None = None
         self._partial_snapshot: tuple[int, Snapshot] | None = None
         self._partial_chunks: list[bytes] = []
+        self._discarded_records: tuple[Record, ...] = ()
+
+    @property
+    def known_commit_index(self) -> int:
+        """Unlike `commit_index`, this survives a restart. No entry up to it is ever replaced."""
+        return max(self.commit_index, self._loaded_commit_index)
 
     def set_term(self, term: int, voted_for: int | None) -> None:
         self.term, self.voted_for = term, voted_for
@@ -69,8 +77,11 @@ class State:
             return None
         first_index = max(self._written_index, log.snapshot.index) + 1
         entries = log.get_entries(first_index)
-        record = Record(self.term, self.voted_for, log.snapshot, first_index, entries)
-        write = Write(record, self._unwritten_chunks, self.is_voter)
+        record = Record(
+            self.term, self.voted_for, log.snapshot, first_index, entries, self.known_commit_index
+        )
+        write = Write(record, self._unwritten_chunks, self.is_voter, self._discarded_records)
+        self._discarded_records = ()
         self._written_index = self._pending_durable_index = log.last_index
         self._messages_after_current_write = self._messages_after_next_write
         self._messages_after_next_write = []
@@ -108,7 +119,16 @@ class State:
         log, (term, index) = self.log, position
         if index < log.base_index:
             return term > log.get_entry(log.base_index).term
-        return index <= self.commit_index and term != log.get_entry(index).term
+        return index <= self.known_commit_index and term != log.get_entry(index).term
+
+    def find_contradicted_index(self, append: Append) -> int | None:
+        """Return the index of the last committed entry in `append`, if this node's differs."""
+        previous_index = append.previous.log_index
+        index = min(self.commit_index, previous_index + len(append.entries))
+        if index <= previous_index:
+            return None
+        position = Position(append.entries[index - previous_index - 1].term, index)
+        return index if self.contradicts_commit(position) else None
 
     def accept_append(self, append: Append) -> int | None:
         """Return the index up to which the log now equals the sender's, or None if unknown."""
@@ -121,7 +141,8 @@ class State:
         match_index = index + len(entries)
         for offset, entry in enumerate(entries):
             if not log.has_position(Position(entry.term, index + offset + 1)):
-                self._truncate_after(index + offset)
+                is_term_skipped = entry.term - log.last_position.term >= MIN_TERM_GAP
+                self._truncate_after(index + offset, keeps_copy=is_term_skipped)
                 log.append_entries(entries[offset:])
                 break
         return match_index
@@ -132,6 +153,9 @@ class State:
         position = Position(snapshot.term, snapshot.index)
         if snapshot.index <= self.commit_index or self.log.has_position(position):
             return snapshot.index
+        commit_index = self.known_commit_index
+        if snapshot.excludes_position(self.log.get_position(commit_index)):
+            raise InconsistentLogError(commit_index, commit_index)
         # Two nodes may encode equal states differently, so their chunks must not be mixed.
         if self._partial_snapshot != (chunk.sender, snapshot):
             self._partial_snapshot, self._partial_chunks = (chunk.sender, snapshot), []
@@ -139,7 +163,8 @@ class State:
             self._partial_chunks.append(chunk.data)
         if len(self._partial_chunks) < snapshot.chunk_count:
             return None
-        self._truncate_after(self.commit_index)
+        is_term_skipped = snapshot.excludes_position(self.log.last_position)
+        self._truncate_after(min(commit_index, snapshot.index - 1), keeps_copy=is_term_skipped)
         self.log.reset_to_snapshot(snapshot)
         self.commit_index = snapshot.index
         self._unwritten_chunks = self._partial_chunks
@@ -156,9 +181,12 @@ class State:
     def discard_partial_snapshot(self) -> None:
         self._partial_snapshot, self._partial_chunks = None, []
 
-    def _truncate_after(self, index: int) -> None:
-        if index < self.commit_index:
-            raise InconsistentLogError(index + 1, self.commit_index)
+    def _truncate_after(self, index: int, *, keeps_copy: bool) -> None:
+        if index < self.known_commit_index:
+            raise InconsistentLogError(index + 1, self.known_commit_index)
+        if keeps_copy and (entries := self.log.get_entries(index + 1)):
+            record = Record(self.term, None, self.log.snapshot, index + 1, entries)
+            self._discarded_records += (record,)
         self.log.truncate_after(index)
         self._written_index = min(self._written_index, index)
         self._pending_durable_index = min(self._pending_durable_index, index)

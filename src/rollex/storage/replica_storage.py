@@ -5,7 +5,9 @@ import logging
 import time
 from pathlib import Path
 
-from rollex.consensus.durability import DurableState, Replay, Write
+import msgspec
+
+from rollex.consensus.durability import DurableState, Record, Replay, Write
 from rollex.consensus.log import Snapshot
 from rollex.protocol.errors import CorruptDataError, RollexError
 from rollex.storage.disk import Disk
@@ -27,6 +29,7 @@ class ReplicaStorage:
         self._lock = contextlib.ExitStack()
         self._lock.enter_context(lock_directory(directory, disk))
         self.snapshots = SnapshotFiles(directory, disk)
+        self._directory = directory
         self._disk = disk
         self._log = WriteAheadLog(directory, cluster_id, disk)
         self._marker = MarkerFile(marker_path)
@@ -52,6 +55,8 @@ class ReplicaStorage:
         """Make `write` durable; repeat it after an `OSError`. Return the files to delete."""
         if time.monotonic() >= self._next_check_at:
             self._check_files()
+        for record in write.discarded_records:
+            self._save_discarded_entries(record)
         snapshot = write.record.snapshot
         if write.snapshot_chunks is not None:
             self.snapshots.write_snapshot(snapshot.index, write.snapshot_chunks)
@@ -76,6 +81,16 @@ class ReplicaStorage:
         self._log.close()
         self._marker.close()
         self._lock.close()
+
+    def _save_discarded_entries(self, record: Record) -> None:
+        path = self._directory / f"discarded-{record.term}-{record.first_index}.msgpack"
+        self._disk.replace_file(path, msgspec.msgpack.encode(record))
+        _logger.warning(
+            "the other nodes resumed without this node's last %d log entries, which are saved in "
+            "%s. They were not acknowledged, unless one of those nodes had an old or empty disk",
+            len(record.entries),
+            path,
+        )
 
     def _check_files(self) -> None:
         """Raise unless every file that the last record depends on still exists."""

@@ -53,9 +53,9 @@ def create_entries(term, count):
 
 
 def create_write(first_index, entries, snapshot=None, chunks=None, is_disk_current=True):
-    return Write(
-        Record(9, 1, snapshot or Snapshot(), first_index, entries), chunks, is_disk_current
-    )
+    # `count_record_bytes` requires that a record's last byte, its commit index, is not zero.
+    record = Record(9, 1, snapshot or Snapshot(), first_index, entries, commit_index=1)
+    return Write(record, chunks, is_disk_current)
 
 
 def perform_writes(root, *writes):

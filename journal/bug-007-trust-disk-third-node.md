@@ -1,0 +1,26 @@
+# After `--trust-disk`, the third node erased later samples, or its own only copy
+
+**Found by** independent model testers of storage and of recovery. An independent model tester of the core found the third form.
+
+**How it showed.** Two nodes resumed with `--trust-disk`, one of them with an old disk. When the third node returned:
+
+1. with a higher term, it won an election and replaced what the two had acknowledged since;
+2. after a restart, it dropped its own acknowledged entries without an error;
+3. with the same term, its entries were appended to the other history, and an honest worker was banned with a forger's evidence.
+
+**Cause.** The two nodes went on with the next term, which the third may have used or passed. The third node's check compared the leader's log
+with a commit index that was only in memory, and could not compare it with a later snapshot at all.
+
+**Fix.** A node that recovers without a peer's reply skips a random 1 to 2 million terms. Each log record holds the commit index, and no entry up to it
+is replaced. A snapshot lists the large steps between its terms, which shows whether it includes a given entry. Entries beyond the recorded commit index
+that such a step excludes are saved in a file, with a warning, and the node rejoins. A restore's term rises faster with the clock, so that it stays above the skipped terms.
+
+**Rejected.** A term from the clock: no promise may depend on one. Stopping for any entry that the others lack: a former leader often has uncommitted entries,
+so it would stop although nothing was lost. A history ID in every message: it needs the two nodes to agree on the point of the fork, and a higher term needs no new protocol.
+
+**Left.** If the third node took part in an earlier `--trust-disk` or a restore that both other disks predate, its term can still be the highest. Then the other two stop with the error, and keep their logs;
+against a restore, they install it. A disk last written by 0.5.0 has no commit index, so its entries after its snapshot are saved in the file instead.
+
+**Cost.** A few bytes in each log record. Terms have 7 digits after `--trust-disk`, and 16 after a restore.
+
+**Test.** tests/unit/consensus/test_trusted_disks.py.

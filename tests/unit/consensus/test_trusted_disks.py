@@ -1,0 +1,128 @@
+"""The return of the third node, after the other two have resumed with `--trust-disk`."""
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from rollex.consensus.durability import Record
+from rollex.consensus.state import InconsistentLogError
+from tests.unit.consensus.test_scenarios import Nodes
+from tests.unit.consensus.test_storage import open_storage
+
+
+def resume_with_trusted_disks(nodes, *indexes):
+    for index in indexes:
+        nodes.disks[index].lose_power(keeps_cache=False)
+    nodes.start(*indexes)
+    nodes.run_for(500)
+    for index in indexes:
+        nodes.running[index].recovery.trust_disk()
+    nodes.run_for(2000)
+
+
+def compact_logs(nodes, *indexes):
+    """Leave the nodes with a snapshot of all that is committed, and no entry before it."""
+    for index in indexes:
+        state = nodes.running[index].state
+        nodes.disks[index].image.snapshots[state.commit_index] = [b"state"]
+        state.compact_log(replace(state.log.describe_snapshot(state.commit_index), chunk_count=1))
+    nodes.run_for(100)
+    nodes.kill(*indexes)
+    nodes.start(*indexes)
+    nodes.run_for(2000)
+
+
+def lose_commits_of_a(election_count):
+    """Return nodes of which B and C have resumed without the commands that A committed last."""
+    nodes = Nodes()
+    assert nodes.commit(b"first")
+    old_image = nodes.disks[nodes.b].image.clone()
+    nodes.kill(nodes.c)
+    for _ in range(election_count):
+        nodes.kill(nodes.b)
+        nodes.run_for(2000)
+        nodes.start(nodes.b)
+        nodes.run_for(2000)
+    for _ in range(3):
+        assert nodes.commit(b"lost")
+    nodes.kill(nodes.a, nodes.b)
+    nodes.disks[nodes.b].image = old_image
+    resume_with_trusted_disks(nodes, nodes.b, nodes.c)
+    return nodes
+
+
+@pytest.mark.parametrize("election_count", [0, 1, 4])
+@pytest.mark.parametrize("later_count", [1, 12])
+@pytest.mark.parametrize("is_compacted", [False, True])
+@pytest.mark.parametrize("is_rebooted", [False, True])
+def test_third_node_stops_and_keeps_its_log(election_count, later_count, is_compacted, is_rebooted):
+    nodes = lose_commits_of_a(election_count)
+    for _ in range(later_count):
+        assert nodes.commit(b"later")
+    if is_compacted:
+        compact_logs(nodes, nodes.b, nodes.c)
+    if is_rebooted:
+        nodes.disks[nodes.a].lose_power(keeps_cache=False)
+
+    for _ in range(3):
+        nodes.kill(nodes.b, nodes.c)
+        nodes.start(0, 1, 2)
+        with pytest.raises(InconsistentLogError):
+            nodes.run_for(5000)
+        log = nodes.running[nodes.a].state.log
+        assert [entry.command for entry in log.get_entries(1)].count(b"lost") == 3
+        nodes.kill(nodes.a)
+
+    nodes.run_for(3000)
+    assert nodes.commit(b"last")
+    earlier_commands = [] if is_compacted else [b"first", *[b"later"] * later_count]
+    for index in (nodes.b, nodes.c):
+        log = nodes.running[index].state.log
+        commands = [entry.command for entry in log.get_entries(log.base_index + 1)]
+        assert list(filter(None, commands)) == [*earlier_commands, b"last"]
+
+
+@pytest.mark.parametrize("is_compacted", [False, True])
+def test_third_node_rejoins_if_it_alone_held_only_uncommitted_entries(is_compacted):
+    nodes = Nodes()
+    assert nodes.commit(b"first")
+    nodes.kill(nodes.b, nodes.c)
+    for _ in range(2):
+        assert not nodes.commit(b"uncommitted")
+    nodes.kill(nodes.a, loses_power=True)
+    resume_with_trusted_disks(nodes, nodes.b, nodes.c)
+    assert nodes.commit(b"later")
+    if is_compacted:
+        compact_logs(nodes, nodes.b, nodes.c)
+
+    nodes.start(nodes.a)
+    nodes.run_for(3000)
+
+    assert len({node.state.log.last_position for node in nodes.running.values()}) == 1
+
+
+@pytest.mark.parametrize("is_compacted", [False, True])
+def test_third_node_saves_an_entry_whose_commit_it_had_not_recorded(
+    is_compacted, tmp_path, monkeypatch, caplog
+):
+    nodes = Nodes()
+    assert nodes.commit(b"first")
+    old_image = nodes.disks[nodes.b].image.clone()
+    nodes.kill(nodes.c)
+    assert nodes.commit(b"lost")
+    nodes.kill(nodes.a, nodes.b)
+    nodes.disks[nodes.b].image = old_image
+    resume_with_trusted_disks(nodes, nodes.b, nodes.c)
+    if is_compacted:
+        compact_logs(nodes, nodes.b, nodes.c)
+
+    with open_storage(tmp_path) as storage:
+        storage.load_state()
+        monkeypatch.setattr(nodes.disks[nodes.a], "begin_write", storage.perform_write)
+        nodes.start(nodes.a)
+        nodes.run_for(3000)
+
+    (path,) = tmp_path.rglob("discarded-*")
+    record = msgspec.msgpack.decode(path.read_bytes(), type=Record)
+    assert record.entries[-1].command == b"lost"
+    assert str(path) in caplog.text
