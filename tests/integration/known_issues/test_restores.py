@@ -1,0 +1,70 @@
+"""What a backup cannot hold, and what a restored cluster has forgotten."""
+
+import contextlib
+
+from msgspec.structs import replace
+
+from rollex.admin.backup_file import open_backup_writer
+from rollex.admin.sibling_backups import adopt_sibling_checkpoints
+from rollex.exchange.machine import Exchange
+from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.settings import RetentionSettings
+from tests.support.checkpoints import CheckpointHarness
+from tests.support.known_issues import mark_known_issue
+from tests.unit.exchange.test_restart_points import list_needed_uris, record_backup, restore_state
+
+
+@mark_known_issue("an unknown invite is refused with a reason that ends the worker")
+def test_machine_whose_invite_is_newer_than_the_backup_may_retry():
+    harness, reason = CheckpointHarness(), None
+    snapshot = harness.exchange.encode_snapshot()
+    harness.import_account("lab", 1)
+    volunteer = harness.add_volunteer(account="lab")
+    harness.exchange = Exchange.decode_snapshot(snapshot)
+    restore_state(harness)
+    try:
+        volunteer.attach([])
+    except RefusedError as error:
+        reason = error.reason
+    assert reason is Reason.UNAVAILABLE
+
+
+@mark_known_issue("a backup needs a run")
+def test_backup_can_be_taken_between_two_runs():
+    harness = CheckpointHarness()
+    harness.publish(3)
+    harness.end_run()
+    with contextlib.suppress(RefusedError):
+        record_backup(harness, 1)
+    assert 1 in harness.root.complete_backups
+
+
+@mark_known_issue("they carry the ID of the lost run, as an earlier run's checkpoints would")
+def test_kept_checkpoints_of_a_run_that_0_5_0_has_restored_are_listed():
+    harness = CheckpointHarness(retention=RetentionSettings(keep_checkpoint_every_versions=10))
+    harness.publish(27)
+    lost_run_id = harness.state.run_id
+    restore_state(harness)
+    # 0.5.0 did not relabel them.
+    for kept in harness.root.kept_checkpoints:
+        kept.point = replace(kept.point, manifest=replace(kept.point.manifest, run_id=lost_run_id))
+    assert harness.list_point_versions() == [10, 20, 27]
+
+
+@mark_known_issue("a restore reads only the backups in the directory of its own")
+def test_restore_keeps_the_checkpoint_of_a_later_backup_in_another_directory(tmp_path):
+    harness, snapshots = CheckpointHarness(), []
+    harness.is_external = True
+    paths = [tmp_path / name / "backup.tar" for name in ("older", "newer")]
+    for backup_id, path in enumerate(paths):
+        harness.publish(3)
+        record_backup(harness, backup_id)
+        snapshots.append(harness.exchange.encode_snapshot())
+        path.parent.mkdir()
+        with open_backup_writer(path, snapshots[-1]):
+            pass
+    later_uri = harness.root.checkpoint.location
+    harness.exchange = Exchange.decode_snapshot(snapshots[0])
+    adopt_sibling_checkpoints(harness.root, paths[0])
+    restore_state(harness)
+    assert later_uri in list_needed_uris(harness)
