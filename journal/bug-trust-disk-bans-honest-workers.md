@@ -1,7 +1,5 @@
 # After `--trust-disk` with an old disk, running verifiers ban honest workers
 
-**Open.**
-
 **Found by** an independent model tester of the core, in 2 of 2 runs on real processes.
 
 **Steps.**
@@ -18,7 +16,9 @@ restarted before step 4, nobody was banned in 43 more versions.
 a lower revision, so a verifier keeps the lost manifest. A check does not carry the commit's weights hash, so the verifier re-executes
 on the lost version 5. A restore avoids this by changing the run ID.
 
-**Not checked.** Workers that stay connected, gateways' lists of bans, and cells that are ahead of the root.
+**Fix.** `watch_run` raises when the revision decreases, so that the verifier or gateway exits, as after a restore.
 
-**Test.** `test_watcher_drops_a_version_that_the_ledger_has_lost` in tests/integration/known_issues/test_ledger_faults.py, expected to
-fail. It shows the stale manifest, and not the ban that follows.
+**Left.** A process that is cut off until the run has passed its lost revision again sees no decrease; docs/operations.md says to restart them all.
+Removing that step needs a new run ID after a recovery that lost data. Workers that stay connected were not checked.
+
+**Test.** tests/integration/replica/test_run_watcher.py.

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import os
-from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -12,11 +11,9 @@ from rollex.admin import backup
 from rollex.consensus.log import Snapshot
 from rollex.consensus.messages import SnapshotChunk
 from rollex.consensus.state import State
-from rollex.exchange.machine import Exchange
 from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.replica_protocol import Method, NodeStatus
 from rollex.ledger.client.replicas import LedgerClient
-from rollex.ledger.client.run_watcher import watch_run
 from rollex.ledger.client.store_connection import StoreConnection
 from rollex.ledger.replica.reconciler import run_reconciler
 from rollex.protocol.errors import RollexError
@@ -25,7 +22,7 @@ from tests.support.exchange import Harness
 from tests.support.known_issues import is_true_within, mark_known_issue
 from tests.support.replicas import Ledger
 from tests.support.stores import NODE_INDEXES, SECURITY, StoreCluster
-from tests.support.volunteers import MemoryLedger, cancel_task, open_memory_cluster
+from tests.support.volunteers import MemoryLedger, cancel_task
 from tests.support.waiting import wait_until
 from tests.unit.consensus.test_scenarios import Nodes
 
@@ -119,32 +116,6 @@ async def test_cell_follows_the_root_while_only_its_leader_is_cut_off(tmp_path):
         links[leader_index].has_quorum.clear()
         root.publish()
         assert await is_true_within(lambda: get_reported_version() == 1, 8)
-
-
-@mark_known_issue("the run keeps its ID, and a view with a repeated revision is ignored")
-async def test_watcher_drops_a_version_that_the_ledger_has_lost():
-    """As after `ledger recover --trust-disk`. A verifier re-executes on the watcher's weights."""
-    async with open_memory_cluster() as cluster:
-        snapshot = cluster.ledger.exchange.encode_snapshot()
-        await cluster.publish_versions(3)
-        ledger, versions = SimpleNamespace(exchange=cluster.ledger.exchange), []
-
-    async def record_versions():
-        async for view in watch_run(ledger):
-            versions.append(view.manifest.version)
-
-    async def query_at_once(query, **_options):
-        await asyncio.sleep(0.01)
-        return ledger.exchange.query(query)
-
-    ledger.query = query_at_once
-    watcher = asyncio.create_task(record_versions())
-    try:
-        await wait_until(lambda: versions == [3])
-        ledger.exchange = Exchange.decode_snapshot(snapshot)
-        assert await is_true_within(lambda: watcher.done() or versions[-1] == 0, 1)
-    finally:
-        await cancel_task(watcher)
 
 
 @mark_known_issue("a blob counts as absent only once all three stores have said so")

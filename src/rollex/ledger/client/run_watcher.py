@@ -5,6 +5,7 @@ from collections.abc import AsyncGenerator
 
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.protocol.envelopes import check_same_run
+from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import GetPosition, GetRun, ListBanChanges, RunView
 
 _POLL_S = 10.0
@@ -28,6 +29,12 @@ async def watch_run(ledger: LedgerClient) -> AsyncGenerator[RunView, None]:
         run_id = b"" if view is None else view.manifest.run_id
         if own_run_id:
             check_same_run(own_run_id, run_id)
+        if view is not None and view.revision < revision:
+            raise RefusedError(
+                Reason.OTHER_RUN,
+                f"the run went back from revision {revision} to {view.revision}, as after "
+                "`--trust-disk` with an old disk; start this process again",
+            )
         if view is not None and (
             view.revision > revision or view.signed_documents != signed_documents
         ):
