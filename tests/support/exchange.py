@@ -365,7 +365,8 @@ def check_invariants(state):
         assert sample.reward is not None or key in state.rescore_queue or key in assigned_rescores
         queue = state.workers[sample.worker_id].unverified_ids
         assert key in queue
-        assert queue[0] in blockers or state.samples[queue[0]].reward is None
+        is_blocked = queue[0] in blockers or sample.worker_id in state.suspicions
+        assert is_blocked or state.samples[queue[0]].reward is None
 
     batches = [*state.covered_batches, *state.batches.values()]
     needed = live + [

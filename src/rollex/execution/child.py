@@ -61,7 +61,9 @@ class _Server:
         except OSError as error:
             # After a crash the parent would bisect the jobs, with a new process at each step.
             reply_count = len(request.jobs) if isinstance(request, calls.VerifyPayloads) else 1
-            return [Failure(f"the weights are missing: {error}")] * reply_count
+            return [
+                Failure(f"the weights are missing: {error}", is_machine_fault=True)
+            ] * reply_count
         if isinstance(request, calls.VerifyPayloads):
             return self._engine.verify_payloads(weights, request.jobs, request.payloads)
         if isinstance(request, calls.DecodeSteps):

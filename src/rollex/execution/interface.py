@@ -39,6 +39,8 @@ class Failure(Struct, frozen=True, tag=True):
     detail: str
     # No weights could yield the payload, so a retry is pointless.
     is_impossible: bool = False
+    # No job can have caused it.
+    is_machine_fault: bool = False
 
 
 class Output(Struct, frozen=True, tag=True, gc=False):

@@ -155,7 +155,20 @@ class Checks(Struct):
     spare_count: int = 0
 
 
-class TakeChecks(Command[Checks]):
+class AssignedChecks(Checks):
+    """The result of `TakeChecks` from rules version 5 on."""
+
+    # The samples whose mismatch is a FAIL, because it would confirm an earlier one.
+    confirming_rescore_ids: list[int] = []
+    confirming_audit_ids: list[int] = []
+    # Whether no other verifier is available, so that this one confirms its own mismatches.
+    is_sole_scorer: bool = False
+    is_sole_auditor: bool = False
+    # By version, the weights to which the samples of `audits` are committed.
+    weights_hashes: dict[int, bytes] = {}
+
+
+class TakeChecks(Command[AssignedChecks]):
     """Assigns up to `rescore_count` rescores and `audit_count` re-executions.
 
     `verifier_id` is random per process. Repeating `sequence` repeats the assignment. The checks of
@@ -164,7 +177,7 @@ class TakeChecks(Command[Checks]):
     """
 
     role = Role.VERIFIER
-    result_type = Checks
+    result_type = AssignedChecks
 
     verifier_id: int
     sequence: int
@@ -179,6 +192,8 @@ class Outcome(StrEnum):
     DOUBTFUL = "doubtful"
     # The check did not finish: it is repeated, and never counts as a pass or a fail.
     ERROR = "error"
+    # A first mismatch. It holds the worker's unconsumed samples until the check is repeated.
+    SUSPECTED = "suspected"
 
 
 class Verdict(Struct, array_like=True, gc=False):

@@ -2,24 +2,21 @@
 
 import asyncio
 import time
+from contextlib import nullcontext
 from functools import partial
 
 from rollex.execution.interface import Runner
 from rollex.plugins import PluginError
 from rollex.protocol.commands import Outcome, Verdict
-from rollex.protocol.errors import Reason, RefusedError, RollexError
+from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.manifests import Weights
 from rollex.protocol.run import Problem
 from rollex.protocol.samples import Sample
-from rollex.verifier.verdicts import rescore_samples
+from rollex.verifier.verdicts import MachineFaultError, reexecute_samples, rescore_samples
 from rollex.weights.parallel import compute_weights_hash, run_by_size
 
 # Several, so that one payload whose scoring fails at random cannot stop the verifier.
 REFERENCE_PAYLOAD_COUNT = 4
-
-
-class MachineFaultError(RollexError):
-    """The verifier exits, so that others get its checks. A restart tests its cache again."""
 
 
 class SelfTest:
@@ -32,6 +29,8 @@ class SelfTest:
         self._expected_fingerprint = expected_fingerprint
         # The first payload that was scored for each of the first workers.
         self._references: dict[int, tuple[Sample, bytes]] = {}
+        # Likewise for passed audits of samples that have one version.
+        self._audit_references: dict[int, tuple[Sample, bytes]] = {}
         self._hash_lock = asyncio.Lock()
         # The `Weights` object that was last found intact, and when that test began. A reference
         # would keep an evicted version in memory.
@@ -46,6 +45,32 @@ class SelfTest:
                 f"this machine computes fingerprint {fingerprint.hex()}, not "
                 f"{self._expected_fingerprint.hex()}; as a verifier it would ban honest workers",
             )
+
+    async def check_audits(
+        self,
+        weights: Weights,
+        samples: list[Sample],
+        payloads: list[bytes],
+        verdicts: list[Verdict],
+    ) -> None:
+        """Raise `MachineFaultError` unless `verdicts`, just computed on `weights`, are reliable."""
+        references = self._audit_references
+        for sample, payload, verdict in zip(samples, payloads, verdicts, strict=True):
+            is_reference = verdict.outcome is Outcome.PASS and not sample.segments
+            if is_reference and len(references) < REFERENCE_PAYLOAD_COUNT:
+                references.setdefault(sample.worker_id, (sample, payload))
+        if any(verdict.outcome is not Outcome.PASS for verdict in verdicts):
+            await self.check_policy(weights)
+        if not references or all(verdict.outcome is not Outcome.ERROR for verdict in verdicts):
+            return
+        # A reference may be of another version, so a mismatch also shows that the policy runs.
+        for sample, payload in list(references.values()):
+            [verdict] = await reexecute_samples(
+                self._runner, lambda _: nullcontext(weights), self._problems, [sample], [payload]
+            )
+            if verdict.outcome is not Outcome.ERROR:
+                return
+        raise MachineFaultError(f"the policy fails on payloads that it verified: {verdict.detail}")
 
     async def check_policy(self, weights: Weights) -> None:
         """Raise `MachineFaultError` unless an audit that has just used `weights` is reliable."""

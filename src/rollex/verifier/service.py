@@ -21,7 +21,7 @@ from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.ledger.client.run_watcher import watch_run
 from rollex.ledger.client.samples import read_live_payloads, read_samples
-from rollex.protocol.commands import Outcome, ReportVerdicts, TakeChecks, Verdict
+from rollex.protocol.commands import AssignedChecks, Outcome, ReportVerdicts, TakeChecks, Verdict
 from rollex.protocol.errors import RollexError
 from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND, SAMPLES_PER_SHORT_COMMAND
 from rollex.protocol.manifests import Weights
@@ -31,9 +31,11 @@ from rollex.protocol.records import RunDescription
 from rollex.protocol.samples import Sample
 from rollex.transport.batcher import Batcher
 from rollex.verifier.prefixes import PrefixBudget
-from rollex.verifier.self_test import MachineFaultError, SelfTest
+from rollex.verifier.self_test import SelfTest
 from rollex.verifier.slots import SplitBatchError, VerifierSlots
 from rollex.verifier.verdicts import (
+    MachineFaultError,
+    create_suspicion,
     create_verdict,
     has_wrong_prefix,
     reexecute_samples,
@@ -158,12 +160,13 @@ class _Verifier:
             for is_audit, samples in ((False, checks.rescores), (True, checks.audits)):
                 if samples:
                     self._open_counts[is_audit] += len(samples)
-                    tasks.create_task(self._start_checks(tasks, samples, is_audit))
+                    tasks.create_task(self._start_checks(tasks, checks, is_audit))
             await asyncio.sleep(next_take_at - time.monotonic())
 
     async def _start_checks(
-        self, tasks: asyncio.TaskGroup, samples: list[Sample], is_audit: bool
+        self, tasks: asyncio.TaskGroup, checks: AssignedChecks, is_audit: bool
     ) -> None:
+        samples = checks.audits if is_audit else checks.rescores
         # No timeout: an unreachable store must delay a sample, not reject it.
         payloads = await read_live_payloads(self._ledger, self._blobs, samples)
         calls: dict[int | None, list[tuple[Sample, bytes]]] = collections.defaultdict(list)
@@ -171,24 +174,26 @@ class _Verifier:
             if payload is None:
                 self._finish_check(create_verdict(sample, is_audit, Outcome.ERROR, "no payload"))
             elif is_audit and decode_accepted_payload(payload).generation.segments:
-                tasks.create_task(self._run_checks(sample.version, [(sample, payload)]))
+                tasks.create_task(self._run_checks(checks, sample.version, [(sample, payload)]))
             else:
                 calls[sample.version if is_audit else None].append((sample, payload))
         size = self._runner.batch_size
         for version, items in calls.items():
             for start in range(0, len(items), size):
-                tasks.create_task(self._run_checks(version, items[start : start + size]))
+                tasks.create_task(self._run_checks(checks, version, items[start : start + size]))
 
-    async def _run_checks(self, version: int | None, items: list[tuple[Sample, bytes]]) -> None:
+    async def _run_checks(
+        self, checks: AssignedChecks, version: int | None, items: list[tuple[Sample, bytes]]
+    ) -> None:
         """Re-execute on `version`, or rescore if it is None."""
         samples, payloads = [item[0] for item in items], [item[1] for item in items]
         try:
             if version is None:
-                verdicts = await self._rescore(samples, payloads)
+                verdicts = await self._rescore(checks, samples, payloads)
             else:
-                verdicts = await self._reexecute(version, samples, payloads)
+                verdicts = await self._reexecute(checks, version, samples, payloads)
         except SplitBatchError:
-            await asyncio.gather(*(self._run_checks(None, [item]) for item in items))
+            await asyncio.gather(*(self._run_checks(checks, None, [item]) for item in items))
             return
         except MachineFaultError:
             raise
@@ -225,7 +230,9 @@ class _Verifier:
         rescore.needs_audit |= is_wrong
         self._finish_check(rescore)
 
-    async def _rescore(self, samples: list[Sample], payloads: list[bytes]) -> list[Verdict]:
+    async def _rescore(
+        self, checks: AssignedChecks, samples: list[Sample], payloads: list[bytes]
+    ) -> list[Verdict]:
         async with self._slots.reserve_for_scoring(samples):
             if len(samples) == 1 and await self._is_obsolete(samples[0]):
                 return [create_verdict(samples[0], False, Outcome.ERROR, "the sample has ended")]
@@ -237,6 +244,13 @@ class _Verifier:
                     samples[0].worker_id, duration_s
                 )
             await self._self_test.check_scorer(samples, payloads, verdicts)
+        # `rescore_samples` has repeated each overclaim, which is all that a sole verifier can do.
+        for index, verdict in enumerate(verdicts):
+            is_confirmed = (
+                checks.is_sole_scorer or verdict.sample_id in checks.confirming_rescore_ids
+            )
+            if verdict.outcome is Outcome.FAIL and not is_confirmed:
+                verdicts[index] = create_suspicion(verdict)
         return verdicts
 
     async def _is_obsolete(self, sample: Sample) -> bool:
@@ -247,7 +261,7 @@ class _Verifier:
         return record is None or record.state.is_terminal
 
     async def _reexecute(
-        self, version: int, samples: list[Sample], payloads: list[bytes]
+        self, checks: AssignedChecks, version: int, samples: list[Sample], payloads: list[bytes]
     ) -> list[Verdict]:
         await self._weights.fetch_version(version)
         for segment in decode_accepted_payload(payloads[0]).generation.segments:
@@ -258,24 +272,46 @@ class _Verifier:
         async def use_version(version: int) -> AsyncIterator[Weights]:
             """A mismatch ends a replay, so the self-test needs only the last version."""
             nonlocal last_weights
-            await pin.aclose()
-            last_weights = await pin.enter_async_context(self._weights.use_version(version))
+            if last_weights is None or last_weights.version != version:
+                await pin.aclose()
+                last_weights = await pin.enter_async_context(self._weights.use_version(version))
+                _check_weights_hash(last_weights, checks)
             yield last_weights
 
-        async with self._slots.semaphore, AsyncExitStack() as pin:
+        async def run_audits(samples: list[Sample], payloads: list[bytes]) -> list[Verdict]:
             started_at = time.monotonic()
             verdicts = await reexecute_samples(
                 self._runner, use_version, self._problems, samples, payloads
             )
             spare_share = sum(s.sample_id in self._spare_audit_ids for s in samples) / len(samples)
             self._prefix_budget.record_spare_time(spare_share * (time.monotonic() - started_at))
-            if last_weights and any(verdict.outcome is not Outcome.PASS for verdict in verdicts):
-                await self._self_test.check_policy(last_weights)
+            if last_weights:
+                await self._self_test.check_audits(last_weights, samples, payloads, verdicts)
+            return verdicts
+
+        async with self._slots.semaphore, AsyncExitStack() as pin:
+            verdicts = await run_audits(samples, payloads)
+            # By worker ID: one confirmed failure bans the worker.
+            repeated_indexes: dict[int, int] = {}
+            for index, (sample, verdict) in enumerate(zip(samples, verdicts, strict=True)):
+                is_confirmed = sample.sample_id in checks.confirming_audit_ids
+                if verdict.outcome is Outcome.FAIL and not is_confirmed:
+                    verdicts[index] = create_suspicion(verdict)
+                    if checks.is_sole_auditor:
+                        repeated_indexes.setdefault(sample.worker_id, index)
+            # The ledger would assign these again too, but not once their version has expired.
+            for index in repeated_indexes.values():
+                self._add_verdict(verdicts[index])
+            for index in repeated_indexes.values():
+                [verdicts[index]] = await run_audits([samples[index]], [payloads[index]])
         return verdicts
 
     def _finish_check(self, verdict: Verdict) -> None:
         self._open_counts[verdict.is_audit] -= 1
         self._spare_audit_ids.discard(verdict.sample_id)
+        self._add_verdict(verdict)
+
+    def _add_verdict(self, verdict: Verdict) -> None:
         self._verdicts.add_item(verdict)
         if verdict.outcome is not Outcome.PASS:
             logger.warning("sample %d: %s: %s", verdict.sample_id, verdict.outcome, verdict.detail)
@@ -286,3 +322,13 @@ class _Verifier:
         tally = collections.Counter((verdict.is_audit, verdict.outcome) for verdict in verdicts)
         for (is_audit, outcome), verdict_count in tally.items():
             _VERDICTS.labels("audit" if is_audit else "rescore", outcome.value).inc(verdict_count)
+
+
+def _check_weights_hash(weights: Weights, checks: AssignedChecks) -> None:
+    """A ledger that has lost entries in a recovery publishes the same version numbers again."""
+    expected_hash = checks.weights_hashes.get(weights.version, weights.weights_hash)
+    if weights.weights_hash != expected_hash:
+        raise MachineFaultError(
+            f"version {weights.version} has the hash {weights.weights_hash.hex()} here, but "
+            f"{expected_hash.hex()} in the ledger; a restart reads the ledger's versions"
+        )

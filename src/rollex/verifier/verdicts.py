@@ -1,11 +1,14 @@
-"""Turns a runner's results into verdicts. Only a reproducible difference is a failure."""
+"""Turns a runner's results into verdicts. The caller decides whether a FAIL is confirmed."""
 
 from collections.abc import Sequence
+
+from msgspec.structs import replace
 
 from rollex.environments.interface import Score, ScoreStatus
 from rollex.execution.interface import Failure, Job, Runner, UseVersion
 from rollex.policies.interface import Agreement, Comparison
 from rollex.protocol.commands import Outcome, Verdict
+from rollex.protocol.errors import RollexError
 from rollex.protocol.limits import MAX_ABSOLUTE_SCORE
 from rollex.protocol.payloads import decode_accepted_payload
 from rollex.protocol.run import Problem
@@ -19,6 +22,10 @@ _OUTCOMES = {
     Agreement.DOUBTFUL: Outcome.DOUBTFUL,
     Agreement.MISMATCH: Outcome.FAIL,
 }
+
+
+class MachineFaultError(RollexError):
+    """The verifier exits, so that others get its checks. A restart tests its cache again."""
 
 
 async def rescore_samples(
@@ -71,6 +78,8 @@ async def reexecute_samples(
         result = results.get(index) or await runner.replay_payload(
             use_version, jobs[index], payloads[index], segments[index]
         )
+        if isinstance(result, Failure) and result.is_machine_fault:
+            raise MachineFaultError(f"a policy process cannot re-execute: {result.detail}")
         outcome = _OUTCOMES[result.agreement] if isinstance(result, Comparison) else Outcome.ERROR
         verdicts.append(create_verdict(sample, True, outcome, result.detail))
     return verdicts
@@ -93,6 +102,10 @@ async def has_wrong_prefix(
 def create_verdict(sample: Sample, is_audit: bool, outcome: Outcome, detail: str) -> Verdict:
     evidence = sample if outcome is Outcome.FAIL else None
     return Verdict(sample.sample_id, is_audit, outcome, 0.0, detail[:_MAX_DETAIL_LENGTH], evidence)
+
+
+def create_suspicion(failure: Verdict) -> Verdict:
+    return replace(failure, outcome=Outcome.SUSPECTED, evidence=None)
 
 
 def _is_overclaim(claimed: float | None, score: Score) -> bool:

@@ -30,6 +30,8 @@ _JUDGEMENTS = {
     Outcome.FAIL: Judgement.FAIL,
     Outcome.DOUBTFUL: Judgement.INCONCLUSIVE,
     Outcome.ERROR: Judgement.ERROR,
+    # It justifies neither a ban nor a rejection.
+    Outcome.SUSPECTED: Judgement.ERROR,
 }
 
 

@@ -134,10 +134,22 @@ def start_probation_audits(state: CellState, samples: list[Sample]) -> None:
             start_audit(state, sample, AuditKind.PROBATION)
 
 
+def hold_suspected_samples(state: CellState, samples: list[Sample]) -> None:
+    """Make those of `samples` unverified whose worker is in `state.suspicions`."""
+    for sample in reversed(samples):
+        is_verified = sample.state is VERIFIED or sample.state is CLAIMED
+        is_prepared = sample.sample_id in state.prepared_ids
+        if is_verified and not is_prepared and sample.worker_id in state.suspicions:
+            set_sample_state(state, sample, ACKNOWLEDGED)
+            state.workers[sample.worker_id].unverified_ids.insert(0, sample.sample_id)
+
+
 def advance_worker(state: CellState, worker: Worker) -> None:
     """Mark the worker's samples verified, in order, up to the first with a pending check."""
     if worker.deferred_rescore_ids:
         _queue_deferred_rescores(state, worker)
+    if worker.worker_id in state.suspicions:
+        return
     unverified_ids = worker.unverified_ids
     released_count = 0
     for sample_id in unverified_ids:

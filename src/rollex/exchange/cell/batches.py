@@ -11,7 +11,7 @@ from msgspec.structs import asdict
 from rollex.exchange.cell.accounts import trim_leaderboard
 from rollex.exchange.cell.admission import count_excess_waiting_samples
 from rollex.exchange.cell.archive import release_consumed_samples
-from rollex.exchange.cell.audits import start_audit, start_probation_audits
+from rollex.exchange.cell.audits import hold_suspected_samples, start_audit, start_probation_audits
 from rollex.exchange.cell.claims import check_epoch, describe_samples, list_claimed_samples
 from rollex.exchange.cell.leases import discard_sample
 from rollex.exchange.cell.lifecycle import (
@@ -137,6 +137,9 @@ def select_batch(state: CellState, request: SealRequest) -> tuple[BatchContents,
         _remove_flagged_samples(state, claimed, request)
     if state.probation_queue:
         start_probation_audits(state, [s for s in claimed if s.worker_id in state.probation_queue])
+    if state.suspicions:
+        # A batch that was aborted after the suspicion has made its samples verified again.
+        hold_suspected_samples(state, claimed)
     selected: list[Sample] = []
     statistics = {}
     for group, members in _group_samples(state, [s for s in claimed if s.state is CLAIMED]):

@@ -2,6 +2,8 @@
 
 from rollex.exchange.cell import (
     admission,
+    assignments,
+    attempts,
     audits,
     batches,
     compaction,
@@ -35,6 +37,9 @@ def apply_tick(state: CellState, command: Tick) -> bool:
     has_more_work |= audits.expire_holds(state, limit)
     has_more_work |= audits.drain_probation_queue(state, limit // 2)
     verifiers.expire_verifiers(state)
+    if state.rules_version >= 5:
+        assignments.requeue_overdue_checks(state)
+        attempts.remove_ended_attempts(state)
     admission.update_verification_delay(state)
     has_more_work |= batches.consume_committed_samples(state, limit)
     has_more_work |= batches.release_covered_batches(state, limit)

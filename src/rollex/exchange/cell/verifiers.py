@@ -1,8 +1,24 @@
 """Assigns checks to verifiers and applies their verdicts."""
 
-from itertools import islice
+from itertools import chain, islice
 
 from rollex.exchange.cell.accounts import get_worker
+from rollex.exchange.cell.assignments import (
+    MAX_CHECK_ERRORS,
+    find_check_queue,
+    is_confirmation,
+    is_preferred_verifier,
+    is_sole_verifier,
+    is_unscored,
+    iterate_confirmations,
+    iterate_queued_checks,
+    record_check_latency,
+)
+from rollex.exchange.cell.attempts import (
+    record_failed_attempt,
+    remove_ended_attempts,
+    suspend_refuted_verifiers,
+)
 from rollex.exchange.cell.audits import (
     advance_worker,
     count_spare_audits,
@@ -18,47 +34,66 @@ from rollex.exchange.cell.leases import discard_sample
 from rollex.exchange.cell.lifecycle import ACKNOWLEDGED, EXPIRED, REJECTED
 from rollex.exchange.cell.state import AuditKind, CellState, Verifier, increment_count
 from rollex.exchange.cell.trust import defer_audit, forfeit_credit
-from rollex.protocol.commands import Checks, Outcome, ReportVerdicts, TakeChecks, Verdict
+from rollex.protocol.commands import (
+    AssignedChecks,
+    Checks,
+    Outcome,
+    ReportVerdicts,
+    TakeChecks,
+    Verdict,
+)
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.records import BanCause
 from rollex.protocol.samples import Sample
 
 _VERIFIER_TIMEOUT_MS = 5_000
-_MAX_CHECK_ERRORS = 3
 _REMEMBERED_VERIFIER_COUNT = 1024
 _PASS, _FAIL, _ERROR = Outcome.PASS, Outcome.FAIL, Outcome.ERROR
 
 
 def has_checks(state: CellState, command: TakeChecks) -> bool:
-    verifier = state.verifiers.get(command.verifier_id)
-    return (
-        verifier is None
-        or command.sequence <= verifier.sequence
-        or (command.rescore_count > 0 and bool(state.rescore_queue))
-        or (command.audit_count > 0 and (any(state.audit_queues) or count_spare_audits(state) > 0))
+    verifier_id = command.verifier_id
+    verifier = state.verifiers.get(verifier_id)
+    if verifier is None or command.sequence <= verifier.sequence:
+        return True
+    if command.rescore_count > 0 and _has_queued_checks(state, verifier_id, False):
+        return True
+    return command.audit_count > 0 and (
+        _has_queued_checks(state, verifier_id, True)
+        or (count_spare_audits(state) > 0 and is_preferred_verifier(state, verifier_id, True))
     )
 
 
 def take_checks(state: CellState, command: TakeChecks) -> Checks:
-    verifier = state.verifiers.get(command.verifier_id)
+    verifier_id = command.verifier_id
+    verifier = state.verifiers.get(verifier_id)
     if verifier is None:
         # A delayed duplicate must assign nothing, since nobody waits for its reply.
-        sequence = state.expired_verifier_sequences.pop(command.verifier_id, -1)
-        verifier = state.verifiers[command.verifier_id] = Verifier(command.capacity, 0, sequence)
+        sequence = state.expired_verifier_sequences.pop(verifier_id, -1)
+        verifier = state.verifiers[verifier_id] = Verifier(command.capacity, 0, sequence)
+        if state.rules_version >= 5:
+            verifier.registered_at_ms = state.time_ms
     verifier.last_seen_ms = state.time_ms
     if command.sequence > verifier.sequence:
         verifier.sequence = command.sequence
-        verifier.last_rescore_ids = _pop_oldest(state.rescore_queue, command.rescore_count)
-        verifier.last_audit_ids = _pop_audits(state, command.audit_count)
+        if state.rules_version >= 5:
+            verifier.last_rescore_ids = _assign_checks(
+                state, verifier_id, False, command.rescore_count
+            )
+            verifier.last_audit_ids = _assign_checks(state, verifier_id, True, command.audit_count)
+        else:
+            verifier.last_rescore_ids = _pop_oldest(state.rescore_queue, command.rescore_count)
+            verifier.last_audit_ids = _pop_audits(state, command.audit_count)
         verifier.rescore_ids.update(dict.fromkeys(verifier.last_rescore_ids))
         verifier.audit_ids.update(dict.fromkeys(verifier.last_audit_ids))
     rescores = state.samples.find_all(verifier.last_rescore_ids)
     audits = [state.audits[key] for key in verifier.last_audit_ids if key in state.audits]
-    return Checks(
-        [sample for sample in rescores if _is_unscored(sample)],
+    checks = Checks(
+        [sample for sample in rescores if is_unscored(sample)],
         [audit.sample for audit in audits],
         sum(audit.kind is AuditKind.SPARE for audit in audits),
     )
+    return _describe_checks(state, verifier_id, checks) if state.rules_version >= 5 else checks
 
 
 def report_verdicts(state: CellState, command: ReportVerdicts) -> None:
@@ -69,17 +104,22 @@ def report_verdicts(state: CellState, command: ReportVerdicts) -> None:
     verifier = state.verifiers.get(command.verifier_id) or Verifier(0, 0)
     verifier.last_seen_ms = state.time_ms
     for verdict in command.verdicts:
-        assigned_ids = verifier.audit_ids if verdict.is_audit else verifier.rescore_ids
+        assigned_ids = verifier.get_assigned_ids(verdict.is_audit)
         if verdict.sample_id in assigned_ids:
             del assigned_ids[verdict.sample_id]
+            if state.rules_version >= 5:
+                _record_progress(state, verifier, verdict)
         elif verdict.outcome is _ERROR:
             continue
+        if verdict.outcome is _PASS and state.suspicions:
+            suspend_refuted_verifiers(state, command.verifier_id, verdict)
         if verdict.outcome is _FAIL:
             _apply_failure(state, verdict, command.audit_limit)
         elif verdict.is_audit:
-            _apply_audit_verdict(state, verdict)
+            _apply_audit_verdict(state, command.verifier_id, verdict)
         else:
-            _apply_rescore_verdict(state, verdict)
+            _apply_rescore_verdict(state, command.verifier_id, verdict)
+    remove_ended_attempts(state)
 
 
 def expire_verifiers(state: CellState) -> None:
@@ -92,7 +132,7 @@ def expire_verifiers(state: CellState) -> None:
         if len(sequences) > _REMEMBERED_VERIFIER_COUNT:
             del sequences[next(iter(sequences))]
         for sample in state.samples.find_all(verifier.rescore_ids):
-            if _is_unscored(sample):
+            if is_unscored(sample):
                 state.rescore_queue[sample.sample_id] = state.time_ms
         for sample_id in verifier.audit_ids:
             if sample_id in state.audits:
@@ -103,6 +143,68 @@ def drop_audits_below(state: CellState, version: int, *, keeps_trust: bool = Fal
     """Give up the audits of samples older than `version`, whose weights are no longer kept."""
     for sample_id in [key for key, audit in state.audits.items() if audit.sample.version < version]:
         _drop_audit(state, sample_id, keeps_trust=keeps_trust)
+
+
+def _list_queues(state: CellState, is_audit: bool) -> list[dict[int, int]]:
+    return state.audit_queues if is_audit else [state.rescore_queue]
+
+
+def _has_queued_checks(state: CellState, verifier_id: int, is_audit: bool) -> bool:
+    if not (queues := [queue for queue in _list_queues(state, is_audit) if queue]):
+        return False
+    sample_ids = chain(
+        *(iterate_queued_checks(state, verifier_id, is_audit, queue) for queue in queues),
+        iterate_confirmations(state, verifier_id, is_audit),
+    )
+    return next(sample_ids, None) is not None
+
+
+def _assign_checks(state: CellState, verifier_id: int, is_audit: bool, count: int) -> list[int]:
+    """Confirmations come first, because a suspicion holds all of a worker's samples."""
+    sample_ids = list(islice(iterate_confirmations(state, verifier_id, is_audit), count))
+    for index, queue in enumerate(_list_queues(state, is_audit)):
+        free_count = count - len(sample_ids)
+        if index == AuditKind.SPARE and is_preferred_verifier(state, verifier_id, is_audit):
+            start_spare_audits(state, free_count - len(queue))
+        if queue:
+            queued_ids = iterate_queued_checks(state, verifier_id, is_audit, queue)
+            sample_ids += islice(queued_ids, free_count)
+    for sample_id in sample_ids:
+        kind = state.audits[sample_id].kind if is_audit else 0
+        del _list_queues(state, is_audit)[kind][sample_id]
+    verifier = state.verifiers[verifier_id]
+    progress = verifier.progress[is_audit]
+    if not verifier.get_assigned_ids(is_audit):
+        progress.last_progress_ms = state.time_ms
+    progress.assignment_times_ms.update(dict.fromkeys(sample_ids, state.time_ms))
+    return sample_ids
+
+
+def _describe_checks(state: CellState, verifier_id: int, checks: Checks) -> AssignedChecks:
+    def list_confirming_ids(is_audit: bool, samples: list[Sample]) -> list[int]:
+        sample_ids = (sample.sample_id for sample in samples if state.suspicions)
+        return [key for key in sample_ids if is_confirmation(state, verifier_id, is_audit, key)]
+
+    return AssignedChecks(
+        checks.rescores,
+        checks.audits,
+        checks.spare_count,
+        list_confirming_ids(False, checks.rescores),
+        list_confirming_ids(True, checks.audits),
+        is_sole_verifier(state, verifier_id, False),
+        is_sole_verifier(state, verifier_id, True),
+        dict(state.weights_hashes) if checks.audits else {},
+    )
+
+
+def _record_progress(state: CellState, verifier: Verifier, verdict: Verdict) -> None:
+    progress = verifier.progress[verdict.is_audit]
+    progress.last_progress_ms = state.time_ms
+    assigned_at_ms = progress.assignment_times_ms.pop(verdict.sample_id, None)
+    # The backlog of a verifier that resumes says nothing about the time that a check needs.
+    is_pending = find_check_queue(state, verdict.is_audit, verdict.sample_id) is not None
+    if verdict.outcome is _PASS and is_pending:
+        record_check_latency(state, verdict.is_audit, assigned_at_ms)
 
 
 def _pop_oldest(queue: dict[int, int], count: int) -> list[int]:
@@ -126,10 +228,6 @@ def _find_unverified_sample(state: CellState, sample_id: int) -> Sample | None:
     return sample if sample is not None and sample.state is ACKNOWLEDGED else None
 
 
-def _is_unscored(sample: Sample) -> bool:
-    return sample.state is ACKNOWLEDGED and sample.reward is None
-
-
 def _get_evidence(verdict: Verdict) -> Sample:
     if verdict.evidence is None:
         raise RefusedError(Reason.MALFORMED, f"sample {verdict.sample_id} fails without evidence")
@@ -144,13 +242,14 @@ def _apply_failure(state: CellState, verdict: Verdict, audit_limit: int | None) 
         ban_worker(state, worker, cause, verdict.detail, evidence, audit_limit)
 
 
-def _apply_rescore_verdict(state: CellState, verdict: Verdict) -> None:
+def _apply_rescore_verdict(state: CellState, verifier_id: int, verdict: Verdict) -> None:
     sample = state.samples.get(verdict.sample_id)
-    if sample is None or not _is_unscored(sample):
+    if sample is None or not is_unscored(sample):
         return
     worker = state.workers[sample.worker_id]
     is_pass = verdict.outcome is _PASS
-    increment_count(state.totals.score_status_counts, verdict.detail if is_pass else "error")
+    if verdict.outcome is not Outcome.SUSPECTED:
+        increment_count(state.totals.score_status_counts, verdict.detail if is_pass else "error")
     if verdict.needs_audit:
         _start_requested_audit(state, sample)
     if is_pass:
@@ -162,7 +261,7 @@ def _apply_rescore_verdict(state: CellState, verdict: Verdict) -> None:
             state.check_error_counts.pop(sample.sample_id, None)
         if hold_for_spare_capacity(state, worker, sample):
             return
-    elif _can_retry(state, verdict):
+    elif _can_retry(state, verifier_id, verdict):
         state.rescore_queue[sample.sample_id] = state.time_ms
     else:
         discard_sample(state, sample, REJECTED, is_failure=True)
@@ -175,7 +274,7 @@ def _start_requested_audit(state: CellState, sample: Sample) -> None:
         start_audit(state, sample, AuditKind.SUSPICION)
 
 
-def _apply_audit_verdict(state: CellState, verdict: Verdict) -> None:
+def _apply_audit_verdict(state: CellState, verifier_id: int, verdict: Verdict) -> None:
     audit = state.audits.get(verdict.sample_id)
     if audit is None:
         return
@@ -190,16 +289,18 @@ def _apply_audit_verdict(state: CellState, verdict: Verdict) -> None:
             sample.is_reexecuted = True
         end_audit(state, verdict.sample_id)
         advance_worker(state, worker)
-    elif _can_retry(state, verdict):
+    elif _can_retry(state, verifier_id, verdict):
         state.audit_queues[audit.kind][verdict.sample_id] = state.time_ms
     else:
         _drop_audit(state, verdict.sample_id)
 
 
-def _can_retry(state: CellState, verdict: Verdict) -> bool:
+def _can_retry(state: CellState, verifier_id: int, verdict: Verdict) -> bool:
+    if state.rules_version >= 5:
+        return record_failed_attempt(state, verifier_id, verdict)
     error_count = state.check_error_counts.get(verdict.sample_id, 0) + 1
     state.check_error_counts[verdict.sample_id] = error_count
-    return verdict.outcome is _ERROR and error_count < _MAX_CHECK_ERRORS
+    return verdict.outcome is _ERROR and error_count < MAX_CHECK_ERRORS
 
 
 def _drop_audit(state: CellState, sample_id: int, *, keeps_trust: bool = False) -> None:

@@ -1,0 +1,187 @@
+"""Which verifier may take a check, so that one verifier's fault neither decides nor blocks it."""
+
+import math
+from collections.abc import Iterator
+from itertools import chain
+
+from rollex.exchange.cell.state import CellState, FailedAttempts, Verifier
+from rollex.protocol.samples import Sample, SampleState
+
+# A verifier with this many errors on a check, or with one result, has used up its attempts.
+MAX_CHECK_ERRORS = 3
+
+_MIN_CHECK_TIMEOUT_MS = 500
+_DEFAULT_CHECK_TIMEOUT_MS = 3_000
+_TIMEOUT_TO_LATENCY_RATIO = 4
+_LATENCY_SMOOTHING = 1 / 16
+# A verifier that reports nothing for both of these is no longer awaited for a second result.
+_MIN_STALL_MS = 120_000
+_STALL_TO_TIMEOUT_RATIO = 8
+_MIN_SUSPENSION_MS = 10_000
+_MAX_SUSPENSION_MS = 600_000
+
+
+def compute_check_timeout_ms(state: CellState, is_audit: bool) -> float:
+    """Return the time after which an assigned check is also offered to other verifiers."""
+    step_timeout_ms = min(_DEFAULT_CHECK_TIMEOUT_MS, state.step_duration_ms)
+    latency_timeout_ms = _TIMEOUT_TO_LATENCY_RATIO * state.check_latencies_ms[is_audit]
+    return max(_MIN_CHECK_TIMEOUT_MS, step_timeout_ms, latency_timeout_ms)
+
+
+def record_check_latency(state: CellState, is_audit: bool, assigned_at_ms: int | None) -> None:
+    """`assigned_at_ms` is None after a timeout. One outage must not lengthen the timeout much."""
+    latency_ms = 2 * compute_check_timeout_ms(state, is_audit)
+    if assigned_at_ms is not None:
+        latency_ms = min(latency_ms, state.time_ms - assigned_at_ms)
+    latencies_ms = state.check_latencies_ms
+    latencies_ms[is_audit] += _LATENCY_SMOOTHING * (latency_ms - latencies_ms[is_audit])
+
+
+def suspend_verifier(state: CellState, verifier: Verifier) -> None:
+    """Another verifier has passed a check that this one suspected. Each suspension doubles."""
+    if not _is_suspended(state, verifier):
+        duration_ms = max(_MIN_SUSPENSION_MS, 2 * verifier.suspension_ms)
+        verifier.suspension_ms = min(duration_ms, _MAX_SUSPENSION_MS)
+        verifier.suspended_until_ms = state.time_ms + verifier.suspension_ms
+
+
+def list_available_ids(state: CellState, is_audit: bool) -> list[int]:
+    """Return the IDs of the verifiers that are online and have not stalled."""
+    timeout_ms = _STALL_TO_TIMEOUT_RATIO * compute_check_timeout_ms(state, is_audit)
+    return _list_responsive_ids(state, is_audit, max(_MIN_STALL_MS, timeout_ms))
+
+
+def is_sole_verifier(state: CellState, verifier_id: int, is_audit: bool) -> bool:
+    """Return whether the verifier must confirm its own failures."""
+    has_others = any(key != verifier_id for key in list_available_ids(state, is_audit))
+    return not has_others and not _is_suspended(state, state.verifiers[verifier_id])
+
+
+def is_confirmation(state: CellState, verifier_id: int, is_audit: bool, sample_id: int) -> bool:
+    """Return whether a failure that the verifier finds in this check bans the worker."""
+    attempts = state.failed_attempts[is_audit].get(sample_id, {})
+    return any(entry.has_suspicion for entry in attempts.values()) and _can_retry(
+        state, verifier_id, is_audit, attempts
+    )
+
+
+def is_preferred_verifier(state: CellState, verifier_id: int, is_audit: bool) -> bool:
+    """A suspended or unresponsive verifier gets new checks only if every other one is so too."""
+    timeout_ms = compute_check_timeout_ms(state, is_audit)
+    responsive_ids = _list_responsive_ids(state, is_audit, timeout_ms)
+    healthy_ids = [key for key in responsive_ids if not _is_suspended(state, state.verifiers[key])]
+    return verifier_id in healthy_ids or not healthy_ids
+
+
+def iterate_confirmations(state: CellState, verifier_id: int, is_audit: bool) -> Iterator[int]:
+    """Yield the queued checks that have a suspicion and that the verifier may take."""
+    held_ids = state.verifiers[verifier_id].get_assigned_ids(is_audit)
+    for suspicion in chain.from_iterable(state.suspicions.values()):
+        sample_id = suspicion.sample_id
+        if suspicion.is_audit != is_audit or sample_id in held_ids:
+            continue
+        is_queued = sample_id in (find_check_queue(state, is_audit, sample_id) or ())
+        if is_queued and is_confirmation(state, verifier_id, is_audit, sample_id):
+            yield sample_id
+
+
+def iterate_queued_checks(
+    state: CellState, verifier_id: int, is_audit: bool, queue: dict[int, int]
+) -> Iterator[int]:
+    """Yield the other checks of `queue` that the verifier may take, oldest first."""
+    verifier, cutoff_ms = state.verifiers[verifier_id], math.inf
+    if not is_preferred_verifier(state, verifier_id, is_audit):
+        # An unresponsive one may only be busy with a long check, so it still takes a backlog.
+        timeout_ms = compute_check_timeout_ms(state, is_audit)
+        cutoff_ms = -math.inf if _is_suspended(state, verifier) else state.time_ms - timeout_ms
+    held_ids, failed_attempts = verifier.get_assigned_ids(is_audit), state.failed_attempts[is_audit]
+    for sample_id, queued_at_ms in queue.items():
+        if sample_id in held_ids:
+            continue
+        if (attempts := failed_attempts.get(sample_id)) is not None:
+            has_suspicion = any(entry.has_suspicion for entry in attempts.values())
+            if not has_suspicion and _can_retry(state, verifier_id, is_audit, attempts):
+                yield sample_id
+        elif queued_at_ms <= cutoff_ms:
+            yield sample_id
+        elif not failed_attempts:
+            return
+
+
+def find_check_queue(state: CellState, is_audit: bool, sample_id: int) -> dict[int, int] | None:
+    """Return the queue to which the check belongs, or None if the check has ended."""
+    if is_audit:
+        audit = state.audits.get(sample_id)
+        return None if audit is None else state.audit_queues[audit.kind]
+    sample = state.samples.get(sample_id)
+    return state.rescore_queue if sample is not None and is_unscored(sample) else None
+
+
+def is_unscored(sample: Sample) -> bool:
+    return sample.state is SampleState.ACKNOWLEDGED and sample.reward is None
+
+
+def requeue_overdue_checks(state: CellState) -> None:
+    """The holder keeps the check too, so a long one still finishes. The first result counts."""
+    if len(state.verifiers) < 2:
+        return
+    for is_audit in (False, True):
+        cutoff_ms = state.time_ms - compute_check_timeout_ms(state, is_audit)
+        for verifier in state.verifiers.values():
+            times_ms = verifier.progress[is_audit].assignment_times_ms
+            for sample_id in [key for key, time_ms in times_ms.items() if time_ms < cutoff_ms]:
+                del times_ms[sample_id]
+                if (queue := find_check_queue(state, is_audit, sample_id)) is not None:
+                    queue.setdefault(sample_id, state.time_ms)
+
+
+def _is_suspended(state: CellState, verifier: Verifier) -> bool:
+    return state.time_ms < verifier.suspended_until_ms
+
+
+def _list_responsive_ids(state: CellState, is_audit: bool, timeout_ms: float) -> list[int]:
+    return [
+        verifier_id
+        for verifier_id, verifier in state.verifiers.items()
+        if not verifier.get_assigned_ids(is_audit)
+        or state.time_ms - verifier.progress[is_audit].last_progress_ms <= timeout_ms
+    ]
+
+
+def _can_retry(
+    state: CellState, verifier_id: int, is_audit: bool, attempts: dict[int, FailedAttempts]
+) -> bool:
+    def count_attempts(key: int) -> int:
+        return sum(
+            entry.error_count + MAX_CHECK_ERRORS * (entry.has_suspicion or entry.has_doubt)
+            for entry in _list_own_attempts(state, key, attempts)
+        )
+
+    def has_suspicion(key: int) -> bool:
+        return any(entry.has_suspicion for entry in _list_own_attempts(state, key, attempts))
+
+    own_count = count_attempts(verifier_id)
+    if own_count < MAX_CHECK_ERRORS:
+        timeout_ms = compute_check_timeout_ms(state, is_audit)
+        responsive_ids = _list_responsive_ids(state, is_audit, timeout_ms)
+        return all(count_attempts(key) >= own_count for key in responsive_ids)
+    available_ids = list_available_ids(state, is_audit)
+    if any(count_attempts(key) < MAX_CHECK_ERRORS for key in available_ids):
+        return False
+    # No other verifier can give a result, so the one that found the mismatch repeats the check.
+    if has_suspicion(verifier_id):
+        return not _is_suspended(state, state.verifiers[verifier_id])
+    return not any(map(has_suspicion, available_ids))
+
+
+def _list_own_attempts(
+    state: CellState, verifier_id: int, attempts: dict[int, FailedAttempts]
+) -> list[FailedAttempts]:
+    """A restart changes the ID, so a verifier that started after another's end may be that one."""
+    registered_at_ms, own_attempts = state.verifiers[verifier_id].registered_at_ms, []
+    for key, entry in attempts.items():
+        reporter = state.verifiers.get(key)
+        last_seen_ms = entry.reported_at_ms if reporter is None else reporter.last_seen_ms
+        if key == verifier_id or last_seen_ms < registered_at_ms:
+            own_attempts.append(entry)
+    return own_attempts

@@ -1,0 +1,129 @@
+"""A verifier's own fault neither bans a worker nor rejects a sample."""
+
+import asyncio
+import contextlib
+from functools import partial
+
+import pytest
+
+from rollex.environments.interface import Score
+from rollex.execution.inline import InlineRunner
+from rollex.execution.interface import Failure
+from rollex.execution.process import FingerprintChangedError
+from rollex.policies.interface import Agreement, Comparison
+from rollex.protocol.samples import SampleState
+from rollex.protocol.settings import VerificationSettings
+from rollex.verifier.service import VerifierOptions, run_verifier
+from rollex.verifier.verdicts import MachineFaultError
+from tests.support.volunteers import cancel_task, create_inline_runner, open_memory_cluster
+from tests.support.waiting import wait_until
+
+ALL_AUDITS = VerificationSettings(1, 1, probation_count=0)
+MISMATCH = Comparison(Agreement.MISMATCH)
+
+
+class ScriptedRunner(InlineRunner):
+    """Each audit takes its result from `audits`, and each score from `scores`, while they last."""
+
+    def __init__(self, *arguments, audits, scores):
+        super().__init__(*arguments)
+        self._audits, self._scores = audits, scores
+
+    async def verify_payloads(self, weights, jobs, payloads):
+        if self._audits:
+            return [self._audits.pop()] * len(jobs)
+        return await super().verify_payloads(weights, jobs, payloads)
+
+    async def score_payloads(self, jobs, payloads):
+        if not self._scores:
+            return await super().score_payloads(jobs, payloads)
+        if isinstance(result := self._scores.pop(), Exception):
+            raise result
+        return [result] * len(jobs)
+
+
+@contextlib.asynccontextmanager
+async def run_scripted_verifier(cluster, audits=(), scores=()):
+    create_runner = partial(
+        create_inline_runner, runner_type=ScriptedRunner, audits=audits, scores=scores
+    )
+    verifier = run_verifier(VerifierOptions(), cluster.ledger, cluster.stores, create_runner)
+    task = asyncio.create_task(verifier)
+    try:
+        yield task
+    finally:
+        await cancel_task(task)
+
+
+def count_decided_samples(state):
+    states = SampleState.VERIFIED, SampleState.REJECTED, SampleState.EXCLUDED
+    return sum(state.state_counts[value] for value in states)
+
+
+async def test_transient_mismatch_on_the_only_verifier_bans_nobody():
+    async with open_memory_cluster(verification=ALL_AUDITS) as cluster:
+        await cluster.add_volunteer().submit_samples()
+        async with run_scripted_verifier(cluster, audits=[MISMATCH]):
+            await wait_until(lambda: count_decided_samples(cluster.state))
+        assert cluster.state.state_counts[SampleState.VERIFIED] == 1
+
+
+@pytest.mark.parametrize(
+    ("check", "result"),
+    [("audits", MISMATCH), ("audits", Comparison(Agreement.DOUBTFUL)), ("scores", Score(-1.0))],
+)
+async def test_lasting_fault_beside_a_healthy_verifier_costs_no_sample(check, result):
+    async with open_memory_cluster(verification=ALL_AUDITS) as cluster:
+        results, state, volunteer = [result] * 1000, cluster.state, cluster.add_volunteer()
+        cluster.start_verifier()
+        async with run_scripted_verifier(cluster, **{check: results}):
+            await wait_until(lambda: len(state.verifiers) == 2)
+            while len(results) == 1000:
+                await volunteer.submit_samples()
+                await wait_until(lambda: not state.state_counts[SampleState.ACKNOWLEDGED])
+        assert state.state_counts[SampleState.VERIFIED] == len(volunteer.acknowledged_ids)
+
+
+async def test_mismatch_on_both_verifiers_bans():
+    async with (
+        open_memory_cluster(verification=ALL_AUDITS) as cluster,
+        run_scripted_verifier(cluster, audits=(first := [MISMATCH] * 10)),
+        run_scripted_verifier(cluster, audits=(second := [MISMATCH] * 10)),
+    ):
+        await wait_until(lambda: len(cluster.state.verifiers) == 2)
+        await cluster.add_volunteer().submit_samples()
+        await wait_until(lambda: cluster.state.bans)
+        assert len(first) < 10 and len(second) < 10
+
+
+@pytest.mark.parametrize(
+    ("check", "result", "earlier_count"),
+    [
+        ("audits", Failure("the weights are missing", is_machine_fault=True), 0),
+        ("audits", Failure("MemoryError"), 1),
+        ("scores", FingerprintChangedError(b"new", b"old"), 0),
+    ],
+)
+async def test_only_verifier_exits_when_it_can_check_nothing(check, result, earlier_count):
+    async with open_memory_cluster(verification=ALL_AUDITS) as cluster:
+        results, state, volunteer = [], cluster.state, cluster.add_volunteer()
+        async with run_scripted_verifier(cluster, **{check: results}) as task:
+            for _ in range(earlier_count):
+                await volunteer.submit_samples()
+            await wait_until(lambda: count_decided_samples(state) == earlier_count)
+            results += [result] * 1000
+            await volunteer.submit_samples()
+            await wait_until(lambda: task.done() or count_decided_samples(state) > earlier_count)
+            assert count_decided_samples(state) == earlier_count
+            assert isinstance(task.exception(), MachineFaultError)
+
+
+async def test_verifier_whose_weights_are_not_the_ledgers_exits_without_a_verdict():
+    async with open_memory_cluster(verification=ALL_AUDITS) as cluster:
+        await cluster.add_volunteer().submit_samples()
+        # As after a recovery in which the ledger has published the version again.
+        cluster.state.weights_hashes[0] = bytes(32)
+        async with run_scripted_verifier(cluster, audits=[MISMATCH] * 10) as task:
+            await wait_until(lambda: task.done() or cluster.state.bans)
+            assert not cluster.state.bans
+            assert "in the ledger" in str(task.exception())

@@ -1,0 +1,187 @@
+"""One verifier's errors, wrong results or silence decide no check while another is available."""
+
+import pytest
+from msgspec.structs import replace
+
+from rollex.protocol.commands import Outcome
+from rollex.protocol.samples import SampleState
+from rollex.protocol.settings import VerificationSettings
+from tests.support.exchange import Harness, check_invariants
+
+FAULTY, HEALTHY, RESTARTED = 1, 2, 3
+NO_AUDITS = VerificationSettings(0, 0, probation_count=0)
+ALL_AUDITS = VerificationSettings(1, 1, probation_count=0)
+
+
+class Scenario(Harness):
+    """Both verifiers are online, and the faulty one holds the check of one sample."""
+
+    def __init__(self, is_audit):
+        super().__init__(verification=ALL_AUDITS if is_audit else NO_AUDITS)
+        self.is_audit = is_audit
+        self.volunteer = self.add_volunteer()
+        [self.lease] = self.volunteer.submit_samples(1)
+        if is_audit:
+            self.rescore_all()
+        self.worker = self.state.workers[0]
+        self.trust = replace(self.worker.trust)
+        [self.sample] = self.take_samples(FAULTY)
+        assert not self.take_samples(HEALTHY)
+
+    @property
+    def sample_state(self):
+        return self.get_sample_state(self.lease)
+
+    def take_samples(self, verifier_id):
+        checks = self.take_checks(verifier_id=verifier_id)
+        self.is_confirmation = bool(checks.confirming_audit_ids or checks.confirming_rescore_ids)
+        return checks.audits if self.is_audit else checks.rescores
+
+    def report_outcome(self, verifier_id, outcome):
+        self.report_verdicts([self.sample], self.is_audit, outcome, verifier_id=verifier_id)
+        check_invariants(self.state)
+
+    def advance_while_polling(self, seconds, verifier_ids=(FAULTY, HEALTHY)):
+        for _ in range(seconds):
+            self.advance_time(1)
+            for verifier_id in verifier_ids:
+                self.take_checks(0, 0, verifier_id)
+
+
+@pytest.fixture(params=[False, True], ids=["rescore", "audit"])
+def scenario(request):
+    return Scenario(request.param)
+
+
+@pytest.mark.parametrize("outcome", [Outcome.ERROR, Outcome.DOUBTFUL, Outcome.SUSPECTED])
+def test_failed_check_goes_to_another_verifier_whose_pass_costs_the_worker_nothing(
+    scenario, outcome
+):
+    scenario.report_outcome(FAULTY, outcome)
+    assert not scenario.take_samples(FAULTY)
+    assert scenario.take_samples(HEALTHY)
+    assert scenario.is_confirmation == (outcome is Outcome.SUSPECTED)
+    scenario.report_outcome(HEALTHY, Outcome.PASS)
+    assert scenario.sample_state is SampleState.VERIFIED
+    assert scenario.worker.trust == scenario.trust
+    assert scenario.state.failed_attempts == [{}, {}]
+
+
+@pytest.mark.parametrize(("outcome", "count"), [(Outcome.ERROR, 3), (Outcome.DOUBTFUL, 1)])
+def test_sample_whose_check_fails_on_both_verifiers_is_rejected(scenario, outcome, count):
+    scenario.report_outcome(FAULTY, outcome)
+    for verifier_id in [HEALTHY, *[FAULTY, HEALTHY] * (count - 1)]:
+        assert scenario.sample_state is SampleState.ACKNOWLEDGED
+        assert scenario.take_samples(verifier_id)
+        scenario.report_outcome(verifier_id, outcome)
+    assert scenario.sample_state is SampleState.REJECTED
+    assert (scenario.worker.trust != scenario.trust) == scenario.is_audit
+
+
+def test_restarted_verifier_does_not_confirm_its_own_suspicion(scenario):
+    scenario.report_outcome(FAULTY, Outcome.SUSPECTED)
+    scenario.advance_time(1)
+    assert not scenario.take_samples(RESTARTED)
+    scenario.advance_while_polling(10, [HEALTHY, RESTARTED])
+    assert not scenario.take_samples(RESTARTED)
+    assert scenario.take_samples(HEALTHY)
+
+
+@pytest.mark.parametrize("fault", ["errors", "stall", "exit"])
+def test_verifier_confirms_its_own_suspicion_once_no_other_can_give_a_result(scenario, fault):
+    scenario.report_outcome(FAULTY, Outcome.ERROR)
+    assert scenario.take_samples(HEALTHY)
+    scenario.report_outcome(HEALTHY, Outcome.SUSPECTED)
+    for _ in range(2 if fault == "errors" else 1):
+        assert not scenario.take_samples(HEALTHY)
+        assert scenario.take_samples(FAULTY)
+        if fault == "errors":
+            scenario.report_outcome(FAULTY, Outcome.ERROR)
+    if fault == "stall":
+        scenario.advance_while_polling(100)
+        assert not scenario.take_samples(HEALTHY)
+        scenario.advance_while_polling(30)
+    elif fault == "exit":
+        scenario.advance_while_polling(6, [HEALTHY])
+    assert scenario.take_samples(HEALTHY)
+    assert scenario.is_confirmation
+
+
+def test_mismatch_that_another_verifier_only_doubts_bans_nobody(scenario):
+    scenario.report_outcome(FAULTY, Outcome.SUSPECTED)
+    scenario.take_samples(HEALTHY)
+    scenario.report_outcome(HEALTHY, Outcome.DOUBTFUL)
+    assert scenario.sample_state is SampleState.REJECTED
+    assert not scenario.state.bans
+
+
+def test_refuted_verifier_gets_no_new_checks_for_a_while(scenario):
+    scenario.report_outcome(FAULTY, Outcome.SUSPECTED)
+    scenario.take_samples(HEALTHY)
+    scenario.report_outcome(HEALTHY, Outcome.PASS)
+    scenario.volunteer.submit_samples(1)
+    scenario.advance_while_polling(5)
+    checks = scenario.take_checks(verifier_id=FAULTY)
+    assert not checks.rescores and not checks.audits
+    scenario.advance_while_polling(6)
+    assert scenario.take_samples(FAULTY)
+
+
+@pytest.mark.parametrize("finishing_id", [FAULTY, HEALTHY])
+def test_overdue_check_is_also_offered_to_another_verifier(scenario, finishing_id):
+    scenario.advance_while_polling(4)
+    assert not scenario.take_samples(FAULTY)
+    assert scenario.take_samples(HEALTHY)
+    scenario.advance_while_polling(1000)
+    scenario.report_outcome(finishing_id, Outcome.PASS)
+    assert scenario.sample_state is SampleState.VERIFIED
+    assert scenario.worker.trust == scenario.trust
+
+
+def test_unresponsive_verifier_leaves_new_checks_to_another(scenario):
+    scenario.advance_while_polling(4)
+    scenario.volunteer.submit_samples(1)
+    assert not scenario.take_samples(FAULTY)
+    assert len(scenario.take_samples(HEALTHY)) == 2
+
+
+@pytest.mark.parametrize("outcome", [Outcome.PASS, Outcome.FAIL])
+def test_suspicion_holds_every_unconsumed_sample_of_the_worker(outcome):
+    harness = Harness(verification=NO_AUDITS)
+    volunteer = harness.add_volunteer()
+    leases = volunteer.submit_samples(4)
+    *earlier, suspected = harness.take_checks().rescores
+    harness.report_verdicts(earlier, False)
+    claim = harness.claim_samples(2, allow_partial=True)[0]
+    assert harness.state.state_counts[SampleState.CLAIMED] == 2
+
+    harness.report_verdicts([suspected], False, Outcome.SUSPECTED)
+    assert {harness.get_sample_state(lease) for lease in leases} == {SampleState.ACKNOWLEDGED}
+    harness.seal_samples(claim)
+    check_invariants(harness.state)
+    harness.report_verdicts(harness.take_checks().rescores, False, outcome)
+    expected_state = SampleState.VERIFIED if outcome is Outcome.PASS else SampleState.EXCLUDED
+    assert {harness.get_sample_state(lease) for lease in leases} == {expected_state}
+    check_invariants(harness.state)
+
+
+@pytest.mark.xfail(strict=True, reason="an expired audit releases its payload and weights")
+def test_verdict_after_its_audit_has_expired_has_evidence():
+    harness = Harness(verification=ALL_AUDITS)
+    harness.add_volunteer().submit_samples(1)
+    audits = harness.take_checks().audits
+    harness.publish(16)
+    harness.report_verdicts(audits, True, Outcome.FAIL)
+    assert harness.state.bans[0].evidence.weights_hash
+
+
+@pytest.mark.xfail(strict=True, reason="admission control sees only checks that are queued")
+def test_backlog_of_assigned_rescores_stops_admission():
+    harness = Harness(verification=NO_AUDITS, max_batch_samples=1000)
+    for _ in range(4):
+        harness.add_volunteer().submit_samples(25)
+    assert len(harness.take_checks().rescores) == 100
+    for _ in range(100):
+        harness.advance_time(1)
+        harness.take_checks()
+    assert harness.state.is_verification_behind
