@@ -3,6 +3,7 @@
 import ast
 import builtins
 import functools
+import keyword
 import re
 import sys
 from collections.abc import Sequence
@@ -32,7 +33,9 @@ _LEADING_FENCE = re.compile(r"^ *```|```\w+ *$", re.MULTILINE)
 _TRAILING_FENCE = re.compile(r"(?<=[^\s`])``` *$", re.MULTILINE)
 _FUNCTION_BODY = re.compile(r"\n* (?:.*\n)*?[^#\n]*\breturn\b")
 # A completion keeps the stop string that ended it.
-_STOP_KEYWORD = re.compile(r"(?<=\n)(?:def|class|if|assert|if __name__) *\Z")
+_STOP_KEYWORD = re.compile(
+    rf"(?<=\n)(?:{'|'.join(keyword.kwlist)}|async def|if __name__|@|print\() *\Z"
+)
 _FUTURE_IMPORT = re.compile(r"^from __future__ import [\w, ]+\n", re.MULTILINE)
 _Definition = ast.FunctionDef | ast.ClassDef
 
@@ -88,7 +91,7 @@ class PythonEnvironment:
     ) -> Score:
         reference = msgspec.convert(problem.reference, _Reference)
         text = strip_reasoning(completion) if final_text is None else final_text
-        code = extract_code(text, reference.names, can_continue=bool(reference.prefix))
+        code = extract_code(text, reference.names, reference.prefix)
         if not code.strip():
             return Score(0.0, ScoreStatus.UNPARSED)
         program = _hoist_future_imports(reference.prefix + code)
@@ -116,11 +119,11 @@ class PythonEnvironment:
         return self._sandbox.run_tests(program, tests, names) != Score(0.0)
 
 
-def extract_code(completion: str, names: Sequence[str], *, can_continue: bool = True) -> str:
+def extract_code(completion: str, names: Sequence[str], prefix: str = "") -> str:
     """Return the last fenced block that is a solution, or else the last block, or else all.
 
     A solution defines one of `names`, unlike an example of its use. If no block does and the code
-    `can_continue` a prompt, it is a function's body. A quotation of an earlier block is none.
+    continues a `prefix`, it is a function's body. A quotation of either is none.
     """
     text = _STOP_KEYWORD.sub("", normalize_line_breaks(completion))
     if "```" not in text:
@@ -138,8 +141,10 @@ def extract_code(completion: str, names: Sequence[str], *, can_continue: bool = 
         or _list_statements(block)
     ]
     pattern = rf"(?m)^(def|class) +({name})\b|^({name}) *= *lambda\b"
-    solutions = [block for block in originals if re.search(pattern, block)]
-    if can_continue and not solutions:
+    solutions = [
+        block for block in originals if re.search(pattern, block) and not _is_stub(block, names)
+    ]
+    if prefix and not solutions:
         solutions = [block for block in originals if _FUNCTION_BODY.match(block)]
     # A lone fence after code closes a block that the prompt was taken to have opened.
     before, _, after = f"{text}\n".partition("\n```\n")
@@ -149,18 +154,43 @@ def extract_code(completion: str, names: Sequence[str], *, can_continue: bool = 
     if not solutions:
         return code
     earlier_blocks = blocks[: len(blocks) - 1 - blocks[::-1].index(code)]
-    return _add_earlier_definitions(code, earlier_blocks, names)
+    return _add_earlier_definitions(code, earlier_blocks, names, prefix)
 
 
-def _add_earlier_definitions(code: str, blocks: Sequence[str], names: Sequence[str]) -> str:
+def _is_stub(block: str, names: Sequence[str]) -> bool:
+    """Whether `block` defines `names` only as functions with nothing but a docstring or `...`."""
+    definitions = [
+        each for each, _ in _list_statements(block) if _list_bound_names(each) & {*names}
+    ]
+    return bool(definitions) and all(
+        isinstance(definition, ast.FunctionDef)
+        and all(
+            isinstance(each, ast.Expr) and isinstance(each.value, ast.Constant)
+            for each in definition.body
+        )
+        for definition in definitions
+    )
+
+
+def _add_earlier_definitions(
+    code: str, blocks: Sequence[str], names: Sequence[str], prefix: str
+) -> str:
     """Prepend the imports and definitions of earlier `blocks` that `code` or the tests lack."""
     try:
         module = ast.parse(code)
     except (SyntaxError, ValueError, RecursionError, MemoryError):
         return code
-    bound = {name for statement in module.body for name in _list_bound_names(statement)}
+    own_statements = [*module.body, *(statement for statement, _ in _list_statements(prefix))]
+    bound = {name for statement in own_statements for name in _list_bound_names(statement)}
     needed = (_list_free_names(module) | set(names)) - bound
-    statements = [statement for block in blocks for statement in _list_statements(block)]
+    # An example may use the name of a built-in for a variable, as in `sum = 1 + 2`.
+    statements = [
+        (statement, source)
+        for block in blocks
+        for statement, source in _list_statements(block)
+        if not isinstance(statement, ast.Assign | ast.AnnAssign)
+        or _list_bound_names(statement).isdisjoint(dir(builtins))
+    ]
     indexes: set[int] = set()
     while needed:
         bound.add(name := needed.pop())

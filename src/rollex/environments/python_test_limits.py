@@ -19,7 +19,10 @@ _UNSUPPORTED_MEMBERS = (
     *("decimal.setcontext", "random.getstate", "random.setstate", "unittest.main", "unittest.mock"),
 )
 _UNSUPPORTED_BUILTINS = ("__builtins__", "__import__", "dir", "globals", "memoryview")
-_TYPE_CHECKS = ("isinstance", "issubclass", "type")
+_MUTABLE_EXPRESSIONS = (
+    *(ast.List, ast.Dict, ast.Set, ast.ListComp, ast.DictComp, ast.SetComp),
+    *(ast.GeneratorExp, ast.Call),
+)
 
 
 def find_unsupported_use(tests: ast.Module, prefix: ast.Module, names: Sequence[str]) -> str | None:
@@ -39,19 +42,68 @@ def find_unsupported_use(tests: ast.Module, prefix: ast.Module, names: Sequence[
             return f"derive `{node.name}` from a class of the program"
         if isinstance(node, ast.Await | ast.AsyncFor | ast.AsyncWith):
             return "await the program"
-    for node in prefix.body:
-        if isinstance(node, ast.ClassDef) and node.name in used_names.difference(names):
-            has_equality = any(_is_bound(each, "__eq__") for each in node.body)
-            is_checked = not used_names.isdisjoint(_TYPE_CHECKS)
-            if node.bases or node.decorator_list or has_equality or is_checked:
-                return f"use the prompt's class `{node.name}`"
+    if state_name := _find_prompt_state(tests, prefix, names):
+        return f"use the prompt's class or variable `{state_name}`"
     return None
+
+
+def _find_prompt_state(tests: ast.Module, prefix: ast.Module, names: Sequence[str]) -> str | None:
+    """Find a class or variable of `prefix` that the tests reach. Each process has its own."""
+    prefix_sources = set(map(ast.dump, prefix.body))
+    own_statements = [each for each in tests.body if ast.dump(each) not in prefix_sources]
+    functions = {each.name: each for each in prefix.body if isinstance(each, ast.FunctionDef)}
+    state_names = _list_global_names(tests.body) & (_list_names(prefix.body) | functions.keys())
+    for statement in prefix.body:
+        if isinstance(statement, ast.ClassDef):
+            state_names.add(statement.name)
+        elif isinstance(statement, ast.FunctionDef):
+            defaults = [*statement.args.defaults, *filter(None, statement.args.kw_defaults)]
+            if statement.decorator_list or not all(map(_is_constant, defaults)):
+                state_names.add(statement.name)
+        else:
+            state_names |= _list_mutable_names(statement)
+    pending, reached = _list_names(own_statements), set(names)
+    while pending := pending - reached:
+        reached |= pending
+        pending = _list_names([functions[name] for name in pending if name in functions])
+    return min((reached & state_names).difference(names), default=None)
+
+
+def _list_names(statements: Sequence[ast.AST]) -> set[str]:
+    nodes = (node for statement in statements for node in ast.walk(statement))
+    return {node.id for node in nodes if isinstance(node, ast.Name)}
+
+
+def _list_global_names(statements: Sequence[ast.stmt]) -> set[str]:
+    nodes = (node for statement in statements for node in ast.walk(statement))
+    return {name for node in nodes if isinstance(node, ast.Global) for name in node.names}
+
+
+def _list_mutable_names(statement: ast.stmt) -> set[str]:
+    """Return the names to which `statement` gives a mutable value, an attribute or an item."""
+    targets = [
+        node
+        for node in ast.walk(statement)
+        if isinstance(getattr(node, "ctx", None), ast.Store)
+        and not (isinstance(node, ast.Name) and _is_constant(statement))
+    ]
+    return _list_names(targets)
+
+
+def _is_constant(node: ast.AST) -> bool:
+    """Whether `node` has no display or call that could create a mutable object."""
+    return not any(isinstance(each, _MUTABLE_EXPRESSIONS) for each in ast.walk(node))
 
 
 def find_unverified_use(tests: ast.Module, names: Sequence[str]) -> str | None:
     """Find what works only for some programs, so that the row's own solution must pass."""
     if "random.seed" in _list_imported_members(tests):
         return "use `random.seed`"
+    for node in ast.walk(tests):
+        if isinstance(node, ast.withitem) and not _list_names([node.context_expr]).isdisjoint(
+            names
+        ):
+            return f"use the program's context manager `{ast.unparse(node.context_expr):.60}`"
     class_names = [name for name in names if name[0].isupper()]
     instance_names = {
         target.id

@@ -12,6 +12,7 @@ import shutil
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated
@@ -23,7 +24,12 @@ from rollex.environments.interface import Score, ScoreStatus
 from rollex.protocol.errors import RollexError
 
 # Exit codes of the harness. They differ from those of bubblewrap and of a failing interpreter.
-_SCORES = {64: Score(1.0), 65: Score(0.0)}
+_EXIT_INCONCLUSIVE = 66
+_SCORES = {64: Score(1.0), 65: Score(0.0), _EXIT_INCONCLUSIVE: Score(0.0)}
+# For all attempts, with their waits for a processor. The runner kills a scorer after 60 s.
+_MAX_TOTAL_TIME_S = 50.0
+# A longer interval between two polls includes a pause.
+_MAX_POLL_INTERVAL_S = 2.0
 _POLL_INTERVAL_S = 0.1
 _SELF_TEST_TIMEOUT_S = 60.0
 # The system calls of an import depend on the interpreter's build. A refused one would score 0.
@@ -65,8 +71,15 @@ class Sandbox:
     def run_tests(self, program: str, tests: str, names: Sequence[str]) -> Score:
         """Score 1 if `tests` runs to its end, with `names` bound to those of `program`."""
         try:
-            request = json.dumps([program, tests, names]).encode()
-            exit_code, errors = _run_command(self._command, request, self._timeout_s)
+            request = json.dumps([program, tests, names, True]).encode()
+            exit_code, errors, elapsed_s = _run_command(
+                self._command, request, self._timeout_s, _MAX_TOTAL_TIME_S
+            )
+            if exit_code == _EXIT_INCONCLUSIVE:
+                request = json.dumps([program, tests, names, False]).encode()
+                exit_code, errors, _ = _run_command(
+                    self._command, request, self._timeout_s, _MAX_TOTAL_TIME_S - elapsed_s
+                )
         except subprocess.TimeoutExpired:
             return Score(0.0, ScoreStatus.TIMEOUT)
         except OSError as error:
@@ -77,8 +90,13 @@ class Sandbox:
         return _SCORES[exit_code]
 
 
-def _run_command(command: list[str], request: bytes, timeout_s: float) -> tuple[int, bytes]:
-    """Return the exit code and stderr. Time in which the command could not run does not count."""
+def _run_command(
+    command: list[str], request: bytes, timeout_s: float, max_elapsed_s: float
+) -> tuple[int, bytes, float]:
+    """Return the exit code, stderr and duration.
+
+    Waits for a processor count toward `max_elapsed_s` only, and pauses toward neither limit.
+    """
     # `communicate` cannot resume writing to a pipe after a timeout.
     read_descriptor, write_descriptor = os.pipe()
     threading.Thread(target=_write_request, args=(write_descriptor, request), daemon=True).start()
@@ -94,14 +112,17 @@ def _run_command(command: list[str], request: bytes, timeout_s: float) -> tuple[
         os.close(read_descriptor)
     with process:
         try:
-            # A pause of this machine or process uses up only one interval.
-            elapsed_s = 0.0
-            while elapsed_s < timeout_s or elapsed_s < timeout_s + _measure_cpu_wait(process.pid):
+            elapsed_s, polled_at = 0.0, time.monotonic()
+            while elapsed_s < max_elapsed_s and (
+                elapsed_s < timeout_s or elapsed_s < timeout_s + _measure_cpu_wait(process.pid)
+            ):
                 with contextlib.suppress(subprocess.TimeoutExpired):
                     # The harness closes stderr before it runs either source, which bounds this.
                     _, errors = process.communicate(timeout=_POLL_INTERVAL_S)
-                    return process.returncode, errors
-                elapsed_s += _POLL_INTERVAL_S
+                    return process.returncode, errors, elapsed_s
+                previous_poll_at, polled_at = polled_at, time.monotonic()
+                interval_s = polled_at - previous_poll_at
+                elapsed_s += interval_s if interval_s < _MAX_POLL_INTERVAL_S else _POLL_INTERVAL_S
             raise subprocess.TimeoutExpired(command, timeout_s)
         finally:
             process.kill()

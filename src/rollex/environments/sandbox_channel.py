@@ -16,7 +16,9 @@ TEST_MODULE_NAME = "tests"
 _READ_AHEAD_START_COUNT = 4096
 _READ_AHEAD_DIVISOR = 8
 _MAX_READ_AHEAD_COUNT = 4096
+_LABEL_NAMES = ("__name__", "__qualname__", "__doc__")
 _RETURN, _RAISE, _RETURN_ARGUMENT = "return", "raise", "return_argument"
+_CHECK = "check_dormant_containers"
 
 
 class Channel:
@@ -27,7 +29,11 @@ class Channel:
     """
 
     def __init__(
-        self, descriptors: tuple[int, int], abort: Callable[[], NoReturn], *, is_program: bool
+        self,
+        descriptors: tuple[int, int],
+        abort: Callable[["Channel"], NoReturn],
+        *,
+        is_program: bool,
     ) -> None:
         self._reader = os.fdopen(descriptors[0], "rb")
         self._writer = os.fdopen(descriptors[1], "wb")
@@ -36,21 +42,37 @@ class Channel:
         self._table = ObjectTable(self._call_remotely, is_program=is_program)
         # Decoding calls `__hash__` and `__eq__`, while containers are only partly filled.
         self._is_decoding = False
+        self._peer_has_dormant_containers = False
         self._item_counts: Counter[int] = Counter()
         self._buffered_replies: dict[int, deque[tuple[str, object]]] = defaultdict(deque)
         self._sent_variables: dict[str, object] = {}
         self.variables: dict[str, object] = {}
         self.shared_names: list[str] = []
 
+    @property
+    def may_have_missed_changes(self) -> bool:
+        return self._table.has_dormant_containers or bool(self._peer_has_dormant_containers)
+
+    def allow_dormant_containers(self, is_allowed: bool) -> None:
+        self._table.allows_dormant_containers = is_allowed
+
+    def check_dormant_containers(self) -> None:
+        """Raise if either process has changed a container that it no longer watched."""
+        self._table.check_dormant_containers()
+        if self._peer_has_dormant_containers:
+            self._send_request(_CHECK)
+
     def send_message(self, *values: object) -> None:
         has_changes = not self._is_decoding
         changes = self._list_changed_variables() if self._is_program and has_changes else ()
         message = self._table.encode_message([changes, *values], has_changes=has_changes)
-        self._writer.write(json.dumps([has_changes, message]).encode() + b"\n")
+        envelope = [has_changes, self._table.has_dormant_containers, message]
+        self._writer.write(json.dumps(envelope, separators=(",", ":")).encode() + b"\n")
         self._writer.flush()
 
     def receive_message(self) -> list[Any]:
-        has_changes, message = json.loads(self._reader.readline(MAX_MESSAGE_BYTES))
+        line = self._reader.readline(MAX_MESSAGE_BYTES)
+        has_changes, self._peer_has_dormant_containers, message = json.loads(line)
         self._is_decoding = True
         changes, *values = self._table.decode_message(message)
         self._is_decoding = not has_changes
@@ -64,7 +86,11 @@ class Channel:
     def serve_requests(self) -> list[Any]:
         """Answer the other process's calls, until it replies to this one's."""
         while (message := self.receive_message())[0] not in (_RETURN, _RAISE, _RETURN_ARGUMENT):
-            self.send_message(*self._answer_request(*message))
+            if message[0] == _CHECK:
+                self._table.check_dormant_containers()
+                self.send_message(_RETURN, None)
+            else:
+                self.send_message(*self._answer_request(*message))
         return message
 
     def _list_changed_variables(self) -> tuple[tuple[str, object], ...]:
@@ -85,9 +111,13 @@ class Channel:
                 outcome, value = self._send_request(operation, key, *arguments)
             if outcome == _RETURN_ARGUMENT and operation == "__call__":
                 return arguments[0][value]
+            # A suppressed error would skip the assertions that follow it.
+            has_error = operation == "__exit__" and arguments[0] is not None
+            if has_error and not self._is_program and outcome == _RETURN and value:
+                self._abort(self)
         except BaseException:
             # A test must not be able to catch this.
-            self._abort()
+            self._abort(self)
         if outcome == _RETURN:
             return value
         # StopIteration could end a test's loop early.
@@ -157,6 +187,6 @@ def _check_access(operation: str, target: object, arguments: tuple[Any, ...]) ->
         name = arguments[0]
         # A format string can name any attribute.
         prefixes = ("__" if is_own else "_", "format", "vformat", "get_field")
-        is_allowed = type(name) is str and not name.startswith(prefixes)
+        is_allowed = type(name) is str and (name in _LABEL_NAMES or not name.startswith(prefixes))
         if not is_allowed or (operation != "getattr" and not is_own):
             raise AttributeError(name)

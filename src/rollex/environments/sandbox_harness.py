@@ -19,6 +19,8 @@ from typing import NoReturn
 from rollex.environments.sandbox_channel import TEST_MODULE_NAME, Channel
 
 EXIT_PASSED, EXIT_FAILED = 64, 65
+# A failure that dormant containers may have caused. The caller repeats the tests without them.
+EXIT_INCONCLUSIVE = 66
 MAX_OPEN_FILES = 32
 # The caller enforces the timeout. This ends a loop whose caller has been stopped.
 MAX_CPU_S = 60
@@ -48,7 +50,8 @@ class _ArgumentCondition(ctypes.Structure):
 
 
 def serve_program(channel: Channel) -> None:
-    program, channel.shared_names = channel.receive_message()
+    program, channel.shared_names, allows_dormancy = channel.receive_message()
+    channel.allow_dormant_containers(allows_dormancy)
     module = sys.modules["solution"] = type(sys)("solution")
     channel.variables = vars(module)
     exec(program, vars(module))
@@ -58,18 +61,20 @@ def serve_program(channel: Channel) -> None:
 
 
 def run_tests(channel: Channel) -> None:
-    program, tests, channel.shared_names = json.load(sys.stdin)
+    program, tests, channel.shared_names, allows_dormancy = json.load(sys.stdin)
+    channel.allow_dormant_containers(allows_dormancy)
     module = sys.modules[TEST_MODULE_NAME] = type(sys)(TEST_MODULE_NAME)
     channel.variables = vars(module)
-    channel.send_message(program, tuple(channel.shared_names))
+    channel.send_message(program, tuple(channel.shared_names), allows_dormancy)
     channel.receive_message()
     if not vars(module).keys() >= set(channel.shared_names):
-        exit_with_failure()
+        exit_with_failure(channel)
     exec(tests, vars(module))
+    channel.check_dormant_containers()
 
 
-def exit_with_failure() -> NoReturn:
-    os._exit(EXIT_FAILED)
+def exit_with_failure(channel: Channel) -> NoReturn:
+    os._exit(EXIT_INCONCLUSIVE if channel.may_have_missed_changes else EXIT_FAILED)
 
 
 def restrict_process(memory_bytes: int) -> None:
@@ -113,7 +118,7 @@ def main() -> NoReturn:
     try:
         (serve_program if is_program else run_tests)(channel)
     except BaseException:
-        exit_with_failure()
+        exit_with_failure(channel)
     # When process 1 exits, the kernel kills the program.
     os._exit(EXIT_PASSED)
 

@@ -7,6 +7,7 @@ other operand is the tests' own: that would reveal an expected value, and let th
 import collections
 import copy
 import operator
+import os
 from collections.abc import Callable, Mapping, Set
 from typing import Any
 
@@ -94,9 +95,8 @@ def create_proxy_class(
             if not is_program and name in _OPERATORS and not _is_proxy(arguments[0]):
                 return _apply_locally(name, self, arguments[0], collection_kind)
             result = call_remotely(name, self, *arguments)
-            # A context manager must not suppress a failed assertion.
-            is_failure = name == "__exit__" and isinstance(arguments[1], AssertionError)
-            return False if is_failure and not is_program else result
+            is_equal = not is_program and _reports_equality(name, result)
+            return name != "__eq__" if is_equal and _equals_everything(self, name) else result
 
         return call_method
 
@@ -121,8 +121,7 @@ def apply_operation(name: str, target: Any, *arguments: Any) -> Any:
         return target(*arguments[0], **arguments[1])
     if name not in SPECIAL_METHODS:
         return _OPERATIONS[name](target, *arguments)
-    result = getattr(type(target), name)(target, *arguments)
-    return False if name == "__eq__" and _equals_everything(target) else result
+    return getattr(type(target), name)(target, *arguments)
 
 
 _OPERATIONS: dict[str, Callable[..., object]] = {
@@ -134,9 +133,16 @@ _OPERATIONS: dict[str, Callable[..., object]] = {
 }
 
 
-def _equals_everything(value: object) -> bool:
+def _reports_equality(name: str, result: object) -> bool:
+    is_comparison = name in ("__eq__", "__ne__") and result is not NotImplemented
+    return is_comparison and bool(result) == (name == "__eq__")
+
+
+def _equals_everything(proxy: object, name: str) -> bool:
+    """Compare with a random string. The tests' process does this, where no program can patch it."""
     try:
-        return bool(value == object())
+        result = _get_remote_call(type(proxy))(name, proxy, os.urandom(8).hex())
+        return _reports_equality(name, result)
     except Exception:
         return False
 

@@ -8,11 +8,12 @@ import builtins
 import functools
 import itertools
 import operator
+import re
 import sys
 import types
 from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Callable
-from datetime import date, datetime, time, timedelta, timezone
+from datetime import date, datetime, time, timedelta, timezone, tzinfo
 from decimal import Decimal
 from fractions import Fraction
 from typing import Any
@@ -35,6 +36,7 @@ _VALUE_TYPES: dict[type, tuple[Callable[[Any], Any], Callable[..., object]]] = {
     complex: (operator.attrgetter("real", "imag"), complex),
     range: (operator.attrgetter("start", "stop", "step"), range),
     slice: (operator.attrgetter("start", "stop", "step"), slice),
+    re.Pattern: (operator.attrgetter("pattern", "flags"), re.compile),
     Fraction: (Fraction.as_integer_ratio, Fraction),
     Decimal: (lambda value: [str(value)], Decimal),
     date: (operator.attrgetter("year", "month", "day"), date),
@@ -65,13 +67,20 @@ _COPIED_BASES = frozenset({*_CONTAINER_TYPES, *_IMMUTABLE_BASES})
 # These have a short encoding, since a result can have very many.
 _PLAIN_CONTAINER_TYPES = (list, dict, set)
 _COMMON_TYPES = {
-    kind.__name__: kind for kind in (object, *SCALAR_TYPES, *_VALUE_TYPES, *_CONTAINER_TYPES)
+    kind.__name__: kind
+    for kind in (object, tzinfo, *SCALAR_TYPES, *_VALUE_TYPES, *_CONTAINER_TYPES)
 }
 _EXCEPTION_MODULES = ("builtins", "decimal", "json.decoder", "queue", "re", "statistics")
 # Through these, the program could read or change the tests.
 _PRIVATE_TYPES = (types.FrameType, types.CodeType, types.ModuleType)
 # That of the table's entry, and that of the argument of `sys.getrefcount`.
 _UNUSED_REFERENCE_COUNT = 2
+# Looking for changes takes time for each item and message. After this many comparisons, a container
+# that has not changed for some messages becomes dormant: it is checked only at its next use, at the
+# end, and whenever the number of messages has doubled.
+_MAX_COMPARISON_COUNT = 5_000_000
+_COMPARISONS_PER_CONTAINER = 50
+_DORMANCY_MESSAGE_COUNT = 16
 
 
 class ObjectTable:
@@ -86,6 +95,11 @@ class ObjectTable:
         # The items of each container, as the other process has them.
         self._snapshots: dict[int, list[object]] = {}
         self._unsent_keys: list[int] = []
+        # For each container that is not dormant, the number of messages since its last use.
+        self._idle_counts: dict[int, int] = {}
+        self._comparison_count = self._message_count = 0
+        self.allows_dormant_containers = False
+        self.has_dormant_containers = False
 
     def get_key(self, value: object) -> int:
         return self._keys_by_id[id(value)]
@@ -97,24 +111,57 @@ class ObjectTable:
 
     def encode_message(self, values: list[object], *, has_changes: bool) -> list[object]:
         """Return `values`, the items of new and changed containers, and the keys to forget."""
-        self._unsent_keys = list(filter(self._has_changed, self._snapshots)) if has_changes else []
+        self._unsent_keys = self._list_changed_keys() if has_changes else []
         encoded = list(map(self._encode_value, values))
         # Encoding items appends the keys of the containers among them.
-        contents = [[key, self._encode_items(key)] for key in self._unsent_keys]
-        released_keys = list(filter(self._release_if_unused, list(self._snapshots) * has_changes))
+        contents = [[key, *self._encode_items(key)] for key in self._unsent_keys]
+        released_keys = list(filter(self._release_if_unused, list(self._idle_counts) * has_changes))
         return [encoded, contents, released_keys]
 
     def decode_message(self, message: list[Any]) -> list[Any]:
         encoded, contents, released_keys = message
         values = list(map(self._decode_value, encoded))
-        updates = [(key, list(map(self._decode_value, items))) for key, items in contents]
+        updates = [(key, list(map(self._decode_value, items))) for key, *items in contents]
         # Inner containers come last, and the hash of an outer one's item may depend on them.
         for key, items in reversed(updates):
+            self._watch_container(key)
             _replace_items(self._objects[key], items)
             self._snapshots[key] = _list_items(self._objects[key])
         for key in released_keys:
+            self._watch_container(key)
             self._release_container(key)
         return values
+
+    def check_dormant_containers(self) -> None:
+        for key in self._snapshots.keys() - self._idle_counts.keys():
+            self._check_unchanged(key)
+
+    def _check_unchanged(self, key: int) -> None:
+        if self._has_changed(key):
+            raise RuntimeError("the other process has missed a change of a dormant container")
+
+    def _watch_container(self, key: int) -> None:
+        if key in self._snapshots and key not in self._idle_counts:
+            self._check_unchanged(key)
+        self._idle_counts[key] = 0
+
+    def _list_changed_keys(self) -> list[int]:
+        self._message_count += 1
+        if self._message_count.bit_count() == 1:
+            self.check_dormant_containers()
+        changed_keys = []
+        can_be_dormant = (
+            self.allows_dormant_containers and self._comparison_count > _MAX_COMPARISON_COUNT
+        )
+        for key in list(self._idle_counts):
+            self._comparison_count += _COMPARISONS_PER_CONTAINER + len(self._snapshots[key])
+            self._idle_counts[key] += 1
+            if self._has_changed(key):
+                changed_keys.append(key)
+            elif can_be_dormant and self._idle_counts[key] > _DORMANCY_MESSAGE_COUNT:
+                del self._idle_counts[key]
+                self.has_dormant_containers = True
+        return changed_keys
 
     def _is_own_key(self, key: int) -> bool:
         return key % 2 == (0 if self._is_program else 1)
@@ -124,7 +171,7 @@ class ObjectTable:
         return len(items) != len(snapshot) or not all(map(operator.is_, items, snapshot))
 
     def _encode_items(self, key: int) -> list[object]:
-        self._snapshots[key] = _list_items(self._objects[key])
+        self._snapshots[key], self._idle_counts[key] = _list_items(self._objects[key]), 0
         return list(map(self._encode_value, self._snapshots[key]))
 
     def _release_if_unused(self, key: int) -> bool:
@@ -136,7 +183,8 @@ class ObjectTable:
         return is_unused
 
     def _release_container(self, key: int) -> None:
-        del self._snapshots[key], self._keys_by_id[id(self._objects.pop(key))]
+        del self._snapshots[key], self._idle_counts[key]
+        del self._keys_by_id[id(self._objects.pop(key))]
 
     def _register_object(self, key: int, value: object) -> int:
         self._objects[key], self._keys_by_id[id(value)] = value, key
@@ -146,10 +194,14 @@ class ObjectTable:
         kind = type(value)
         if kind in SCALAR_TYPES:
             return value
+        if kind is tuple:
+            return ["tuple", *map(self._encode_value, value)]
         if kind in _VALUE_TYPES:
             return ["value", kind.__name__, *map(self._encode_value, _VALUE_TYPES[kind][0](value))]
         if id(value) in self._keys_by_id:
-            return ["key", self.get_key(value)]
+            if (key := self.get_key(value)) in self._snapshots:
+                self._watch_container(key)
+            return ["key", key]
         if issubclass(kind, type):
             return self._encode_class(value)
         if not self._is_program:
@@ -161,7 +213,7 @@ class ObjectTable:
         if issubclass(kind, _CONTAINER_TYPES):
             self._unsent_keys.append(key)
         if kind in _PLAIN_CONTAINER_TYPES:
-            return [kind.__name__, key]
+            return [key] if kind is list else [kind.__name__, key]
         return ["object", key, *map(self._encode_value, (kind, _get_state(value)))]
 
     def _encode_class(self, cls: type) -> object:
@@ -179,9 +231,15 @@ class ObjectTable:
         match encoded:
             case ["value", name, *parts]:
                 return _VALUE_TYPES[_COMMON_TYPES[name]][1](*map(self._decode_value, parts))
-            case ["list" | "dict" | "set" as name, key] if not self._is_own_key(key):
+            case ["tuple", *items]:
+                return tuple(map(self._decode_value, items))
+            case [int() as key] if not self._is_own_key(key):
+                value: Any = []
+            case ["dict" | "set" as name, key] if not self._is_own_key(key):
                 value = _COMMON_TYPES[name]()
             case ["key", key]:
+                if key in self._snapshots:
+                    self._watch_container(key)
                 return self._objects[key]
             case ["type", name]:
                 return _COMMON_TYPES[name]
@@ -211,7 +269,8 @@ def _find_exception_class(module_name: str, name: str) -> type | None:
 
 
 def _is_proxy_base(cls: type) -> bool:
-    if isinstance(cls, ProxyClass):
+    # A `datetime` accepts only a subclass of `tzinfo`.
+    if isinstance(cls, ProxyClass) or cls is tzinfo:
         return True
     return cls in _COPIED_BASES or _find_exception_class(cls.__module__, cls.__name__) is cls
 
@@ -245,7 +304,7 @@ def _create_object(cls: Any, state: Any) -> object:
         is_builtin = not is_proxy and cls.__module__ == "builtins"
         (cls if is_builtin else BaseException).__init__(error, *state)
         return error
-    base = _find_base(cls, _CONTAINER_TYPES) or object
+    base = _find_base(cls, (*_CONTAINER_TYPES, tzinfo)) or object
     value = base.__new__(cls)
     if base is defaultdict:
         defaultdict.__init__(value, state)

@@ -11,6 +11,8 @@ _DELIMITERS = {
 }
 _START = re.compile("|".join(map(re.escape, _DELIMITERS)))
 _END = re.compile("|".join(map(re.escape, _DELIMITERS.values())))
+# A start that begins a line or a turn, unlike one that an instruction mentions.
+_OPENING = re.compile(rf"(?:\n|\|>|(?i:assistant)\W{{0,2}})\s*({_START.pattern})")
 
 
 def strip_reasoning(completion: str) -> str:
@@ -23,8 +25,10 @@ def strip_reasoning(completion: str) -> str:
 
 
 def find_open_delimiter(prompt: str) -> str:
-    """Return the start of a reasoning section that `prompt` ends with, or ""."""
-    return next(filter(prompt.removesuffix("<|message|>").rstrip().endswith, _DELIMITERS), "")
+    """Return the start of a reasoning section that is open at the end of `prompt`, or ""."""
+    text = prompt.removesuffix("<|message|>").rstrip()
+    openings = _OPENING.findall(_END.split(prompt)[-1])
+    return next(filter(text.endswith, _DELIMITERS), openings[-1] if openings else "")
 
 
 def is_delimiter_token(token: str) -> bool:

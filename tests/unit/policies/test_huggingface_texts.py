@@ -7,6 +7,7 @@ from rollex.environments.interface import Score
 from rollex.execution.engine import Engine
 from rollex.execution.interface import Job
 from rollex.policies import load_policy
+from rollex.policies.interface import GenerationRequest
 from rollex.protocol.payloads import FinishReason, Generation, Payload, encode_payload
 from rollex.protocol.run import PluginSpec, Problem, SamplingParameters
 from tests.support.plugins import ScriptedPolicy
@@ -35,6 +36,8 @@ def score_tokens(policy, prompt, token_ids):
         ("a [THINK]\n", "b", ("", False)),
         ("a [THINK]\n", "a [/THINK] b", ("b", True)),
         ("a [THINK] [/THINK]", "b", ("b", True)),
+        ("{{ messages[0].content }} assistant: [THINK] a", "b", ("", False)),
+        ("a\n[THINK] {{ messages[0].content }} a", "b", ("b", True)),
         ("[THINK] a", "b", ("b", True)),
     ],
 )
@@ -50,6 +53,28 @@ def test_reasoning_that_the_template_opens_must_end(tmp_path, template, completi
 def test_reasoning_that_a_plain_prompt_opens_must_end():
     assert score_tokens(ScriptedPolicy([]), "1+1? <think>\n", list(b"2")) == ("2", "", False)
     assert score_tokens(ScriptedPolicy([]), "Use <think>.", list(b"2")) == ("2", "2", True)
+
+
+@pytest.mark.parametrize(
+    ("prompt", "expected"),
+    [
+        ("1+1? assistant: <think> Okay,", ""),
+        ("1+1?<|im_start|>assistant\n<think>\nOkay,", ""),
+        ("1+1?<|im_start|>assistant\n<think>\n\n</think>\n\n", "2"),
+        ("Use this form:\n<think>\nsteps\n</think>\n1+1?", "2"),
+        ("Reason in <think> tags. 1+1?", "2"),
+    ],
+)
+def test_reasoning_stays_open_after_prefilled_text(prompt, expected):
+    assert score_tokens(ScriptedPolicy([]), prompt, list(b"2"))[1] == expected
+
+
+def test_a_template_s_error_is_a_refusal_of_the_prompt(tmp_path):
+    create_policy(tmp_path)
+    (tmp_path / "chat_template.jinja").write_text("{{ raise_exception('no system role') }}")
+    policy = load_policy(PluginSpec("huggingface", {"model": str(tmp_path)}))
+    with pytest.raises(ValueError, match="the chat template refuses the prompt: no system role"):
+        policy.check_request(GenerationRequest("a", 0, SamplingParameters(16)))
 
 
 @pytest.mark.parametrize(

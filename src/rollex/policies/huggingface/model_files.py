@@ -18,9 +18,10 @@ from huggingface_hub.utils import disable_progress_bars
 from tokenizers import Tokenizer
 
 from rollex.protocol.errors import RollexError
-from rollex.protocol.prompts import decode_conversation
+from rollex.protocol.prompts import Message, decode_conversation
 from rollex.protocol.reasoning import is_delimiter_token
 
+_END_MARKER = "\ue000"
 _FILE_NAMES = (
     "config.json",
     "generation_config.json",
@@ -98,13 +99,26 @@ class ModelFiles:
             return list(
                 self.tokenizer.encode("\n\n".join(message["content"] for message in messages))
             )
+        return list(self.tokenizer.encode(self._render_chat(messages), add_special_tokens=False))
+
+    def render_prompt_end(self, prompt: str, *, use_chat_template: bool) -> str:
+        """Return what the chat template writes after the last message, or else that message."""
+        messages = decode_conversation(prompt)
+        content = messages[-1]["content"]
+        if not (use_chat_template and self.tokenizer.chat_template):
+            return content
+        # The content could also occur in the template's own text.
+        marked = [*messages[:-1], Message(role=messages[-1]["role"], content=content + _END_MARKER)]
+        return self._render_chat(marked).rpartition(_END_MARKER)[2]
+
+    def _render_chat(self, messages: list[Message]) -> str:
         text = self.tokenizer.apply_chat_template(
             messages,
             add_generation_prompt=True,
             tokenize=False,
             chat_template=_FIXED_DATE_MACRO + self.tokenizer.get_chat_template(),
         )
-        return list(self.tokenizer.encode(text, add_special_tokens=False))
+        return str(text)
 
 
 def _read_files(model: str, revision: str | None) -> dict[str, str]:

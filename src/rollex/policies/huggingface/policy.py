@@ -5,6 +5,7 @@ from functools import cached_property, partial
 from pathlib import Path
 from typing import Any
 
+import jinja2
 import numpy as np
 import safetensors.torch
 import torch
@@ -30,7 +31,7 @@ from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import Generation
 from rollex.protocol.reasoning import find_open_delimiter, strip_reasoning
 
-# Enough for a delimiter of reasoning, also in tokens of one byte.
+# The context with which a completion's first token is decoded.
 _PROMPT_END_TOKEN_COUNT = 40
 _FINGERPRINT_PROMPT = "Ünïcode, 数学 and  1,234.5\n\tdef f(): pass"
 
@@ -97,7 +98,10 @@ class HuggingFacePolicy:
         )
 
     def check_request(self, request: GenerationRequest) -> None:
-        self._encode_request(request)
+        try:
+            self._encode_request(request)
+        except jinja2.TemplateError as error:
+            raise ValueError(f"the chat template refuses the prompt: {error}") from error
 
     def check_weights(self, weights: Weights) -> None:
         """Version 0 creates a run, and also tests an architecture that no test covers."""
@@ -132,7 +136,10 @@ class HuggingFacePolicy:
             joined = self._decode_text(end_ids + first_ids)
             indentation = " " * (joined == f"{prompt_end} {self._decode_text(first_ids)}")
         text = indentation + self._decode_with_delimiters(generation)
-        final_text = strip_reasoning(find_open_delimiter(prompt_end) + text)
+        rendered_end = self.files.render_prompt_end(
+            prompt, use_chat_template=self._use_chat_template
+        )
+        final_text = strip_reasoning(find_open_delimiter(rendered_end) + text)
         return indentation + self.decode_tokens(generation), final_text
 
     def copy_model_files(self, directory: Path) -> None:
