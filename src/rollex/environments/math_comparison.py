@@ -28,9 +28,9 @@ _ENGLISH_WORD = re.compile(
     r"\b(?:(?=\w*(?i:[aeiouy]))[A-Z]?[a-z]{2,}|[A-Z]+[AEIOUY][A-Z]*)(?<=\w{3})\b"
 )
 _CHOICE = re.compile(r"\(([A-Za-z])\)|([A-Za-z])\)?")
-# The name of a variable, a segment or a function's value at a number, which the parser may reject.
+# The name of a quantity, a segment or a function's value at a number, which the parser may reject.
 _ASSIGNMENT = re.compile(
-    r"""(?: [a-zA-Z](?:_\w|_\{\w+\})?(?:\ ?:\ ?[a-zA-Z])* | [A-Z]{2,4}
+    r"""(?: [a-zA-Z](?:_\w|_\{\w+\})?(?:\ ?:\ ?[a-zA-Z])* | [A-Z]{2,4} | [a-zA-Z][a-z]{3,}
     | (?:[a-zA-Z](?:\^\{-1\}|'+)?\ ?\(\ ?)+ -?[\d.]+ (?:\ ?\))+ ) \ ?=\ ?(?=[^=]+$)""",
     re.VERBOSE,
 )
@@ -183,6 +183,9 @@ def _compare_expressions(reference: str, answer: str, problem_text: str) -> Scor
     reference, answer = _rewrite_as_latex(reference), _rewrite_as_latex(answer)
     references, answers = _split_ratio(reference), _split_ratio(answer)
     if len(references) != len(answers) or _NOT_LATEX.search(f"{reference}\n{answer}"):
+        return Score(0.0)
+    # The parser ignores a degree sign, and a multiple of pi without one is in radians.
+    if "\\pi" in reference and ("\\circ" in reference) != ("\\circ" in answer):
         return Score(0.0)
     # Importing SymPy takes a second, and plain numbers never need it.
     from rollex.environments.math_expressions import compare_expressions

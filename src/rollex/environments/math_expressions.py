@@ -156,6 +156,8 @@ class _Comparison:
             return self._is_same_solution(expected, actual)
         if _is_relation(expected):
             return self._is_same_inequality(expected, actual)
+        if isinstance(expected, sympy.Set) and _is_relation(actual):
+            return self._is_same_inequality(actual, expected)
         if any(isinstance(side, sympy.Set | sympy.Tuple) for side in (expected, actual)):
             return self._is_same_collection(expected, actual)
         if _is_relation(actual):
@@ -203,7 +205,9 @@ class _Comparison:
         left, *_, right = _list_sides(expected)
         is_assignment = is_expr_of_only_symbols(left) or _is_function_value(left)
         if not _is_equation(actual):
-            return is_assignment and self.is_equal(right, actual)
+            # `x + y = 3` may be a line.
+            is_curve = left.is_Add and left.doit() not in self._list_requests()
+            return is_assignment and not is_curve and self.is_equal(right, actual)
         actual_left, *_, actual_right = _list_sides(actual)
         if left == actual_left:
             return self.is_equal(right, actual_right)
@@ -220,13 +224,16 @@ class _Comparison:
             and sympy_expr_eq(*equations, _PRECISION_DIGITS, _PRECISION_DIGITS)
         )
 
+    def _list_requests(self) -> list[Any]:
+        return _list_requested_expressions(self._problem_text, self._is_real)
+
     def _is_unsolved(self, left_side: Any) -> bool:
         """Whether an equation such as `2x = 14` constrains its one variable without giving it."""
         if not isinstance(left_side, sympy.Expr) or left_side.is_Symbol:
             return False
         if len(left_side.free_symbols) != 1 or left_side.has(sympy.Derivative):
             return False
-        requested = _list_requested_expressions(self._problem_text, self._is_real)
+        requested = self._list_requests()
         if left_side.doit() in requested:
             return False
         (variable,) = left_side.free_symbols

@@ -14,7 +14,9 @@ from rollex.environments.math_units import SCALES, UnitContext, is_requested_uni
 
 PERCENT = r"\%"
 
-_TEXT_COMMAND = re.compile(r"\\(?:text(?:bf|it|rm|normal)?|mathrm|mathbf|mbox)\s*\{([^{}]*)\}")
+_TEXT_COMMAND = re.compile(
+    r"\\(?:text(?:bf|it|rm|normal)?|mathrm|mathbf|boldsymbol|mbox)\s*\{([^{}]*)\}"
+)
 _CURRENCY = r"\\\$|[€£¥₹]"
 _TEX_SEPARATOR = r"(?:\{,\}|,\\! *|\\, *|\u066c)"
 _TEX_GROUPED_DIGITS = re.compile(rf"(?<![\d.,}}])[1-9]\d{{0,2}}(?:{_TEX_SEPARATOR}\d{{3}})+(?!\d)")
@@ -61,6 +63,8 @@ _QUANTITY = re.compile(
     (?P<percent>\\%)? (?P<unit> [\u3001-\ud7a3]{{1,3}} | (?:(?:\ ?/\ ?|\ ){_UNIT_WORD}){{0,5}} )""",
     re.VERBOSE,
 )
+# In math mode, these letters are variables.
+_PHYSICAL_UNIT = re.compile(r"\\(?:text|mathrm)\s*\{[\s~]*(k?(?:[NJWV]|Pa))\s*\}")
 _VARIABLE = re.compile(r"(?<![\\a-zA-Z])[a-zA-Z]")
 
 
@@ -149,6 +153,8 @@ def _has_unit(quantity: re.Match[str], source: str, problem_text: str) -> bool:
     phrase, number = quantity["unit"].strip(), _parse_number(quantity["value"])
     if not phrase:
         return bool(quantity["percent"])
+    if phrase in _PHYSICAL_UNIT.findall(source):
+        return True
     if _is_product(quantity["value"], phrase, source, problem_text):
         return False
     has_symbol = bool(quantity["percent"] or re.search(rf"{_CURRENCY}|^[^$]*\$[^$]*$", source))

@@ -85,7 +85,8 @@ class UnitContext(NamedTuple):
 
 
 def is_unit(phrase: str, context: UnitContext) -> bool:
-    if _CJK_UNIT.fullmatch(phrase):
+    # Only before another word is "point" a decimal point.
+    if _CJK_UNIT.fullmatch(phrase) or phrase == "point":
         return True
     phrase = _LENGTH_POWER.sub(r"\1", phrase)
     if len(_WORD.findall(phrase)) > MAX_UNIT_WORD_COUNT:

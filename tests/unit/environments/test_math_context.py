@@ -135,3 +135,38 @@ def test_the_order_of_a_word_s_letters_matters(reference, anagram):
     check_rewards(
         1, reference, format_boxes(reference, reference.removeprefix(r"\text{").strip("}"))
     )
+
+
+@pytest.mark.parametrize(
+    ("reference", "correct_answer", "wrong_answer"),
+    [
+        ("5", r"5 \text{ N}", "5 N"),
+        ("5", r"5 \text{ kJ}", r"5 \text{ K}"),
+        ("1", "1 point", "1 point five"),
+        ("5", r"\text{Area} = 5", r"\text{Area} = 6"),
+        ("5", r"\boldsymbol{5}", r"\boldsymbol{6}"),
+        ("[-2,7]", r"-2 \le x \le 7", r"-2 < x \le 7"),
+        (r"\frac{\pi}{3}", r"\pi/3", r"\frac{\pi}{3}^\circ"),
+        ("x+y=3", "y = 3 - x", "3"),
+    ],
+)
+def test_notation_around_a_value_is_read(reference, correct_answer, wrong_answer):
+    check_rewards(1, reference, format_boxes(correct_answer))
+    check_rewards(0, reference, format_boxes(wrong_answer))
+
+
+def test_a_requested_sum_needs_only_its_value():
+    check_rewards(1, "x+y=3", format_boxes("3"), "Find $x + y$.")
+
+
+@pytest.mark.xfail(strict=True, reason="The prompt is not used to resolve these notations.")
+@pytest.mark.parametrize(
+    ("expected", "reference", "answer", "prompt"),
+    [
+        (1, "12", r"\textbf{(C) } 12", "What is 3 * 4? (A) 7 (B) 9 (C) 12"),
+        (0, "0.5", r"0.5\%", "What is the probability of heads?"),
+        (0, "1,2", "(2,1)", "Find the ordered pair $(x, y)$."),
+    ],
+)
+def test_the_prompt_resolves_an_ambiguous_notation(expected, reference, answer, prompt):
+    check_rewards(expected, reference, format_boxes(answer), prompt)
