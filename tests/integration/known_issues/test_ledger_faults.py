@@ -49,53 +49,6 @@ async def stores(tmp_path):
     await cluster.stop()
 
 
-@mark_known_issue("the leader's followers never fsync more than it does", is_deterministic=False)
-async def test_leader_whose_disk_fails_just_after_a_snapshot_is_replaced(tmp_path, monkeypatch):
-    take_write, snapshot_indexes, failed_indexes = State.take_write, {}, []
-    async with run_ledger(Ledger(tmp_path)) as ledger:
-        await ledger.list_nodes()
-
-        def fail_write_of_snapshot(state):
-            if write := take_write(state):
-                index, record = state.node_index, write.record
-                has_new_snapshot = record.snapshot.index > snapshot_indexes.get(index, 0)
-                snapshot_indexes[index] = record.snapshot.index
-                is_leader = index in ledger.leader_task_indexes
-                if has_new_snapshot and is_leader and not (record.entries or failed_indexes):
-                    ledger.disks[index].failing_operation = "write"
-                    failed_indexes.append(index)
-            return write
-
-        async def write_until_cancelled():
-            while True:
-                await ledger.write_invites(50)
-                await asyncio.sleep(0.1)
-
-        monkeypatch.setattr(State, "take_write", fail_write_of_snapshot)
-        writer = asyncio.create_task(write_until_cancelled())
-        try:
-            if not await is_true_within(lambda: failed_indexes, 30):
-                pytest.skip("every write of a snapshot record also had entries")
-            assert await is_true_within(lambda: ledger.leader_task_indexes - {*failed_indexes}, 6)
-        finally:
-            await cancel_task(writer)
-
-
-@mark_known_issue("only a write that returns can set the node's write error")
-async def test_node_reports_a_disk_that_hangs(tmp_path):
-    def names_disk(status):
-        return "write to its disk" in (status.waiting_reason or "")
-
-    async with run_ledger(Ledger(tmp_path)) as ledger:
-        _, follower_index, _ = await ledger.list_nodes()
-        ledger.disks[follower_index].is_running.clear()
-        await ledger.write_invites(5)
-        status = None
-        with contextlib.suppress(TimeoutError):
-            status = await asyncio.wait_for(ledger.wait_for_status(follower_index, names_disk), 8)
-        assert status is not None
-
-
 @mark_known_issue(
     "only the leader reaches the root, and no transfer follows", is_deterministic=False
 )

@@ -10,7 +10,7 @@ import pytest
 
 from rollex.admin.status import get_cluster_status
 from rollex.cluster.clients import Clients
-from rollex.consensus.state import InconsistentLogError
+from rollex.consensus.state import InconsistentLogError, State
 from rollex.ledger.client.replica_protocol import DONE, REQUEST_HEADER, Method, NodeStatus
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.ledger.replica.server import run_replica
@@ -274,3 +274,36 @@ async def test_status_names_a_store_that_has_stopped(ledger):
     store_task.cancel()
     status = await ledger.wait_for_status(follower, lambda s: s.waiting_reason is not None)
     assert status.waiting_reason.startswith("its blob store does not answer")
+
+
+async def test_leader_whose_write_without_entries_hangs_is_replaced(ledger, monkeypatch):
+    """A snapshot causes such a write."""
+    leader_index, _, _ = await ledger.list_nodes()
+    take_write, is_running = State.take_write, ledger.disks[leader_index].is_running
+
+    def start_empty_write(state):
+        is_idle = not state.is_writing and state.durable_index == state.log.last_index
+        if state.node_index == leader_index and is_idle and is_running.is_set():
+            is_running.clear()
+            state.become_voter()
+        return take_write(state)
+
+    monkeypatch.setattr(State, "take_write", start_empty_write)
+    try:
+        await wait_until(lambda: not is_running.is_set())
+        await wait_until(lambda: ledger.leader_task_indexes - {leader_index})
+        await ledger.write_invites(1)
+    finally:
+        monkeypatch.undo()
+        is_running.set()
+
+
+async def test_node_reports_a_disk_that_hangs(ledger):
+    _, index, _ = await ledger.list_nodes()
+    ledger.disks[index].is_running.clear()
+    try:
+        await ledger.write_invites(5)
+        await ledger.wait_for_status(index, lambda s: "to its disk" in (s.waiting_reason or ""))
+    finally:
+        ledger.disks[index].is_running.set()
+    await ledger.wait_for_status(index, lambda s: "its disk" not in (s.waiting_reason or ""))

@@ -14,6 +14,7 @@ from rollex.storage.call_thread import CallThread
 from rollex.storage.replica_storage import ReplicaStorage
 
 WRITE_RETRY_INTERVAL_S = 0.2
+HUNG_WRITE_TIMEOUT_S = 5.0
 
 _logger = logging.getLogger(__name__)
 
@@ -28,7 +29,8 @@ class Persistence:
         on_progress: Callable[[], None],
     ) -> None:
         # The failure of the current log write, which is being retried.
-        self.write_error: OSError | None = None
+        self._write_error: OSError | None = None
+        self._write_started_at: float | None = None
         # Also writes new snapshots, so that none is deleted while it is written.
         self.snapshot_thread = ThreadPoolExecutor(1, "snapshot")
         self._core = core
@@ -36,6 +38,13 @@ class Persistence:
         self._storage = storage
         self._on_progress = on_progress
         self._writes: asyncio.Queue[Write] = asyncio.Queue(1)
+
+    @property
+    def write_error(self) -> OSError | None:
+        started_at = self._write_started_at
+        if started_at is not None and time.perf_counter() - started_at > HUNG_WRITE_TIMEOUT_S:
+            return TimeoutError(f"a write has taken over {HUNG_WRITE_TIMEOUT_S:.0f} s")
+        return self._write_error
 
     def start_write(self) -> None:
         write = self._core.take_write()
@@ -59,17 +68,19 @@ class Persistence:
         self.snapshot_thread.shutdown()
 
     async def _attempt_write(self, write: Write, thread: CallThread) -> list[Path] | None:
-        started_at = time.perf_counter()
+        started_at = self._write_started_at = time.perf_counter()
         try:
             paths = await thread.start_call(lambda: self._storage.perform_write(write))
         except OSError as error:
             metrics.DISK_ERRORS.inc()
-            if self.write_error is None:
+            if self._write_error is None:
                 _logger.error("cannot write the log, retrying: %s", error)
-            self.write_error = error
+            self._write_error = error
             return None
+        finally:
+            self._write_started_at = None
         metrics.WRITE_SECONDS.observe(time.perf_counter() - started_at)
-        if self.write_error is not None:
+        if self._write_error is not None:
             _logger.info("the log can be written again")
-            self.write_error = None
+            self._write_error = None
         return paths
