@@ -1,5 +1,7 @@
 # One account closed the tasks that it would fail
 
+**Open.**
+
 **Found by** an independent model tester of the known limits.
 
 **How it showed.** Two keys of one account reported failures in turn, and closed 29 of 31 such tasks. With long samples, one key let leases age out,
@@ -8,13 +10,11 @@ and closed 91 of 91. All their trained samples had reward 1, and they were not t
 **Cause.** Each failure used up an attempt, whoever reported it, and a long task that aged out used up all. A failure counts against its worker only
 once a sample wins the task, which a closed task prevents.
 
-**Fix.** While an account with recent deliveries has not tried the task, each account's failures count once, and for at most half of `max_attempts`.
-The task is offered to other accounts first. A long task that aged out now counts against its worker if another delivers it.
+**Failed attempt.** While an account with recent deliveries had not tried the task, each account's failures counted once, and the task was offered
+to other accounts first. An independent model tester of leases then stalled training in plain use: one account with 48 slots, one slow machine with 2 slots in
+another, and one problem in eight that every worker fails. No faulty task closed until the small machine had failed it too, so they filled the
+admission limit, and every worker was throttled. No version was published for 105 s, against 2 s in 0.5.0. That was worse than the bug, so the change was undone.
 
-**Rejected.** An unconditional limit of one attempt for an account: in a fleet of one or two accounts, faulty tasks would never close, and would
-fill the admission limit.
+**Rejected.** An unconditional limit of one attempt for an account: in a fleet of one or two accounts, faulty tasks would never close.
 
-**Cost.** A task that really is too long is generated twice. A slow machine whose long tasks others finish is now throttled, as with short tasks.
-Several accounts that collude can still close a task.
-
-**Test.** tests/unit/exchange/test_uncooperative_holders.py.
+**Test.** tests/unit/exchange/test_uncooperative_holders.py, expected to fail.

@@ -8,10 +8,10 @@ nothing, although its other upstream was healthy.
 **Cause.** Each piece had a new 5 s allowance. In the relay, the worker disconnected and so cancelled the
 call before the read timeout could demote the upstream.
 
-**Fix.** The lag behind 250 kB/s accumulates over a grant, up to 5 s. A call that is cancelled after 2 s or
-more demotes its upstream.
+**Fix of the upstream.** A call that is cancelled after 2 s or more demotes its upstream.
 
-**Cost.** A worker whose own link is below 2 Mbit/s, or has a long round trip for small pieces, falls back to
-the gateway sooner.
+**The slow relay is open.** One attempt accumulated the lag behind 250 kB/s over a grant. An independent model tester of the worker showed that
+it blamed a fast relay for the worker's own link: with links of 1 Mbit/s and a capped gateway, five of six workers fell beyond `max_lag`, and none in 0.5.0.
+It was undone. A fix must compare the relay with the rate that the worker gets from other sources.
 
-**Test.** `tests/unit/weights/test_slow_sources.py`.
+**Test.** `tests/unit/weights/test_slow_sources.py`; that of the relay is expected to fail.

@@ -10,7 +10,7 @@ from rollex.exchange.cell.batches import prepare_batch
 from rollex.exchange.cell.evidence import limit_evidence_payloads
 from rollex.exchange.cell.following import follow_root
 from rollex.exchange.moves import finish_moves
-from rollex.exchange.root import cells, invites, learner, versions
+from rollex.exchange.root import backups, cells, invites, learner, versions
 from rollex.exchange.root.batches import (
     check_open_step,
     commit_batch,
@@ -24,6 +24,7 @@ from rollex.exchange.root.evidence import keep_evidence_weights
 from rollex.exchange.root.state import RemoteCell
 from rollex.exchange.state import HOST_CELL_INDEX, ReleasedClaims, State
 from rollex.protocol.batches import CommittedBatch, SealedBatch
+from rollex.protocol.blobs import BULK_RECEIPT_LIFETIME_MS
 from rollex.protocol.cells import CellReport, CellUpdate, select_top_counts
 from rollex.protocol.commands import (
     AddCheckpoint,
@@ -33,6 +34,7 @@ from rollex.protocol.commands import (
     ImportAccounts,
     OpenSession,
     PublishVersion,
+    RecordBackup,
     ReportCell,
     Resumption,
     SealBatch,
@@ -169,6 +171,13 @@ def get_cell_update(state: State, query: GetCellUpdate) -> CellUpdate:
             state.cell.leaderboard.values(), *cells.list_token_counts(root, index)
         )
     return update
+
+
+def record_backup(state: State, command: RecordBackup) -> None:
+    cell = state.cell
+    backups.record_backup(state.root, command, cell.rules_version)
+    if cell.rules_version >= 5 and not command.is_complete:
+        cell.backup_deadline_ms = cell.time_ms + BULK_RECEIPT_LIFETIME_MS
 
 
 def report_cell(state: State, command: ReportCell) -> None:

@@ -177,9 +177,7 @@ _HOST_HANDLERS: _Handlers[State] = {
     commands.PublishVersion: hosting.publish_version,
     commands.AddSnapshot: hosting.add_snapshot,
     commands.AddCheckpoint: hosting.add_checkpoint,
-    commands.RecordBackup: lambda state, command: backups.record_backup(
-        state.root, command, state.cell.rules_version
-    ),
+    commands.RecordBackup: hosting.record_backup,
     commands.ImportAccounts: hosting.import_accounts,
     commands.SetAccountBan: hosting.set_account_ban,
     commands.RemoveBan: moves.remove_ban,

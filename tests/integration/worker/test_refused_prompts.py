@@ -32,8 +32,9 @@ async def test_overlong_prompts_do_not_make_a_worker_back_off(tmp_path):
                 "failed", 0
             )
 
-        async with asyncio.timeout(WAIT_TIMEOUT_S):
-            while client.step < 10 or await count_failures() < 200:
+        # The worker has the lowest priority, so only each step has a timeout, and not their sum.
+        while client.step < 10 or await count_failures() < 200:
+            async with asyncio.timeout(WAIT_TIMEOUT_S):
                 async for _ in client.stream_batches():
                     pass
                 await client.publish_version(state)

@@ -3,7 +3,7 @@
 import re
 
 from rollex.exchange.cell.placement import are_samples_long
-from rollex.exchange.cell.shares import decay_share, get_share
+from rollex.exchange.cell.shares import get_share
 from rollex.exchange.cell.state import CellState, Group, LeaseLoss, Share
 from rollex.exchange.cell.throttling import (
     get_fleet_window,
@@ -14,7 +14,7 @@ from rollex.exchange.cell.throttling import (
 )
 from rollex.exchange.released_rules import losses as released_losses
 from rollex.protocol.records import WorkerError
-from rollex.protocol.samples import Sample, SampleState
+from rollex.protocol.samples import Sample
 
 # The share of an attempt that a failure uses up when the worker or an outage explains it.
 # Above zero, so that tasks on which every worker fails cannot fill the admission limit for ever.
@@ -22,8 +22,6 @@ _EXTERNAL_FAILURE_WEIGHT = 1 / 8
 # Recent losses that an account with no delivery may attribute to problems or an outage.
 _BASE_LOSS_COUNT = 8
 _FAILURES_PER_DELIVERY = 4
-# Accounts are active for six periods after their last delivery.
-_MIN_ACTIVE_DELIVERY_COUNT = 1 / 64
 _MAX_WORKER_ERRORS = 16
 _VERSIONS_PER_ERROR_HALVING = 16
 _NUMBER = re.compile("[0-9]+")
@@ -39,9 +37,6 @@ def attribute_loss(state: CellState, sample: Sample, loss: LeaseLoss) -> float:
     is_too_long = loss is LeaseLoss.AGED_OUT and are_samples_long(state)
     if is_too_long and worker.acknowledged_count and _can_blame_problem(share, sample):
         # The task is too long, and a retry would age out too (journal/placement.md).
-        if state.rules_version >= 5 and sample.state < SampleState.ACKNOWLEDGED:
-            group = state.get_group(sample.task_id)
-            group.reported_failures += ((sample.task_id, worker.worker_id),)
         return state.settings.max_attempts
     # Otherwise withholders and new keys could delete tasks by using up their attempts.
     is_credible = worker.acknowledged_count > 0 and is_reliable(worker)
@@ -57,28 +52,6 @@ def attribute_loss(state: CellState, sample: Sample, loss: LeaseLoss) -> float:
     if not loss.is_task_failure:
         return 0.0
     return 1.0 if is_credible else _EXTERNAL_FAILURE_WEIGHT
-
-
-def limit_failure_weight(state: CellState, sample: Sample, failure_weight: float) -> float:
-    """Record the account's failure, and return the part of `failure_weight` that counts.
-
-    While an active account has not tried the task, each account counts once, for at most half of
-    the attempts. So none closes a task by itself, and yet a task that all fail is closed.
-    """
-    if state.rules_version < 5 or not failure_weight:
-        return failure_weight
-    accounts_by_task = state.get_group(sample.task_id).failed_accounts_by_task
-    account = state.workers[sample.worker_id].account
-    accounts = accounts_by_task.get(sample.task_id, ())
-    is_repeated = account in accounts
-    if not is_repeated:
-        accounts = accounts_by_task[sample.task_id] = (*accounts, account)
-    other_count = state.fleet_delivery_count
-    for name in accounts:
-        other_count -= decay_share(state, state.shares[name]).delivery_count
-    if other_count < _MIN_ACTIVE_DELIVERY_COUNT:
-        return failure_weight
-    return 0.0 if is_repeated else min(failure_weight, state.settings.max_attempts / 2)
 
 
 def settle_reported_failures(state: CellState, group: Group, task_id: int) -> None:

@@ -215,16 +215,6 @@ def _is_suitable(state: CellState, session: Session, group: Group, is_placed: bo
         or not is_reliable(state.workers[session.worker_id])
     ):
         return False
-    if group.failed_accounts_by_task and _is_left_to_other_accounts(state, session, group):
-        return False
     available_ms = (state.settings.max_lag + 1) * state.step_duration_ms / 2
     token_budget = session.tokens_per_ms * available_ms
     return is_placed or token_budget == 0 or group.expected_token_count <= token_budget
-
-
-def _is_left_to_other_accounts(state: CellState, session: Session, group: Group) -> bool:
-    """Return whether the session's account failed the next task, and a connected one did not."""
-    accounts = group.failed_accounts_by_task.get(group.open_task_ids[0], ())
-    return state.workers[session.worker_id].account in accounts and any(
-        state.workers[other.worker_id].account not in accounts for other in state.sessions.values()
-    )

@@ -13,7 +13,7 @@ from rollex.weights.swarm.transfer import RECEIVED_BYTES, Transfer
 
 logger = logging.getLogger(__name__)
 
-# A relay has failed once it is this far behind the lowest rate, over any span of one grant.
+# A relay has failed if a piece takes this long, plus its time at the lowest rate.
 RELAY_TIMEOUT_S = 5.0
 _MIN_RELAY_BYTES_PER_S = 250_000
 _OPERATOR_BYTES = RECEIVED_BYTES.labels("operator")
@@ -25,7 +25,6 @@ class GrantDownload:
         self._transfer = transfer
         self._source = source
         self._byte_count = 0
-        self._relay_lag_s = 0.0
         self._has_relay_failed = False
 
     def get_report(self) -> GrantEnded:
@@ -50,15 +49,13 @@ class GrantDownload:
 
     async def _fetch_from_relay(self, piece_index: int) -> None:
         """Every worker requests the same ranges, which an HTTP cache can then share."""
-        due_at = time.monotonic() + self._transfer.file.piece_bytes / _MIN_RELAY_BYTES_PER_S
-        due_at -= self._relay_lag_s
+        timeout_s = RELAY_TIMEOUT_S + self._transfer.file.piece_bytes / _MIN_RELAY_BYTES_PER_S
         try:
-            async with asyncio.timeout(due_at + RELAY_TIMEOUT_S - time.monotonic()):
+            async with asyncio.timeout(timeout_s):
                 await self._fetch_pieces(range(piece_index, piece_index + 1))
         except (RollexError, TimeoutError) as error:
             logger.info("relay %s failed: %r", self._grant.relay_url, error)
             self._has_relay_failed = True
-        self._relay_lag_s = max(0.0, time.monotonic() - due_at)
 
     async def _fetch_pieces(self, pieces: range) -> None:
         transfer, file = self._transfer, self._transfer.file
