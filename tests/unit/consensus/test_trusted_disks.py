@@ -6,7 +6,8 @@ from msgspec.structs import replace
 
 from rollex.consensus.durability import Record
 from rollex.consensus.state import InconsistentLogError
-from tests.unit.consensus.test_scenarios import Nodes
+from tests.support.known_issues import mark_known_issue
+from tests.unit.consensus.test_scenarios import STEP_MS, Nodes
 from tests.unit.consensus.test_storage import open_storage
 
 
@@ -126,3 +127,20 @@ def test_third_node_saves_an_entry_whose_commit_it_had_not_recorded(
     record = msgspec.msgpack.decode(path.read_bytes(), type=Record)
     assert record.entries[-1].command == b"lost"
     assert str(path) in caplog.text
+
+
+@mark_known_issue("the lost node's position stays the target of the recovery")
+def test_trusted_nodes_resume_although_the_lost_node_had_answered():
+    nodes = Nodes()
+    nodes.kill(nodes.b, nodes.c, loses_power=True)
+    nodes.commit(b"uncommitted")
+    nodes.kill(nodes.a, loses_power=True)
+    nodes.start(nodes.b, nodes.c, nodes.a)
+    nodes.run_for(STEP_MS)
+    nodes.kill(nodes.a)
+
+    for node in nodes.running.values():
+        node.recovery.trust_disk()
+    nodes.run_for(5000)
+
+    assert nodes.get_leader_index() is not None

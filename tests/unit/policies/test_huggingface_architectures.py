@@ -1,4 +1,4 @@
-"""Architectures that the policy does not pad, on tiny models that the test creates."""
+"""Architectures whose replay can differ from generation, on tiny models that the test creates."""
 
 import math
 
@@ -14,6 +14,8 @@ from tests.unit.policies.test_huggingface import REQUESTS, create_policy, create
 SMALL = {"num_key_value_heads": 2, "intermediate_size": 32, "pad_token_id": 0}
 ARCHITECTURES = {
     "jamba": SMALL | {"attn_layer_period": 2, "attn_layer_offset": 1, "num_experts": 2},
+    # Its mask ignores the window, but its default cache does not.
+    "llama": SMALL | {"sliding_window": 6},
     "moshi": SMALL | {"sliding_window": 6, "ffn_dim": 32, "tie_word_embeddings": False},
 }
 

@@ -60,7 +60,7 @@ class HuggingFaceReplay:
         return self._compare_logits(self._compute_logits(weights, steps, 1))
 
     def _create_cache(self) -> BatchCache:
-        return BatchCache(self._network.model.config, 1, can_pad=False)
+        return BatchCache(self._network.model.config, 1, can_pad=self._network.can_pad)
 
     def _compute_logits(self, weights: Weights, passes: list[list[int]], step_count: int) -> Logits:
         with self._network.use_weights(weights) as model:
