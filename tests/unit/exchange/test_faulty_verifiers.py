@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from rollex.exchange.cell.assignments import is_sole_verifier
 from rollex.protocol.commands import Outcome
 from rollex.protocol.samples import SampleState
 from rollex.protocol.settings import VerificationSettings
@@ -185,3 +186,14 @@ def test_backlog_of_assigned_rescores_stops_admission():
         harness.advance_time(1)
         harness.take_checks()
     assert harness.state.is_verification_behind
+
+
+def test_verifier_that_reports_only_errors_is_not_awaited_for_a_confirmation():
+    scenario = Scenario(is_audit=False)
+    scenario.volunteer.submit_samples(1)
+    scenario.take_samples(FAULTY)
+    scenario.advance_while_polling(100)
+    scenario.report_outcome(FAULTY, Outcome.ERROR)
+    scenario.advance_while_polling(30)
+
+    assert is_sole_verifier(scenario.state, HEALTHY, False)

@@ -199,7 +199,8 @@ def _describe_checks(state: CellState, verifier_id: int, checks: Checks) -> Assi
 
 def _record_progress(state: CellState, verifier: Verifier, verdict: Verdict) -> None:
     progress = verifier.progress[verdict.is_audit]
-    progress.last_progress_ms = state.time_ms
+    if verdict.outcome is not _ERROR:
+        progress.last_progress_ms = state.time_ms
     assigned_at_ms = progress.assignment_times_ms.pop(verdict.sample_id, None)
     # The backlog of a verifier that resumes says nothing about the time that a check needs.
     is_pending = find_check_queue(state, verdict.is_audit, verdict.sample_id) is not None
