@@ -21,6 +21,8 @@ def count_huge_kib():
     return int(re.search(r"AnonHugePages: +(\\d+)", Path("/proc/self/smaps_rollup").read_text())[1])
 
 huge_pages.MIN_HEAP_BYTES = 0
+# Otherwise each call is followed by a pause of four times its duration, which load can prolong.
+huge_pages.MAX_TIME_SHARE = 1
 objects = [str(index) for index in range(500_000)]
 collapser = huge_pages.HeapCollapser()
 for _ in range(2):
