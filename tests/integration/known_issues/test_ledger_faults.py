@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import os
 
-import msgspec
 import pytest
 
 from rollex.admin import backup
@@ -12,12 +11,9 @@ from rollex.consensus.log import Snapshot
 from rollex.consensus.messages import SnapshotChunk
 from rollex.consensus.state import State
 from rollex.ledger.client.blobs import BlobClient
-from rollex.ledger.client.replica_protocol import Method, NodeStatus
-from rollex.ledger.client.replicas import LedgerClient
 from rollex.ledger.client.store_connection import StoreConnection
 from rollex.ledger.replica.reconciler import run_reconciler
 from rollex.protocol.errors import RollexError
-from rollex.transport.server import RpcServer
 from tests.support.exchange import Harness
 from tests.support.known_issues import is_true_within, mark_known_issue
 from tests.support.replicas import Ledger
@@ -147,16 +143,3 @@ async def test_upload_on_a_slow_link_is_sent_to_each_store_once(stores, monkeypa
         stack.push_async_callback(cancel_task, upload)
         await wait_until(lambda: upload.done() or len(puts) > len(links))
         assert len(puts) <= len(links)
-
-
-@mark_known_issue("each node has 1 s to answer", is_deterministic=False)
-async def test_recover_waits_for_a_busy_node():
-    def answer_late(request):
-        status = msgspec.msgpack.encode(NodeStatus(0, "recovering"))
-        asyncio.get_running_loop().call_later(1.8, request.reply, status)
-
-    with contextlib.closing(RpcServer(SECURITY, {Method.TRUST_DISK: answer_late})) as server:
-        client = LedgerClient([await server.listen("127.0.0.1:0")], SECURITY)
-        async with contextlib.AsyncExitStack() as stack:
-            stack.push_async_callback(client.close)
-            assert await client.trust_disks() == [NodeStatus(0, "recovering")]

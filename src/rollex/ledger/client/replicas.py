@@ -41,6 +41,9 @@ LATENCY_SMOOTHING = 0.125
 MAX_LATENCY_SAMPLE_S = 1.0
 FILE_TIMEOUT_S = 30.0
 STATUS_TIMEOUT_S = 1.0
+# An attempt on a silent node ends after SILENCE_TIMEOUT_S already.
+TRUST_DISK_TIMEOUT_S = 5.0
+MAX_TRUST_DISK_ATTEMPTS = 15
 SILENCE_TIMEOUT_S = 2.0
 INITIAL_POLL_INTERVAL_S = 0.01
 MAX_POLL_INTERVAL_S = 0.1
@@ -116,7 +119,13 @@ class LedgerClient:
 
         If one of their disks is old, this loses what only the unreachable node still holds.
         """
-        return await self._call_every_node(Method.TRUST_DISK)
+        statuses: list[NodeStatus | None] = [None] * len(self._nodes)
+        for _ in range(MAX_TRUST_DISK_ATTEMPTS):
+            replies = await self._call_every_node(Method.TRUST_DISK, TRUST_DISK_TIMEOUT_S)
+            statuses = [new or old for new, old in zip(replies, statuses, strict=True)]
+            if 2 * statuses.count(None) < len(statuses):
+                break
+        return statuses
 
     async def list_files(self, node_index: int) -> list[str]:
         reply = await self._nodes[node_index].call(Method.LIST_FILES, timeout_s=FILE_TIMEOUT_S)
@@ -248,10 +257,12 @@ class LedgerClient:
                 return node
             await backoff.sleep()
 
-    async def _call_every_node(self, method: Method) -> list[NodeStatus | None]:
+    async def _call_every_node(
+        self, method: Method, timeout_s: float = STATUS_TIMEOUT_S
+    ) -> list[NodeStatus | None]:
         async def call_node(node: RpcClient) -> NodeStatus | None:
             with contextlib.suppress(RefusedError):
-                return await self._request_status(node, method)
+                return await self._request_status(node, method, timeout_s)
             return None
 
         statuses = await asyncio.gather(*map(call_node, self._nodes))
@@ -259,9 +270,11 @@ class LedgerClient:
             raise refusals[min(refusals)]
         return statuses
 
-    async def _request_status(self, node: RpcClient, method: Method) -> NodeStatus | None:
+    async def _request_status(
+        self, node: RpcClient, method: Method, timeout_s: float = STATUS_TIMEOUT_S
+    ) -> NodeStatus | None:
         try:
-            reply = await node.call(method, timeout_s=STATUS_TIMEOUT_S)
+            reply = await node.call(method, timeout_s=timeout_s)
         except UnavailableError:
             self._node_conditions[node.address] = "no reply"
             return None

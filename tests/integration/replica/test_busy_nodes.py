@@ -1,0 +1,31 @@
+"""`LedgerClient.trust_disks` with a node that is slow to answer."""
+
+import asyncio
+import contextlib
+
+import msgspec
+import pytest
+
+from rollex.ledger.client.replica_protocol import Method, NodeStatus
+from rollex.ledger.client.replicas import LedgerClient
+from rollex.transport.server import RpcServer
+from tests.support.stores import SECURITY
+
+
+@pytest.mark.parametrize("dropped_count", [0, 2])
+async def test_recover_waits_for_a_busy_node(dropped_count):
+    requests = []
+
+    def answer_late(request):
+        requests.append(request)
+        if len(requests) <= dropped_count:
+            request.connection.transport.abort()
+            return
+        status = msgspec.msgpack.encode(NodeStatus(0, "recovering"))
+        asyncio.get_running_loop().call_later(1.8, request.reply, status)
+
+    with contextlib.closing(RpcServer(SECURITY, {Method.TRUST_DISK: answer_late})) as server:
+        client = LedgerClient([await server.listen("127.0.0.1:0")], SECURITY)
+        async with contextlib.AsyncExitStack() as stack:
+            stack.push_async_callback(client.close)
+            assert await client.trust_disks() == [NodeStatus(0, "recovering")]
