@@ -18,8 +18,14 @@ that such a step excludes are saved in a file, with a warning, and the node rejo
 **Rejected.** A term from the clock: no promise may depend on one. Stopping for any entry that the others lack: a former leader often has uncommitted entries,
 so it would stop although nothing was lost. A history ID in every message: it needs the two nodes to agree on the point of the fork, and a higher term needs no new protocol.
 
-**Left.** If the third node took part in an earlier `--trust-disk` or a restore that both other disks predate, its term can still be the highest. Then the other two stop with the error, and keep their logs;
-against a restore, they install it. A disk last written by 0.5.0 has no commit index, so its entries after its snapshot are saved in the file instead.
+**Second fix.** The third node's term can still be the highest, if it took part in an earlier `--trust-disk` or a restore that both other disks predate. The other two then stopped,
+or installed the restored snapshot. Vote requests and probe replies now list the sender's term gaps. A node that has committed a gap does not vote for a log without it, copy that log or install its snapshot.
+The two nodes adopt the higher term and elect one of themselves, and the third stops.
+
+No disk shows whether a restore came before or after a `--trust-disk` on other disks. So a directory with such a gap that is left in place at a restore is no longer overwritten:
+the minority stops with the error, and the operator chooses which directories to move.
+
+**Left.** A disk last written by 0.5.0 has no commit index, so its entries after its snapshot are saved in the file instead.
 
 **Cost.** A few bytes in each log record. Terms have 7 digits after `--trust-disk`, and 16 after a restore.
 

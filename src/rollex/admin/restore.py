@@ -15,8 +15,7 @@ from rollex.cluster.config.credentials import load_cell_id
 from rollex.cluster.config.schema import Config
 from rollex.cluster.roles import REPLICA_DIRECTORY_NAME, STORE_DIRECTORY_NAME
 from rollex.consensus.durability import Record, Write
-from rollex.consensus.log import Snapshot
-from rollex.consensus.recovery import MIN_SKIPPED_TERMS
+from rollex.consensus.log import MIN_SKIPPED_TERMS, Snapshot
 from rollex.exchange.backups import begin_restored_run
 from rollex.exchange.machine import Exchange
 from rollex.exchange.state import State

@@ -10,6 +10,9 @@ from msgspec import Struct
 ENTRY_OVERHEAD_BYTES = 128
 # A snapshot records each step of at least this many terms between two consecutive entries.
 MIN_TERM_GAP = 1024
+# A node that recovers without a peer's reply skips one to two times this many terms, since that
+# peer may have used terms that no other disk records.
+MIN_SKIPPED_TERMS = 2**20
 
 
 class Entry(Struct, frozen=True, array_like=True, gc=False):
@@ -68,6 +71,9 @@ class Log:
     @property
     def last_position(self) -> Position:
         return Position(self._entries[-1].term, self.last_index)
+
+    def list_term_gaps(self) -> tuple[TermGap, ...]:
+        return self.describe_snapshot(self.last_index).term_gaps
 
     def get_entry(self, index: int) -> Entry:
         if index < self.base_index:

@@ -6,7 +6,7 @@ cannot be mistaken for the reply to a request from an earlier run, whose disk ma
 
 from msgspec import Struct
 
-from rollex.consensus.log import Entry, Position, Snapshot
+from rollex.consensus.log import Entry, Position, Snapshot, TermGap
 
 
 class _Message(Struct, frozen=True, tag=True, array_like=True):
@@ -22,6 +22,7 @@ class VoteRequest(_Message, frozen=True):
     is_pre_vote: bool
     # The leader asked for this election, so a voter need not wait for it to fall silent.
     is_transfer: bool
+    term_gaps: tuple[TermGap, ...] = ()
 
 
 class VoteReply(_Message, frozen=True):
@@ -81,6 +82,7 @@ class ProbeReply(_Message, frozen=True):
     is_voter: bool
     # The time since the sender's commit index last advanced, or since its start.
     commit_age_ms: int
+    term_gaps: tuple[TermGap, ...] = ()
 
 
 class Fetch(_Message, frozen=True):

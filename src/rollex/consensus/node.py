@@ -11,6 +11,7 @@ from rollex.consensus.config import Config
 from rollex.consensus.durability import DurableState, Write
 from rollex.consensus.follower import Follower
 from rollex.consensus.leader import Leader
+from rollex.consensus.log import MIN_SKIPPED_TERMS
 from rollex.consensus.messages import (
     Append,
     AppendReply,
@@ -24,7 +25,7 @@ from rollex.consensus.messages import (
     VoteReply,
     VoteRequest,
 )
-from rollex.consensus.recovery import MIN_SKIPPED_TERMS, Recovery, answer_fetch, answer_probe
+from rollex.consensus.recovery import Recovery, answer_fetch, answer_probe
 from rollex.consensus.state import State
 
 
@@ -136,6 +137,7 @@ class Node:
             return
         if reply.term > state.term:
             self._enter_term(reply.term)
+        recovery.observe_peer(reply.sender)
         # A fetch would invalidate what `follower` has reported to its leader.
         may_fetch = self.follower is None
         if isinstance(reply, ProbeReply):
@@ -176,7 +178,7 @@ class Node:
         else:
             self.follower.handle_chunk(message)
         if self.recovery is not None:
-            self.recovery.observe_leader()
+            self.recovery.observe_leader(message.sender)
 
     def _handle_vote_request(self, request: VoteRequest) -> None:
         state = self.state
@@ -187,6 +189,7 @@ class Node:
         is_granted = (
             request.term == state.term
             and request.last_position >= state.log.last_position
+            and not state.has_other_committed_gap(request.term_gaps)
             and (request.is_pre_vote or state.voted_for in (None, request.sender))
         )
         reply = VoteReply(
@@ -233,9 +236,14 @@ class Node:
             self._schedule_early_campaign()
         else:
             state.set_term(state.term + 1, voted_for=state.node_index)
-        position = state.log.last_position
         request = VoteRequest(
-            state.node_index, state.term, state.incarnation, position, is_pre_vote, is_transfer
+            state.node_index,
+            state.term,
+            state.incarnation,
+            state.log.last_position,
+            is_pre_vote,
+            is_transfer,
+            state.log.list_term_gaps(),
         )
         send = state.send if is_pre_vote else state.send_when_durable
         for peer_index in state.config.peer_indexes:

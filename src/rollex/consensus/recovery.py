@@ -15,15 +15,19 @@ from rollex.consensus.state import State
 
 # The time, in election timeouts, that a quorum of peers gets to elect a leader on its own.
 ELECTION_WAIT_TIMEOUTS = 3
-# A node that recovers without a peer's reply skips one to two times this many terms, since that
-# peer may have used terms that no other disk records.
-MIN_SKIPPED_TERMS = 2**20
+# A peer is unreachable after this many election timeouts without a message.
+UNREACHABLE_PEER_TIMEOUTS = 3
 
 
 def answer_probe(state: State, probe: Probe, commit_age_ms: int) -> None:
-    position = state.log.last_position
     reply = ProbeReply(
-        state.node_index, state.term, probe.incarnation, position, state.is_voter, commit_age_ms
+        state.node_index,
+        state.term,
+        probe.incarnation,
+        state.log.last_position,
+        state.is_voter,
+        commit_age_ms,
+        state.log.list_term_gaps(),
     )
     state.send(probe.sender, reply)
 
@@ -49,7 +53,10 @@ class Recovery:
         self.is_store_current = False
         self._state = state
         self._peer_positions: dict[int, Position] = {}
+        self._heard_at_ms: dict[int, int] = {}
         self._is_disk_trusted = False
+        # The peers that have sent nothing since the last call of `trust_disk`.
+        self._optional_peer_indexes: set[int] = set()
         self._next_probe_at_ms = 0
         self._last_fetch: Fetch | None = None
         self._voter_indexes: set[int] = set()
@@ -75,10 +82,16 @@ class Recovery:
     def trust_disk(self) -> None:
         """Settle for the replies of a quorum, which is safe unless one of its disks is old."""
         self._is_disk_trusted = True
+        self._optional_peer_indexes = set(self._state.config.peer_indexes)
         self._update_target()
 
-    def observe_leader(self) -> None:
+    def observe_peer(self, peer_index: int) -> None:
+        self._heard_at_ms[peer_index] = self._state.now_ms
+        self._optional_peer_indexes.discard(peer_index)
+
+    def observe_leader(self, leader_index: int) -> None:
         """Call after each message from a leader."""
+        self.observe_peer(leader_index)
         timeout_at_ms = self._state.now_ms + self._state.config.election_timeout_ms
         self._election_deadline_ms = min(self._election_deadline_ms, timeout_at_ms)
         if not self.is_log_current:
@@ -101,7 +114,7 @@ class Recovery:
                 wait_ms = ELECTION_WAIT_TIMEOUTS * state.config.election_timeout_ms
                 self._election_deadline_ms = state.now_ms + wait_ms
         if may_fetch and not self.is_log_current:
-            self._peer_positions[reply.sender] = reply.last_position
+            self._record_position(reply)
             self._update_target()
             self._send_fetch(state.log.last_position)
         is_stalled = (
@@ -127,6 +140,24 @@ class Recovery:
             state.commit_index = max(state.commit_index, min(part.commit_index, match_index))
         self._send_fetch(state.log.last_position)
 
+    def _record_position(self, reply: ProbeReply) -> None:
+        state, position = self._state, reply.last_position
+        if state.has_other_committed_gap(reply.term_gaps):
+            position = min(position, state.log.last_position)
+        self._peer_positions[reply.sender] = position
+        source_index = self._select_source()
+        if source_index in self._optional_peer_indexes and not self._is_reachable(source_index):
+            del self._peer_positions[source_index]
+
+    def _select_source(self) -> int:
+        """Return the peer with the newest log, and of two equal ones a reachable one."""
+        positions = self._peer_positions
+        return max(positions, key=lambda index: (positions[index], self._is_reachable(index)))
+
+    def _is_reachable(self, peer_index: int) -> bool:
+        timeout_ms = UNREACHABLE_PEER_TIMEOUTS * self._state.config.election_timeout_ms
+        return self._state.now_ms - self._heard_at_ms[peer_index] < timeout_ms
+
     def _send_fetch(self, hint: Position) -> None:
         state = self._state
         if self.target is None or self.is_log_current:
@@ -137,7 +168,7 @@ class Recovery:
         if fetch != self._last_fetch:
             self._last_fetch = fetch
             self._next_probe_at_ms = state.now_ms + state.config.retry_interval_ms
-            state.send(max(self._peer_positions, key=self._peer_positions.__getitem__), fetch)
+            state.send(self._select_source(), fetch)
 
     def _update_target(self) -> None:
         config = self._state.config

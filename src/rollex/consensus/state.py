@@ -2,7 +2,7 @@
 
 from rollex.consensus.config import Config
 from rollex.consensus.durability import DurableState, Record, Write
-from rollex.consensus.log import MIN_TERM_GAP, Log, Position, Snapshot
+from rollex.consensus.log import MIN_SKIPPED_TERMS, MIN_TERM_GAP, Log, Position, Snapshot, TermGap
 from rollex.consensus.messages import Append, Message, SnapshotChunk
 from rollex.protocol.errors import RollexError
 
@@ -15,7 +15,7 @@ class InconsistentLogError(RollexError):
             f"the leader's log differs from this node's at index {index}, although commit_index "
             f"is {commit_index}. The other nodes have lost data, as after `--trust-disk` with an "
             "old disk, and this disk may hold its only copy. Move this node's data directory away "
-            "and start it again"
+            "and start it again. If this node was just restored, move the other nodes' instead"
         )
 
 
@@ -121,6 +121,17 @@ class State:
             return term > log.get_entry(log.base_index).term
         return index <= self.known_commit_index and term != log.get_entry(index).term
 
+    def has_other_committed_gap(self, term_gaps: tuple[TermGap, ...]) -> bool:
+        """Whether this node has committed a term gap that a log with `term_gaps` lacks.
+
+        That log lacks everything since a `--trust-disk` recovery, however high its term is.
+        """
+        own_gaps = self.log.describe_snapshot(self.known_commit_index).term_gaps
+        return any(
+            gap.next_term - gap.last_position.term >= MIN_SKIPPED_TERMS and gap not in term_gaps
+            for gap in own_gaps
+        )
+
     def find_contradicted_index(self, append: Append) -> int | None:
         """Return the index of the last committed entry in `append`, if this node's differs."""
         previous_index = append.previous.log_index
@@ -154,7 +165,8 @@ class State:
         if snapshot.index <= self.commit_index or self.log.has_position(position):
             return snapshot.index
         commit_index = self.known_commit_index
-        if snapshot.excludes_position(self.log.get_position(commit_index)):
+        is_commit_excluded = snapshot.excludes_position(self.log.get_position(commit_index))
+        if is_commit_excluded or self.has_other_committed_gap(snapshot.term_gaps):
             raise InconsistentLogError(commit_index, commit_index)
         # Two nodes may encode equal states differently, so their chunks must not be mixed.
         if self._partial_snapshot != (chunk.sender, snapshot):

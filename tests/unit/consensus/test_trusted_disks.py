@@ -4,9 +4,11 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from rollex.consensus.durability import Record
+from rollex.consensus.durability import Record, Write
+from rollex.consensus.log import Position, Snapshot
+from rollex.consensus.messages import ProbeReply
 from rollex.consensus.state import InconsistentLogError
-from tests.support.known_issues import mark_known_issue
+from tests.simulation.disk import SimulatedDisk
 from tests.unit.consensus.test_scenarios import STEP_MS, Nodes
 from tests.unit.consensus.test_storage import open_storage
 
@@ -129,7 +131,6 @@ def test_third_node_saves_an_entry_whose_commit_it_had_not_recorded(
     assert str(path) in caplog.text
 
 
-@mark_known_issue("the lost node's position stays the target of the recovery")
 def test_trusted_nodes_resume_although_the_lost_node_had_answered():
     nodes = Nodes()
     nodes.kill(nodes.b, nodes.c, loses_power=True)
@@ -144,3 +145,95 @@ def test_trusted_nodes_resume_although_the_lost_node_had_answered():
     nodes.run_for(5000)
 
     assert nodes.get_leader_index() is not None
+
+
+def report_position(nodes, receiver_index, sender_index, position):
+    node = nodes.running[receiver_index]
+    node.receive(ProbeReply(sender_index, position.term, node.state.incarnation, position, True, 0))
+
+
+def test_trusted_node_waits_for_a_newer_log_whose_node_has_answered_since_the_command():
+    nodes = Nodes()
+    nodes.kill(0, 1, 2, loses_power=True)
+    nodes.start(nodes.b, nodes.c)
+    report_position(nodes, nodes.b, nodes.a, Position(9, 99))
+    nodes.running[nodes.b].recovery.trust_disk()
+    nodes.run_for(1000)
+    report_position(nodes, nodes.b, nodes.a, Position(9, 99))
+    nodes.run_for(10_000)
+
+    assert nodes.running[nodes.b].recovery.target == Position(9, 99)
+
+
+def test_log_is_copied_from_the_other_peer_if_the_source_is_lost():
+    nodes = Nodes()
+    assert nodes.commit(b"first")
+    position = nodes.running[nodes.a].state.log.last_position
+    nodes.kill(nodes.a, nodes.b)
+    nodes.disks[nodes.b] = SimulatedDisk()
+    nodes.start(nodes.b)
+    report_position(nodes, nodes.b, nodes.a, position)
+    nodes.run_for(8000)
+
+    assert nodes.list_committed(nodes.b) == [b"first"]
+
+
+def recover_a_with_a_copy_of_b(nodes):
+    """Two recoveries skip more terms than the single later one can."""
+    old_image = nodes.disks[nodes.b].image.clone()
+    for _ in range(2):
+        resume_with_trusted_disks(nodes, nodes.a, nodes.b)
+        assert nodes.commit(b"lost")
+        nodes.kill(nodes.a, nodes.b)
+    nodes.disks[nodes.b].image = old_image
+
+
+def restore_a(nodes):
+    disk = nodes.disks[nodes.a] = SimulatedDisk()
+    disk.load_state(1)
+    snapshot = Snapshot(index=10**15, term=10**15, chunk_count=1)
+    write = Write(Record(snapshot.term, None, snapshot, snapshot.index + 1, []), [b"state"], False)
+    disk.begin_write(write)
+    disk.finish_write(write)
+
+
+def resume_without_the_highest_term(raise_term_of_a):
+    nodes = Nodes()
+    assert nodes.commit(b"first")
+    nodes.kill(0, 1, 2)
+    raise_term_of_a(nodes)
+    resume_with_trusted_disks(nodes, nodes.b, nodes.c)
+    assert nodes.commit(b"later")
+    return nodes
+
+
+@pytest.mark.parametrize("raise_term_of_a", [recover_a_with_a_copy_of_b, restore_a])
+@pytest.mark.parametrize("rebooted_count", [0, 1, 2])
+def test_third_node_stops_although_its_term_is_the_highest(raise_term_of_a, rebooted_count):
+    nodes = resume_without_the_highest_term(raise_term_of_a)
+    rebooted_indexes = [nodes.b, nodes.c][:rebooted_count]
+    nodes.kill(*rebooted_indexes, loses_power=True)
+    nodes.start(nodes.a, *rebooted_indexes)
+    # Only A can win an election meanwhile.
+    nodes.blocked_links = {(nodes.b, nodes.c), (nodes.c, nodes.b)}
+    nodes.run_for(5000)
+    nodes.blocked_links = set()
+    with pytest.raises(InconsistentLogError):
+        nodes.run_for(5000)
+    nodes.kill(nodes.a)
+    nodes.run_for(3000)
+
+    assert nodes.commit(b"last")
+    for index in (nodes.b, nodes.c):
+        assert nodes.list_committed(index) == [b"first", b"later", b"last"]
+
+
+def test_last_copy_of_a_recovered_log_is_not_replaced_by_a_restored_snapshot():
+    nodes = resume_without_the_highest_term(restore_a)
+    nodes.kill(nodes.b)
+    nodes.disks[nodes.b] = SimulatedDisk()
+    nodes.start(nodes.a, nodes.b)
+    with pytest.raises(InconsistentLogError):
+        nodes.run_for(10_000)
+
+    assert nodes.list_committed(nodes.c) == [b"first", b"later"]
