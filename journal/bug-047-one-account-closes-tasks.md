@@ -1,7 +1,5 @@
 # One account closed the tasks that it would fail
 
-**Open.**
-
 **Found by** an independent model tester of the known limits.
 
 **How it showed.** Two keys of one account reported failures in turn, and closed 29 of 31 such tasks. With long samples, one key let leases age out,
@@ -17,4 +15,12 @@ admission limit, and every worker was throttled. No version was published for 10
 
 **Rejected.** An unconditional limit of one attempt for an account: in a fleet of one or two accounts, faulty tasks would never close.
 
-**Test.** tests/unit/exchange/test_uncooperative_holders.py, expected to fail.
+**Fix.** The same rule, with two bounds. It applies only while the accounts that have not tried the task deliver over a quarter of the cell's
+samples. If retries crowd out their deliveries, they fall below that, and the rule ends by itself. And a repeated failure counts as an eighth
+of an attempt instead of none, so a faulty task closes even if nobody else asks for it. An age-out counts against its worker once another sample wins the task.
+Both of the tester's scripts pass. In the run that stalled, the longest of 117 steps took 2 s.
+
+**Cost.** A task that is too long ages out twice before it is closed; the effect on efficiency was not measured. Accounts that deliver three quarters of a cell's
+samples can still close tasks.
+
+**Tests.** tests/unit/exchange/test_uncooperative_holders.py, and tests/reproductions/leases/slow_account_stalls_training.py.

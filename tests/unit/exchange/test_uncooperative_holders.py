@@ -4,7 +4,6 @@ import pytest
 
 from rollex.protocol.settings import VerificationSettings
 from tests.support.exchange import Harness, check_invariants
-from tests.support.known_issues import mark_known_issue
 
 VERIFICATION = VerificationSettings(min_audit_rate=0, max_audit_rate=0, probation_count=0)
 
@@ -27,7 +26,6 @@ def take_task(volunteer, task_id):
     return next((x for x in volunteer.request_grant(1).leases if x.task_id == task_id), None)
 
 
-@mark_known_issue("each failure uses up an attempt, whichever account reports it")
 @pytest.mark.parametrize("max_attempts", [1, 3])
 def test_one_account_cannot_close_a_task_by_failing_it(max_attempts):
     harness, first, second, honest = create_fleet(5, max_attempts=max_attempts)
@@ -42,7 +40,6 @@ def test_one_account_cannot_close_a_task_by_failing_it(max_attempts):
     check_invariants(harness.state)
 
 
-@mark_known_issue("each failure uses up an attempt, whichever account reports it")
 def test_failed_task_is_offered_to_another_account_first():
     _, first, second, honest = create_fleet(5)
     lease = first.take_lease()
@@ -61,7 +58,28 @@ def test_task_that_every_active_account_fails_is_closed():
     assert harness.state.totals.closed_task_count == 1
 
 
-@mark_known_issue("a long task that ages out once uses up every attempt")
+def test_faulty_task_does_not_wait_for_a_small_account():
+    harness, first, second, _ = create_fleet(5)
+    first.submit_samples(8)
+    lease = first.take_lease()
+    for holder, successor in ((first, second), (second, first)):
+        holder.release(lease, is_failure=True)
+        lease = take_task(successor, lease.task_id)
+    first.release(lease, is_failure=True)
+    assert harness.state.totals.closed_task_count == 1
+
+
+def test_faulty_task_is_closed_although_the_other_account_takes_no_lease():
+    harness, first, _, _ = create_fleet(5, max_attempts=1)
+    task_id = (lease := first.take_lease()).task_id
+    for _ in range(4):
+        first.release(lease, is_failure=True)
+        harness.advance_time(5)
+        lease = take_task(first, task_id)
+    first.release(lease, is_failure=True)
+    assert harness.state.totals.closed_task_count == 1
+
+
 @pytest.mark.parametrize("is_delivered", [True, False])
 def test_long_task_is_closed_only_if_it_ages_out_on_a_second_account(is_delivered):
     harness, withholder, _, honest = create_fleet(10, max_lag=0)

@@ -5,7 +5,7 @@ from itertools import islice
 from rollex.exchange.cell.audits import advance_worker, remove_hold
 from rollex.exchange.cell.enrollment_pacing import charge_failed_key
 from rollex.exchange.cell.lifecycle import ABANDONED, ACKNOWLEDGED, EXPIRED, set_sample_state
-from rollex.exchange.cell.losses import attribute_loss
+from rollex.exchange.cell.losses import attribute_loss, limit_failure_weight
 from rollex.exchange.cell.placement import count_lengths, record_unfinished_length
 from rollex.exchange.cell.state import CellState, LeaseLoss, Session, increment_count
 from rollex.exchange.cell.tasks import reopen_task
@@ -61,6 +61,7 @@ def lose_lease(state: CellState, sample: Sample, loss: LeaseLoss) -> None:
         return
     if loss is LeaseLoss.AGED_OUT:
         record_unfinished_length(state, sample, int(session.tokens_per_ms * elapsed_ms))
+    failure_weight = limit_failure_weight(state, sample, failure_weight)
     reopen_task(state, sample.task_id, sample.worker_id, failure_weight)
 
 
@@ -83,7 +84,8 @@ def discard_sample(
     cancel_volunteer_check(state, sample.sample_id)
     increment_count(state.totals.lost_token_counts, target.name.lower(), sample.token_count)
     count_lengths(state, [sample.token_count], is_trained=False)
-    reopen_task(state, sample.task_id, sample.worker_id, failure_weight=float(is_failure))
+    failure_weight = limit_failure_weight(state, sample, float(is_failure))
+    reopen_task(state, sample.task_id, sample.worker_id, failure_weight)
 
 
 def end_volunteer_check(state: CellState, repeated_sample_id: int) -> None:

@@ -3,7 +3,7 @@
 import re
 
 from rollex.exchange.cell.placement import are_samples_long
-from rollex.exchange.cell.shares import get_share
+from rollex.exchange.cell.shares import decay_share, get_share
 from rollex.exchange.cell.state import CellState, Group, LeaseLoss, Share
 from rollex.exchange.cell.throttling import (
     get_fleet_window,
@@ -14,7 +14,7 @@ from rollex.exchange.cell.throttling import (
 )
 from rollex.exchange.released_rules import losses as released_losses
 from rollex.protocol.records import WorkerError
-from rollex.protocol.samples import Sample
+from rollex.protocol.samples import Sample, SampleState
 
 # The share of an attempt that a failure uses up when the worker or an outage explains it.
 # Above zero, so that tasks on which every worker fails cannot fill the admission limit for ever.
@@ -22,6 +22,9 @@ _EXTERNAL_FAILURE_WEIGHT = 1 / 8
 # Recent losses that an account with no delivery may attribute to problems or an outage.
 _BASE_LOSS_COUNT = 8
 _FAILURES_PER_DELIVERY = 4
+# The share of recent deliveries that the accounts which have not tried a task need for it to wait
+# for them. Smaller ones could not try every faulty task before those fill the admission limit.
+_MIN_RETRY_DELIVERY_SHARE = 1 / 4
 _MAX_WORKER_ERRORS = 16
 _VERSIONS_PER_ERROR_HALVING = 16
 _NUMBER = re.compile("[0-9]+")
@@ -37,6 +40,9 @@ def attribute_loss(state: CellState, sample: Sample, loss: LeaseLoss) -> float:
     is_too_long = loss is LeaseLoss.AGED_OUT and are_samples_long(state)
     if is_too_long and worker.acknowledged_count and _can_blame_problem(share, sample):
         # The task is too long, and a retry would age out too (journal/placement.md).
+        if state.rules_version >= 5 and sample.state < SampleState.ACKNOWLEDGED:
+            group = state.get_group(sample.task_id)
+            group.reported_failures += ((sample.task_id, worker.worker_id),)
         return state.settings.max_attempts
     # Otherwise withholders and new keys could delete tasks by using up their attempts.
     is_credible = worker.acknowledged_count > 0 and is_reliable(worker)
@@ -52,6 +58,34 @@ def attribute_loss(state: CellState, sample: Sample, loss: LeaseLoss) -> float:
     if not loss.is_task_failure:
         return 0.0
     return 1.0 if is_credible else _EXTERNAL_FAILURE_WEIGHT
+
+
+def limit_failure_weight(state: CellState, sample: Sample, failure_weight: float) -> float:
+    """Record the account's failure, and return the part of `failure_weight` that counts.
+
+    While other accounts can retry the task, an account's first failure counts for at most half of
+    the attempts, and its later ones as if it had caused them.
+    """
+    if state.rules_version < 5 or not failure_weight:
+        return failure_weight
+    accounts_by_task = state.get_group(sample.task_id).failed_accounts_by_task
+    account = state.workers[sample.worker_id].account
+    accounts = accounts_by_task.get(sample.task_id, ())
+    max_weight = _EXTERNAL_FAILURE_WEIGHT
+    if account not in accounts:
+        accounts = accounts_by_task[sample.task_id] = (*accounts, account)
+        max_weight = state.settings.max_attempts / 2
+    return min(failure_weight, max_weight) if _can_others_retry(state, accounts) else failure_weight
+
+
+def is_left_to_other_accounts(state: CellState, group: Group, account: str) -> bool:
+    """Return whether `account` has failed an open task of `group` that others can retry."""
+    return any(
+        account in accounts
+        and task_id in group.open_task_ids
+        and _can_others_retry(state, accounts)
+        for task_id, accounts in group.failed_accounts_by_task.items()
+    )
 
 
 def settle_reported_failures(state: CellState, group: Group, task_id: int) -> None:
@@ -97,3 +131,10 @@ def _is_explained_by_outage(state: CellState, share: Share) -> bool:
 def _can_blame_problem(share: Share, sample: Sample) -> bool:
     max_count = _BASE_LOSS_COUNT + _FAILURES_PER_DELIVERY * share.delivery_count
     return sample.repeated_sample_id is None and share.loss_count <= max_count
+
+
+def _can_others_retry(state: CellState, failed_accounts: tuple[str, ...]) -> bool:
+    other_count = state.fleet_delivery_count
+    for account in failed_accounts:
+        other_count -= decay_share(state, state.shares[account]).delivery_count
+    return other_count > _MIN_RETRY_DELIVERY_SHARE * state.fleet_delivery_count

@@ -10,6 +10,7 @@ from rollex.exchange.cell.admission import (
 )
 from rollex.exchange.cell.leases import hold_lease
 from rollex.exchange.cell.lifecycle import LEASED, create_sample
+from rollex.exchange.cell.losses import is_left_to_other_accounts
 from rollex.exchange.cell.placement import compute_pool_size, sort_by_fit
 from rollex.exchange.cell.reclamation import reclaim_leases
 from rollex.exchange.cell.sessions import get_session, renew_session, set_session_version
@@ -213,6 +214,10 @@ def _is_suitable(state: CellState, session: Session, group: Group, is_placed: bo
     if group.avoided_worker_id is not None and (
         group.avoided_worker_id == session.worker_id
         or not is_reliable(state.workers[session.worker_id])
+    ):
+        return False
+    if group.failed_accounts_by_task and is_left_to_other_accounts(
+        state, group, state.workers[session.worker_id].account
     ):
         return False
     available_ms = (state.settings.max_lag + 1) * state.step_duration_ms / 2
