@@ -118,7 +118,12 @@ class RawWorker:
     async def send_message(self, message: object) -> None:
         assert self.socket is not None
         data = message if isinstance(message, bytes) else msgspec.msgpack.encode(message)
-        await self.socket.send_bytes(data)
+        try:
+            await self.socket.send_bytes(data)
+        except ConnectionError:
+            # The refusal with which the gateway closed the connection may still be unread.
+            refusal = await self.receive_reply(messages.Refusal)
+            raise RefusedError(refusal.reason, refusal.detail, refusal.gateway_urls) from None
 
     async def receive_reply(self, reply_type: type):
         """Return the next message of `reply_type`. A refusal raises `RefusedError`."""

@@ -12,6 +12,7 @@ from rollex.bench.history.records import Assignment, OperatorBan, Read
 from rollex.protocol.commands import AddBan, RemoveBan
 from rollex.protocol.errors import Reason, RefusedError
 from tests.support.scenario import build_fault, open_loaded_scenario, open_scenario
+from tests.support.waiting import wait_until
 
 HONEST_SAMPLE_COUNT = 12
 POWER_LOSS = build_fault("power_loss", "ledger:all")
@@ -75,6 +76,16 @@ async def test_burst_of_forgeries_stops_at_the_first_draw(tmp_path: Path) -> Non
         assignments = index.history.get_records(Assignment)
         first_drawn_id = min(key for call in assignments for key in forged_ids & {*call.sample_ids})
         assert all(key < first_drawn_id for key in forged_ids & index.trained_steps.keys())
+
+
+async def test_ban_between_two_requests_is_the_reply_to_the_second(tmp_path: Path) -> None:
+    async with open_scenario(tmp_path) as scenario:
+        worker = await scenario.connect_worker()
+        await scenario.system.ledger.submit(AddBan(worker.worker_id, "by the operator"))
+        await wait_until(lambda: worker.socket.get_extra_info("socket") is None)
+        with pytest.raises(RefusedError) as refusal:
+            await worker.take_leases()
+        assert refusal.value.reason is Reason.BANNED
 
 
 async def test_lifted_ban_restores_the_worker_but_not_its_samples(tmp_path: Path) -> None:
