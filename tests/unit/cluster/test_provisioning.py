@@ -206,3 +206,37 @@ def test_edits_of_a_host_file_survive_every_provisioning_command(tmp_path):
     config = load_config(host_path)
     assert (config.run.max_lag, config.ledger.node_index) == (1, 0)
     assert config.list_cells() == load_config(path).list_cells()
+
+
+@pytest.mark.parametrize(
+    ("host", "roles"), [("new", [Role.LEARNER]), ("new", []), ("front", [Role.LEARNER])]
+)
+def test_a_new_learner_host_gets_the_settings_of_the_existing_one(tmp_path, host, roles):
+    create_distributed_cluster(tmp_path, Topology(HOSTS), {"run.retention.payload_limit_mb": 1})
+    values = {
+        "run.max_lag": 1,
+        "run.retention": {"payload_age_hours": 900},
+        "run.environment": {"name": "mix", "options": {"sets": [{"a.b": 1}]}},
+        "learner.learning_rate": 0.01,
+    }
+    expected = update_config_file(tmp_path / "hosts/trainer/rollex.toml", values)
+    config = load_config(write_host_directory(tmp_path / "rollex.toml", host, roles, None))
+    assert (config.run, config.learner) == (expected.run, expected.learner)
+
+
+def test_a_new_learner_host_is_refused_if_the_settings_are_ambiguous(tmp_path):
+    create_distributed_cluster(tmp_path, Topology(HOSTS), {})
+    path = tmp_path / "rollex.toml"
+    update_config_file(tmp_path / "hosts/trainer/rollex.toml", {"run.max_lag": 1})
+    update_config_file(tmp_path / "hosts/front/rollex.toml", {"run.max_lag": 2})
+    with pytest.raises(ConfigError, match=r"front.* differs from .*trainer.* in run\.max_lag"):
+        write_host_directory(path, "front", [Role.LEARNER], None)
+    assert "learner-secret" not in list_credentials(tmp_path / "hosts/front")
+
+    write_host_directory(path, "second", [Role.LEARNER], None)
+    update_config_file(tmp_path / "hosts/second/rollex.toml", {"run.max_lag": 3})
+    with pytest.raises(ConfigError, match=r"second.* and .*trainer.* differ in run\.max_lag"):
+        write_host_directory(path, "third", [Role.LEARNER], None)
+    assert not (tmp_path / "hosts/third").exists()
+    write_host_directory(path, "third", [Role.VERIFIER], None)
+    assert load_config(write_host_directory(path, "second", [Role.LEARNER], None)).run.max_lag == 3

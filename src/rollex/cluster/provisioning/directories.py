@@ -34,6 +34,7 @@ from rollex.cluster.provisioning.certificates import (
     issue_certificate,
 )
 from rollex.cluster.provisioning.keys import generate_keys, write_host_keys
+from rollex.cluster.provisioning.learner_settings import select_learner_tables
 from rollex.protocol.errors import ConfigError
 from rollex.protocol.roles import Role
 from rollex.transport.addresses import format_address, parse_address
@@ -352,19 +353,34 @@ def _write_host(
     if certificate_directory is not None:
         check_supplied_certificates(config.credentials_directory, certificate_directory, [host])
     roles = find_host_roles(config, host_directory, roles)
+    host_path = host_directory / CONFIG_FILE_NAME
+    values = {**overrides, "credentials_directory": output_directory.name}
+    if Role.LEARNER in roles and host_path not in (paths := _list_learner_files(config_path)):
+        values |= select_learner_tables(config_path, paths, host_path)
     install_certificate(config, host_directory, roles, certificate_directory)
     write_host_keys(config.credentials_directory, output_directory, roles)
 
-    values = {**overrides, "credentials_directory": output_directory.name}
     if host in (ledger_hosts := _list_ledger_hosts(config.get_own_cell())):
         values["ledger.node_index"] = ledger_hosts.index(host)
-    host_path = host_directory / CONFIG_FILE_NAME
     if host_path.exists():
         # The host's other keys may have been edited.
         update_config_file(host_path, encode_cells(config.list_cells()) | values)
     else:
         write_config_file(host_path, read_config_text(config_path), values)
     return host_directory
+
+
+def _list_learner_files(config_path: Path) -> list[Path]:
+    config, former_directories = load_config(config_path), _list_former_ledger_hosts(config_path)
+    return [
+        directory / CONFIG_FILE_NAME
+        for directory in list_host_directories(config_path)
+        if Role.LEARNER in list_limited_roles(directory / "credentials")
+        or (
+            directory not in former_directories
+            and Role.LEARNER in find_host_roles(config, directory)
+        )
+    ]
 
 
 def _list_former_ledger_hosts(config_path: Path) -> list[Path]:
