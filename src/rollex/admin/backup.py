@@ -8,10 +8,15 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from rollex.admin.backup_file import BackupWriter, open_backup_writer
+from rollex.admin.backup_file import BackupWriter, lock_backup, open_backup_writer
 from rollex.admin.cells import call_cells, update_cell
 from rollex.admin.replica_copy import ReplicaCopy, SourceChangedError, copy_replica
 from rollex.admin.samples import create_file_source
+from rollex.admin.superseded_backups import (
+    BackupSummary,
+    preserve_superseded_backup,
+    read_backup_summary,
+)
 from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
 from rollex.cluster.config.credentials import load_cell_id
 from rollex.cluster.config.schema import Config
@@ -42,16 +47,18 @@ async def write_backup(
     """
     # Name a cell that is down before any work is done.
     await call_cells(clients, lambda c: c.ledger.query(GetPosition(), timeout_s=ADMIN_TIMEOUT_S))
-    for _ in range(MAX_ATTEMPTS - 1):
-        try:
-            return await _attempt_backup(config, clients, path, kept_count)
-        except SourceChangedError as error:
-            _logger.warning("starting again: %s", error)
-    return await _attempt_backup(config, clients, path, kept_count)
+    with lock_backup(path):
+        previous = await asyncio.to_thread(read_backup_summary, path)
+        for _ in range(MAX_ATTEMPTS - 1):
+            try:
+                return await _attempt_backup(config, clients, path, kept_count, previous)
+            except SourceChangedError as error:
+                _logger.warning("starting again: %s", error)
+        return await _attempt_backup(config, clients, path, kept_count, previous)
 
 
 async def _attempt_backup(
-    config: Config, clients: Clients, path: Path, kept_count: int
+    config: Config, clients: Clients, path: Path, kept_count: int, previous: BackupSummary | None
 ) -> list[State]:
     start = RecordBackup(secrets.randbits(63), kept_count, is_complete=False)
     completion = replace(start, is_complete=True)
@@ -66,6 +73,7 @@ async def _attempt_backup(
         reconcile_cell(state, remote, index, cells[index].gateway_urls)
     record_backup(state.root, completion)
     reduce_to_backup(state, remote_states)
+    await asyncio.to_thread(preserve_superseded_backup, path, previous, state)
     await copy_to_backup(clients, [state, *remote_states], path)
     await _record_completion(clients, completion)
     return [state, *remote_states]

@@ -10,6 +10,7 @@ import io
 import logging
 import os
 import re
+import shutil
 import tarfile
 from collections.abc import Iterator, Sequence
 from itertools import islice
@@ -20,7 +21,7 @@ import msgspec
 
 from rollex.protocol.blobs import compute_digest
 from rollex.protocol.errors import CorruptDataError, RollexError
-from rollex.storage.atomic_files import write_atomically
+from rollex.storage.atomic_files import lock_output_file, write_atomically
 from rollex.storage.blob_batch import BULK_FLAG, MAX_BLOB_BYTES, PUBLIC_FLAG, Blob, create_blob
 from rollex.storage.disk import Disk
 from rollex.storage.locks import lock_directory
@@ -94,6 +95,11 @@ class _DirectoryWriter:
         self.blob_names.add(name)
 
 
+def lock_backup(path: Path) -> contextlib.AbstractContextManager[None]:
+    """Exclude other writers of `path`. Hold the lock from before the state is copied."""
+    return lock_directory(path) if path.is_dir() else lock_output_file(path)
+
+
 @contextlib.contextmanager
 def open_backup_writer(path: Path, *states: bytes) -> Iterator[BackupWriter]:
     """The previous backup in the file or directory `path` stays whole until the block succeeds."""
@@ -105,14 +111,44 @@ def open_backup_writer(path: Path, *states: bytes) -> Iterator[BackupWriter]:
     if not (names >= _BLOB_FLAGS.keys() or names <= _BLOB_FLAGS.keys()):
         raise RollexError(f"cannot write {path}: it is a directory that holds other files")
     try:
-        with lock_directory(path):
-            for visibility in _BLOB_FLAGS:
-                Disk().create_directory(path / visibility)
-            writer = _DirectoryWriter(path)
-            yield writer
-            _replace_archives(path, states, writer.blob_names)
+        for visibility in _BLOB_FLAGS:
+            Disk().create_directory(path / visibility)
+        writer = _DirectoryWriter(path)
+        yield writer
+        _replace_archives(path, states, writer.blob_names)
     except OSError as error:
         raise RollexError(f"cannot write {path}: {error}") from error
+
+
+def duplicate_backup(path: Path, name: str) -> Path:
+    """Copy a backup directory to its subdirectory `name`, or a file to one with that suffix."""
+    try:
+        if not path.is_dir():
+            copy_path = path.with_name(f"{path.name}.{name}")
+            _link_or_copy_files({path: copy_path})
+            return copy_path
+        # The archives come last, since one of 0.5.0 does not list the blobs that it needs.
+        for names in (_list_member_names(path), [each.name for _, each in _list_archives(path)]):
+            _link_or_copy_files({path / each: path / name / each for each in names})
+    except OSError as error:
+        raise RollexError(f"cannot preserve the previous backup in {path}: {error}") from error
+    return path / name
+
+
+def _link_or_copy_files(destinations_by_source: dict[Path, Path]) -> None:
+    directories = {destination.parent for destination in destinations_by_source.values()}
+    for directory in directories:
+        Disk().create_directory(directory)
+    for source, destination in destinations_by_source.items():
+        try:
+            destination.hardlink_to(source)
+        except FileExistsError:
+            continue
+        except OSError:
+            with write_atomically(destination, 0o600) as partial_path:
+                shutil.copyfile(source, partial_path)
+    for directory in directories:
+        Disk().sync_directory(directory)
 
 
 @contextlib.contextmanager

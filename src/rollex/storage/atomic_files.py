@@ -36,6 +36,19 @@ def write_atomically(path: Path, mode: int = 0o666) -> Iterator[Path]:
 
 
 @contextlib.contextmanager
+def lock_output_file(path: Path) -> Iterator[None]:
+    """Raise `RollexError` while another call has locked `path`, which need not exist."""
+    lock_path = path.with_name(f"{path.name}.rollex-lock")
+    with contextlib.ExitStack() as stack:
+        try:
+            stack.enter_context(_lock_file(lock_path, 0o666))
+        except OSError as error:
+            raise RollexError(f"cannot write {path}: {error}") from error
+        stack.callback(lock_path.unlink, missing_ok=True)
+        yield
+
+
+@contextlib.contextmanager
 def _lock_file(path: Path, mode: int) -> Iterator[int]:
     """Create and lock `path`, and yield its descriptor. The holder may rename or delete it."""
     descriptor = os.open(path, os.O_RDWR | os.O_CREAT, mode)

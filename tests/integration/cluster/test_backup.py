@@ -9,6 +9,7 @@ import pytest
 
 from rollex.admin import backup as backup_module
 from rollex.admin import restore as restore_module
+from rollex.admin.backup_file import read_backup
 from rollex.cluster.clients import Clients, open_clients
 from rollex.cluster.config.schema import LEDGER_NODE_COUNT, load_config
 from rollex.cluster.trainer import connect_learner
@@ -195,3 +196,62 @@ async def test_the_trainer_learns_which_external_checkpoints_backups_name(cluste
         assert await client.list_needed_checkpoints() == {"uri-0", "uri-2"}
         await run_rollex(*create, "--keep-checkpoints=1")
         assert await client.list_needed_checkpoints() == {"uri-2"}
+
+
+async def test_a_second_backup_is_refused_once_the_first_has_copied_the_state(cluster, tmp_path):
+    await train_steps(cluster.config_path, 0)
+    copy_to_backup, flags = backup_module.copy_to_backup, ["--config", cluster.directory]
+    output_directory, errors = tmp_path / "backups", []
+    (output_directory / "hourly").mkdir(parents=True)
+
+    async def copy_after_second_backup(clients, states, path):
+        result = await run_rollex("backup", "create", path, "--index=0", *flags, exit_code=1)
+        errors.append(result.stderr)
+        await copy_to_backup(clients, states, path)
+
+    config, clients = load_node_config(cluster, 0), Clients(cluster.ledger, cluster.blobs)
+    with mock.patch.object(backup_module, "copy_to_backup", copy_after_second_backup):
+        for name in ("hourly", "backup.tar"):
+            await backup_module.write_backup(config, clients, output_directory / name, 1)
+            assert "in use by another rollex process" in errors.pop()
+    assert {path.name for path in output_directory.iterdir()} == {"hourly", "backup.tar"}
+
+
+def read_backup_contents(path):
+    with read_backup(path) as (states, blobs):
+        return states, {blob.digest for blob in blobs}
+
+
+async def restore_cluster(cluster, path):
+    names = [f"ledger-{index}" for index in range(LEDGER_NODE_COUNT)]
+    for name in names:
+        await cluster.stop_process(name)
+        shutil.rmtree(cluster.get_data_directory(name))
+    await run_rollex("backup", "restore", path, "--index=0", "--config", cluster.directory)
+    for name in names:
+        cluster.start_process(name)
+    await cluster.wait_for_quorum()
+
+
+async def test_backups_after_a_restore_preserve_the_newer_ones_that_they_replace(cluster, tmp_path):
+    flags, output_directory = ["--index=0", "--config", cluster.directory], tmp_path / "backups"
+    older, *newer_paths = (output_directory / name for name in ("older", "hourly", "newer.tar"))
+    newer_paths[0].mkdir(parents=True)
+    await train_steps(cluster.config_path, 0)
+    await run_rollex("backup", "create", older, *flags)
+    await cluster.ledger.submit(CreateInvite(bytes(32), "label"))
+    for path in newer_paths:
+        await run_rollex("backup", "create", path, *flags)
+    expected = [read_backup_contents(path) for path in newer_paths]
+
+    for name in ("gateway-0", "verifier-0"):
+        await cluster.stop_process(name)
+    await restore_cluster(cluster, older)
+    for path in [older, *newer_paths] * 2:
+        await run_rollex("backup", "create", path, *flags)
+    preserved_paths = sorted(output_directory.rglob("*superseded-*"))
+    assert [read_backup_contents(path) for path in preserved_paths] == expected
+    assert all(read_backup_contents(path) not in expected for path in newer_paths)
+
+    await restore_cluster(cluster, preserved_paths[0])
+    assert "label" in (await run_rollex("invite", "list", *flags[1:])).stdout

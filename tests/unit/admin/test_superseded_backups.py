@@ -1,0 +1,39 @@
+import errno
+from pathlib import Path
+from unittest import mock
+
+import pytest
+
+from rollex.admin.backup_file import duplicate_backup
+from rollex.admin.superseded_backups import read_backup_summary
+from rollex.exchange.machine import Exchange
+from tests.support.checkpoints import CheckpointHarness
+from tests.unit.admin.test_backup_faults import FIRST, SECOND, read_contents, write_backup
+from tests.unit.exchange.test_restart_points import record_backup
+
+
+def test_a_backup_is_an_ancestor_of_later_runs_but_not_of_a_reverted_ledger(tmp_path):
+    harness = CheckpointHarness()
+    earlier_snapshot = harness.exchange.encode_snapshot()
+    harness.publish(3)
+    record_backup(harness, 1)
+    write_backup(tmp_path, harness.exchange.encode_snapshot(), [])
+    summary = read_backup_summary(tmp_path)
+    harness.end_run()
+    harness.create_next_run()
+    record_backup(harness, 2, kept_count=1)
+    assert summary.is_ancestor_of(harness.exchange.state)
+
+    harness.exchange = Exchange.decode_snapshot(earlier_snapshot)
+    for backup_id in (3, 4):
+        record_backup(harness, backup_id)
+        assert not summary.is_ancestor_of(harness.exchange.state)
+
+
+@pytest.mark.parametrize("name", [".", "backup.tar"])
+def test_a_backup_is_duplicated_on_a_file_system_without_hard_links(tmp_path, name):
+    write_backup(tmp_path / name, *FIRST)
+    with mock.patch.object(Path, "hardlink_to", side_effect=OSError(errno.EPERM, "no links")):
+        copy_path = duplicate_backup(tmp_path / name, "copy")
+    write_backup(tmp_path / name, *SECOND)
+    assert (read_contents(copy_path), read_contents(tmp_path / name)) == (FIRST, SECOND)
