@@ -4,7 +4,7 @@ import inspect
 from importlib.metadata import entry_points
 from typing import Any
 
-from rollex.protocol.errors import RollexError
+from rollex.protocol.errors import RollexError, UnavailableError
 from rollex.protocol.run import PluginSpec
 
 
@@ -14,6 +14,10 @@ class PluginError(RollexError):
 
 class PluginProcessError(PluginError):
     """A plug-in's process did not start, as when memory is exhausted. A retry may succeed."""
+
+
+class PolicyUnavailableError(PluginProcessError, UnavailableError):
+    """A policy cannot load because a service that it needs, such as a model hub, is unavailable."""
 
 
 def load_entry_point(group: str, name: str) -> Any:

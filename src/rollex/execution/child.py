@@ -17,7 +17,7 @@ from rollex.execution.engine import Engine, load_job_environment
 from rollex.execution.interface import Failure, build_failure
 from rollex.policies import load_policy
 from rollex.policies.interface import StepwisePolicy
-from rollex.protocol.errors import RollexError
+from rollex.protocol.errors import RollexError, UnavailableError
 from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import decode_payload
 from rollex.subprocesses import encode_frame, exit_with_parent, read_frames
@@ -106,6 +106,11 @@ def serve_requests(frames: Iterator[bytes], replies: BinaryIO) -> None:
     setup = msgspec.msgpack.decode(next(frames), type=calls.Setup)
     try:
         policy = load_policy(setup.policy)
+    except RollexError as error:
+        is_outage = isinstance(error, UnavailableError)
+        _write_replies(replies, [Failure(str(error), is_machine_fault=is_outage)])
+        return
+    try:
         environment = load_environment(setup.environment) if setup.environment else None
     except RollexError as error:
         _write_replies(replies, [Failure(str(error))])

@@ -20,7 +20,7 @@ from rollex.execution.process import (
     FingerprintChangedError,
 )
 from rollex.execution.replay import replay_segments
-from rollex.plugins import PluginError
+from rollex.plugins import PluginError, PluginProcessError
 from rollex.policies.interface import Comparison
 from rollex.protocol.manifests import Weights
 from rollex.protocol.run import PluginSpec, SamplingParameters
@@ -110,7 +110,8 @@ class ChildPool:
                 child, calls.ComputeFingerprint, calls.bytes_decoder, STARTUP_TIMEOUT_S
             )
         if isinstance(result, Failure):
-            raise PluginError(f"the policy's self-test failed: {result.detail}")
+            # The child computed the fingerprint when it started, so a retry may succeed.
+            raise PluginProcessError(f"the policy's self-test failed: {result.detail}")
         return result
 
     async def close(self) -> None:

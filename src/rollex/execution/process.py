@@ -13,7 +13,7 @@ import psutil
 
 from rollex.execution import calls
 from rollex.execution.interface import Failure
-from rollex.plugins import PluginError, PluginProcessError
+from rollex.plugins import PluginError, PluginProcessError, PolicyUnavailableError
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.manifests import Weights
 from rollex.subprocesses import FRAME_HEADER, encode_frame
@@ -102,7 +102,8 @@ class ChildProcess:
             raise PluginProcessError(f"the plug-ins did not load: {error}") from error
         if isinstance(result, Failure):
             await self.kill()
-            raise PluginError(result.detail)
+            error_type = PolicyUnavailableError if result.is_machine_fault else PluginError
+            raise error_type(result.detail)
         if self._setup.fingerprint is None:
             self._setup.fingerprint = result.fingerprint
         elif result.fingerprint != self._setup.fingerprint:

@@ -20,7 +20,7 @@ from rich.console import Console
 from rollex.execution.generation import ProcessGenerationRunner
 from rollex.execution.interface import GenerationRunner
 from rollex.execution.pool import PoolOptions
-from rollex.plugins import PluginError
+from rollex.plugins import PluginError, PolicyUnavailableError
 from rollex.protocol.errors import ConfigError
 from rollex.protocol.invites import InviteCode
 from rollex.protocol.manifests import Weights
@@ -92,6 +92,9 @@ async def start_runner(settings: Settings, description: RunDescription) -> Proce
     )
     try:
         runner = await start(description.environment)
+    except PolicyUnavailableError:
+        # `Session` retries with backoff, and with the run description that is current by then.
+        raise
     except PluginError as error:
         # If the policy is at fault, this raises again.
         runner = await start(None)

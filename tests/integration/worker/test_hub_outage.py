@@ -1,24 +1,33 @@
 """An outage of the Hugging Face Hub is not a configuration error."""
 
+import asyncio
+import io
+from http import HTTPStatus
+
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
+from nacl.signing import SigningKey
+from rich.console import Console
 
 from rollex.cluster.exit_codes import ExitCode, get_exit_code
 from rollex.execution.generation import ProcessGenerationRunner
 from rollex.execution.pool import PoolOptions
 from rollex.protocol.errors import RollexError
 from rollex.protocol.run import PluginSpec, SamplingParameters
+from rollex.worker import volunteer
+from rollex.worker.settings import Settings
+from tests.support.volunteers import cancel_task, create_inline_runner, open_memory_cluster
+from tests.support.waiting import wait_until
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="every failure to load a policy has exit code 2"
-)
-async def test_hub_outage_has_an_exit_code_that_allows_a_restart(tmp_path, monkeypatch):
+@pytest.fixture
+async def load_error(status, tmp_path, monkeypatch):
+    """The error of a runner whose Hub answers every request with `status`."""
     pytest.importorskip("transformers")
 
     async def refuse_request(request):
-        return web.Response(status=503)
+        return web.Response(status=status)
 
     async with RawTestServer(refuse_request) as server:
         monkeypatch.setenv("HF_ENDPOINT", f"http://127.0.0.1:{server.port}")
@@ -31,4 +40,38 @@ async def test_hub_outage_has_an_exit_code_that_allows_a_restart(tmp_path, monke
                 sampling=SamplingParameters(),
                 options=PoolOptions(slot_count=1),
             )
-    assert get_exit_code(caught.value) is ExitCode.FAILURE
+    return caught.value
+
+
+@pytest.mark.parametrize("status", [HTTPStatus.NOT_FOUND])
+async def test_missing_repository_is_a_configuration_error(load_error):
+    assert get_exit_code(load_error) is ExitCode.INVALID_CONFIGURATION
+
+
+@pytest.mark.parametrize("status", [HTTPStatus.SERVICE_UNAVAILABLE])
+async def test_worker_retries_after_a_hub_outage(load_error, tmp_path, monkeypatch):
+    # A verifier exits, and its service restarts it.
+    assert get_exit_code(load_error) is ExitCode.FAILURE
+    environments = []
+
+    async def start_after_outage(_policy, environment, **_options):
+        environments.append(environment)
+        if len(environments) < 3:
+            raise load_error
+        runner = await create_inline_runner(description)
+        runner.runs_code = False
+        return runner
+
+    monkeypatch.setattr(ProcessGenerationRunner, "start", start_after_outage)
+    async with open_memory_cluster() as cluster:
+        description, console = cluster.state.run.description, Console(file=io.StringIO())
+        settings, key = Settings(peers=False), SigningKey.generate()
+        command = volunteer._Volunteer(
+            tmp_path, settings, cluster.invite, key, volunteer.start_runner, console
+        )
+        task = asyncio.create_task(command.run())
+        try:
+            await wait_until(lambda: cluster.state.sessions or task.done())
+            assert environments == [description.environment] * 3
+        finally:
+            await cancel_task(task)

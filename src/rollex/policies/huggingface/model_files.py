@@ -7,6 +7,7 @@ code: only built-in architectures load, and keys that name kernels or classes ar
 import json
 import os
 import sys
+from http import HTTPStatus
 from pathlib import Path
 from typing import Any
 
@@ -14,10 +15,11 @@ import torch
 import transformers
 from blake3 import blake3
 from huggingface_hub import snapshot_download
+from huggingface_hub.errors import HfHubHTTPError, HFValidationError, OfflineModeIsEnabled
 from huggingface_hub.utils import disable_progress_bars
 from tokenizers import Tokenizer
 
-from rollex.protocol.errors import RollexError
+from rollex.protocol.errors import RollexError, UnavailableError
 from rollex.protocol.prompts import Message, decode_conversation
 from rollex.protocol.reasoning import is_delimiter_token
 
@@ -30,6 +32,13 @@ _FILE_NAMES = (
     "chat_template.jinja",
 )
 _CODE_SELECTING_KEYS = ("auto_map", "custom_pipelines", "quantization_config")
+_PERMANENT_STATUSES = (
+    HTTPStatus.BAD_REQUEST,
+    HTTPStatus.UNAUTHORIZED,
+    HTTPStatus.FORBIDDEN,
+    HTTPStatus.NOT_FOUND,
+    HTTPStatus.GONE,
+)
 _FLOAT_TAG = "__float__"
 # An architecture without position embeddings may have neither key, and then has no limit.
 _CONTEXT_LENGTH_KEYS = ("max_position_embeddings", "max_seq_len")
@@ -124,11 +133,29 @@ class ModelFiles:
 def _read_files(model: str, revision: str | None) -> dict[str, str]:
     directory = Path(model)
     if not directory.is_dir():
-        with disable_progress_bars():
-            snapshot = snapshot_download(model, revision=revision, allow_patterns=[*_FILE_NAMES])
-        directory = Path(snapshot)
+        directory = _download_files(model, revision)
     paths = [directory / name for name in _FILE_NAMES]
     return {path.name: path.read_text(encoding="utf-8") for path in paths if path.exists()}
+
+
+def _download_files(model: str, revision: str | None) -> Path:
+    """Return the snapshot's directory. Raise `UnavailableError` if a retry may succeed."""
+    try:
+        with disable_progress_bars():
+            return Path(snapshot_download(model, revision=revision, allow_patterns=[*_FILE_NAMES]))
+    # The client also raises its HTTP library's errors, whose base class differs between releases.
+    except Exception as error:
+        if _is_permanent_error(error):
+            raise
+        raise UnavailableError(f"cannot load model {model!r} from the Hub: {error}") from error
+
+
+def _is_permanent_error(error: BaseException) -> bool:
+    if isinstance(error, HfHubHTTPError):
+        return error.response.status_code in _PERMANENT_STATUSES
+    if isinstance(error, HFValidationError | OfflineModeIsEnabled | PermissionError):
+        return True
+    return error.__cause__ is not None and _is_permanent_error(error.__cause__)
 
 
 def _parse_json(text: str) -> Any:
