@@ -1,4 +1,5 @@
 import asyncio
+import errno
 import os
 import shutil
 from collections import Counter
@@ -11,6 +12,7 @@ import pytest
 from rollex.protocol.errors import CorruptDataError, RefusedError, UnavailableError
 from rollex.protocol.manifests import Weights
 from rollex.weights.cache import sources, version_log
+from rollex.weights.cache.download import DiskDownload
 from rollex.weights.cache.downloads import CacheFullError
 from rollex.weights.cache.memory import copy_to_shared_buffer, open_shared_buffer
 from rollex.weights.cache.routes import find_cheapest_route
@@ -294,3 +296,28 @@ async def test_cache_fits_a_small_file_system(
         await read_version(store, chain, version)
     assert store.get_newest(5).buffer[:] == chain.versions[5].buffer
     assert count_free_bytes() == (capacity - snapshot_bytes if spare_delta_count else capacity)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+async def test_disk_that_fills_during_a_download_is_freed_for_the_retry(
+    chain: VersionChain, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_restarted: bool
+) -> None:
+    store = await open_store(chain, DiskStorage(tmp_path))
+    await read_version(store, chain, 0)
+    write_chunks = DiskDownload.write_chunks
+
+    def get_disk_usage(_path=None):
+        return SimpleNamespace(free=0 if list_versions(tmp_path) else chain.artifacts[0].file.size)
+
+    async def write_to_full_disk(download, first_chunk, data):
+        monkeypatch.setattr("shutil.disk_usage", get_disk_usage)
+        if not get_disk_usage().free:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        await write_chunks(download, first_chunk, data)
+
+    monkeypatch.setattr(DiskDownload, "write_chunks", write_to_full_disk)
+    with pytest.raises(OSError, match="No space"):
+        await read_version(store, chain, 1)
+    if is_restarted:
+        store = await open_store(chain, DiskStorage(tmp_path))
+    await read_version(store, chain, 1)

@@ -31,6 +31,10 @@ class Download:
     def present_share(self) -> float:
         return self._is_present.count(1) / max(1, self.index.chunk_count)
 
+    def count_missing_bytes(self) -> int:
+        """Return an upper bound: the last chunk may be shorter than `index.chunk_size`."""
+        return min(self.index.size, self._is_present.count(0) * self.index.chunk_size)
+
     def find_missing(self, chunks: range) -> range:
         """Return the first run of missing chunks within `chunks`; it is empty if there is none."""
         start = self._find_flag(0, chunks)
@@ -72,7 +76,10 @@ class DiskDownload(Download):
 
     async def find_resumable_chunks(self) -> None:
         def check_chunk(chunk_index: int) -> bool:
-            data = self.read_chunks(range(chunk_index, chunk_index + 1))
+            # Reading a hole through the mapping would raise SIGBUS on a full tmpfs.
+            with self._write_lock:
+                self._file.seek(self.index.get_offset(chunk_index))
+                data = self._file.read(self.index.chunk_size)
             return compute_digest(data) == self.index.get_digest(chunk_index)
 
         flags = map_in_order(check_chunk, range(self.index.chunk_count), self.index.size)

@@ -44,10 +44,12 @@ class DownloadCache:
             is_resumed = self._sizes.pop(index_digest, None) is not None
             self._evict_bytes(index.size)
             if not is_resumed:
-                await self._free_disk_space(index.size)
+                await self._free_disk_space(index.size, index_digest)
             download = await self._storage.open_download(index_digest, index)
             self._downloads[index_digest] = download
             self._sizes[index_digest] = index.size
+        # The file is sparse, so another program may have taken its space since an earlier attempt.
+        await self._free_disk_space(download.count_missing_bytes(), index_digest)
         await self._source.complete_download(download)
         return download
 
@@ -60,15 +62,16 @@ class DownloadCache:
         self._sizes.pop(index_digest, None)
         self._storage.delete_download(index_digest)
 
-    async def _free_disk_space(self, byte_count: int) -> None:
-        """Delete cached files until the file system has `byte_count` bytes free, if possible."""
+    async def _free_disk_space(self, byte_count: int, kept_digest: bytes) -> None:
+        """Delete files other than `kept_digest` until the disk has `byte_count` bytes free."""
         if (log := self._storage.log) is None:
             return
         if log.count_free_disk_bytes() < byte_count:
             # A pending snapshot replaces older files, and must not be deleted before it exists.
             await log.wait_for_writes()
-        while self._sizes and log.count_free_disk_bytes() < byte_count:
-            self.delete_download(next(iter(self._sizes)))
+        evictable_digests = [digest for digest in self._sizes if digest != kept_digest]
+        while evictable_digests and log.count_free_disk_bytes() < byte_count:
+            self.delete_download(evictable_digests.pop(0))
         while log.count_bytes() and log.count_free_disk_bytes() < byte_count:
             log.delete_newest_file()
 
