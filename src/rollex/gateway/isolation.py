@@ -9,6 +9,7 @@ import asyncio
 import logging
 import math
 import ssl
+import time
 from collections.abc import Awaitable, Callable, Sequence
 
 import aiohttp
@@ -50,6 +51,7 @@ class IsolationMonitor:
         self._gateway_urls = gateway_urls
         self._ssl_context = ssl_context
         self._weight_calls = CallTracker()
+        self._weight_read_duration_s = 0.0
         # The probe paths of the services that only other gateways reach.
         self._isolated_paths: set[str] = set()
 
@@ -84,7 +86,9 @@ class IsolationMonitor:
         Downloads cannot serve as the test: they are cached, and end when the workers leave.
         """
         while True:
+            started_at = time.monotonic()
             await self._weight_calls.track_call(blobs.get_blobs([digest]))
+            self._weight_read_duration_s = time.monotonic() - started_at
             await asyncio.sleep(_POLL_INTERVAL_S)
 
     async def _monitor_service(
@@ -116,7 +120,9 @@ class IsolationMonitor:
         return web.Response(text=f"{max(calls.get_answer_age_s(), calls.get_stall_s()):.3f}")
 
     async def _handle_weights_probe(self, _request: web.Request) -> web.Response:
-        return web.Response(text=f"{self._weight_calls.get_answer_age_s():.3f}")
+        """Overloaded stores answer every gateway late, so a slow read counts by its duration."""
+        age_s = max(self._weight_calls.get_answer_age_s(), self._weight_read_duration_s)
+        return web.Response(text=f"{age_s:.3f}")
 
     async def _is_partitioned_from_weights(self) -> bool:
         is_stalled = self._weight_calls.get_stall_s() >= _STALL_S

@@ -157,7 +157,7 @@ class _Gateway:
         if view.signed_documents is None:
             raise RollexError("the ledger did not sign the manifest")
         signed_run, signed_manifest = view.signed_documents
-        if self._context is None and self._host_cell.blobs is not self._blobs:
+        if self._context is None:
             digest = view.run.description.problems.index_digest
             tasks.create_task(self._isolation.poll_weight_stores(self._host_cell.blobs, digest))
         context = self._context = self._context or GatewayContext(

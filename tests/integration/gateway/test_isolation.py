@@ -15,7 +15,7 @@ from rollex.gateway.server import run_gateway as run_gateway_server
 from rollex.ledger.client.cells import CellClients
 from rollex.protocol.operations import DetachSession
 from rollex.transport.http import serve_http
-from tests.support.volunteers import open_memory_cluster
+from tests.support.volunteers import cancel_task, open_memory_cluster
 from tests.support.waiting import wait_until
 
 
@@ -117,7 +117,10 @@ async def test_gateway_is_isolated_only_if_it_alone_cannot_write(monkeypatch):
         assert not second.events["disconnected"]
 
 
-async def test_gateway_that_alone_cannot_read_weights_sends_its_workers_away(monkeypatch):
+@pytest.mark.parametrize("is_in_host_cell", [False, True])
+async def test_gateway_that_alone_cannot_read_weights_sends_its_workers_away(
+    monkeypatch, is_in_host_cell
+):
     stalled_ports = set()
 
     async def get_blobs(port, digests, **options):
@@ -126,6 +129,7 @@ async def test_gateway_that_alone_cannot_read_weights_sends_its_workers_away(mon
 
     async def run_remote_gateway(options, ledger, blobs):
         host_blobs = SimpleNamespace(get_blobs=partial(get_blobs, options.port))
+        blobs = host_blobs if is_in_host_cell else blobs
         await run_gateway_server(options, ledger, blobs, CellClients(ledger, host_blobs))
 
     async with open_memory_cluster(gateway_count=2) as cluster:
@@ -143,3 +147,18 @@ async def test_gateway_that_alone_cannot_read_weights_sends_its_workers_away(mon
             stalled_ports.add(int(stalled_url.rpartition(":")[2]))
             [other_url] = set(cluster.urls) - {stalled_url}
             await wait_until(lambda url=other_url: volunteer.gateway_url == url)
+
+
+async def test_late_read_of_overloaded_stores_does_not_isolate_other_gateways():
+    monitor, ages_s, delay_s = IsolationMonitor(None, None, [], None), [], isolation._STALL_S
+
+    async def get_blobs(_digests):
+        ages_s.append(float((await monitor._handle_weights_probe(None)).text))
+        await asyncio.sleep(delay_s)
+
+    polling = asyncio.create_task(
+        monitor.poll_weight_stores(SimpleNamespace(get_blobs=get_blobs), b"")
+    )
+    await wait_until(lambda: len(ages_s) > 1)
+    await cancel_task(polling)
+    assert min(ages_s) > isolation._STALL_S / 2
