@@ -11,6 +11,7 @@ disconnecting frees nothing. Relays use the same cache, and get that limit.
 
 **Rejected.** Refusing unlisted files: a worker's manifest may be older or newer than that of the gateway that a relay asks.
 
-**Left.** A relay has no manifest, so with a store down, four keys can still keep it from fetching a new index. Workers then use the gateways.
+**Relays.** A relay has no manifest, so four keys could still fill its 16 fetches. Its token check now also asks whether the run lists the file
+(`access?listed`), and it exempts those that are. Without the parameter the body stays empty, as relays of 0.5.0 require.
 
-**Test.** tests/unit/gateway/test_unknown_files.py.
+**Test.** tests/unit/gateway/test_unknown_files.py and tests/integration/weights/test_relay_limits.py.

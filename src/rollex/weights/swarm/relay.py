@@ -23,7 +23,12 @@ from rollex.weights.format.index import FileIndex
 from rollex.weights.parallel import Bytes
 from rollex.weights.swarm.http_source import HttpSource
 from rollex.weights.swarm.pacing import Pacer
-from rollex.weights.swarm.server import ACCESS_LIFETIME_S, MAX_STREAMS_PER_PROCESS, ChunkServer
+from rollex.weights.swarm.server import (
+    ACCESS_LIFETIME_S,
+    LISTED_PARAMETER,
+    MAX_STREAMS_PER_PROCESS,
+    ChunkServer,
+)
 from rollex.weights.swarm.transport import HttpTransport
 
 logger = logging.getLogger(__name__)
@@ -50,9 +55,10 @@ class FailoverSource(ChunkSource):
     def __init__(self, sources: Iterable[HttpSource]) -> None:
         self._sources = list(sources)
 
-    async def check_token(self, token: str, index_digest: bytes) -> None:
-        path = f"{index_digest.hex()}/access"
-        await self._call_any(lambda source: source.fetch_body(path, 0, token))
+    async def check_token(self, token: str, index_digest: bytes) -> bool:
+        """Raise `RefusedError` if `token` is invalid. Return whether the run lists the file."""
+        path, max_bytes = f"{index_digest.hex()}/access?{LISTED_PARAMETER}", len(LISTED_PARAMETER)
+        return bool(await self._call_any(lambda source: source.fetch_body(path, max_bytes, token)))
 
     async def fetch_index(self, index_digest: bytes) -> FileIndex:
         return await self._call_any(lambda source: source.fetch_index(index_digest))
@@ -106,7 +112,9 @@ class RelayService:
             self._transport.add_gateway(url)
         # The last valid token for each index digest, oldest first.
         self._tokens: dict[bytes, str] = {}
-        self._valid_requests: set[tuple[str, bytes]] = set()
+        # By token and index digest, whether the upstream lists the file.
+        self._valid_requests: dict[tuple[str, bytes], bool] = {}
+        self._listed_digests: set[bytes] = set()
         self._valid_until = 0.0
         self._upstreams = {
             url: HttpSource(self._transport, url, lambda digest: self._tokens.get(digest, ""))
@@ -114,6 +122,7 @@ class RelayService:
         }
         self._upstream = FailoverSource(self._upstreams.values())
         self._cache = ChunkCache(self._upstream, options.cache_bytes)
+        self._cache.listed_digests = self._listed_digests
         self._pacer = Pacer(options.egress_bytes_per_s)
 
     def create_routes(self) -> list[web.RouteDef]:
@@ -137,12 +146,18 @@ class RelayService:
         if time.monotonic() > self._valid_until:
             self._valid_until = time.monotonic() + ACCESS_LIFETIME_S
             self._valid_requests.clear()
-        if (token, index_digest) not in self._valid_requests:
-            await self._upstream.check_token(token, index_digest)
-            self._valid_requests.add((token, index_digest))
+        if (is_listed := self._valid_requests.get((token, index_digest))) is None:
+            is_listed = await self._upstream.check_token(token, index_digest)
+            self._valid_requests[token, index_digest] = is_listed
+        if is_listed:
+            self._listed_digests.add(index_digest)
+        else:
+            self._listed_digests.discard(index_digest)
         self._tokens[index_digest] = token
         if len(self._tokens) > _MAX_FILES_WITH_TOKENS:
-            del self._tokens[next(iter(self._tokens))]
+            oldest_digest = next(iter(self._tokens))
+            del self._tokens[oldest_digest]
+            self._listed_digests.discard(oldest_digest)
 
     async def _probe_upstream(self, url: str, timeout_s: float) -> str | None:
         """Return the failure, if any. The path has no route, so status 404 is expected."""

@@ -25,6 +25,8 @@ MAX_STREAMS_PER_PROCESS = 16_384
 STREAM_TIMEOUT_S = 30.0
 # How long a relay may rely on the answer that a token is valid.
 ACCESS_LIFETIME_S = 10
+# An access check with this query parameter gets it back as its body if the run lists the file.
+LISTED_PARAMETER = "listed"
 # With `Vary`, a cache that does not check tokens shares nothing.
 _IMMUTABLE = {"Cache-Control": "public, max-age=31536000, immutable", "Vary": "Authorization"}
 _ACCESS_GRANTED = {"Cache-Control": f"max-age={ACCESS_LIFETIME_S}", "Vary": "Authorization"}
@@ -62,7 +64,9 @@ class ChunkServer:
         ]
 
     async def _handle_access_check(self, request: web.Request) -> web.Response:
-        await self._authorize_request(request)
+        _, index_digest = await self._authorize_request(request)
+        if LISTED_PARAMETER in request.query and index_digest in self._source.listed_digests:
+            return web.Response(text=LISTED_PARAMETER, headers=_ACCESS_GRANTED)
         return web.Response(headers=_ACCESS_GRANTED)
 
     async def _handle_request(self, request: web.Request) -> web.StreamResponse:
