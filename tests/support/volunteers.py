@@ -106,6 +106,8 @@ def _copy_result(request, result):
 class MemoryStores(MemoryBlobs):
     """Stands in for `BlobClient`."""
 
+    read_progress_count = 0
+
     async def put_blobs(self, blobs, **_options):
         return Upload((await super().put_blobs([bytes(blob) for blob in blobs])).blobs, RECEIPTS)
 

@@ -25,7 +25,8 @@ from rollex.exchange.cell.state import get_run
 from rollex.exchange.machine import Exchange
 from rollex.exchange.root.backups import record_backup
 from rollex.exchange.state import State
-from rollex.ledger.client.blobs import BlobClient
+from rollex.ledger.client.cells import CellClients
+from rollex.ledger.client.samples import read_deletable_blobs
 from rollex.protocol.commands import FollowRoot, RecordBackup
 from rollex.protocol.envelopes import Envelope, LogCommand
 from rollex.protocol.errors import ConfigError, Reason, RefusedError
@@ -109,7 +110,7 @@ async def copy_to_backup(clients: Clients, states: list[State], path: Path) -> N
                 }
                 listed_digests.update(sizes)
                 for digests in _group_digests(absent_sizes):
-                    await _copy_blobs(cell.blobs, digests, public_digests, writer)
+                    await _copy_blobs(cell, digests, public_digests, writer)
 
 
 async def _copy_cell(config: Config, clients: Clients, cell_index: int) -> ReplicaCopy:
@@ -181,9 +182,9 @@ async def _list_public_digests(clients: Clients, state: State) -> set[bytes]:
 
 
 async def _copy_blobs(
-    blobs: BlobClient, digests: list[bytes], public_digests: set[bytes], writer: BackupWriter
+    cell: CellClients, digests: list[bytes], public_digests: set[bytes], writer: BackupWriter
 ) -> None:
-    found = await blobs.get_blobs(digests, is_bulk=True, timeout_s=READ_TIMEOUT_S)
+    found = await read_deletable_blobs(cell.ledger, cell.blobs, digests, timeout_s=READ_TIMEOUT_S)
     for digest, data in zip(digests, found, strict=True):
         if data is None:
             raise SourceChangedError(f"no store holds blob {digest.hex()}")

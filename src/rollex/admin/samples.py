@@ -14,7 +14,7 @@ from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
 from rollex.environments.stored import StoredProblems
 from rollex.ledger.client.cells import CellClients
 from rollex.ledger.client.run_watcher import check_run_id
-from rollex.ledger.client.samples import read_retained_payloads, read_samples
+from rollex.ledger.client.samples import read_deletable_blobs, read_retained_payloads, read_samples
 from rollex.plugins import PluginError
 from rollex.policies import load_policy
 from rollex.policies.interface import Policy
@@ -72,7 +72,9 @@ class SampleReport(Struct):
 
 
 def create_file_source(clients: Clients) -> BlobSource:
-    return BlobSource(partial(clients.blobs.get_blobs, is_bulk=True, timeout_s=_CHUNK_TIMEOUT_S))
+    return BlobSource(
+        partial(read_deletable_blobs, clients.ledger, clients.blobs, timeout_s=_CHUNK_TIMEOUT_S)
+    )
 
 
 async def fetch_problems(clients: Clients, view: RunView) -> StoredProblems:

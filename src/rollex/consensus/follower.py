@@ -32,9 +32,12 @@ class Follower:
         else:
             self._record_match(match_index, append.commit_index)
 
-    def handle_chunk(self, chunk: SnapshotChunk) -> None:
+    def observe_leader(self) -> None:
         self.heard_at_ms = self._state.now_ms
         self._is_reply_due = True
+
+    def handle_chunk(self, chunk: SnapshotChunk) -> None:
+        self.observe_leader()
         self._check_position(Position(chunk.snapshot.term, chunk.snapshot.index))
         match_index = self._state.accept_chunk(chunk)
         if match_index is not None:

@@ -88,6 +88,22 @@ class Node:
             self.follower = None
             self._schedule_early_campaign()
 
+    def report_partial_message(self, peer_index: int) -> None:
+        """Hint that a large message is arriving from a peer, whose heartbeats wait behind it.
+
+        A voter heeds it only during a snapshot, and so still replaces a leader with a slow link.
+        """
+        follower, recovery = self.follower, self.recovery
+        if recovery is not None:
+            recovery.observe_peer(peer_index)
+        elif self.state.get_snapshot_progress() == (0, 0):
+            return
+        if follower is not None and follower.leader_index == peer_index:
+            follower.observe_leader()
+            self._schedule_campaign()
+            if recovery is not None:
+                recovery.observe_leader(peer_index)
+
     def receive(self, message: Message) -> None:
         state = self.state
         if isinstance(message, Probe):

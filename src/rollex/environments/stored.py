@@ -4,7 +4,9 @@ import asyncio
 from collections.abc import Iterable
 from typing import Self
 
+from rollex.ledger.client.blobs import read_while_needed
 from rollex.ledger.client.replicas import LedgerClient
+from rollex.ledger.client.run_watcher import check_run_id
 from rollex.protocol.envelopes import check_same_run
 from rollex.protocol.queries import GetRun
 from rollex.protocol.records import Run
@@ -27,8 +29,18 @@ class StoredProblems:
 
     @classmethod
     async def fetch_all(cls, ledger: LedgerClient, source: BlobSource, run: Run) -> Self:
-        stored = cls(ledger, source, run, decode_problems(await fetch_file(source, run.problems)))
-        await stored.fetch_added_sets(run)
+        """Raise if the run ends meanwhile, since the stores then delete its files."""
+        stored = cls(ledger, source, run, [])
+
+        async def fetch_problems() -> None:
+            stored.problems += decode_problems(await fetch_file(source, run.problems))
+            await stored.fetch_added_sets(run)
+
+        async def confirm_run() -> bool:
+            await check_run_id(ledger, run.description.run_id)
+            return True
+
+        await read_while_needed(fetch_problems(), confirm_run)
         return stored
 
     async def fetch_added_sets(self, run: Run) -> None:

@@ -28,7 +28,7 @@ T = TypeVar("T")
 
 # Longer than an election.
 CALL_TIMEOUT_S = 2.0
-# A slower read suspends a cell even if its replicas answer.
+# A slower read suspends a cell, even if its replicas answer, once no more data arrives from it.
 _MIN_READ_BYTES_PER_S = 2e6
 _POLL_INTERVAL_S = 0.1
 
@@ -47,6 +47,7 @@ class CellLink:
         # As of the cell's last answer, and 0 while it is suspended.
         self.unclaimed = SampleCounts()
         self._ledger = clients.ledger
+        self._blobs = clients.blobs
         self._epoch = epoch
         self._list_current_cells = list_current_cells
         self._claim_indexes = itertools.count()
@@ -72,9 +73,13 @@ class CellLink:
         loop = asyncio.get_running_loop()
         transfer_s = sum(record.payload_size for record in records) / _MIN_READ_BYTES_PER_S
         deadline = loop.time() + 2 * CALL_TIMEOUT_S + transfer_s
+        progress_count = self._blobs.read_progress_count
         reading = self._start_task(self.reader.read_claimed_samples(records))
         while not (await asyncio.wait([reading], timeout=CALL_TIMEOUT_S / 4))[0]:
             await self.count_ready_samples()
+            if self._blobs.read_progress_count > progress_count:
+                progress_count = self._blobs.read_progress_count
+                deadline = max(deadline, loop.time() + 2 * CALL_TIMEOUT_S)
             if not reading.done() and (self._suspension_count or loop.time() > deadline):
                 self._release_records(records)
                 self._suspend(reading)

@@ -2,8 +2,11 @@
 
 import asyncio
 import itertools
+import math
 import ssl
+import time
 from collections.abc import Callable
+from dataclasses import dataclass
 
 from rollex.protocol.errors import Reason, RefusedError, UnavailableError
 from rollex.transport.addresses import parse_address
@@ -20,12 +23,25 @@ MAX_RECONNECT_DELAY_S = 0.25
 CHECKS_PER_SILENCE_TIMEOUT = 5
 
 
+@dataclass
+class LinkActivity:
+    """When a client last heard from its server, by `time.monotonic`."""
+
+    # Bytes of a reply arrived, or the server reported that bytes of a request had.
+    progress_at: float = -math.inf
+    # The server answered a ping, and so had received every frame before that ping.
+    pong_at: float = -math.inf
+
+
 class _ClientConnection(Connection):
     """One attempt to connect and, if it succeeds, the connection until it ends."""
 
-    def __init__(self, security: Security, on_close: Callable[[], None]) -> None:
+    def __init__(
+        self, security: Security, activity: LinkActivity, on_close: Callable[[], None]
+    ) -> None:
         super().__init__(security, "client")
         self.calls: dict[int, asyncio.Future[memoryview]] = {}
+        self._activity = activity
         self._on_close = on_close
         # Frames wait here until the handshake completes.
         self._queued_buffers: list[Buffer] = []
@@ -51,6 +67,10 @@ class _ClientConnection(Connection):
 
     def handle_frame(self, frame: Frame) -> None:
         if frame.kind == FrameKind.PONG:
+            self._activity.pong_at = time.monotonic()
+            return
+        self._activity.progress_at = time.monotonic()
+        if frame.kind == FrameKind.PROGRESS:
             return
         if frame.kind not in (FrameKind.REPLY, FrameKind.REFUSAL):
             raise RefusedError(Reason.MALFORMED, f"server sent frame kind {frame.kind}")
@@ -63,6 +83,9 @@ class _ClientConnection(Connection):
         else:
             future.set_exception(refusal)
 
+    def handle_partial_frame(self) -> None:
+        self._activity.progress_at = time.monotonic()
+
     def handle_close(self) -> None:
         self._on_close()
 
@@ -72,8 +95,9 @@ class RpcClient:
 
     A call fails with RefusedError if the server refuses it or the credentials. It fails with
     UnavailableError, and may have taken effect, if the connection cannot be made or ends, if more
-    than `max_backlog_bytes` are still unsent, or if the server answers no ping for
-    `silence_timeout_s`. A handler may take any time: the server answers pings meanwhile.
+    than `max_backlog_bytes` are still unsent, or if the server sends nothing for
+    `silence_timeout_s`. A transfer or a handler may take any time: the server reports progress or
+    answers pings meanwhile.
 
     `on_disconnect` is called whenever a connection, or an attempt to make one, ends.
     """
@@ -88,6 +112,7 @@ class RpcClient:
         on_disconnect: Callable[[], None] | None = None,
     ) -> None:
         self.address = address
+        self.activity = LinkActivity()
         self._host, self._port = parse_address(address)
         self._security = security
         self._silence_timeout_s = silence_timeout_s
@@ -157,7 +182,9 @@ class RpcClient:
             if asyncio.get_running_loop().time() < self._reconnect_at:
                 raise self._create_error()
             connection: _ClientConnection = _ClientConnection(
-                self._security, lambda: self._end_connection(connection, "connection lost")
+                self._security,
+                self.activity,
+                lambda: self._end_connection(connection, "connection lost"),
             )
             self._connection = connection
             self._connection_task = asyncio.create_task(self._run_connection(connection))

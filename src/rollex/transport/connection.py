@@ -76,6 +76,10 @@ class Connection(asyncio.BufferedProtocol, ABC):
     def handle_close(self) -> None:
         """Called once when the connection ends, whether or not the handshake completed."""
 
+    @abstractmethod
+    def handle_partial_frame(self) -> None:
+        """Called after the handshake for each read that ends inside a frame's body."""
+
     def write_frame(
         self, kind: int, method: int = 0, request_id: int = 0, parts: Sequence[Buffer] = ()
     ) -> None:
@@ -114,6 +118,8 @@ class Connection(asyncio.BufferedProtocol, ABC):
                     self.handle_frame(frame)
                 else:
                     self._continue_handshake(frame)
+            if self.is_authenticated and self._parser.has_partial_frame:
+                self.handle_partial_frame()
         except RefusedError as error:
             self._fail_connection(error)
 

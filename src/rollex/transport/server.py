@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import logging
+import math
 import socket
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping, Sequence
 
 import msgspec
@@ -23,6 +25,7 @@ MAX_UNSENT_REPLY_BYTES = 2 * 2**20
 MAX_CONCURRENT_LARGE_REPLIES = 8
 LISTEN_BACKLOG = 1024
 SECRET_CHECK_INTERVAL_S = 1.0
+MIN_PROGRESS_INTERVAL_S = 0.1
 
 _logger = logging.getLogger(__name__)
 
@@ -70,6 +73,7 @@ class ServerConnection(Connection):
     def __init__(self, server: "RpcServer") -> None:
         super().__init__(server.security, "server")
         self.open_request_count = 0
+        self._progress_sent_at = -math.inf
         self._server = server
         self._tasks: set[asyncio.Task[None]] = set()
         self._is_writable = asyncio.Event()
@@ -119,6 +123,13 @@ class ServerConnection(Connection):
         else:
             raise RefusedError(Reason.MALFORMED, f"client sent frame kind {frame.kind}")
 
+    def handle_partial_frame(self) -> None:
+        if (now := time.monotonic()) - self._progress_sent_at >= MIN_PROGRESS_INTERVAL_S:
+            self._progress_sent_at = now
+            self.write_frame(FrameKind.PROGRESS)
+            if self._server.on_progress is not None:
+                self._server.on_progress(self)
+
     def _dispatch_request(self, method: int, request: Request) -> None:
         try:
             awaitable = self._get_handler(method)(request)
@@ -163,6 +174,7 @@ class RpcServer:
     """Serves `handlers`, keyed by method numbers from 0 to 255, to authenticated clients.
 
     A limited role may call only the methods for which `roles_by_method` lists it.
+    `on_progress` is called periodically while a connection receives the parts of a large frame.
     """
 
     def __init__(
@@ -172,11 +184,13 @@ class RpcServer:
         *,
         roles_by_method: Mapping[int, Collection[Role]] | None = None,
         on_disconnect: Callable[[ServerConnection], None] | None = None,
+        on_progress: Callable[[ServerConnection], None] | None = None,
     ) -> None:
         self.security = security
         self.handlers = handlers
         self.roles_by_method = roles_by_method or {}
         self.on_disconnect = on_disconnect
+        self.on_progress = on_progress
         self.connections: set[ServerConnection] = set()
         self._listener: asyncio.Server | None = None
         self._secret_timer: asyncio.TimerHandle | None = None

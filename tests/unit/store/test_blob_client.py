@@ -10,6 +10,7 @@ from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.store_connection import ReplyCallback, StoreConnection
 from rollex.protocol.blobs import Receipt
 from rollex.storage.blob_batch import COUNT, encode_batch
+from rollex.transport.client import LinkActivity
 from tests.simulation.world import World
 from tests.support.stores import SECURITY, listen_silently
 from tests.support.virtual_time import VirtualLoop
@@ -56,7 +57,9 @@ def count_store_reads(monkeypatch, latencies_s, *, round_count, concurrent_count
             return future
 
         latency_s = latencies_s[int(address)]
-        return SimpleNamespace(address=address, is_connected=True, start_call=start_call)
+        return SimpleNamespace(
+            address=address, is_connected=True, start_call=start_call, activity=LinkActivity()
+        )
 
     async def read_blob(client):
         for _ in range(round_count):

@@ -63,6 +63,7 @@ class BlobClient:
     """A dead, paused or slow store delays no write, and a read by one hedge delay at most.
 
     A call that reaches its `timeout_s` raises UnavailableError; with None it retries for ever.
+    A read's `timeout_s` counts from its latest progress.
     """
 
     def __init__(self, addresses: Sequence[str], security: Security) -> None:
@@ -76,6 +77,8 @@ class BlobClient:
         )
         self._public_read_slots = asyncio.Semaphore(MAX_UNANSWERED_PUBLIC_READS)
         self._last_error: Exception | None = None
+        # Increases while any read receives data.
+        self.read_progress_count = 0
 
     async def put_blobs(
         self,
@@ -103,7 +106,7 @@ class BlobClient:
         put = _Put(batches, is_bulk, self._record_error, spare_wait_s)
         for store in self._writers[is_bulk]:
             put.send_batch(store, [])
-        receipts = await self._wait_for_result(put.result, timeout_s)
+        receipts = await self._wait_for_result(put.result, asyncio.timeout(timeout_s), timeout_s)
         return Upload([(blob.digest, len(blob.data)) for blob in flagged], receipts)
 
     async def get_blobs(
@@ -124,16 +127,22 @@ class BlobClient:
         offsets = range(0, len(distinct), step)
         batches = (distinct[offset : offset + step] for offset in offsets)
         found: dict[bytes, bytes] = {}
+        flags, timeout = PUBLIC_FLAG * public_only, asyncio.timeout(timeout_s)
+
+        def report_progress() -> None:
+            self.read_progress_count += 1
+            if timeout_s is not None and not timeout.expired() and not readers.done():
+                timeout.reschedule(asyncio.get_running_loop().time() + timeout_s)
 
         async def read_batches() -> None:
             for batch in batches:
                 backoff = Backoff(max_s=MAX_RETRY_DELAY_S)
-                while not await self._read_hedged(batch, is_bulk, PUBLIC_FLAG * public_only, found):
+                while not await self._read_hedged(batch, is_bulk, flags, found, report_progress):
                     await backoff.sleep()
 
         reader_count = min(len(offsets), MAX_CONCURRENT_READS_PER_CALL)
         readers = asyncio.gather(*[read_batches() for _ in range(reader_count)])
-        await self._wait_for_result(readers, timeout_s)
+        await self._wait_for_result(readers, timeout, timeout_s)
         return [found.get(digest) for digest in digests]
 
     def exclude_store(self, node_index: int) -> Self:
@@ -150,10 +159,12 @@ class BlobClient:
             for store in stores:
                 store.close()
 
-    async def _wait_for_result(self, result: Awaitable[T], timeout_s: float | None) -> T:
+    async def _wait_for_result(
+        self, result: Awaitable[T], timeout: asyncio.Timeout, timeout_s: float | None
+    ) -> T:
         try:
             # In Python 3.11, `wait_for` loses a cancellation that coincides with the result.
-            async with asyncio.timeout(timeout_s):
+            async with timeout:
                 return await result
         except TimeoutError:
             raise UnavailableError(
@@ -162,23 +173,32 @@ class BlobClient:
             ) from None
 
     async def _read_hedged(
-        self, digests: list[bytes], is_bulk: bool, required_flags: int, found: dict[bytes, bytes]
+        self,
+        digests: list[bytes],
+        is_bulk: bool,
+        required_flags: int,
+        found: dict[bytes, bytes],
+        on_progress: Callable[[], None],
     ) -> bool:
         """Ask one store after another. Return whether every digest now has a final answer."""
         slot = contextlib.AsyncExitStack()
         if required_flags & PUBLIC_FLAG:
             await slot.enter_async_context(self._public_read_slots)
         stores = _rank_stores(self._readers[is_bulk])
-        running: set[asyncio.Task[bool]] = set()
+        running: dict[asyncio.Task[bool], StoreConnection] = {}
         unanswered_count = len(stores)
         try:
             while digests and (stores or running):
                 if stores:
-                    reading = self._read_store(stores.pop(0), digests, required_flags, found)
-                    running.add(asyncio.create_task(reading))
-                done = await _wait_until_hedge(running, stores[0] if stores else None)
-                running -= done
+                    store = stores.pop(0)
+                    reading = self._read_store(store, digests, required_flags, found)
+                    running[asyncio.create_task(reading)] = store
+                done = await _wait_until_hedge(running, stores[0] if stores else None, on_progress)
+                for task in done:
+                    del running[task]
                 unanswered_count -= sum(task.result() for task in done)
+                if any(digest in found for digest in digests):
+                    on_progress()
                 digests = [digest for digest in digests if digest not in found]
                 # The read of an absent blob waits for every store, and must not delay others.
                 if any(task.result() for task in done):
@@ -211,6 +231,20 @@ class BlobClient:
         _logger.debug("blob store call failed: %s", error)
         # The traceback would keep the call's blobs in memory.
         self._last_error = error.with_traceback(None)
+
+
+async def read_while_needed(
+    read: Awaitable[T], is_needed: Callable[[], Awaitable[bool]]
+) -> T | None:
+    """Return the result of `read`, or None if it stalls and `is_needed` returns False."""
+    reading = asyncio.ensure_future(read)
+    try:
+        while not (await asyncio.wait([reading], timeout=STALLED_READ_INTERVAL_S))[0]:
+            if not await is_needed():
+                return None
+        return reading.result()
+    finally:
+        reading.cancel()
 
 
 class _Put:
@@ -331,24 +365,36 @@ def _compute_hedge_delay(latency_s: float) -> float:
 
 
 async def _wait_until_hedge(
-    reads: set[asyncio.Task[bool]], next_store: StoreConnection | None
+    reads: dict[asyncio.Task[bool], StoreConnection],
+    next_store: StoreConnection | None,
+    on_progress: Callable[[], None],
 ) -> set[asyncio.Task[bool]]:
     """Return the first `reads` that end, or none once a hedge to `next_store` is due.
 
     An abandoned read is still answered. So the delay follows the current latency of `next_store`,
-    without an upper limit, or hedges would sustain an overload of all stores.
+    without an upper limit, or hedges would sustain an overload of all stores. While the running
+    reads receive data, it also follows the latency of that store's last reads, since the client's
+    own link may be the slow one.
     """
-    started_at = time.monotonic()
+    started_at = progress_at = time.monotonic()
     while True:
-        timeout_s = None
+        timeout_s = MAX_HEDGE_DELAY_S
         if next_store is not None:
-            delay_s = max(HEDGE_LATENCY_FACTOR * next_store.estimate_latency(), MIN_HEDGE_DELAY_S)
+            read_delay_s = HEDGE_LATENCY_FACTOR * next_store.mean_read_latency_s
+            delay_s = max(
+                HEDGE_LATENCY_FACTOR * next_store.estimate_latency(),
+                MIN_HEDGE_DELAY_S,
+                min(read_delay_s, progress_at - started_at + MAX_HEDGE_DELAY_S),
+            )
             timeout_s = min(started_at + delay_s - time.monotonic(), MAX_HEDGE_DELAY_S)
             if timeout_s <= 0:
                 return set()
         done, _ = await asyncio.wait(reads, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
         if done:
             return done
+        if (latest_at := max(store.progress_at for store in reads.values())) > progress_at:
+            progress_at = latest_at
+            on_progress()
 
 
 def _rank_stores(stores: list[StoreConnection]) -> list[StoreConnection]:

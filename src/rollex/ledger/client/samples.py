@@ -1,20 +1,23 @@
 """Reads sample records, from the ledger's memory or an archive page, and their payloads."""
 
 import asyncio
+import contextlib
 from collections.abc import Sequence
 
-from rollex.ledger.client.blobs import STALLED_READ_INTERVAL_S, BlobClient
+from rollex.ledger.client.blobs import STALLED_READ_INTERVAL_S, BlobClient, read_while_needed
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.protocol.batches import SampleRecord
-from rollex.protocol.errors import CorruptDataError
+from rollex.protocol.errors import CorruptDataError, UnavailableError
 from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND, SAMPLES_PER_ARCHIVE_PAGE
 from rollex.protocol.pages import decode_bundle, decode_page
 from rollex.protocol.queries import ListBundles, ReadSamples
 from rollex.protocol.samples import Sample, SampleState, get_page_index
+from rollex.storage.blob_batch import MAX_BLOB_BYTES
 
 # Ticks expire samples some time after the publication that makes them stale.
 _EXPIRY_WAIT_S = 30.0
 _RETAINED_READ_TIMEOUT_S = 10.0
+_ALL_STORES_TIMEOUT_S = 5.0
 
 
 async def read_samples(
@@ -86,22 +89,54 @@ async def read_retained_payloads(
 async def read_retained_blobs(
     ledger: LedgerClient, blobs: BlobClient, digests: list[bytes], *, is_bulk: bool = False
 ) -> list[bytes | None]:
-    """A live blob is on two stores, so one that two repaired stores lack is deleted."""
-    nodes = await ledger.get_node_statuses()
-    unready_indexes = [i for i, node in enumerate(nodes) if not node or node.waiting_reason]
-    if len(unready_indexes) == 1:
-        blobs = blobs.exclude_store(unready_indexes[0])
+    blobs = await _exclude_unready_store(ledger, blobs)
     return await blobs.get_blobs(digests, is_bulk=is_bulk, timeout_s=_RETAINED_READ_TIMEOUT_S)
+
+
+async def read_deletable_blobs(
+    ledger: LedgerClient,
+    blobs: BlobClient,
+    digests: Sequence[bytes],
+    *,
+    timeout_s: float,
+    max_blob_bytes: int = MAX_BLOB_BYTES,
+) -> list[bytes | None]:
+    """Like `read_retained_blobs`, for blobs that are rarely deleted: it first asks all stores."""
+
+    async def read_blobs(client: BlobClient, timeout_s: float) -> list[bytes | None]:
+        return await client.get_blobs(
+            digests, is_bulk=True, max_blob_bytes=max_blob_bytes, timeout_s=timeout_s
+        )
+
+    first_timeout_s = min(timeout_s / 2, _ALL_STORES_TIMEOUT_S)
+    with contextlib.suppress(UnavailableError):
+        return await read_blobs(blobs, first_timeout_s)
+    return await read_blobs(
+        await _exclude_unready_store(ledger, blobs), timeout_s - first_timeout_s
+    )
 
 
 async def fetch_page(
     ledger: LedgerClient, blobs: BlobClient, page_index: int, digest: bytes
 ) -> list[Sample]:
-    [data] = await blobs.get_blobs([digest], is_bulk=True)
+    # The page may have been reduced since `digest` was read.
+    query = ReadSamples([page_index * SAMPLES_PER_ARCHIVE_PAGE + 1])
+
+    async def is_page_current() -> bool:
+        return await ledger.query(query) == [digest]
+
+    reading = blobs.get_blobs([digest], is_bulk=True)
+    [data] = await read_while_needed(reading, is_page_current) or [None]
     if data is not None:
         return decode_page(data)
-    # The page may have been reduced since `digest` was read.
-    [entry] = await ledger.query(ReadSamples([page_index * SAMPLES_PER_ARCHIVE_PAGE + 1]))
+    [entry] = await ledger.query(query)
     if not isinstance(entry, bytes) or entry == digest:
         raise CorruptDataError(f"no store holds archive page {digest.hex()}")
     return await fetch_page(ledger, blobs, page_index, entry)
+
+
+async def _exclude_unready_store(ledger: LedgerClient, blobs: BlobClient) -> BlobClient:
+    """A live blob is on two stores, so one that two repaired stores lack is deleted."""
+    nodes = await ledger.get_node_statuses()
+    unready_indexes = [i for i, node in enumerate(nodes) if not node or node.waiting_reason]
+    return blobs.exclude_store(unready_indexes[0]) if len(unready_indexes) == 1 else blobs

@@ -25,14 +25,16 @@ MAX_DIGESTS_PER_GET = 1024
 # Bounds the memory that a slow or paused store can hold in one client.
 MAX_UNANSWERED_BYTES = 32 * 2**20
 SILENCE_TIMEOUT_S = 4.0
-# A reply is given up after the minimum, plus a multiple of the mean latency, plus the time to
-# send the request. Late replies still raise the mean, so a slow store is not flooded with retries.
+# A call expires once its connection has made no progress for the minimum, plus a multiple of the
+# mean latency, plus the time to send the request. Late replies still raise the mean, so a slow
+# store is not flooded with retries.
 MIN_REPLY_TIMEOUT_S = 1.0
 REPLY_TIMEOUT_LATENCY_FACTOR = 3
 MIN_SEND_BYTES_PER_S = 8 * 2**20
 MIN_EXPIRY_INTERVAL_S = 0.05
 PROBE_INTERVAL_S = 0.5
 LATENCY_SMOOTHING = 0.25
+_EMPTY_REPLY_BYTES = 2 * COUNT.size
 
 # Receives the body of the reply, or a RefusedError or UnavailableError.
 ReplyCallback = Callable[[memoryview | RollexError], None]
@@ -45,7 +47,8 @@ class StoreMethod(IntEnum):
 
 class _Call(msgspec.Struct):
     started_at: float
-    expires_at: float
+    timeout_s: float
+    method: int
     byte_count: int
     on_reply: ReplyCallback
 
@@ -59,6 +62,8 @@ class StoreConnection:
         self._calls: dict[asyncio.Future[memoryview], _Call] = {}
         self._unanswered_bytes = 0
         self._mean_latency_s = 0.0
+        # Unlike `_mean_latency_s`, it omits probes, whose latency does not depend on bandwidth.
+        self.mean_read_latency_s = 0.0
         self._last_call_at = 0.0
         # One timer for all calls, which is set while there are any.
         self._expiry_timer: asyncio.TimerHandle | None = None
@@ -66,6 +71,10 @@ class StoreConnection:
     @property
     def is_connected(self) -> bool:
         return self._client.is_connected
+
+    @property
+    def progress_at(self) -> float:
+        return self._client.activity.progress_at
 
     def estimate_latency(self) -> float:
         """Return the seconds that a call is expected to take."""
@@ -133,7 +142,7 @@ class StoreConnection:
             + byte_count / MIN_SEND_BYTES_PER_S
         )
         self._last_call_at = now = time.monotonic()
-        self._calls[future] = _Call(now, now + timeout_s, byte_count, on_reply)
+        self._calls[future] = _Call(now, timeout_s, method, byte_count, on_reply)
         self._unanswered_bytes += byte_count
         future.add_done_callback(partial(self._finish_call, now))
         if self._expiry_timer is None:
@@ -145,6 +154,9 @@ class StoreConnection:
         else:
             latency_s = time.monotonic() - started_at
             self._mean_latency_s += LATENCY_SMOOTHING * (latency_s - self._mean_latency_s)
+            if len(future.result()) > _EMPTY_REPLY_BYTES:
+                previous_s = self.mean_read_latency_s or latency_s
+                self.mean_read_latency_s = previous_s + LATENCY_SMOOTHING * (latency_s - previous_s)
             self._end_call(future, future.result())
 
     def _end_call(
@@ -158,12 +170,16 @@ class StoreConnection:
         self._expiry_timer = asyncio.get_running_loop().call_later(delay_s, self._expire_calls)
 
     def _expire_calls(self) -> None:
-        now = time.monotonic()
+        now, activity = time.monotonic(), self._client.activity
+        delay_s = MIN_REPLY_TIMEOUT_S
         for future, call in list(self._calls.items()):
-            if call.expires_at <= now:
-                detail = f"no reply within {call.expires_at - call.started_at:.1f} s"
+            progress_at = max(call.started_at, activity.progress_at)
+            if (remaining_s := progress_at + call.timeout_s - now) > 0:
+                delay_s = min(delay_s, remaining_s)
+            # Without a pong the put may still be queued, and a retry would queue a second copy.
+            elif call.method != StoreMethod.PUT or activity.pong_at > progress_at:
+                detail = f"no reply within {call.timeout_s:.1f} s"
                 self._end_call(future, UnavailableError(f"{self._client.address}: {detail}"))
         self._expiry_timer = None
         if self._calls:
-            delay_s = min(call.expires_at for call in self._calls.values()) - now
-            self._set_expiry_timer(min(max(delay_s, MIN_EXPIRY_INTERVAL_S), MIN_REPLY_TIMEOUT_S))
+            self._set_expiry_timer(max(delay_s, MIN_EXPIRY_INTERVAL_S))

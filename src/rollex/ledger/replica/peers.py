@@ -3,13 +3,13 @@
 import asyncio
 import contextlib
 import functools
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from typing import TypeVar
 
 import msgspec
 
 from rollex.consensus.config import Config
-from rollex.consensus.messages import Message
+from rollex.consensus.messages import Append, FetchReply, Message, SnapshotChunk
 from rollex.ledger.client.replica_protocol import Method, NodeStatus
 from rollex.ledger.replica.divergence import Checksums
 from rollex.protocol.decoding import decode_message
@@ -33,6 +33,14 @@ def decode_peer_message(data: bytes | memoryview) -> Message:
     return decode_message(_decoder, data)
 
 
+def _identify_transfer(message: Message) -> Hashable | None:
+    """Return a key for the content of a large message that the node repeats on a timer."""
+    part = message.part if isinstance(message, FetchReply) else message
+    if isinstance(part, SnapshotChunk):
+        return part.snapshot, part.chunk_index
+    return part.previous if isinstance(part, Append) and part is not message else None
+
+
 class Peers:
     """Calls `on_disconnect` with a peer's index when a connection to or from that peer ends."""
 
@@ -54,6 +62,7 @@ class Peers:
             for index in config.peer_indexes
         }
         self._inbound_connections: dict[int, ServerConnection] = {}
+        self._queued_transfers: set[tuple[int, Hashable]] = set()
 
     def find_refusal(self) -> RefusedError | None:
         refusals = (client.refusal for client in self._clients.values())
@@ -63,7 +72,14 @@ class Peers:
         return [index for index, client in self._clients.items() if client.is_connected]
 
     def send_message(self, peer_index: int, message: Message) -> None:
-        self._clients[peer_index].send_message(Method.PEER_MESSAGE, msgspec.msgpack.encode(message))
+        """Drop a repeated large message while the peer has yet to confirm the previous copy."""
+        client, key = self._clients[peer_index], _identify_transfer(message)
+        if key is None:
+            client.send_message(Method.PEER_MESSAGE, msgspec.msgpack.encode(message))
+        elif (transfer := (peer_index, key)) not in self._queued_transfers:
+            self._queued_transfers.add(transfer)
+            reply = client.start_call(Method.PEER_MESSAGE, msgspec.msgpack.encode(message))
+            reply.add_done_callback(functools.partial(self._finish_transfer, transfer))
 
     def connect_peers(self) -> None:
         """Open the connections that an election would need, so that it waits for no handshake."""
@@ -85,14 +101,24 @@ class Peers:
         self._inbound_connections[message.sender] = request.connection
         return message
 
+    def find_sender(self, connection: ServerConnection) -> int | None:
+        connections = self._inbound_connections
+        return next((index for index in connections if connections[index] is connection), None)
+
     def handle_disconnect(self, connection: ServerConnection) -> None:
-        for peer_index, inbound_connection in self._inbound_connections.items():
-            if inbound_connection is connection:
-                self._on_disconnect(peer_index)
+        if (peer_index := self.find_sender(connection)) is not None:
+            self._on_disconnect(peer_index)
 
     def close(self) -> None:
         for client in self._clients.values():
             client.close()
+
+    def _finish_transfer(
+        self, transfer: tuple[int, Hashable], reply: asyncio.Future[memoryview]
+    ) -> None:
+        self._queued_transfers.remove(transfer)
+        with contextlib.suppress(RefusedError, UnavailableError):
+            reply.result()
 
     async def _call_peers(
         self, method: Method, decoder: "msgspec.msgpack.Decoder[T]", timeout_s: float

@@ -46,7 +46,7 @@ from rollex.storage.replica_storage import ReplicaStorage
 from rollex.storage.store_marker import StoreMarker
 from rollex.transport.addresses import parse_address
 from rollex.transport.security import Security
-from rollex.transport.server import Handler, Request, RpcServer
+from rollex.transport.server import Handler, Request, RpcServer, ServerConnection
 
 NODE_COUNT = 3
 TIMER_INTERVAL_S = 0.02
@@ -170,6 +170,7 @@ class _Replica:
             handlers,
             roles_by_method=ROLES_BY_METHOD,
             on_disconnect=self._peers.handle_disconnect,
+            on_progress=self._handle_progress,
         )
         await server.listen(self._options.listen_address)
         try:
@@ -215,12 +216,17 @@ class _Replica:
 
     def _handle_peer_message(self, request: Request) -> None:
         message = self._peers.receive_message(request)
+        request.reply()
         try:
             self._node.receive(message)
         except Exception as error:
             # The server would only close the connection, and the node's state is now unknown.
             self._failure = error
         self._has_work.set()
+
+    def _handle_progress(self, connection: ServerConnection) -> None:
+        if (peer_index := self._peers.find_sender(connection)) is not None:
+            self._node.report_partial_message(peer_index)
 
     def _handle_get_status(self, request: Request) -> None:
         request.reply(msgspec.msgpack.encode(self._build_status()))

@@ -1,0 +1,69 @@
+"""Transfers that take longer than every timeout of the blob client, but make progress."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+from rollex.ledger.client.blobs import BlobClient
+from rollex.ledger.client.store_connection import PROBE_INTERVAL_S, StoreConnection
+from tests.support.slow_link import SlowLink
+from tests.support.stores import SECURITY, create_blobs, store_everywhere
+
+BLOB_BYTES = 500_000
+
+
+@pytest.fixture
+async def link():
+    async with contextlib.aclosing(SlowLink(bytes_per_s=250_000)) as link:
+        yield link
+
+
+@pytest.fixture
+async def client(cluster, link):
+    addresses = [await link.open_proxy(address) for address in cluster.addresses]
+    with contextlib.closing(BlobClient(addresses, SECURITY)) as client:
+        yield client
+
+
+async def test_upload_on_a_slow_link_is_sent_to_each_store_once(link, client, monkeypatch):
+    start_put, puts = StoreConnection.start_put, []
+
+    def record_put(store, parts, on_reply):
+        puts.append(store)
+        start_put(store, parts, on_reply)
+
+    monkeypatch.setattr(StoreConnection, "start_put", record_put)
+    await client.put_blobs(create_blobs(1, BLOB_BYTES), is_bulk=True, timeout_s=60)
+    assert len(puts) == 3
+
+
+async def test_read_on_a_slow_link_is_not_repeated_and_does_not_time_out(cluster, link, client):
+    blobs = create_blobs(1, 2 * BLOB_BYTES)
+    digests = await store_everywhere(cluster, blobs)
+    # A first read is hedged, since no store's bandwidth is known yet.
+    client = client.exclude_store(0).exclude_store(0)
+    assert await client.get_blobs(digests, timeout_s=3) == blobs
+    assert link.byte_count < 2.1 * BLOB_BYTES
+
+
+async def test_read_on_a_slow_link_is_not_hedged_after_an_idle_period(cluster, link, client):
+    blobs = create_blobs(1, BLOB_BYTES)
+    digests = await store_everywhere(cluster, blobs)
+    await asyncio.gather(*(store.fetch_blobs(digests) for store in client._readers[False]))
+    await asyncio.sleep(PROBE_INTERVAL_S)
+    link.byte_count = 0
+    assert await client.get_blobs(digests) == blobs
+    assert link.byte_count < 1.1 * BLOB_BYTES
+
+
+async def test_read_is_hedged_if_only_one_store_has_a_slow_link(cluster, link, monkeypatch):
+    blobs = create_blobs(1, BLOB_BYTES)
+    digests = await store_everywhere(cluster, blobs)
+    link.bytes_per_s = 30_000
+    addresses = [await link.open_proxy(cluster.addresses[0]), *cluster.addresses[1:]]
+    monkeypatch.setattr("rollex.ledger.client.blobs._rank_stores", list)
+    with contextlib.closing(BlobClient(addresses, SECURITY)) as client:
+        assert await client.get_blobs([bytes(32)]) == [None]
+        assert await client.get_blobs(digests) == blobs
+    assert link.byte_count < BLOB_BYTES / 2
