@@ -40,9 +40,10 @@ PROFILES = {
         | {"verification.audit_hold_s": 0.5, "max_context_lag": 6},
         {"checkpoint_interval": 2, "is_checkpoint_external": True, "rank_count": 3},
     ),
+    "no_lag": ({"max_lag": 0, "min_batch_samples": 600}, {"checkpoint_interval": 3}),
     "changing_lag": ({}, {"checkpoint_interval": 4, "rank_count": 2}),
     "faulty_problems": (
-        {"environment": {"name": "synthetic", "options": {"problem_count": 20000}}}
+        {"environment": {"name": "faulty", "options": {"problem_count": 20000}}}
         | {"group_size": 8, "max_lag": 6},
         {},
     ),
@@ -114,6 +115,9 @@ async def change_run(scenario, fleet, injector, kind):
             await scenario.start_new_run()
         return
     min_age = min(OLD_CHECKPOINT_AGE, scenario.trainer_options["checkpoint_interval"] // 4 * 3)
+    # Under a disk limit, `is_checkpoint_due` can keep every checkpoint recent.
+    if "retention.disk_limit_mb" in scenario.run_settings:
+        min_age = 0
 
     async def is_checkpoint_old():
         status = await scenario.read_status()

@@ -22,6 +22,8 @@ AUDIT_GRACE_VERSIONS = 4
 CELL_FAULT_GRACE_S = 10.0
 # After a change of run, processes of the earlier run may exit within this time.
 RUN_CHANGE_EXIT_S = 60.0
+# A forfeit of credit shows as this many audits above the floor among so many consecutive samples.
+FORFEIT_AUDIT_COUNT, FORFEIT_SAMPLE_COUNT = 16, 60
 
 
 def encode_weights(chain):
@@ -286,7 +288,14 @@ class History:
                 change["invoked_at"] < event["time"] < change["time"] + RUN_CHANGE_EXIT_S
                 for change in changes
             )
-            if role != "trainer" and not (role in ("gateway", "verifier") and follows_change):
+            is_faulty = any(
+                fault["description"].startswith(f"verifier_fault {event['name']} ")
+                and "error_rate" in fault["description"]
+                and fault["started_at"] < event["time"] < fault["time"] + 10
+                for fault in self.events["fault"]
+            )
+            is_expected = is_faulty or (role in ("gateway", "verifier") and follows_change)
+            if role != "trainer" and not is_expected:
                 self.report_violation("crash", str(event))
         for event in self.events["trainer_error"]:
             self.counts[f"trainer_{event['reason']}"] += 1
@@ -345,6 +354,7 @@ class Run:
             *(self.check_training, self.check_seals, self.check_reads, self.check_audit_draws),
             *(self.check_acknowledgements, self.check_versions, self.check_sessions),
             *(self.check_duplicate_refusals, self.check_ban_reports, self.check_weight_exports),
+            *(self.check_suspicions, self.check_inconclusive_audits, self.check_kept_trust),
             *(self.check_final_state, self.check_restore, self.measure_bans, self.measure_steps),
         ):
             check()
@@ -465,6 +475,9 @@ class Run:
             group_id, count, mean = sample["group"]
             # Rewards are 0 or 1, so the mean determines the standard deviation.
             advantage = (sample["reward"] - mean) / (math.sqrt(max(0, mean - mean**2)) + 1e-6)
+            # A regenerated sample's reward is not in its group's baseline, so it needs a bound.
+            advantage = max(-math.sqrt(count), min(advantage, math.sqrt(count)))
+            self.counts["rewards_outside_the_baseline"] += abs(sample["reward"] - mean) == 1
             if abs(advantage - sample["advantage"]) > 1e-4:
                 self.report_violation("R19", f"{sample}; expected advantage {advantage}")
             can_wait = all(step - version != trainer["max_lag"] for version, _ in segments)
@@ -548,6 +561,90 @@ class Run:
                         and not history.may_be_lifted(name, earlier["time"], reveal["time"])
                     ):
                         self.report_violation("V3", f"{reveal} overtook the audit of {earlier}")
+
+    def list_seals_by_name(self):
+        seals = defaultdict(list)
+        for sample_id, (batch, call, _) in self.seals.items():
+            reveal = self.reveals[sample_id]
+            seals[reveal["name"]].append((call["time"], batch["time"], reveal))
+        return seals
+
+    def check_suspicions(self):
+        """A first mismatch holds its worker's samples, and a true one ends in a ban."""
+        history, seals, unbanned_names = self.history, self.list_seals_by_name(), set()
+        end_time = max((event["time"] for event in self.events["batch"]), default=0)
+        for event in self.events["suspicion_returned"]:
+            sample_id, is_audit, start = event["sample_id"], event["is_audit"], event["time"]
+            reveal = self.reveals[sample_id]
+            name, margin = reveal["name"], AUDIT_GRACE_VERSIONS * is_audit
+            self.counts["true_suspicions" if reveal["forgery_kind"] else "false_suspicions"] += 1
+            causes = [t for t in history.ban_causes[name] if t > reveal["leased_at"] - 15]
+            end = min([self.find_verdict_time(sample_id, is_audit, ("pass", "doubtful")), *causes])
+            for invoked_at, returned_at, sealed in seals[name]:
+                is_pending = start < invoked_at and returned_at < end
+                if is_pending and not self.possible_window.is_stale(reveal, returned_at, margin):
+                    self.report_violation("suspicion_hold", f"{sealed} is sealed during {event}")
+            expected_kinds = ("tokens", "version") if is_audit else ("score",)
+            is_proof = reveal["forgery_kind"] in expected_kinds and start < end_time - 20
+            if is_proof and not causes and name not in unbanned_names:
+                unbanned_names.add(name)
+                detail = f"no ban follows {self.verdicts[sample_id]} of {reveal}"
+                self.report_violation("missing_ban", detail)
+
+    def check_inconclusive_audits(self):
+        """V10: a rejected audit has every waiting later sample of its worker re-executed."""
+        seals = self.list_seals_by_name()
+        for sample_id, record in self.records.items():
+            if record["state"] != "rejected" or sample_id not in self.acknowledged_at:
+                continue
+            # An audit that starts after the acknowledgement does not hold verified samples.
+            if self.draw_uniform(sample_id) >= 0.05:
+                continue
+            doubted_at = self.find_verdict_time(sample_id, True, ("doubtful",))
+            if doubted_at >= self.find_verdict_time(sample_id, True) or any(
+                not v[1] and v[2] != "pass" for v in self.verdicts[sample_id]
+            ):
+                continue
+            for _, returned_at, later in seals[self.reveals[sample_id]["name"]]:
+                key = later["sample_id"]
+                if (
+                    self.acknowledged_at[sample_id] < later["time"]
+                    and self.acknowledged_at.get(key, math.inf) < doubted_at
+                ):
+                    self.counts["sealed_after_an_inconclusive_audit"] += 1
+                    if self.find_verdict_time(key, True) > returned_at:
+                        self.report_violation("V10", f"no audit of {later} after {sample_id}")
+
+    def check_kept_trust(self):
+        """An honest worker with a high reputation stays at the floor, if its account has no ban."""
+        history, extra_ids = self.history, set()
+        for event in self.events["audits_assigned"]:
+            sample_ids = event["sample_ids"]
+            extra_ids.update(sample_ids[: len(sample_ids) - event.get("spare_count", 0)])
+        extra_ids -= {key for event in self.events["seal_invoked"] for key in event["withheld_ids"]}
+        floor = history.settings.get("verification.min_audit_rate", 0.05)
+        min_reputation = history.settings["verification.probation_count"] / floor
+        forger_names = {e["name"] for e in history.events["reveal"] if e["forgery_kind"]}
+        for (name, account), reveals in group_events(
+            self.events["reveal"], "name", "account"
+        ).items():
+            if name in forger_names or history.reputations.get(account, 0) <= min_reputation:
+                continue
+            causes = [t for n in history.names_by_account[account] for t in history.ban_causes[n]]
+            end = min(causes, default=math.inf) - 30
+            self.counts["trusted_workers"] += reveals[0]["time"] < end
+            indexes = [
+                index
+                for index, reveal in enumerate(reveals)
+                if reveal["sample_id"] in extra_ids
+                and reveal["time"] < end
+                and self.draw_uniform(reveal["sample_id"]) >= floor
+            ]
+            for first, last in zip(indexes, indexes[FORFEIT_AUDIT_COUNT - 1 :], strict=False):
+                if last - first < FORFEIT_SAMPLE_COUNT:
+                    detail = f"{name} is audited like a newcomer from {reveals[first]}"
+                    self.report_violation("lost_trust", detail)
+                    break
 
     def is_state_justified(self, run, reveal, record, read):
         sample_id, state = reveal["sample_id"], record["state"]
@@ -823,11 +920,7 @@ class Run:
         """Measure from a worker's failed re-execution to the return of the verdict's report."""
         history = self.history
         mismatches = group_events(history.events["mismatch"], "content_digest")
-        seal_times = defaultdict(list)
-        for sample_id, (_, call, _) in self.seals.items():
-            reveal = self.reveals[sample_id]
-            seal_times[reveal["name"]].append((call["time"], reveal))
-        seen_keys = set()
+        seals, seen_keys = self.list_seals_by_name(), set()
         for event in self.events["failure_returned"]:
             reveal = self.reveals[event["sample_id"]]
             name = reveal["name"]
@@ -840,7 +933,7 @@ class Run:
             if event["is_audit"] and times:
                 suffix = "near_faults" if history.is_near_fault(event["time"], 3) else "no_fault"
                 history.measurements[f"audit_to_ban_s_{suffix}"].append(event["time"] - times[0])
-                sealed = [r for at, r in seal_times[name] if times[0] < at < event["time"]]
+                sealed = [r for at, _, r in seals[name] if times[0] < at < event["time"]]
                 self.counts[f"sealed_between_audit_and_ban_{suffix}"] += len(sealed)
                 forged_count = sum(each["forgery_kind"] is not None for each in sealed)
                 self.counts[f"forgeries_sealed_between_audit_and_ban_{suffix}"] += forged_count

@@ -125,7 +125,7 @@ class Cluster:
             "ledger.marker_directory": self.get_marker_directory(cell_index, index).name,
             "gateway.urls": self.list_gateway_urls(0),
             "gateway.port": self.ports[source if role == "gateway" else "gateway-0-0"],
-            "verifier.process_count": 1,
+            "verifier.process_count": int(os.environ.get("VERIFIER_PROCESS_COUNT", 1)),
         }
         for admin_role in ("replica", "store", "verifier", "learner", "dashboard", "gateway"):
             values[f"admin.{admin_role}_port"] = self.admin_ports[source]
@@ -139,6 +139,7 @@ class Cluster:
         (metadata_directory / "METADATA").write_text("Name: recording-policy\nVersion: 1\n")
         (metadata_directory / "entry_points.txt").write_text(
             "[rollex.policies]\nrecording = recording_policy:RecordingPolicy\n"
+            "[rollex.environments]\nfaulty = recording_policy:FaultyEnvironment\n"
         )
 
     async def start_cluster(self):
@@ -167,7 +168,7 @@ class Cluster:
                 stdout=log_file,
                 stderr=log_file,
                 cwd=self.directory,
-                env=self.environment,
+                env=self.environment | {"PROCESS_NAME": name},
                 start_new_session=True,
             )
 
@@ -210,6 +211,16 @@ class Cluster:
         finally:
             for link in links:
                 link.unblock_traffic()
+
+    @contextlib.contextmanager
+    def inject_verifier_fault(self, name, **values):
+        """recording_policy.py reads `values`. Scorer faults need the `faulty` environment."""
+        path = self.directory / f"{name}.fault"
+        path.write_text(json.dumps(values))
+        try:
+            yield
+        finally:
+            path.unlink()
 
     async def run_command(self, *arguments, source=OBSERVER, is_checked=True, timeout_s=120):
         """Return (exit code, stdout, stderr). After `timeout_s`, the command gets SIGKILL."""

@@ -29,6 +29,8 @@ FAULT_WEIGHTS = {
     "recover_with_trusted_disks": 1,
     "isolate_verifier_from_stores": 1,
     "isolate_leader_from_root": 1,
+    "corrupt_verifier": 5,
+    "restart_verifier_repeatedly": 1,
 }
 # Versions must advance during these faults, so no other fault overlaps with them.
 EXCLUSIVE_FAULTS = {"isolate_verifier_from_stores", "isolate_leader_from_root"}
@@ -44,6 +46,15 @@ OPERATOR_ACTIONS = (
     "ban,ban_and_lift,lift,lift,account,ban_during_account_ban,delay_lift,change,backup,"
     "move,move,ban_old_id,ban_new_id,ban_during_commit,export_weights"
 )
+VERIFIER_FAULTS = {
+    "false_mismatch_rate": [0.05, 1],
+    "false_doubt_rate": [0.05, 1],
+    "zero_score_rate": [0.1, 1],
+    "audit_error_rate": [0.3, 1],
+    "score_error_rate": [0.3, 1],
+    "audit_delay_s": [0.5, 8],
+    "score_delay_s": [0.05, 1],
+}
 FORGERY_KINDS = ["score", "tokens", "tokens", "version", "doubtful"]
 
 
@@ -118,6 +129,28 @@ class FaultInjector:
         names = self.cluster.list_names(random.choice(["gateway", "verifier"]))
         mode = random.choice(["kill", "isolate"])
         await self.disable_temporarily(mode, random.sample(names, random.randint(1, 2)), 8)
+
+    async def corrupt_verifier(self):
+        """One verifier is wrong, failing or slow. No other fault kills or pauses its peer."""
+        names = self.cluster.list_names("verifier", random.randrange(self.cluster.cell_count))
+        if not self.are_available(names):
+            return
+        name, (key, values) = random.choice(names), random.choice(list(VERIFIER_FAULTS.items()))
+        value = random.choice(values)
+        with (
+            self.record_fault(f"verifier_fault {name} {key}={value}", names),
+            self.cluster.inject_verifier_fault(name, **{key: value}),
+        ):
+            await sleep_randomly(4, 15)
+
+    async def restart_verifier_repeatedly(self):
+        names = [random.choice(self.cluster.list_names("verifier"))]
+        if self.are_available(names):
+            with self.record_fault("restart_loop", names):
+                for _ in range(random.randint(2, 6)):
+                    await self.cluster.kill_processes(*names)
+                    self.cluster.start_roles(*names)
+                    await sleep_randomly(1, 3)
 
     async def copy_disks(self):
         for cell_index in range(self.cluster.cell_count):

@@ -256,6 +256,35 @@ class MutationBuilder:
         grant = self.create_event("grant", self.end_time, run_id=run_id, leases=[[-1, -1, -1]])
         return "L49", [], [grant, self.create_event("refusal", self.end_time, **fields)]
 
+    def plant_seal_during_suspicion(self):
+        fields = {"sample_id": self.sample_id, "is_audit": True}
+        event = self.create_event("suspicion_returned", self.reveal["time"], **fields)
+        return "suspicion_hold", [], [event]
+
+    def plant_unbanned_forger(self):
+        fields = {"sample_id": self.sample_id, "is_audit": True}
+        removed, added = self.replace_event(self.reveal, forgery_kind="tokens")
+        added.append(self.create_event("suspicion_returned", 0, **fields))
+        return "missing_ban", removed, added
+
+    def plant_unaudited_sample_after_doubt(self):
+        if not self.history.counts["sealed_after_an_inconclusive_audit"]:
+            raise StopIteration
+        removed = self.history.events["report_invoked"]
+        added = [
+            event | {"verdicts": [v for v in event["verdicts"] if v[1:3] != [True, "pass"]]}
+            for event in removed
+        ]
+        return "V10", removed, added
+
+    def plant_lost_trust(self):
+        if not self.history.counts["trusted_workers"]:
+            raise StopIteration
+        event = self.create_event("audits_assigned", self.end_time, spare_count=0)
+        runs = self.history.runs.items()
+        added = [event | {"run_id": key, "sample_ids": [*run.reveals]} for key, run in runs]
+        return "lost_trust", [], added
+
     def plant_incomplete_backup(self):
         event = next(iter(self.history.events["restore"]))
         backup = event["backup"] | {"invoked_at": event["invoked_at"]}

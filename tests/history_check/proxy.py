@@ -49,7 +49,7 @@ class CommandRecorder:
         record_event, run_id = self.link.record_event, origin[0].hex()
         if command[0] == "ReportVerdicts":
             verdicts = [verdict[:5] for verdict in command[2]]
-            record_event("report_invoked", run_id=run_id, verdicts=verdicts)
+            record_event("report_invoked", run_id=run_id, verdicts=verdicts, verifier_id=command[1])
         elif command[0] == "CreateRun":
             created_id = command[1]["description"]["run_id"].hex()
             record_event("run_secret", run_id=created_id, secret=command[4].hex())
@@ -60,10 +60,14 @@ class CommandRecorder:
             record_event("session_run", run_id=run_id, token=command[1])
         elif command[0] == "TakeChecks" and result["audits"]:
             sample_ids = [sample[0] for sample in result["audits"]]
-            record_event("audits_assigned", run_id=run_id, sample_ids=sample_ids)
+            fields = {"sample_ids": sample_ids, "spare_count": result.get("spare_count", 0)}
+            record_event("audits_assigned", run_id=run_id, **fields)
         elif command[0] == "ReportVerdicts":
             for verdict in command[2]:
-                if verdict[2] == "fail":
+                if verdict[2] == "suspected":
+                    fields = {"sample_id": verdict[0], "is_audit": verdict[1]}
+                    record_event("suspicion_returned", run_id=run_id, **fields)
+                elif verdict[2] == "fail":
                     record_event(
                         "failure_returned",
                         run_id=run_id,

@@ -1,12 +1,18 @@
-"""A policy plug-in: `synthetic`, which also records when a re-execution finds a mismatch."""
+"""Plug-ins that extend `synthetic`. They record mismatches, and inject faults into one verifier.
+
+The file PROCESS_NAME.fault maps fault names to values; see `Cluster.inject_verifier_fault`.
+"""
 
 import json
+import os
+import random
 import time
 from pathlib import Path
 
 from blake3 import blake3
 
-from rollex import Agreement, Comparison
+from rollex import Agreement, Comparison, Score
+from rollex.environments.synthetic import SyntheticEnvironment
 from rollex.policies.synthetic import SyntheticPolicy
 
 # A generation whose first token has this ID is doubtful instead of a mismatch.
@@ -18,7 +24,26 @@ def append_event(kind, **fields):
         event_file.write(json.dumps({"kind": kind, "time": time.monotonic(), **fields}) + "\n")
 
 
+def read_fault_value(name):
+    try:
+        return json.loads(Path(f"{os.environ.get('PROCESS_NAME')}.fault").read_text()).get(name, 0)
+    except (FileNotFoundError, ValueError):
+        return 0
+
+
+def draw_fault(rate_name):
+    return random.random() < read_fault_value(rate_name)
+
+
 def record_comparison(weights, request, generation, comparison):
+    if draw_fault("audit_error_rate"):
+        raise RuntimeError("injected audit error")
+    if draw_fault("false_mismatch_rate"):
+        return Comparison(Agreement.MISMATCH, "injected mismatch")
+    if draw_fault("false_doubt_rate"):
+        return Comparison(Agreement.DOUBTFUL, "injected doubt")
+    if draw_fault("false_match_rate"):
+        return Comparison(Agreement.MATCH, "")
     if blake3(weights.buffer).digest() != weights.weights_hash:
         detail = f"a verifier's weights of version {weights.version} differ from their hash"
         append_event("violation", predicate="F2", detail=detail)
@@ -40,15 +65,33 @@ class RecordingReplay:
 
 
 class RecordingPolicy(SyntheticPolicy):
-    def __init__(self, median_tokens=32, audit_duration_s=0.0):
+    def __init__(self, median_tokens=32, audit_duration_s=0.0, long_audit_s=0.0):
+        """An audit takes `long_audit_s` longer if the file long-audit-SEED exists."""
         super().__init__(median_tokens)
-        self.audit_duration_s = audit_duration_s
+        self.audit_duration_s, self.long_audit_s = audit_duration_s, long_audit_s
+
+    def delay_audit(self, requests):
+        is_long = self.long_audit_s and any(Path(f"long-audit-{r.seed}").exists() for r in requests)
+        time.sleep(read_fault_value("audit_delay_s") + is_long * self.long_audit_s)
 
     def verify_tokens(self, weights, requests, generations):
         time.sleep(self.audit_duration_s)
+        self.delay_audit(requests)
         comparisons = super().verify_tokens(weights, requests, generations)
         results = zip(requests, generations, comparisons, strict=True)
         return [record_comparison(weights, *result) for result in results]
 
     def start_replay(self, request, generation):
+        self.delay_audit([request])
         return RecordingReplay(super().start_replay(request, generation), request, generation)
+
+
+class FaultyEnvironment(SyntheticEnvironment):
+    def score_completion(self, problem, completion):
+        if delay_s := read_fault_value("score_delay_s"):
+            time.sleep(delay_s)
+        if draw_fault("score_error_rate"):
+            raise RuntimeError("injected scorer error")
+        if draw_fault("zero_score_rate"):
+            return Score(0.0)
+        return super().score_completion(problem, completion)

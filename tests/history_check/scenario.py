@@ -39,7 +39,7 @@ SAMPLE_IDS_PER_CELL, WORKER_IDS_PER_CELL = 10**13, 10**8
 OPERATOR = "operator-0-0"
 DEFAULT_RUN_SETTINGS = {
     "policy": {"name": "recording", "options": {"audit_duration_s": 0.02}},
-    "environment": {"name": "synthetic", "options": {"problem_count": 256}},
+    "environment": {"name": "faulty", "options": {"problem_count": 256}},
     "sampling": {"max_tokens": TOKEN_COUNT},
     "group_size": 4,
     "max_lag": 4,
