@@ -264,7 +264,8 @@ class MutationBuilder:
     def plant_unbanned_forger(self):
         fields = {"sample_id": self.sample_id, "is_audit": True}
         removed, added = self.replace_event(self.reveal, forgery_kind="tokens")
-        added.append(self.create_event("suspicion_returned", 0, **fields))
+        at_time = self.history.events["reveal"][0]["time"]
+        added.append(self.create_event("suspicion_returned", at_time, **fields))
         return "missing_ban", removed, added
 
     def plant_unaudited_sample_after_doubt(self):
