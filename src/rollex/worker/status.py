@@ -37,6 +37,10 @@ _WAIT_DESCRIPTIONS: dict[IdleReason | WaitReason, str] = {
     WaitReason.OLD_VERSION: "waiting for newer weights",
     WaitReason.THROTTLED: "waiting: this machine is at its limit of unfinished leases",
 }
+_LOSS_THROTTLE_DESCRIPTION = (
+    "waiting: this machine is throttled for a while, because it returned or lost over a quarter "
+    "of its recent leases, as after frequent pauses"
+)
 _LOSS_DESCRIPTIONS: dict[str, str] = {
     Reason.STALE: "the model had moved on too far",
     Reason.DUPLICATE: "another machine finished the task first",
@@ -220,6 +224,8 @@ class StatusTracker(Observer):
             return "waiting for the ledger, which does not answer"
         if self._generating_ids:
             activity = "generating"
+        elif reason is WaitReason.THROTTLED and not self._status.unacknowledged_count:
+            activity = _LOSS_THROTTLE_DESCRIPTION
         else:
             activity = _WAIT_DESCRIPTIONS[reason] if reason else "waiting for a lease"
         if progress := self.get_download_progress():

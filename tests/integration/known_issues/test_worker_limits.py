@@ -4,12 +4,11 @@ import time
 
 from aiohttp import web
 
-from rollex.protocol.messages import SESSION_PATH, Committed, WaitReason
+from rollex.protocol.messages import SESSION_PATH, Committed
 from rollex.worker.events import IdleReason
 from rollex.worker.link import WebSocketLink
 from tests.support.known_issues import is_true_within, mark_known_issue
 from tests.support.volunteers import open_memory_cluster
-from tests.support.waiting import wait_until
 from tests.support.weights import serve_routes
 
 
@@ -53,34 +52,3 @@ async def test_outbox_exceeds_its_cap_by_at_most_one_sample():
         )
         sizes = [len(submission.payload) for (submission,) in volunteer.events["sample_finished"]]
         assert sum(sizes) <= max_bytes + max(sizes)
-
-
-@mark_known_issue("returned leases count as losses, and one text covers both kinds of throttling")
-async def test_resumed_worker_without_leases_does_not_report_a_lease_limit():
-    async with open_memory_cluster() as cluster:
-        volunteer = cluster.add_volunteer()
-
-        def is_throttled():
-            return (WaitReason.THROTTLED,) in volunteer.events["waiting"]
-
-        await volunteer.wait_for_running()
-        for _ in range(17):
-            volunteer.worker.set_paused(True)
-            await wait_until(lambda: not any(s.leases for s in cluster.state.sessions.values()))
-            await volunteer.wait_for_running(0)
-            volunteer.worker.set_paused(False)
-            await volunteer.wait_until(lambda: volunteer.runner.running_ids or is_throttled())
-            if is_throttled():
-                break
-        assert "unfinished leases" not in volunteer.recorder.get_status().activity
-
-
-@mark_known_issue("a session is evicted before its first credit report", is_deterministic=False)
-async def test_six_clones_are_told_that_they_share_an_identity(monkeypatch):
-    monkeypatch.setattr("rollex.gateway.credit.FIRST_REPORT_DELAY_S", 2)
-    monkeypatch.setattr("rollex.worker.demand.HEARTBEAT_INTERVAL_S", 0.05)
-    async with open_memory_cluster() as cluster:
-        clones = [cluster.add_volunteer()]
-        clones += [cluster.add_volunteer(key=clones[0].key) for _ in range(5)]
-        await wait_until(lambda: all(clone.events["connected"] for clone in clones))
-        assert await is_true_within(lambda: all(clone.events["credit"] for clone in clones), 5)

@@ -19,11 +19,13 @@ from rollex.exchange.cell.state import (
 from rollex.exchange.cell.tasks import is_task_open, take_open_task
 from rollex.exchange.cell.throttling import record_session
 from rollex.protocol.errors import Reason, RefusedError
-from rollex.protocol.limits import MAX_SESSIONS_PER_WORKER, SESSION_TIMEOUT_S
+from rollex.protocol.limits import HEARTBEAT_INTERVAL_S, MAX_SESSIONS_PER_WORKER, SESSION_TIMEOUT_S
 from rollex.protocol.messages import Welcome
 from rollex.protocol.operations import AttachSession, DetachSession, ReleaseLeases
 
 _SESSION_TIMEOUT_MS = int(SESSION_TIMEOUT_S * 1000)
+# A session that has missed a heartbeat probably belongs to a process that has crashed.
+_MIN_EVICTED_SILENCE_MS = int(1.5 * HEARTBEAT_INTERVAL_S * 1000)
 
 
 def attach_session(
@@ -147,6 +149,14 @@ def _open_session(state: CellState, worker: Worker, operation: AttachSession) ->
     if len(worker.session_ids) >= MAX_SESSIONS_PER_WORKER:
         sessions = [state.sessions[session_id] for session_id in worker.session_ids]
         least_recent = min(sessions, key=lambda session: session.last_seen_ms)
+        silence_ms = state.time_ms - least_recent.last_seen_ms
+        if state.rules_version >= 5 and silence_ms < _MIN_EVICTED_SILENCE_MS:
+            # The evicted worker would reconnect and evict the next one.
+            raise RefusedError(
+                Reason.RATE_LIMITED,
+                f"{len(sessions)} other workers run with this identity, which is the limit; "
+                "delete identity.json on each copy and join again with an invite",
+            )
         end_session(state, least_recent, LeaseLoss.RELEASED)
     session = Session(operation.session_id, worker.worker_id, operation.slot_count, state.time_ms)
     state.sessions[session.session_id] = session
