@@ -14,7 +14,7 @@ from rollex.cli.options import (
     load_command_config,
 )
 from rollex.cli.output import print_json, print_table
-from rollex.protocol.limits import MAX_NAME_LENGTH
+from rollex.protocol.limits import DEFAULT_MAX_INVITE_USES, MAX_NAME_LENGTH
 
 if TYPE_CHECKING:
     from rollex.cluster.clients import Clients
@@ -119,7 +119,7 @@ def create_invite(
         str | None, typer.Option(help="Credit this account. Default: a new one per machine.")
     ] = None,
     max_uses: Annotated[
-        int | None, typer.Option(min=1, max=10**9, help="Machines that may enroll. Default: any.")
+        int | None, typer.Option(min=1, max=10**9, help=f"Machines that may enroll. Default: {DEFAULT_MAX_INVITE_USES:,}.")
     ] = None,
     label: Annotated[
         str,

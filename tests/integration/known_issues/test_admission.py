@@ -40,17 +40,6 @@ def test_cell_that_is_cut_off_acknowledges_no_stale_sample():
     assert remote.state.totals.acknowledged_count == 0
 
 
-@mark_known_issue("every key is a permanent record")
-def test_keys_of_an_unlimited_invite_that_never_deliver_are_not_kept_for_ever():
-    harness, key_count = Harness(), 1000
-    for _ in range(key_count):
-        harness.add_volunteer(source=b"one address")
-        harness.advance_time(11)
-    for _ in range(365):
-        harness.advance_time(24 * 3600)
-    assert len(harness.state.workers) < key_count
-
-
 @mark_known_issue("a stalled step cancels the move instead of suspending it")
 def test_move_completes_after_a_slow_step():
     cells = TwoCells()

@@ -283,3 +283,12 @@ def test_invites_can_be_limited_and_revoked():
         with pytest.raises(RefusedError, match=message):
             harness.add_volunteer(account=account)
     assert harness.add_volunteer("enrolled").take_lease().version == 0
+
+
+def test_invite_without_max_uses_enrolls_a_bounded_number_of_machines():
+    harness = Harness()
+    harness.exchange.state.root.invites[hash_text("open")].use_count = 199_999
+    harness.add_volunteer("last")
+    with pytest.raises(RefusedError, match="its 200000 machines"):
+        harness.add_volunteer()
+    assert harness.add_volunteer("last").take_lease().version == 0

@@ -5,6 +5,7 @@ from itertools import islice
 from rollex.exchange.root.state import RootState
 from rollex.protocol.commands import CreateInvite, ImportAccounts, ResumeInvites, RevokeInvite
 from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.limits import DEFAULT_MAX_INVITE_USES
 from rollex.protocol.queries import IsInviteIgnored, ListInvites
 from rollex.protocol.records import Invite
 
@@ -40,7 +41,7 @@ def import_invites(state: RootState, command: ImportAccounts) -> None:
         state.invites.setdefault(imported.invite_id, invite).max_uses = imported.machine_count
 
 
-def get_usable_invite(state: RootState, invite_id: bytes) -> Invite:
+def get_usable_invite(state: RootState, invite_id: bytes, rules_version: int) -> Invite:
     invite = state.invites.get(invite_id)
     if invite is None:
         raise RefusedError(Reason.INVALID_INVITE, "this cluster did not issue the invite")
@@ -50,9 +51,12 @@ def get_usable_invite(state: RootState, invite_id: bytes) -> Invite:
         raise RefusedError(
             Reason.UNAVAILABLE, "the operator has not yet resumed the invite after a restore"
         )
-    if invite.max_uses is not None and invite.use_count >= invite.max_uses:
+    max_uses = invite.max_uses
+    if max_uses is None and rules_version >= 5:
+        max_uses = DEFAULT_MAX_INVITE_USES
+    if max_uses is not None and invite.use_count >= max_uses:
         raise RefusedError(
-            Reason.INVALID_INVITE, f"the invite has enrolled its {invite.max_uses} machines"
+            Reason.INVALID_INVITE, f"the invite has enrolled its {max_uses} machines"
         )
     return invite
 
