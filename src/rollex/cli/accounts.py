@@ -119,7 +119,12 @@ def create_invite(
         str | None, typer.Option(help="Credit this account. Default: a new one per machine.")
     ] = None,
     max_uses: Annotated[
-        int | None, typer.Option(min=1, max=10**9, help=f"Machines that may enroll. Default: {DEFAULT_MAX_INVITE_USES:,}.")
+        int | None,
+        typer.Option(
+            min=1,
+            max=10**9,
+            help=f"Machines that may enroll. Default: {DEFAULT_MAX_INVITE_USES:,}.",
+        ),
     ] = None,
     label: Annotated[
         str,

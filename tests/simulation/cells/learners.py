@@ -82,9 +82,6 @@ class Launch:
             gradients = self._gradients[step]
             gradients[rank.index] = sample_ids
             while len(gradients) < rank.count:
-                if history is not system.history:
-                    # The all-reduce times out: a rank that never saw the run waits for the next.
-                    raise RefusedError(Reason.FENCED, "the run has ended")
                 await asyncio.sleep(0.1)
             sample_ids = [key for index in range(rank.count) for key in gradients[index]]
             checkpoint = compute_digest(checkpoint + repr(sample_ids).encode())

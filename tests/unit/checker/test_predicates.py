@@ -213,6 +213,19 @@ VIOLATIONS: dict[str, Mutation] = {
     "P5a acknowledged with no quorum": lambda r: add_records(
         r, Fault(45, 60, "pause", "ledger:0", [0]), Fault(50, 55, "kill", "ledger:1", [1])
     ),
+    "P5a acknowledged with every link cut": lambda r: add_records(
+        r, Fault(45, 60, "partition", "ledger:all", [], cut_node_pairs=[(0, 1), (0, 2), (1, 2)])
+    ),
+    "P5a acknowledged with one node down and the others cut": lambda r: add_records(
+        r,
+        Fault(45, 60, "kill", "ledger:0", [0]),
+        Fault(50, 55, "partition", "ledger:1", [], cut_node_pairs=[(1, 2)]),
+    ),
+    "P1a excluded before its worker's ban": lambda r: add_records(
+        change_record(r, "read5", state="excluded"),
+        OperatorBan(200, 201, 0, is_lifted=False),
+        Ban(202, 203, 0),
+    ),
     "P5b acknowledged in an outage and lost": lambda r: add_records(
         lose_sample(r), Fault(52, 60, "pause", "ledger:all", [0, 1, 2])
     ),
@@ -220,6 +233,9 @@ VIOLATIONS: dict[str, Mutation] = {
 
 ALLOWED: dict[str, Mutation] = {
     "unchanged": lambda r: r,
+    "acknowledged with one node cut off": lambda r: add_records(
+        r, Fault(45, 60, "partition", "ledger:0", [], cut_node_pairs=[(0, 1), (0, 2)])
+    ),
     "stale tokens as context": lambda r: add_context_sample(r, 3),
     "acknowledgement lost": lambda r: change_record(r, "reveal2", result=TIMEOUT),
     "forgery never drawn": forge_sample,

@@ -6,6 +6,7 @@ from functools import cached_property
 from rollex.bench.checker.bans import find_catches
 from rollex.bench.checker.index import OPEN_STATES, HistoryIndex, RunningMaximum, Violation
 from rollex.bench.history.records import (
+    Ban,
     Fault,
     Judgement,
     Lease,
@@ -104,8 +105,8 @@ class _ReadJudge:
                 is_stale = self._index.is_stale(acknowledgement, latest_version)
                 return None if is_stale else f"at a lag of only {lag}"
             case "excluded":
-                is_caught = acknowledgement.worker in self._catches
-                return None if is_caught else "but its worker was never caught"
+                is_caught = self._can_ban_precede(acknowledgement.worker, read)
+                return None if is_caught else "but its worker had not been caught"
             case "duplicate":
                 has_rival = read.sample_id in self._repeated_sample_ids
                 return None if has_rival else "but no other sample has its key"
@@ -117,6 +118,13 @@ class _ReadJudge:
                 )
                 return None if has_cause else "but no check of it failed"
         return "so it is lost"
+
+    def _can_ban_precede(self, worker: int, read: Read) -> bool:
+        """A `Ban` may show a ban at any later time, so it counts only if no cause is recorded."""
+        catches = self._catches.get(worker, [])
+        if catches and all(isinstance(catch, Ban) for catch in catches):
+            return True
+        return not all(self._index.is_before(read, catch) for catch in catches)
 
     @cached_property
     def _repeated_sample_ids(self) -> set[int]:

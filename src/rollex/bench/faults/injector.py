@@ -78,7 +78,7 @@ class Injector:
                 for node in nodes
                 if is_ledger_node(node) and fault.kind in _DISABLING_KINDS
             ]
-            is_quorum_cut = await self._is_quorum_cut(fault, nodes)
+            cut_node_pairs = await self._list_cut_node_pairs(fault, nodes)
             try:
                 yield nodes
             finally:
@@ -91,7 +91,7 @@ class Injector:
                         disabled_nodes,
                         fault.safety_only,
                         injection_s,
-                        is_quorum_cut,
+                        cut_node_pairs=cut_node_pairs,
                     )
                 )
 
@@ -206,10 +206,13 @@ class Injector:
                 actions.ResumeNode(node) for node in nodes if not self._pause_counts[node]
             )
 
-    async def _is_quorum_cut(self, fault: Fault, nodes: list[str]) -> bool:
-        if fault.kind is not FaultKind.PARTITION or not {*LEDGER_NODES} <= {*nodes}:
-            return False
-        return {*LEDGER_NODES} <= {*await self.find_nodes(fault.peers)}
+    async def _list_cut_node_pairs(self, fault: Fault, nodes: list[str]) -> list[tuple[int, int]]:
+        if fault.kind is not FaultKind.PARTITION:
+            return []
+        senders = list(filter(is_ledger_node, nodes))
+        links = list_crossing_links(senders, await self.find_nodes(fault.peers))
+        pairs = [list(map(get_node_index, link)) for link in links]
+        return sorted({(min(pair), max(pair)) for pair in pairs})
 
     @contextlib.asynccontextmanager
     async def _partition_nodes(self, fault: Fault, nodes: list[str]) -> AsyncIterator[None]:

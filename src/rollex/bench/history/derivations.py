@@ -1,12 +1,11 @@
 """Facts that both the checker and the metrics derive from a history."""
 
 from collections import Counter
+from itertools import combinations
 
 from rollex.bench.history.files import History
 from rollex.bench.history.records import Fault, Observe, Publish, Result, Train
 from rollex.cluster.config.schema import LEDGER_NODE_COUNT
-
-_MIN_DISABLED_NODES_WITHOUT_QUORUM = 2
 
 
 def find_lineage(history: History) -> list[Train]:
@@ -34,23 +33,34 @@ def find_lineage(history: History) -> list[Train]:
 
 
 def find_quorum_outages(history: History, cell_index: int = 0) -> list[tuple[float, float]]:
-    """Return the (start, end) of each interval in which faults disabled two nodes of a cell."""
+    """Return the (start, end) of each interval in which no two nodes of a cell could commit."""
     changes = sorted(
-        (time, change, node_index)
+        (time, change, nodes)
         for fault in history.get_records(Fault)
-        for node_index in fault.disabled_nodes
-        if node_index // LEDGER_NODE_COUNT == cell_index
+        for nodes in (
+            *((node_index,) for node_index in fault.disabled_nodes),
+            *(_list_node_pairs(0) if fault.is_quorum_cut else fault.cut_node_pairs),
+        )
         for time, change in ((fault.invoked_at + fault.injection_s, 1), (fault.returned_at, -1))
     )
-    fault_counts: Counter[int] = Counter()
+    # By one node's index, or by those of a link's ends.
+    fault_counts: Counter[tuple[int, ...]] = Counter()
     outages = []
     started_at = None
-    for time, change, node_index in changes:
-        fault_counts[node_index] += change
-        is_outage = len(+fault_counts) >= _MIN_DISABLED_NODES_WITHOUT_QUORUM
+    for time, change, nodes in changes:
+        fault_counts[nodes] += change
+        is_outage = all(
+            fault_counts[pair] or fault_counts[pair[:1]] or fault_counts[pair[1:]]
+            for pair in _list_node_pairs(cell_index)
+        )
         if is_outage and started_at is None:
             started_at = time
         elif not is_outage and started_at is not None:
             outages.append((started_at, time))
             started_at = None
     return outages
+
+
+def _list_node_pairs(cell_index: int) -> list[tuple[int, int]]:
+    first_index = cell_index * LEDGER_NODE_COUNT
+    return list(combinations(range(first_index, first_index + LEDGER_NODE_COUNT), 2))

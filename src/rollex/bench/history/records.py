@@ -234,8 +234,10 @@ class Fault(Record, tag=16):
     disabled_nodes: list[int]
     safety_only: bool = False
     injection_s: float = 0.0
-    # A partition that leaves no two ledger nodes connected.
+    # Only in histories of 0.5.0: a partition that leaves no two nodes of cell 0 connected.
     is_quorum_cut: bool = False
+    # The ledger nodes between which a partition blocks at least one direction, in ascending order.
+    cut_node_pairs: list[tuple[int, int]] = []
 
 
 class StatusRead(Record, tag=17):

@@ -10,7 +10,7 @@ import numpy as np
 
 from rollex.bench.history.derivations import find_lineage, find_quorum_outages
 from rollex.bench.history.files import History
-from rollex.bench.history.records import Fault, Publish, Read, Record, Result, Train
+from rollex.bench.history.records import Publish, Read, Record, Result, Train
 from rollex.bench.metrics.truth import FleetTruth, SampleTruth
 from rollex.bench.workload.machines import Interval, Machine
 from rollex.bench.workload.schema import Workload
@@ -94,8 +94,7 @@ class Observations:
 
     @cached_property
     def quorum_outages(self) -> list[Interval]:
-        faults = self.history.get_records(Fault)
-        return [self.get_interval(fault) for fault in faults if fault.is_quorum_cut] + [
+        return [
             Interval(start - self.start_time, end - self.start_time)
             for start, end in find_quorum_outages(self.history)
         ]
