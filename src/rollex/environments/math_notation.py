@@ -58,8 +58,10 @@ _NUMBER = re.compile(
     re.VERBOSE,
 )
 _UNIT_WORD = r"[^\W\d_²³]+(?:[-'\u2019][^\W\d_]{1,20})?(?:\ ?\^\{?[23]\}?|[²³])?"
+_SCALE_WORD = rf"\ (?i:{'|'.join(SCALES)})s?\b"
+# The lookahead replaces a possessive group, which `re` matches incorrectly in Python 3.11.2.
 _QUANTITY = re.compile(
-    rf"""(?P<value> .*? (?:[\d}})]|\\pi) (?:\ (?i:{"|".join(SCALES)})s?\b)*+ )
+    rf"""(?P<value> .*? (?:[\d}})]|\\pi) (?:{_SCALE_WORD})* (?!{_SCALE_WORD}) )
     (?P<percent>\\%)? (?P<unit> [\u3001-\ud7a3]{{1,3}} | (?:(?:\ ?/\ ?|\ ){_UNIT_WORD}){{0,5}} )""",
     re.VERBOSE,
 )
