@@ -14,8 +14,13 @@ releases the samples and suspends the first verifier, whose further suspicions w
 A verifier's ID changes when it restarts, so a second verifier counts as another only if both were online at once. If no other is
 available, or all others fail to run the check, the first repeats it. A sole verifier does so at once, so that its ban holds however late it is.
 
-**Left.** A lasting fault that the self-test misses still bans while no other verifier is online. With several verifiers, a mismatch
-that is not confirmed before the audit expires forfeits the worker's credit, but does not ban.
+A verifier whose mismatch was refuted confirms none of its own until 10 minutes after its suspension, so the healthy one can restart.
+After [a restart of both](bug-cut-off-verifier-prevents-ban.md), the first one back waits for the other.
+
+**Left.** A lasting fault that the self-test misses still bans while no other verifier is online. No rule in the ledger can prevent that. An honest sample
+on a verifier that computes it wrongly, and a forged one on a correct verifier, give the same reports, and the second must be a ban. Volunteers cannot
+decide it, since they may collude. A limit on the share of workers that one verifier bans would let a forger with enough keys disable bans. More self-tests
+would find more faults, but none that depends on the input.
 
 **Cost.** A ban takes a second check.
 

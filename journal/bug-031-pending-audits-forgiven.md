@@ -12,9 +12,13 @@ its sample, and its expiry then forfeited the credit of the old worker ID.
 that they end is added to `Trust.owed_audit_count`: that many of the worker's next samples are re-executed, and it is on
 probation until they pass.
 
-**Left.** The replacement audits are predictable, so a forger that is honest in those keeps its credit. Forfeiting the credit would
-close that gap, but `run new` promises to keep trust, and the fastest honest workers nearly always have an audit pending.
+A forger could predict those audits, so the worker's audit rate then stays at 25% until a secret draw ends that, after 48 samples on
+average. One that forges again at once now gets about 4 samples through, not 19. An audit with a first mismatch forfeits the credit.
 
-**Cost.** A few more audits at the start of a run. A moving account can idle for four more versions.
+**Left.** A forger that stays honest long enough keeps its credit. No later audit can close that gap: once the payload is deleted, the forger's
+record equals that of an honest worker. Forfeiting the credit would close it, but `run new` promises to keep trust, and the fastest honest
+workers nearly always have an audit pending. A restore cannot know of audits that were drawn after its backup at all.
+
+**Cost.** About ten more audits for each worker that had one pending. A moving account can idle for four more versions.
 
 **Test.** `tests/unit/exchange/test_pending_audits.py`.

@@ -20,7 +20,7 @@ _BUGS_BY_NAME = {name: [bug] for name, bug in PLANTED_BUGS.items()} | SHORTCUTS
 
 
 def _try_seed(
-    has_cells: bool, has_faulty_problems: bool, bug_name: str | None, seed: int
+    has_cells: bool, options: dict[str, bool], bug_name: str | None, seed: int
 ) -> tuple[int, Counter[str] | str]:
     try:
         with contextlib.ExitStack() as stack:
@@ -28,7 +28,7 @@ def _try_seed(
                 stack.enter_context(bug.plant())
             if has_cells:
                 return seed, cell_simulation.run_seed(seed)
-            return seed, run_seed(seed, has_faulty_problems=has_faulty_problems)
+            return seed, run_seed(seed, **options)
     except Exception:
         return seed, traceback.format_exc(limit=-4)
 
@@ -41,6 +41,7 @@ def _parse_arguments() -> argparse.Namespace:
     mode = parser.add_mutually_exclusive_group()
     mode.add_argument("--cells", action="store_true", help="several cells, without Raft")
     mode.add_argument("--faulty-problems", action="store_true", help="most workers fail some")
+    mode.add_argument("--faulty-verifiers", action="store_true", help="two, with false suspicions")
     parser.add_argument("--planted-bug", choices=_BUGS_BY_NAME, help="seeds should then fail")
     return parser.parse_args()
 
@@ -51,9 +52,11 @@ def main() -> int:
     event_counts: Counter[str] = Counter()
     seed_counts: Counter[str] = Counter()
     failure_count, started_at = 0, time.monotonic()
-    try_seed = functools.partial(
-        _try_seed, arguments.cells, arguments.faulty_problems, arguments.planted_bug
-    )
+    options = {
+        "has_faulty_problems": arguments.faulty_problems,
+        "has_faulty_verifiers": arguments.faulty_verifiers,
+    }
+    try_seed = functools.partial(_try_seed, arguments.cells, options, arguments.planted_bug)
     with multiprocessing.Pool(arguments.processes) as pool:
         for seed, result in pool.imap_unordered(try_seed, seeds, _SEEDS_PER_TASK):
             if isinstance(result, str):
@@ -61,6 +64,7 @@ def main() -> int:
                 command = f"python -m tests.simulation --first-seed {seed} --seeds 1"
                 command += " --cells" * arguments.cells
                 command += " --faulty-problems" * arguments.faulty_problems
+                command += " --faulty-verifiers" * arguments.faulty_verifiers
                 if arguments.planted_bug:
                     command += f" --planted-bug {arguments.planted_bug}"
                 print(f"Seed {seed} failed. To repeat it: {command}\n{result}", flush=True)

@@ -157,7 +157,16 @@ class _Rank:
             # The operator may ban one of the batch's workers meanwhile.
             yield self._world.draw_duration(2000)
         batch = CommittedBatch(request.batch_id, (0,), len(contents.sample_ids))
-        return SealedBatch((yield from self._call(commands.CommitBatch(batch))), contents)
+        try:
+            return SealedBatch((yield from self._call(commands.CommitBatch(batch))), contents)
+        except RefusedError as error:
+            if "suspected" not in error.detail:
+                raise
+        self._launch.abandoned_steps.add(request.batch_id.step)
+        yield from self._call(
+            commands.ReleaseSamples(self._epoch, request.sample_ids, request.batch_id)
+        )
+        return None
 
 
 class Learner(_Rank):

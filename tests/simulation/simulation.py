@@ -35,10 +35,13 @@ def use_small_pages() -> Iterator[None]:
         yield
 
 
-def run_seed(seed: int, *, has_faulty_problems: bool = False) -> Counter[str]:
+def run_seed(
+    seed: int, *, has_faulty_problems: bool = False, has_faulty_verifiers: bool = False
+) -> Counter[str]:
     """Return the counts of the paths that the run reached, or raise what it found."""
     world = World(seed)
     world.has_faulty_problems = has_faulty_problems
+    world.has_faulty_verifiers = has_faulty_verifiers
     # With the smaller table, the ledger also forgets clients that are still running.
     max_client_count = world.random.choice([5, 12, 1000])
     with (
@@ -79,6 +82,8 @@ def _start_roles(cluster: Cluster, gateways: Gateways) -> list[GatewayWorker]:
         world.start_process(Learner(cluster, settings, is_rival=is_rival).run())
     for run_role in (run_verifier, run_reconciler, run_archiver, run_operator, run_uploader):
         world.start_process(run_role(cluster))
+    if world.has_faulty_verifiers:
+        world.start_process(run_verifier(cluster))
     return gateway_workers
 
 
@@ -114,6 +119,12 @@ def _check_progress(cluster: Cluster) -> None:
         ),
         CONVERGENCE_TIMEOUT,
         "every node to rejoin and apply a new entry",
+    )
+    _run_until(
+        world,
+        lambda: not oracle.reference.state.cell.suspicions,
+        2 * PROGRESS_TIMEOUT_MS // world.ms_per_tick,
+        "every suspicion to be confirmed or refuted",
     )
     _run_until(
         world,

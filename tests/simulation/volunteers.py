@@ -3,7 +3,14 @@
 import itertools
 
 from rollex.protocol.blobs import compute_digest
-from rollex.protocol.commands import Intake, Outcome, ReportVerdicts, TakeChecks, Verdict
+from rollex.protocol.commands import (
+    AssignedChecks,
+    Intake,
+    Outcome,
+    ReportVerdicts,
+    TakeChecks,
+    Verdict,
+)
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.messages import Commit, Demand, Grant, Refusal, Release, Welcome
 from rollex.protocol.operations import (
@@ -156,11 +163,28 @@ def run_verifier(cluster: Cluster) -> Process:
         yield world.draw_duration(2000 if is_paused else 150)
         verdicts = [_check_sample(cluster, sample, is_audit=False) for sample in checks.rescores]
         verdicts += [_check_sample(cluster, sample, is_audit=True) for sample in checks.audits]
+        if world.has_faulty_verifiers:
+            verdicts = [_limit_to_suspicion(cluster, checks, verdict) for verdict in verdicts]
         if verdicts:
             # As in the real verifier, reports overlap the next calls.
             world.start_process(
                 _report_verdicts(cluster, ledger, ReportVerdicts(verifier_id, verdicts))
             )
+
+
+def _limit_to_suspicion(cluster: Cluster, checks: AssignedChecks, verdict: Verdict) -> Verdict:
+    """Report an unconfirmed failure as a suspicion, and now and then an honest sample too."""
+    world, is_audit = cluster.world, verdict.is_audit
+    confirming_ids = checks.confirming_audit_ids if is_audit else checks.confirming_rescore_ids
+    if verdict.outcome is Outcome.FAIL:
+        is_suspected = not (checks.is_sole_auditor if is_audit else checks.is_sole_scorer)
+    else:
+        is_suspected = not world.is_healed and world.draw_chance(0.1)
+    if verdict.sample_id in confirming_ids:
+        world.counters[f"suspected {'audit' if is_audit else 'rescore'}: {verdict.outcome}"] += 1
+    elif is_suspected:
+        return Verdict(verdict.sample_id, is_audit, Outcome.SUSPECTED)
+    return verdict
 
 
 def _report_verdicts(cluster: Cluster, ledger: LedgerClient, report: ReportVerdicts) -> Process:

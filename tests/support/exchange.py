@@ -215,6 +215,10 @@ class Harness:
         self.time_ms += int(seconds * 1000)
         self.apply(commands.Tick())
 
+    def advance_time_while_online(self, seconds):
+        """No tick is applied, so no session or verifier times out."""
+        self.time_ms += int(seconds * 1000)
+
     def get_sample_state(self, lease):
         return self.state.samples[lease.sample_id].state
 
@@ -377,6 +381,8 @@ def check_invariants(state):
     ]
     pins = Counter(s.payload_digest for s in needed if s.payload_digest)
     pins.update(audit.sample.payload_digest for audit in state.audits.values())
+    pins.update(sample.payload_digest for sample in state.suspected_rescores.values())
+    assert set(state.suspected_rescores) <= assigned_rescores.union(state.rescore_queue)
     for digest, count in pins.items():
         assert digest in state.blobs.pinned
         assert state.blobs.extra_pin_counts.get(digest, 0) == count - 1

@@ -9,6 +9,7 @@ from rollex.cluster.config.schema import Config
 from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.cells import CellClients
 from rollex.ledger.client.replicas import LedgerClient
+from rollex.ledger.client.store_probe import StoreProbe
 from rollex.protocol.roles import Role
 
 # An operator's command outlasts an election, but does not wait for a lost quorum.
@@ -36,6 +37,10 @@ def create_ledger_client(config: Config, role: Role | None = None) -> LedgerClie
 
 def create_blob_client(config: Config, role: Role | None = None) -> BlobClient:
     return BlobClient(config.get_own_cell().store_addresses, load_security(config, role))
+
+
+def create_store_probe(config: Config, role: Role) -> StoreProbe:
+    return StoreProbe(config.get_own_cell().store_addresses, load_security(config, role))
 
 
 def create_clients(config: Config, role: Role | None = None) -> Clients:

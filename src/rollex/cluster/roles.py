@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING
 
 from prometheus_client import REGISTRY
 
-from rollex.cluster.clients import Clients, create_clients, open_clients
+from rollex.cluster.clients import Clients, create_clients, create_store_probe, open_clients
 from rollex.cluster.config.credentials import (
     Credential,
     create_signer_loader,
@@ -214,7 +214,12 @@ def run_verifier_process(config: Config, create_runner: RunnerFactory | None = N
     from rollex.verifier.service import VerifierOptions, run_verifier
 
     directory = config.data_directory / "verifier"
-    options = VerifierOptions(cache_directory=directory / "weights")
+    # Its own cell's stores have the payloads, and those of cell 0 the weights.
+    probes = {
+        index: create_store_probe(config.select_cell(index), Role.VERIFIER)
+        for index in {0, config.cell_index}
+    }
+    options = VerifierOptions(directory / "weights", probes[config.cell_index])
     pool_options = PoolOptions(slot_count=config.verifier.process_count or count_usable_cores())
 
     async def start_processes(run: RunDescription) -> "Runner":
@@ -227,8 +232,21 @@ def run_verifier_process(config: Config, create_runner: RunnerFactory | None = N
             options, cell.ledger, cell.blobs, create_runner or start_processes, clients.blobs
         )
 
+    async def check_stores(cell_index: int) -> None:
+        try:
+            async with asyncio.timeout(HEALTH_TIMEOUT_S):
+                await probes[cell_index].wait_for_answer()
+        except TimeoutError:
+            raise UnavailableError(
+                f"no blob store of cell {cell_index} answered within {HEALTH_TIMEOUT_S:g} s"
+            ) from None
+
+    async def check_health(clients: CellClients) -> None:
+        await check_quorum(clients)
+        await asyncio.gather(*map(check_stores, probes))
+
     with lock_directory(directory):
-        run_role(config, Role.VERIFIER, config.admin.verifier_port, serve)
+        run_role(config, Role.VERIFIER, config.admin.verifier_port, serve, check_health)
 
 
 def run_learner_process(config: Config) -> None:

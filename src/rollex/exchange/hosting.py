@@ -5,6 +5,8 @@ from itertools import islice
 from rollex.exchange import disk_limit
 from rollex.exchange.cell import accounts, checkpoints, ticks
 from rollex.exchange.cell.admission import get_blob_limit_bytes
+from rollex.exchange.cell.attempts import check_batch_not_suspected
+from rollex.exchange.cell.audit_retention import list_audit_versions
 from rollex.exchange.cell.bans import set_evidence_route
 from rollex.exchange.cell.batches import prepare_batch
 from rollex.exchange.cell.evidence import limit_evidence_payloads
@@ -88,6 +90,7 @@ def commit_prepared_batch(state: State, command: CommitBatch) -> int:
     if find_batch_index(state.root, command.batch.batch_id) is None:
         cells.check_forwarded_bans(state.root, command)
         _check_ban_counts(state, command)
+        check_batch_not_suspected(state.cell, command.batch.batch_id)
     index = commit_batch(state.root, command.batch)
     update_host_cell(state)
     return index
@@ -114,6 +117,8 @@ def publish_version(state: State, command: PublishVersion) -> None:
             if state.cell.rules_version >= 5:
                 disk_limit.check_publication(state, command.publication)
             record_step_size(state.root)
+        if state.cell.rules_version >= 5:
+            state.root.audit_versions = list_audit_versions(state.cell)
         versions.apply_publication(state.root, state.cell, command.publication)
         _follow_publication(state)
 

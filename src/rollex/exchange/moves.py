@@ -49,7 +49,7 @@ def finish_moves(state: State) -> None:
     usable_cells = find_usable_cells(state.root, cell.time_ms)
     stall_ms = max(_STALLED_STEP_FACTOR * cell.step_duration_ms, _MIN_STALLED_STEP_MS)
     audits = cell.audits.values() if moves and cell.rules_version >= 5 else ()
-    audited_ids = {audit.sample.worker_id for audit in audits}
+    audited_ids = {audit.sample.worker_id for audit in audits}.union(cell.suspicions)
     for name in list(islice(moves, _MOVES_PER_TICK)):
         index, account = moves.pop(name), cell.accounts[name]
         if account.has_bans or index not in usable_cells:

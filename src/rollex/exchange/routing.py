@@ -166,7 +166,7 @@ _HOST_HANDLERS: _Handlers[State] = {
     commands.Intake: _apply_intake,
     commands.Tick: hosting.apply_tick,
     commands.EndRun: runs.end_run,
-    commands.FollowRoot: lambda state, command: runs.follow_series(state, command.update),
+    commands.FollowRoot: lambda state, command: runs.apply_root_update(state, command.update),
     commands.CreateRun: hosting.create_run,
     commands.OpenSession: hosting.open_session,
     commands.ChangeTask: task_changes.change_task,

@@ -1,5 +1,8 @@
 """Ends a run and keeps its volunteers, so that the next learner can create another."""
 
+from msgspec.structs import astuple
+
+from rollex.exchange.cell.audit_retention import list_audit_versions
 from rollex.exchange.cell.checkpoints import describe_disk_use
 from rollex.exchange.cell.runs import end_cell_run
 from rollex.exchange.cell.updates import apply_update, check_update, get_progress
@@ -9,7 +12,7 @@ from rollex.exchange.root.state import RemoteCell, RootState
 from rollex.exchange.state import ReleasedClaims, State
 from rollex.exchange.uploads import pin_blobs
 from rollex.protocol.batches import BatchId
-from rollex.protocol.cells import CellReport, CellUpdate, RunSeries
+from rollex.protocol.cells import CellReport, CellUpdate, ReleasedCellReport, RunSeries
 from rollex.protocol.commands import EndRun
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import ListRestartPoints, RestartPoints
@@ -72,9 +75,18 @@ def follow_series(state: State, update: CellUpdate) -> CellReport:
     report = apply_update(state.cell, update)
     if state.cell.rules_version >= 5:
         report.progress = get_progress(state.cell)
+        report.audit_versions = list_audit_versions(state.cell)
     if state.cell.rules_version >= 5 and state.cell.settings.retention.disk_limit_mb:
         report.disk_use = describe_disk_use(state.cell)
     return report
+
+
+def apply_root_update(state: State, update: CellUpdate) -> ReleasedCellReport:
+    """Like `follow_series`, with the result type of the entry's rules version."""
+    report = follow_series(state, update)
+    if state.cell.rules_version >= 5:
+        return report
+    return ReleasedCellReport(*astuple(report)[: len(ReleasedCellReport.__struct_fields__)])
 
 
 def _carry_remote_cell(remote: RemoteCell, unconfirmed_ids: list[BatchId]) -> None:

@@ -81,6 +81,8 @@ class Trust(Struct, array_like=True, gc=False):
     token_count: int = 0
     # This many of its next samples are re-executed, in place of audits that could not run.
     owed_audit_count: int = 0
+    # After those, its audit rate stays raised until a secret draw ends that.
+    has_raised_audit_rate: bool = False
 
 
 class Account(Struct, gc=False):

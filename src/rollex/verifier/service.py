@@ -21,6 +21,7 @@ from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.ledger.client.run_watcher import watch_run
 from rollex.ledger.client.samples import read_live_payloads, read_samples
+from rollex.ledger.client.store_probe import StoreProbe
 from rollex.protocol.commands import AssignedChecks, Outcome, ReportVerdicts, TakeChecks, Verdict
 from rollex.protocol.errors import RollexError
 from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND, SAMPLES_PER_SHORT_COMMAND
@@ -54,6 +55,7 @@ _COMMAND_INTERVAL_S = 0.05
 # Well below the time after which the ledger assigns a silent verifier's checks again.
 _IDLE_POLL_S = 1.0
 _BUSY_POLL_S = 0.1
+_STORE_PROBE_INTERVAL_S = 1.0
 # Rescores are short, so each unit of capacity queues several.
 _RESCORES_PER_CAPACITY = 32
 # A verifier whose scorer has never worked leaves its retries to others: three reject a sample.
@@ -66,6 +68,8 @@ _MAX_CONCURRENT_REPORTS = MAX_SAMPLES_PER_COMMAND // SAMPLES_PER_SHORT_COMMAND
 class VerifierOptions:
     # Where weights are cached; None keeps them in memory.
     cache_directory: Path | None = None
+    # For the stores that have the payloads; None if they are in this process.
+    store_probe: StoreProbe | None = None
 
 
 async def run_verifier(
@@ -89,7 +93,10 @@ async def run_verifier(
                 root_blobs, view, options.cache_directory, updates_in_place=runner.is_stepwise
             )
             await weights.load()
-            await _Verifier(ledger, blobs, runner, stored, weights, self_test).run(views)
+            verifier = _Verifier(
+                ledger, blobs, runner, stored, weights, self_test, options.store_probe
+            )
+            await verifier.run(views)
         except* MachineFaultError as group:
             raise group.exceptions[0] from None
         finally:
@@ -105,6 +112,7 @@ class _Verifier:
         stored: StoredProblems,
         weights: VerifierWeights,
         self_test: SelfTest,
+        store_probe: StoreProbe | None,
     ) -> None:
         self._ledger = ledger
         self._blobs = blobs
@@ -113,6 +121,8 @@ class _Verifier:
         self._problems = stored.problems
         self._weights = weights
         self._self_test = self_test
+        self._store_probe = store_probe
+        self._next_probe_at = 0.0
         self._verifier_id = secrets.randbits(63)
         self._slots = VerifierSlots(runner.slot_count)
         self._prefix_budget = PrefixBudget(stored.problems, secrets.SystemRandom())
@@ -136,6 +146,7 @@ class _Verifier:
         capacity = self._runner.slot_count * self._runner.batch_size
         max_rescore_count = min(_RESCORES_PER_CAPACITY * capacity, 2 * MAX_SAMPLES_PER_COMMAND)
         for sequence in count():
+            await self._wait_for_stores()
             rescore_count = max_rescore_count - self._open_counts[False]
             if self._self_test.has_only_scoring_errors:
                 is_due = sequence % _TAKES_PER_TRIAL_RESCORE == 0
@@ -162,6 +173,12 @@ class _Verifier:
                     self._open_counts[is_audit] += len(samples)
                     tasks.create_task(self._start_checks(tasks, checks, is_audit))
             await asyncio.sleep(next_take_at - time.monotonic())
+
+    async def _wait_for_stores(self) -> None:
+        """A verifier that reaches no store is silent, so that the ledger stops waiting for it."""
+        if self._store_probe is not None and time.monotonic() >= self._next_probe_at:
+            await self._store_probe.wait_for_answer()
+            self._next_probe_at = time.monotonic() + _STORE_PROBE_INTERVAL_S
 
     async def _start_checks(
         self, tasks: asyncio.TaskGroup, checks: AssignedChecks, is_audit: bool
@@ -234,7 +251,8 @@ class _Verifier:
         self, checks: AssignedChecks, samples: list[Sample], payloads: list[bytes]
     ) -> list[Verdict]:
         async with self._slots.reserve_for_scoring(samples):
-            if len(samples) == 1 and await self._is_obsolete(samples[0]):
+            is_optional = samples[0].sample_id not in checks.confirming_rescore_ids
+            if len(samples) == 1 and is_optional and await self._is_obsolete(samples[0]):
                 return [create_verdict(samples[0], False, Outcome.ERROR, "the sample has ended")]
             started_at = time.monotonic()
             verdicts = await rescore_samples(self._runner, self._problems, samples, payloads)

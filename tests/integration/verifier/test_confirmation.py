@@ -15,6 +15,7 @@ from rollex.protocol.samples import SampleState
 from rollex.protocol.settings import VerificationSettings
 from rollex.verifier.service import VerifierOptions, run_verifier
 from rollex.verifier.verdicts import MachineFaultError
+from tests.support.known_issues import mark_known_issue
 from tests.support.volunteers import cancel_task, create_inline_runner, open_memory_cluster
 from tests.support.waiting import wait_until
 
@@ -82,6 +83,15 @@ async def test_lasting_fault_beside_a_healthy_verifier_costs_no_sample(check, re
                 await volunteer.submit_samples()
                 await wait_until(lambda: not state.state_counts[SampleState.ACKNOWLEDGED])
         assert state.state_counts[SampleState.VERIFIED] == len(volunteer.acknowledged_ids)
+
+
+@mark_known_issue("its reports equal those of a correct verifier about a forgery")
+async def test_lasting_fault_on_the_only_verifier_bans_nobody():
+    async with open_memory_cluster(verification=ALL_AUDITS) as cluster:
+        await cluster.add_volunteer().submit_samples()
+        async with run_scripted_verifier(cluster, audits=[MISMATCH] * 1000):
+            await wait_until(lambda: count_decided_samples(cluster.state))
+        assert not cluster.state.bans
 
 
 async def test_mismatch_on_both_verifiers_bans():

@@ -4,7 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from rollex.exchange.cell.assignments import is_sole_verifier
-from rollex.protocol.commands import Outcome
+from rollex.protocol.batches import CommittedBatch
+from rollex.protocol.commands import CommitBatch, EndRun, Outcome, PrepareBatch
+from rollex.protocol.errors import RefusedError
+from rollex.protocol.records import Trust
 from rollex.protocol.samples import SampleState
 from rollex.protocol.settings import VerificationSettings
 from tests.support.exchange import Harness, check_invariants
@@ -166,16 +169,6 @@ def test_suspicion_holds_every_unconsumed_sample_of_the_worker(outcome):
     check_invariants(harness.state)
 
 
-@pytest.mark.xfail(strict=True, reason="an expired audit releases its payload and weights")
-def test_verdict_after_its_audit_has_expired_has_evidence():
-    harness = Harness(verification=ALL_AUDITS)
-    harness.add_volunteer().submit_samples(1)
-    audits = harness.take_checks().audits
-    harness.publish(16)
-    harness.report_verdicts(audits, True, Outcome.FAIL)
-    assert harness.state.bans[0].evidence.weights_hash
-
-
 @pytest.mark.xfail(strict=True, reason="admission control sees only checks that are queued")
 def test_backlog_of_assigned_rescores_stops_admission():
     harness = Harness(verification=NO_AUDITS, max_batch_samples=1000)
@@ -197,3 +190,96 @@ def test_verifier_that_reports_only_errors_is_not_awaited_for_a_confirmation():
     scenario.advance_while_polling(30)
 
     assert is_sole_verifier(scenario.state, HEALTHY, False)
+
+
+def test_unconfirmed_suspicion_stops_only_the_leases_of_its_worker(scenario):
+    scenario.report_outcome(FAULTY, Outcome.SUSPECTED)
+    assert not scenario.volunteer.request_grant(1).leases
+    scenario.advance_while_polling(60)
+    assert scenario.add_volunteer().request_grant(1).leases
+
+
+@pytest.mark.parametrize("outcome", [Outcome.PASS, Outcome.FAIL, Outcome.DOUBTFUL])
+def test_suspicion_outlives_its_sample(scenario, outcome):
+    scenario.report_outcome(FAULTY, Outcome.SUSPECTED)
+    scenario.publish(20)
+    scenario.advance_while_polling(1)
+    assert scenario.sample_state is SampleState.EXPIRED
+    assert scenario.take_samples(HEALTHY)
+    assert scenario.is_confirmation
+    assert scenario.sample.payload_digest in scenario.state.blobs.pinned
+
+    scenario.report_outcome(HEALTHY, outcome)
+    assert len(scenario.state.bans) == (outcome is Outcome.FAIL)
+    assert not scenario.state.suspicions
+    assert scenario.sample.payload_digest not in scenario.state.blobs.pinned
+
+
+@pytest.mark.parametrize("has_returning_peer", [False, True])
+def test_first_verifier_back_from_an_outage_waits_for_the_other(scenario, has_returning_peer):
+    scenario.advance_while_polling(1)
+    scenario.advance_time(10)
+    assert scenario.take_samples(FAULTY)
+    assert not is_sole_verifier(scenario.state, FAULTY, scenario.is_audit)
+    scenario.report_outcome(FAULTY, Outcome.SUSPECTED)
+    scenario.advance_while_polling(20, [FAULTY])
+    assert not scenario.take_samples(FAULTY)
+
+    scenario.advance_while_polling(20, [FAULTY, HEALTHY] if has_returning_peer else [FAULTY])
+    if has_returning_peer:
+        assert not scenario.take_samples(FAULTY)
+    assert scenario.take_samples(HEALTHY if has_returning_peer else FAULTY)
+    assert scenario.is_confirmation
+
+
+def test_mismatch_from_before_a_restart_of_all_verifiers_confirms_nothing(scenario):
+    scenario.report_outcome(FAULTY, Outcome.SUSPECTED)
+    first_id, second_id = RESTARTED, RESTARTED + 1
+    scenario.advance_while_polling(40, [first_id, second_id])
+    assert scenario.take_samples(first_id)
+    assert scenario.state.suspicions and not scenario.is_confirmation
+    scenario.report_outcome(first_id, Outcome.SUSPECTED)
+    assert not scenario.take_samples(first_id)
+    assert scenario.take_samples(second_id)
+    assert scenario.is_confirmation
+
+
+def test_verifier_in_a_restart_loop_does_not_block_a_confirmation(scenario):
+    scenario.report_outcome(FAULTY, Outcome.SUSPECTED)
+    for restarted_id in range(RESTARTED, RESTARTED + 20):
+        scenario.advance_while_polling(2, [FAULTY, restarted_id])
+    assert scenario.take_samples(FAULTY)
+    assert scenario.is_confirmation
+
+
+def test_refuted_verifier_does_not_ban_while_the_other_restarts(scenario):
+    scenario.report_outcome(FAULTY, Outcome.SUSPECTED)
+    scenario.take_samples(HEALTHY)
+    scenario.report_outcome(HEALTHY, Outcome.PASS)
+    scenario.volunteer.submit_samples(1)
+    scenario.advance_while_polling(60, [FAULTY])
+    [scenario.sample] = scenario.take_samples(FAULTY)
+    assert not is_sole_verifier(scenario.state, FAULTY, scenario.is_audit)
+    scenario.report_outcome(FAULTY, Outcome.SUSPECTED)
+    assert not scenario.take_samples(FAULTY)
+    scenario.advance_while_polling(600, [FAULTY])
+    assert scenario.take_samples(FAULTY)
+
+
+def test_suspicion_refuses_the_commit_of_a_prepared_batch():
+    harness = Harness(verification=NO_AUDITS)
+    harness.add_volunteer().submit_samples(2)
+    earlier, suspected = harness.take_checks().rescores
+    harness.report_verdicts([earlier], False)
+    request = harness.create_seal_request(harness.claim_samples()[0])
+    assert harness.apply(PrepareBatch(request)).sample_ids == [earlier.sample_id]
+    harness.report_verdicts([suspected], False, Outcome.SUSPECTED)
+    with pytest.raises(RefusedError, match="suspected"):
+        harness.apply(CommitBatch(CommittedBatch(request.batch_id, (0,), 1)))
+
+
+def test_end_of_a_run_does_not_forgive_a_suspected_audit():
+    scenario = Scenario(is_audit=True)
+    scenario.report_outcome(FAULTY, Outcome.SUSPECTED)
+    scenario.apply(EndRun(bytes(16), None))
+    assert scenario.worker.trust == Trust()

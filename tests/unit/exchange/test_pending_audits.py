@@ -8,6 +8,7 @@ from rollex.protocol.queries import GetCellUpdate
 from rollex.protocol.samples import SampleState
 from rollex.protocol.settings import VerificationSettings
 from tests.support.exchange import Harness, check_invariants
+from tests.support.known_issues import mark_known_issue
 from tests.unit.exchange.test_cells import TwoCells
 from tests.unit.exchange.test_verification import CHECKERS_ONLY, get_ids, start_volunteer_check
 
@@ -30,11 +31,37 @@ def test_audit_that_a_backup_ends_is_replaced_by_one_of_the_next_sample():
     worker = harness.state.workers[volunteer.worker_id]
     assert (worker.probation_remaining, worker.trust.reputation) == (1, 10**9)
 
-    first, _ = harness.add_volunteer(worker.name, "veteran").submit_samples(2)
+    [first] = harness.add_volunteer(worker.name, "veteran").submit_samples(1)
     audits = harness.take_checks().audits
     assert get_ids(audits) == [first.sample_id]
     harness.report_verdicts(audits, True)
-    assert worker.probation_remaining == 0
+    assert (worker.probation_remaining, worker.trust.owed_audit_count) == (0, 0)
+
+
+def test_worker_cannot_predict_all_audits_that_replace_a_lost_one():
+    audited_indexes = set()
+    for secret in "abcd":
+        harness = Harness(secret, verification=VerificationSettings(0, 0))
+        harness.import_account("veteran", 1, 10**9)
+        name = withhold_sample(harness, "veteran").name
+        reduce_to_backup(harness.exchange.state)
+        volunteer, indexes = harness.add_volunteer(name, "veteran"), []
+        for index in range(400):
+            volunteer.submit_samples(1)
+            indexes += [index] * len(harness.state.audits)
+            harness.verify_all()
+            harness.consume()
+        assert indexes[-1] < 350
+        audited_indexes.add(tuple(indexes))
+    assert len(audited_indexes) == 4
+
+
+@mark_known_issue("the end of a run deletes the payloads and weights of pending audits")
+def test_audit_outlives_the_end_of_its_run():
+    harness = Harness()
+    withhold_sample(harness)
+    harness.apply(commands.EndRun(bytes(16), None))
+    assert harness.state.audits
 
 
 def test_move_waits_for_the_audit_of_an_expired_sample():

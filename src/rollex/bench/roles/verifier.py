@@ -13,7 +13,7 @@ from rollex.bench.workload.adversaries import SLEEPING_PAYLOAD, SLEEPING_SCORE_S
 from rollex.bench.workload.sample_model import SAMPLING, SampleModel
 from rollex.bench.workload.schema import Workload
 from rollex.bench.workload.values import REFERENCE_TOKEN_COUNT
-from rollex.cluster.clients import Clients
+from rollex.cluster.clients import Clients, create_store_probe
 from rollex.cluster.config.schema import Config
 from rollex.cluster.roles import run_role
 from rollex.environments.interface import Score, ScoreStatus
@@ -122,6 +122,7 @@ def run_verifier_process(
             return runner
 
         blobs = clients.cells[config.cell_index].blobs
-        await run_verifier(VerifierOptions(), ledger, blobs, create_runner, clients.blobs)
+        options = VerifierOptions(store_probe=create_store_probe(config, Role.VERIFIER))
+        await run_verifier(options, ledger, blobs, create_runner, clients.blobs)
 
     run_role(config, Role.VERIFIER, config.admin.verifier_port, serve)

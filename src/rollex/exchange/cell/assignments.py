@@ -19,6 +19,8 @@ _MIN_STALL_MS = 120_000
 _STALL_TO_TIMEOUT_RATIO = 8
 _MIN_SUSPENSION_MS = 10_000
 _MAX_SUSPENSION_MS = 600_000
+# How long a verifier that restarts, or that has lost the ledger, is awaited for a second result.
+REJOIN_TIMEOUT_MS = 30_000
 
 
 def compute_check_timeout_ms(state: CellState, is_audit: bool) -> float:
@@ -26,6 +28,10 @@ def compute_check_timeout_ms(state: CellState, is_audit: bool) -> float:
     step_timeout_ms = min(_DEFAULT_CHECK_TIMEOUT_MS, state.step_duration_ms)
     latency_timeout_ms = _TIMEOUT_TO_LATENCY_RATIO * state.check_latencies_ms[is_audit]
     return max(_MIN_CHECK_TIMEOUT_MS, step_timeout_ms, latency_timeout_ms)
+
+
+def compute_stall_timeout_ms(state: CellState, is_audit: bool) -> float:
+    return max(_MIN_STALL_MS, _STALL_TO_TIMEOUT_RATIO * compute_check_timeout_ms(state, is_audit))
 
 
 def record_check_latency(state: CellState, is_audit: bool, assigned_at_ms: int | None) -> None:
@@ -47,14 +53,27 @@ def suspend_verifier(state: CellState, verifier: Verifier) -> None:
 
 def list_available_ids(state: CellState, is_audit: bool) -> list[int]:
     """Return the IDs of the verifiers that are online and have not stalled."""
-    timeout_ms = _STALL_TO_TIMEOUT_RATIO * compute_check_timeout_ms(state, is_audit)
-    return _list_responsive_ids(state, is_audit, max(_MIN_STALL_MS, timeout_ms))
+    return _list_responsive_ids(state, is_audit, compute_stall_timeout_ms(state, is_audit))
+
+
+def record_registration(state: CellState, verifier: Verifier) -> None:
+    """If several verifiers restart or time out together, the first one back is not the only one."""
+    verifier.registered_at_ms = state.time_ms
+    if state.has_concurrent_verifiers:
+        state.has_concurrent_verifiers = False
+        state.verifier_rejoin_deadline_ms = state.time_ms + REJOIN_TIMEOUT_MS
+
+
+def record_poll(state: CellState, verifier_id: int) -> None:
+    """A verifier that polls after a later one has registered is not that one's predecessor."""
+    if verifier_id != next(reversed(state.verifiers)):
+        state.has_concurrent_verifiers, state.verifier_rejoin_deadline_ms = True, 0
 
 
 def is_sole_verifier(state: CellState, verifier_id: int, is_audit: bool) -> bool:
     """Return whether the verifier must confirm its own failures."""
     has_others = any(key != verifier_id for key in list_available_ids(state, is_audit))
-    return not has_others and not _is_suspended(state, state.verifiers[verifier_id])
+    return not has_others and _can_confirm_own_mismatch(state, verifier_id)
 
 
 def is_confirmation(state: CellState, verifier_id: int, is_audit: bool, sample_id: int) -> bool:
@@ -113,8 +132,15 @@ def find_check_queue(state: CellState, is_audit: bool, sample_id: int) -> dict[i
     if is_audit:
         audit = state.audits.get(sample_id)
         return None if audit is None else state.audit_queues[audit.kind]
+    return None if find_pending_rescore(state, sample_id) is None else state.rescore_queue
+
+
+def find_pending_rescore(state: CellState, sample_id: int) -> Sample | None:
+    """Return the sample, or its copy if it has ended while its rescore is suspected."""
     sample = state.samples.get(sample_id)
-    return state.rescore_queue if sample is not None and is_unscored(sample) else None
+    if sample is not None and is_unscored(sample):
+        return sample
+    return state.suspected_rescores.get(sample_id)
 
 
 def is_unscored(sample: Sample) -> bool:
@@ -130,6 +156,9 @@ def requeue_overdue_checks(state: CellState) -> None:
         for verifier in state.verifiers.values():
             times_ms = verifier.progress[is_audit].assignment_times_ms
             for sample_id in [key for key, time_ms in times_ms.items() if time_ms < cutoff_ms]:
+                # Nobody could take it from the queue, where it would stop admission.
+                if all(sample_id in v.get_assigned_ids(is_audit) for v in state.verifiers.values()):
+                    continue
                 del times_ms[sample_id]
                 if (queue := find_check_queue(state, is_audit, sample_id)) is not None:
                     queue.setdefault(sample_id, state.time_ms)
@@ -137,6 +166,14 @@ def requeue_overdue_checks(state: CellState) -> None:
 
 def _is_suspended(state: CellState, verifier: Verifier) -> bool:
     return state.time_ms < verifier.suspended_until_ms
+
+
+def _can_confirm_own_mismatch(state: CellState, verifier_id: int) -> bool:
+    """One whose mismatch was refuted must not ban while the verifier that refuted it restarts."""
+    verifier = state.verifiers[verifier_id]
+    if verifier.suspension_ms and state.time_ms < verifier.suspended_until_ms + _MAX_SUSPENSION_MS:
+        return False
+    return state.time_ms >= state.verifier_rejoin_deadline_ms
 
 
 def _list_responsive_ids(state: CellState, is_audit: bool, timeout_ms: float) -> list[int]:
@@ -166,11 +203,17 @@ def _can_retry(
         responsive_ids = _list_responsive_ids(state, is_audit, timeout_ms)
         return all(count_attempts(key) >= own_count for key in responsive_ids)
     available_ids = list_available_ids(state, is_audit)
-    if any(count_attempts(key) < MAX_CHECK_ERRORS for key in available_ids):
+    # A verifier in a restart loop is always available, each time under an ID without attempts.
+    suspicion_times_ms = [each.reported_at_ms for each in attempts.values() if each.has_suspicion]
+    cutoff_ms = min(suspicion_times_ms, default=math.inf) + REJOIN_TIMEOUT_MS
+    awaited_ids = (
+        key for key in available_ids if state.verifiers[key].registered_at_ms < cutoff_ms
+    )
+    if any(count_attempts(key) < MAX_CHECK_ERRORS for key in awaited_ids):
         return False
     # No other verifier can give a result, so the one that found the mismatch repeats the check.
     if has_suspicion(verifier_id):
-        return not _is_suspended(state, state.verifiers[verifier_id])
+        return _can_confirm_own_mismatch(state, verifier_id)
     return not any(map(has_suspicion, available_ids))
 
 

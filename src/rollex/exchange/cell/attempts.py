@@ -1,5 +1,7 @@
 """The attempts at a check that did not pass, and the hold on a suspected worker's samples."""
 
+from msgspec.structs import replace
+
 from rollex.exchange.cell.assignments import (
     MAX_CHECK_ERRORS,
     find_check_queue,
@@ -8,7 +10,9 @@ from rollex.exchange.cell.assignments import (
 )
 from rollex.exchange.cell.audits import advance_worker, hold_suspected_samples
 from rollex.exchange.cell.state import CellState, FailedAttempts, Suspicion
+from rollex.protocol.batches import BatchId
 from rollex.protocol.commands import Outcome, Verdict
+from rollex.protocol.errors import Reason, RefusedError
 
 
 def record_failed_attempt(state: CellState, verifier_id: int, verdict: Verdict) -> bool:
@@ -46,6 +50,36 @@ def suspend_refuted_verifiers(state: CellState, verifier_id: int, passed: Verdic
             suspend_verifier(state, state.verifiers[key])
 
 
+def end_suspected_rescore(state: CellState, sample_id: int) -> None:
+    if (sample := state.suspected_rescores.pop(sample_id, None)) is not None:
+        state.blobs.unpin(sample.payload_digest, state.time_ms, retain=False)
+        if find_check_queue(state, False, sample_id) is None:
+            state.rescore_queue.pop(sample_id, None)
+
+
+def reset_unattributable_mismatches(state: CellState) -> None:
+    """If every verifier has registered since a mismatch, any may be the one that reported it.
+
+    The worker stays suspected, but the next mismatch is a first one again.
+    """
+    times_ms = (verifier.registered_at_ms for verifier in state.verifiers.values())
+    oldest_ms = min(times_ms, default=state.time_ms + 1)
+    for suspicions in state.suspicions.values():
+        for suspicion in suspicions:
+            for entry in state.failed_attempts[suspicion.is_audit][suspicion.sample_id].values():
+                entry.has_suspicion &= entry.reported_at_ms >= oldest_ms
+
+
+def check_batch_not_suspected(state: CellState, batch_id: BatchId) -> None:
+    """Refuse the commit of a batch if one of its workers was suspected after the prepare."""
+    if state.suspicions and (batch := state.prepared_batches.get(batch_id)) is not None:
+        for sample in state.samples.find_all(batch.sample_ids):
+            if sample.worker_id in state.suspicions:
+                raise RefusedError(
+                    Reason.UNAVAILABLE, f"worker {sample.worker_id} was suspected after the prepare"
+                )
+
+
 def remove_ended_attempts(state: CellState) -> None:
     """Delete the records of checks that have ended, and release the samples that they held."""
     for is_audit in (False, True):
@@ -68,3 +102,6 @@ def _suspect_worker(state: CellState, suspicion: Suspicion) -> None:
         hold_suspected_samples(state, state.samples.find_all(worker.sample_ids))
     if suspicion not in suspicions:
         suspicions.append(suspicion)
+    if not suspicion.is_audit and sample_id not in state.suspected_rescores:
+        state.suspected_rescores[sample_id] = replace(sample)
+        state.blobs.pin(sample.payload_digest, sample.payload_size)

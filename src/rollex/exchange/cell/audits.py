@@ -44,6 +44,9 @@ _MIN_SPARE_CANDIDATES = 512
 # Passed audits beyond this many do not lower a worker's risk.
 _MAX_TRUSTED_AUDITS = 200
 _MAX_TRUST = math.sqrt(20 + _MAX_TRUSTED_AUDITS)
+# See `Trust.has_raised_audit_rate`.
+_RAISED_AUDIT_RATE = 0.25
+_MEAN_RAISED_RATE_SAMPLES = 48
 
 
 def start_verification(state: CellState, worker: Worker, sample: Sample) -> None:
@@ -228,6 +231,10 @@ def _draw_audit(state: CellState, worker: Worker, sample: Sample) -> AuditKind |
     if worker.trust.owed_audit_count:
         worker.trust.owed_audit_count -= 1
         rate = 1.0
+    elif worker.trust.has_raised_audit_rate:
+        rate = max(rate, _RAISED_AUDIT_RATE)
+        if state.draw_uniform(b"raised rate", sample.sample_id) < 1 / _MEAN_RAISED_RATE_SAMPLES:
+            worker.trust.has_raised_audit_rate = False
     earn_credit(worker.trust, sample.token_count)
     draw = state.draw_uniform(b"audit", sample.sample_id)
     if draw < settings.min_audit_rate:

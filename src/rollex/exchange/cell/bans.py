@@ -2,6 +2,7 @@
 
 from rollex.exchange.blobs import BlobState
 from rollex.exchange.cell.accounts import get_worker
+from rollex.exchange.cell.attempts import end_suspected_rescore
 from rollex.exchange.cell.audits import end_audit, start_account_probation
 from rollex.exchange.cell.leases import abandon_sample, discard_sample
 from rollex.exchange.cell.lifecycle import ACKNOWLEDGED, EXCLUDED
@@ -63,6 +64,8 @@ def ban_worker(
         worker.unverified_ids[:] = [key for key in worker.unverified_ids if key in state.audits]
     else:
         _end_audits(state, worker)
+        for suspicion in state.suspicions.get(worker.worker_id, ()):
+            end_suspected_rescore(state, suspicion.sample_id)
 
     account = state.accounts[worker.account]
     account.ban_count += 1

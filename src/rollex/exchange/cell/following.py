@@ -3,6 +3,7 @@
 import msgspec
 
 from rollex.exchange.cell.admission import update_pace
+from rollex.exchange.cell.audit_retention import list_audit_versions
 from rollex.exchange.cell.batches import resolve_batches
 from rollex.exchange.cell.claims import release_claims
 from rollex.exchange.cell.history import record_history
@@ -126,7 +127,7 @@ def _advance_window(state: CellState, view: RootView) -> None:
     has_skipped_versions = view.version > state.version + 1
     state.version, state.min_version = view.version, view.min_version
     state.min_context_version = view.min_context_version
-    state.weights_hashes = dict(view.weights_hashes)
+    last_hashes, state.weights_hashes = state.weights_hashes, dict(view.weights_hashes)
     state.searched_page_indexes.clear()
     trim_group_flags(state)
     cancel_late_volunteer_checks(state)
@@ -136,4 +137,7 @@ def _advance_window(state: CellState, view: RootView) -> None:
     drop_audits_below(
         state, oldest_kept_version, keeps_trust=is_outage and state.rules_version >= 5
     )
+    for version in list_audit_versions(state):
+        if version in last_hashes:
+            state.weights_hashes.setdefault(version, last_hashes[version])
     expire_context_only_samples(state)

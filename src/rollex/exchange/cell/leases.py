@@ -76,9 +76,10 @@ def abandon_sample(state: CellState, sample: Sample, loss: LeaseLoss) -> None:
 def discard_sample(
     state: CellState, sample: Sample, target: SampleState, *, is_failure: bool = False
 ) -> None:
-    """End an acknowledged sample and reopen its task. A pending audit of it goes on."""
+    """End an acknowledged sample and reopen its task. A pending audit or suspicion goes on."""
     set_sample_state(state, sample, target)
-    state.rescore_queue.pop(sample.sample_id, None)
+    if sample.sample_id not in state.suspected_rescores:
+        state.rescore_queue.pop(sample.sample_id, None)
     state.check_error_counts.pop(sample.sample_id, None)
     remove_hold(state, sample.sample_id)
     cancel_volunteer_check(state, sample.sample_id)

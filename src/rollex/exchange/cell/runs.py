@@ -11,7 +11,7 @@ from rollex.exchange.cell.claims import release_claims
 from rollex.exchange.cell.leases import expire_stale_samples
 from rollex.exchange.cell.sessions import end_session, iterate_sessions
 from rollex.exchange.cell.state import CellState, LeaseLoss, Share
-from rollex.exchange.cell.verifiers import drop_audits_below
+from rollex.exchange.cell.verifiers import drop_all_checks
 from rollex.exchange.uploads import end_staging
 from rollex.protocol.batches import BatchId
 from rollex.protocol.cells import RunSeries
@@ -33,8 +33,7 @@ def end_work_in_flight(cell: CellState, committed_ids: Container[BatchId] = ()) 
     for session in list(iterate_sessions(cell)):
         end_session(cell, session, LeaseLoss.CANCELLED)
     cell.min_version = cell.min_context_version = cell.version + 1
-    # No worker can cause this, and the fastest ones nearly always have an audit pending.
-    drop_audits_below(cell, cell.min_version, keeps_trust=True)
+    drop_all_checks(cell)
     expire_stale_samples(cell, sys.maxsize)
     cell.min_version = cell.min_context_version = cell.version
     release_covered_batches(cell, sys.maxsize)
@@ -72,6 +71,7 @@ def _carry_volunteers(cell: CellState, series: RunSeries) -> CellState:
         forwarded_ban_count=cell.forwarded_ban_count,
         unbanned_worker_ids=cell.unbanned_worker_ids,
         enrollment_debts=cell.enrollment_debts,
+        has_concurrent_verifiers=cell.has_concurrent_verifiers,
     )
 
 

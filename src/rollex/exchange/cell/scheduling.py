@@ -133,6 +133,9 @@ def _record_refusal(state: CellState, session: Session) -> None:
 def _limit_demand(state: CellState, session: Session, count: int) -> tuple[int, WaitReason | None]:
     """Return how many of `count` leases the session may take, and the reason if they are fewer."""
     worker, wait_reason = state.workers[session.worker_id], None
+    if worker.worker_id in state.suspicions:
+        # Its samples would be held, and would fill the task limit.
+        return 0, WaitReason.THROTTLED
     is_restricted = state.time_ms < state.contended_until_ms or not can_borrow(state, worker)
     allowed_count = count_allowed_leases(state, worker, session)
     if is_restricted:

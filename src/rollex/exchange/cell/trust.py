@@ -33,6 +33,7 @@ def forfeit_credit(worker: Worker) -> None:
 def defer_audit(worker: Worker) -> None:
     """Keep the worker on probation until a later sample has passed in place of a lost audit."""
     worker.trust.owed_audit_count += 1
+    worker.trust.has_raised_audit_rate = True
     worker.probation_remaining = max(worker.probation_remaining, worker.trust.owed_audit_count)
 
 

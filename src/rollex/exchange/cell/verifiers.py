@@ -6,6 +6,7 @@ from rollex.exchange.cell.accounts import get_worker
 from rollex.exchange.cell.assignments import (
     MAX_CHECK_ERRORS,
     find_check_queue,
+    find_pending_rescore,
     is_confirmation,
     is_preferred_verifier,
     is_sole_verifier,
@@ -13,11 +14,20 @@ from rollex.exchange.cell.assignments import (
     iterate_confirmations,
     iterate_queued_checks,
     record_check_latency,
+    record_poll,
+    record_registration,
 )
 from rollex.exchange.cell.attempts import (
+    end_suspected_rescore,
     record_failed_attempt,
     remove_ended_attempts,
+    reset_unattributable_mismatches,
     suspend_refuted_verifiers,
+)
+from rollex.exchange.cell.audit_retention import (
+    is_audit_retained,
+    is_verifier_outage,
+    retain_audits,
 )
 from rollex.exchange.cell.audits import (
     advance_worker,
@@ -32,7 +42,7 @@ from rollex.exchange.cell.bans import ban_worker
 from rollex.exchange.cell.enrollment_pacing import refund_working_key
 from rollex.exchange.cell.leases import discard_sample
 from rollex.exchange.cell.lifecycle import ACKNOWLEDGED, EXPIRED, REJECTED
-from rollex.exchange.cell.state import AuditKind, CellState, Verifier, increment_count
+from rollex.exchange.cell.state import AuditKind, CellState, Suspicion, Verifier, increment_count
 from rollex.exchange.cell.trust import defer_audit, forfeit_credit
 from rollex.protocol.commands import (
     AssignedChecks,
@@ -68,11 +78,15 @@ def take_checks(state: CellState, command: TakeChecks) -> Checks:
     verifier_id = command.verifier_id
     verifier = state.verifiers.get(verifier_id)
     if verifier is None:
+        if state.rules_version >= 5 and is_verifier_outage(state):
+            retain_audits(state, state.audits.values())
         # A delayed duplicate must assign nothing, since nobody waits for its reply.
         sequence = state.expired_verifier_sequences.pop(verifier_id, -1)
         verifier = state.verifiers[verifier_id] = Verifier(command.capacity, 0, sequence)
         if state.rules_version >= 5:
-            verifier.registered_at_ms = state.time_ms
+            record_registration(state, verifier)
+    elif state.rules_version >= 5:
+        record_poll(state, verifier_id)
     verifier.last_seen_ms = state.time_ms
     if command.sequence > verifier.sequence:
         verifier.sequence = command.sequence
@@ -86,10 +100,10 @@ def take_checks(state: CellState, command: TakeChecks) -> Checks:
             verifier.last_audit_ids = _pop_audits(state, command.audit_count)
         verifier.rescore_ids.update(dict.fromkeys(verifier.last_rescore_ids))
         verifier.audit_ids.update(dict.fromkeys(verifier.last_audit_ids))
-    rescores = state.samples.find_all(verifier.last_rescore_ids)
+    rescores = [find_pending_rescore(state, key) for key in verifier.last_rescore_ids]
     audits = [state.audits[key] for key in verifier.last_audit_ids if key in state.audits]
     checks = Checks(
-        [sample for sample in rescores if is_unscored(sample)],
+        [sample for sample in rescores if sample is not None],
         [audit.sample for audit in audits],
         sum(audit.kind is AuditKind.SPARE for audit in audits),
     )
@@ -131,18 +145,28 @@ def expire_verifiers(state: CellState) -> None:
         sequences[verifier_id] = verifier.sequence
         if len(sequences) > _REMEMBERED_VERIFIER_COUNT:
             del sequences[next(iter(sequences))]
-        for sample in state.samples.find_all(verifier.rescore_ids):
-            if is_unscored(sample):
-                state.rescore_queue[sample.sample_id] = state.time_ms
+        reset_unattributable_mismatches(state)
+        for sample_id in verifier.rescore_ids:
+            if find_pending_rescore(state, sample_id) is not None:
+                state.rescore_queue[sample_id] = state.time_ms
         for sample_id in verifier.audit_ids:
             if sample_id in state.audits:
                 state.audit_queues[state.audits[sample_id].kind][sample_id] = state.time_ms
 
 
 def drop_audits_below(state: CellState, version: int, *, keeps_trust: bool = False) -> None:
-    """Give up the audits of samples older than `version`, whose weights are no longer kept."""
+    """Give up the audits of samples older than `version`, except those that are retained."""
     for sample_id in [key for key, audit in state.audits.items() if audit.sample.version < version]:
-        _drop_audit(state, sample_id, keeps_trust=keeps_trust)
+        if not is_audit_retained(state, state.audits[sample_id]):
+            _drop_audit(state, sample_id, keeps_trust=keeps_trust)
+
+
+def drop_all_checks(state: CellState) -> None:
+    """No worker can cause this, and the fastest ones nearly always have an audit pending."""
+    for sample_id in list(state.audits):
+        _drop_audit(state, sample_id, keeps_trust=True)
+    for sample_id in list(state.suspected_rescores):
+        end_suspected_rescore(state, sample_id)
 
 
 def _list_queues(state: CellState, is_audit: bool) -> list[dict[int, int]]:
@@ -172,6 +196,10 @@ def _assign_checks(state: CellState, verifier_id: int, is_audit: bool, count: in
     for sample_id in sample_ids:
         kind = state.audits[sample_id].kind if is_audit else 0
         del _list_queues(state, is_audit)[kind][sample_id]
+        if is_audit:
+            state.audits[sample_id].assignment_count += 1
+    if is_audit:
+        retain_audits(state, (state.audits[key] for key in sample_ids))
     verifier = state.verifiers[verifier_id]
     progress = verifier.progress[is_audit]
     if not verifier.get_assigned_ids(is_audit):
@@ -241,20 +269,28 @@ def _apply_failure(state: CellState, verdict: Verdict, audit_limit: int | None) 
     worker = state.workers[evidence.worker_id]
     if evidence.sample_id > worker.last_exempt_sample_id:
         ban_worker(state, worker, cause, verdict.detail, evidence, audit_limit)
+    if not verdict.is_audit:
+        end_suspected_rescore(state, verdict.sample_id)
 
 
 def _apply_rescore_verdict(state: CellState, verifier_id: int, verdict: Verdict) -> None:
     sample = state.samples.get(verdict.sample_id)
+    is_pass = verdict.outcome is _PASS
     if sample is None or not is_unscored(sample):
+        is_suspected = verdict.sample_id in state.suspected_rescores
+        if is_suspected and not is_pass and _can_retry(state, verifier_id, verdict):
+            state.rescore_queue[verdict.sample_id] = state.time_ms
+        else:
+            end_suspected_rescore(state, verdict.sample_id)
         return
     worker = state.workers[sample.worker_id]
-    is_pass = verdict.outcome is _PASS
     if verdict.outcome is not Outcome.SUSPECTED:
         increment_count(state.totals.score_status_counts, verdict.detail if is_pass else "error")
     if verdict.needs_audit:
         _start_requested_audit(state, sample)
     if is_pass:
         sample.reward = verdict.reward
+        end_suspected_rescore(state, sample.sample_id)
         if worker.enrollment_source:
             refund_working_key(state, worker)
         state.rescore_queue.pop(sample.sample_id, None)
@@ -265,6 +301,7 @@ def _apply_rescore_verdict(state: CellState, verifier_id: int, verdict: Verdict)
     elif _can_retry(state, verifier_id, verdict):
         state.rescore_queue[sample.sample_id] = state.time_ms
     else:
+        end_suspected_rescore(state, sample.sample_id)
         discard_sample(state, sample, REJECTED, is_failure=True)
     advance_worker(state, worker)
 
@@ -314,7 +351,7 @@ def _drop_audit(state: CellState, sample_id: int, *, keeps_trust: bool = False) 
         discard_sample(state, sample, REJECTED, is_failure=True)
     elif sample is not None:
         discard_sample(state, sample, EXPIRED)
-    if not keeps_trust:
+    if not keeps_trust or Suspicion(sample_id, True) in state.suspicions.get(worker.worker_id, ()):
         forfeit_credit(worker)
         start_probation(state, worker)
     elif state.rules_version >= 5 and audit.kind is not AuditKind.SPARE:

@@ -124,6 +124,8 @@ class RootState(Struct):
     ended_learner_tokens: list[int] = []
     # The changes submitted in the open step, in order. An operator's has no epoch.
     step_changes: list[tuple[int | None, TaskChange]] = []
+    # The `CellReport.audit_versions` of cell 0, as of the last publication.
+    audit_versions: list[int] = []
 
     def get_run(self) -> tuple[Run, Checkpoint]:
         if self.run is None or self.checkpoint is None:

@@ -1,0 +1,14 @@
+# An outage of all verifiers erased the trust of honest workers
+
+**Found by** a model's reading of the code, and reproduced in a unit test.
+
+**How it showed.** While a cell has no verifier, the learner goes on with its backlog or with other cells. Each worker with a pending audit lost its credit.
+
+**Cause.** Those audits expired as if they had been inconclusive.
+
+**Fix.** Audits [stay](bug-034-late-verdict-without-evidence.md) while no verifier is online, and for 10 minutes afterwards. They run late
+instead of being forgiven, so a forger gains nothing from the outage.
+
+**Cost.** The move of an account with such an audit waits for a verifier.
+
+**Test.** `test_outage_of_all_verifiers_keeps_the_audit_and_the_trust` in tests/unit/exchange/test_audit_retention.py.

@@ -1,0 +1,36 @@
+"""Which audits stay pending, with their payloads and weights, after their versions have expired."""
+
+from collections.abc import Iterable
+
+from rollex.exchange.cell.assignments import compute_stall_timeout_ms
+from rollex.exchange.cell.state import Audit, CellState
+
+_RETENTION_TO_STALL_RATIO = 5
+# A payload that makes each verifier exit must still expire.
+MAX_RETAINED_ASSIGNMENTS = 8
+
+
+def retain_audits(state: CellState, audits: Iterable[Audit]) -> None:
+    """Give a verifier that takes one of `audits` now the time to report a verdict with evidence."""
+    duration_ms = int(_RETENTION_TO_STALL_RATIO * compute_stall_timeout_ms(state, True))
+    for audit in audits:
+        audit.retained_until_ms = state.time_ms + duration_ms
+
+
+def is_audit_retained(state: CellState, audit: Audit) -> bool:
+    if state.rules_version < 5 or audit.assignment_count > MAX_RETAINED_ASSIGNMENTS:
+        return False
+    return state.time_ms < audit.retained_until_ms or is_verifier_outage(state)
+
+
+def is_verifier_outage(state: CellState) -> bool:
+    return not state.verifiers and bool(state.expired_verifier_sequences)
+
+
+def list_audit_versions(state: CellState) -> list[int]:
+    """Return the versions whose weights the pending audits need."""
+    versions = set()
+    for audit in state.audits.values():
+        versions.add(audit.sample.version)
+        versions.update(segment.version for segment in audit.sample.segments)
+    return sorted(versions)
