@@ -9,6 +9,6 @@
 
 **Fix.** Each is now read. A sum is a name in a reference only if the prompt requests it.
 
-**Cost.** None. Still open, as expected failures in the same file: `\textbf{(C) } 12` scores 0 against 12, `0.5\%` scores 1 against 0.5, and `(2,1)` against `1,2`.
+**Cost.** None. Notations that only the prompt resolves are in [bug-math-answer-layouts.md](bug-math-answer-layouts.md).
 
 **Test.** `tests/unit/environments/test_math_context.py::test_notation_around_a_value_is_read`

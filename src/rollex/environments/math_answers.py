@@ -5,14 +5,12 @@ import re
 from decimal import Decimal
 from fractions import Fraction
 
-from rollex.environments.math_notation import parse_answer
+from rollex.environments.math_boxes import BOX, MAX_ANSWER_LENGTH, read_last_boxes
+from rollex.environments.math_notation import is_answer_label, parse_answer
+from rollex.environments.math_units import has_qualifier, has_quantity
 from rollex.environments.problem_files import UnsolvableRowError
 
-MAX_ANSWER_LENGTH = 1000
-
-# TeX needs no braces around an argument of one character.
-_BOX = re.compile(r"\\(?:boxed|fbox)(?:\s*\{| +(?P<digits>\d+))")
-_BOX_SEPARATOR = re.compile(r"(?:[\s$]|\\[()])*(?:,? ?(?:and|or)|,)(?:[\s$]|\\[()])*")
+_QUOTED_MARKER = re.compile(r"""["'`\u2018\u201c]#### ?[.,]?["'`\u2019\u201d](?! *\$?-?\d)""")
 _MARKED_LINE = re.compile(r"(?<!#)####++\s*+([^#\s][^\n]*)")
 _SECTION_NUMBER = re.compile(
     r"\**(?P<number>\d{1,2})(?:\.\d{1,2})?\**(?P<mark>[.):]| [A-Z][a-z][A-Za-z ]*)?\**"
@@ -20,6 +18,9 @@ _SECTION_NUMBER = re.compile(
 # A larger number starts a section only if it continues a numbering.
 _MAX_FIRST_SECTION_NUMBER = 9
 _STATED_ANSWER = re.compile(r"(?i)\b(answer|result|total)(?: is\b:?| ?[:=])([^\n]*)")
+_CONDITIONAL_NOTE = re.compile(
+    r"(?im)^[ (*_]*note(?: that|:)[*_]* if (?P<condition>[^,\n]*),(?:[^.\n]|\.\d)*"
+)
 _OPERATION = re.compile(r"\d[\d.,]*(?: ?(?:[-+*/x\u00d7]|\\[a-z]+|and|plus|by) ?\$?\d[\d.,]*)+")
 _DIGITS = re.compile(r"\d+(?:[.,]\d+)*")
 _DECIMAL_COMMA_NUMBER = re.compile(r"[-+]?\d{1,3}\.\d{3}(?:(?:\.\d{3})*,\d+|(?:\.\d{3})+)")
@@ -27,12 +28,18 @@ _DECIMAL_COMMA_NUMBER = re.compile(r"[-+]?\d{1,3}\.\d{3}(?:(?:\.\d{3})*,\d+|(?:\
 
 def extract_answer(text: str) -> str | None:
     r"""Return the content of the last `\boxed{}` or `####` line, whichever comes later."""
-    boxed_answer, box_end = _read_last_boxes(text)
+    text = _QUOTED_MARKER.sub('""', text)
+    boxed_answer, box_end = read_last_boxes(text)
     answer, section_count = boxed_answer, 0
     for match, successor in itertools.pairwise([*_MARKED_LINE.finditer(text, box_end), None]):
         assert match is not None
         line = match[1].rstrip("# \t\r").rpartition("####")[2].strip()[: MAX_ANSWER_LENGTH + 1]
         body = text[match.end() : successor.start() if successor else None].strip()
+        if body and is_answer_label(line):
+            line = _read_labeled_answer(body)
+            if not box_end or parse_answer(line).number is not None:
+                answer = line
+            continue
         section = _SECTION_NUMBER.fullmatch(line)
         is_next_section = section is not None and int(section["number"]) == section_count + 1
         section_count += is_next_section
@@ -44,7 +51,7 @@ def extract_answer(text: str) -> str | None:
         is_numbered = follows_box or (is_next_section and section_count > 1)
         preceding_text = text[max(0, match.start() - MAX_ANSWER_LENGTH) : match.start()]
         is_heading = body and _is_heading(line, preceding_text, body, is_numbered)
-        answer = boxed_answer if is_heading else line
+        answer = boxed_answer if is_heading or _is_restatement(line, boxed_answer) else line
     return answer if 0 < len(answer) <= MAX_ANSWER_LENGTH else None
 
 
@@ -58,7 +65,7 @@ def normalize_reference(value: object) -> str:
         raise ValueError(f"the answer is {value!r:.60}; expected text or a number")
     text = extract_answer(value)
     if text is None:
-        if _BOX.search(value):
+        if BOX.search(value):
             raise UnsolvableRowError("the solution's last \\boxed is empty or not closed")
         text = value.strip()
         if not text or "####" in text or "\n" in text or len(text) > MAX_ANSWER_LENGTH:
@@ -70,12 +77,48 @@ def normalize_reference(value: object) -> str:
     return str(answer.number) if is_plain_number else " ".join(text.split())
 
 
+def _read_labeled_answer(body: str) -> str:
+    """Return the first paragraph's lines as a list, or all lines if others add a candidate."""
+    paragraph, _, remainder = body.partition("\n\n")
+    has_other_numbers = not set(_list_numbers(remainder)) <= set(_list_numbers(paragraph))
+    has_numerals = has_quantity(_DIGITS.sub("", remainder))
+    has_candidates = has_other_numbers or has_numerals or re.match(r"(?i)\W*or\b", remainder)
+    text = body if has_candidates or not re.search(r"\w{2} \w{2}", remainder) else paragraph
+    if len(text) > MAX_ANSWER_LENGTH:
+        return ""
+    return ", ".join(line.strip() for line in text.splitlines() if parse_answer(line).text)
+
+
+def _is_restatement(line: str, boxed_answer: str) -> bool:
+    """Whether `line` is a sentence whose only value is the number `boxed_answer`, unqualified."""
+    if not boxed_answer or (number := parse_answer(boxed_answer).number) is None:
+        return False
+    word = r"[^\W\d_]+(?:['\u2019-][a-z]*)?[,:]?"
+    pattern = rf"((?:{word} ){{2,}})(\S*\d)(?:\\%)?,?((?: {word})*)!?"
+    sentence = re.fullmatch(pattern, parse_answer(line).text)
+    if not sentence or has_qualifier(sentence[1] + sentence[3]):
+        return False
+    return parse_answer(sentence[2]).number == number
+
+
+def _remove_problem_variants(body: str, numbers: list[str]) -> str:
+    """Remove notes whose condition has a quantity other than `numbers`: they change the problem."""
+
+    def replace_note(note: re.Match[str]) -> str:
+        is_about_answer = set(numbers) & set(_list_numbers(note["condition"]))
+        return "" if has_quantity(note["condition"]) and not is_about_answer else note[0]
+
+    return _CONDITIONAL_NOTE.sub(replace_note, body)
+
+
 def _is_heading(line: str, preceding_text: str, body: str, is_numbered: bool) -> bool:
     """Whether `line` numbers the section `body`, which does not end in the same number.
 
     `is_numbered` is true if `line` continues a numbering, or is an enumerator after a box.
     """
-    numbers, body_numbers = _list_numbers(line), _list_numbers(body)
+    numbers = _list_numbers(line)
+    body = _remove_problem_variants(body, numbers)
+    body_numbers = _list_numbers(body)
     if not numbers or numbers[-1:] == body_numbers[-1:]:
         return False
     subject, statement = [("", ""), *_STATED_ANSWER.findall(body)][-1]
@@ -96,28 +139,3 @@ def _is_heading(line: str, preceding_text: str, body: str, is_numbered: bool) ->
 
 def _list_numbers(text: str) -> list[str]:
     return [digits.replace(",", "") for digits in _DIGITS.findall(text)]
-
-
-def _read_last_boxes(text: str) -> tuple[str, int]:
-    """Return the last box's content and end offset. Boxes joined by "and" or "or" are one list."""
-    contents: list[str] = []
-    last_end = next_start = 0
-    for match in reversed(list(_BOX.finditer(text))):
-        digits, start = match["digits"], match.end()
-        content, end = (digits, start) if digits else _read_group(text, start)
-        if contents and not _BOX_SEPARATOR.fullmatch(text, end, next_start):
-            break
-        contents.append(content.strip())
-        last_end, next_start = last_end or end, match.start()
-    # A box that is only repeated is no list, but a list may have an item twice.
-    return ", ".join(reversed(contents) if len(set(contents)) > 1 else contents[:1]), last_end
-
-
-def _read_group(text: str, start: int) -> tuple[str, int]:
-    depth = 1
-    for index in range(start, min(len(text), start + MAX_ANSWER_LENGTH)):
-        if text[index - 1] != "\\" or text[index - 2] == "\\":
-            depth += (text[index] == "{") - (text[index] == "}")
-        if depth == 0:
-            return text[start:index], index + 1
-    return "", start

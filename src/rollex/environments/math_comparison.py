@@ -13,6 +13,12 @@ from rollex.environments.math_notation import (
     parse_answer,
     remove_requested_scale,
 )
+from rollex.environments.math_prompts import (
+    is_proportion_requested,
+    is_tuple_requested,
+    split_labeled_choice,
+)
+from rollex.environments.math_units import has_qualifier
 
 _MATH_VERIFY_TIMEOUT_S = 5
 # The parser equates anagrams, adds adjacent numbers, ignores a base, divides a time of day, and
@@ -31,18 +37,25 @@ _CHOICE = re.compile(r"\(([A-Za-z])\)|([A-Za-z])\)?")
 # The name of a quantity, a segment or a function's value at a number, which the parser may reject.
 _ASSIGNMENT = re.compile(
     r"""(?: [a-zA-Z](?:_\w|_\{\w+\})?(?:\ ?:\ ?[a-zA-Z])* | [A-Z]{2,4} | [a-zA-Z][a-z]{3,}
+    | (?P<phrase> [a-zA-Z][a-z]{2,} (?:'s)? (?:\ [a-zA-Z][a-z]+){1,5} )
     | (?:[a-zA-Z](?:\^\{-1\}|'+)?\ ?\(\ ?)+ -?[\d.]+ (?:\ ?\))+ ) \ ?=\ ?(?=[^=]+$)""",
     re.VERBOSE,
 )
 _ALTERNATIVE_SEPARATOR = re.compile(r",? or |, |\\text\{ ?or ?\}")
 _LETTERS = re.compile(r"[a-zA-Z]{2,}")
 _GROUPED_DIGITS = re.compile(r"(?<![\w.^,])[1-9]\d{0,2}(?:,\d{3})+(?!\d|,\d)")
+_TEX_ARGUMENT = r"(?:\{([^{}]*)\}|(\w|\\[a-z]+\b(?!\{)))"
 _REWRITES = [
     (re.compile(pattern), replacement)
     for pattern, replacement in (
         (r"(?<![\w.^/])(\d+) (\d+)/(\d+)(?![\d.])", r"\1\\frac{\2}{\3}"),
+        # With the space, a factor is outside the denominator.
+        (r"(?<![\w.^/])(\d+)/(\d+) (?=[a-zA-Z]\b|[(√]|\\?sqrt|\\pi)", r"\\frac{\1}{\2}"),
+        # TeX needs no braces around an argument of one token.
+        (rf"(\\[dt]?(?:frac|binom)) ?{_TEX_ARGUMENT} {_TEX_ARGUMENT}(?!\d)", r"\1{\2\3}{\4\5}"),
+        (r"(?<![\\a-zA-Z])sqrt ?(?=\d|\([^()]*\))", "√"),
         (r"√ ?(?:(\d+(?:\.\d+)?|[a-zA-Z])|\(([^()]*)\))", r"\\sqrt{\1\2}"),
-        (r"(?<![\\a-zA-Z])pi\b|π", r"\\pi "),
+        ("π", r"\\pi "),
         (r"[\u00d7·⋅]", r"\\cdot "),
         (r"²", "^{2}"),
         (r"³", "^{3}"),
@@ -56,6 +69,11 @@ def compare_answers(
 ) -> Score:
     """A unit counts only if both sides have one."""
     context = f"{problem_text}\n{list_reference_words(reference)}"
+    if is_tuple_requested(problem_text) and _is_bare_list(reference):
+        reference = f"({reference})"
+    if choice := split_labeled_choice(answer, problem_text):
+        label, value = choice
+        answer = label if re.fullmatch(r"\(?[A-Z]\)?", parse_answer(reference).text) else value
     score = _compare_texts(reference, answer, context, use_math_verify)
     unscaled = [remove_requested_scale(text, problem_text) for text in (reference, answer)]
     if score == Score(0.0) and unscaled != [reference, answer]:
@@ -70,10 +88,16 @@ def compare_answers(
     return score
 
 
+def _is_bare_list(reference: str) -> bool:
+    parsed = parse_answer(reference)
+    has_brackets = re.search(r"(?:[(\[]|\\\{|\\langle)[^)\]]*,", parsed.value)
+    return "," in parsed.value and parsed.number is None and not has_brackets
+
+
 def _list_spellings(answer: str, context: str) -> list[str]:
     """Return the items of `answer` if they may be spellings of one value, as in `1/2 or 0.5`."""
     items = [text.strip() for text in _ALTERNATIVE_SEPARATOR.split(answer)]
-    if "=" in answer or len(set(items)) < 2:
+    if answer.count("=") > 1 or len(set(items)) < 2:
         return []
     units = {parse_answer(item, context).unit for item in items} - {"", PERCENT}
     return items if len(units) < 2 else []
@@ -83,11 +107,13 @@ def _compare_texts(reference: str, answer: str, context: str, use_math_verify: b
     expected, actual = parse_answer(reference, context), parse_answer(answer, context)
     if expected.unit and actual.unit and expected.unit != actual.unit:
         return Score(0.0)
+    actual = _resolve_percentage(expected, actual, context)
     if _is_same_answer(expected, actual) or _is_same_choice(reference, expected, actual):
         return Score(1.0)
     if not use_math_verify or (expected.number is not None and actual.number is not None):
         return Score(0.0)
-    if "=" not in expected.value and (assignment := _ASSIGNMENT.match(actual.value)):
+    assignment = _ASSIGNMENT.match(actual.value)
+    if assignment and "=" not in expected.value and not has_qualifier(assignment["phrase"] or ""):
         right_side = parse_answer(actual.value[assignment.end() :], context)
         actual = right_side._replace(unit=actual.unit, text=actual.text[assignment.end() :])
         if _is_same_answer(expected, actual):
@@ -99,6 +125,17 @@ def _compare_texts(reference: str, answer: str, context: str, use_math_verify: b
         if (score := _compare_expressions(expected_text, actual_text, context)).value:
             break
     return score
+
+
+def _resolve_percentage(expected: Answer, actual: Answer, context: str) -> Answer:
+    r"""Against a proportion, `0.5\%` is only 0.005. A reference above 1 is a percentage itself."""
+    is_bare_proportion = not expected.unit and abs(expected.number or Fraction()) <= 1
+    if actual.unit != PERCENT or not is_bare_proportion or not is_proportion_requested(context):
+        return actual
+    if actual.number is not None:
+        return parse_answer(str(actual.number / 100))
+    left_side, equals, value = actual.value.rpartition("=")
+    return parse_answer(rf"{left_side}{equals}\frac{{{value}}}{{100}}")
 
 
 def _is_same_answer(expected: Answer, actual: Answer) -> bool:
@@ -117,9 +154,10 @@ def _is_same_answer(expected: Answer, actual: Answer) -> bool:
 def _is_same_choice(reference: str, expected: Answer, actual: Answer) -> bool:
     """A letter in parentheses or in text mode labels a choice, and has no case."""
     matches = [_CHOICE.fullmatch(answer.value) for answer in (expected, actual)]
-    letters = [(match[1] or match[2]).lower() for match in matches if match]
-    is_label = "(" in reference or "\\text" in reference
-    return is_label and len(letters) == 2 and letters[0] == letters[1]
+    letters = [match[1] or match[2] for match in matches if match]
+    if "(" in reference or "\\text" in reference:
+        letters = [letter.lower() for letter in letters]
+    return len(letters) == 2 and letters[0] == letters[1]
 
 
 def _are_letter_sequences(expected: str, actual: str, source: str) -> bool:
@@ -146,6 +184,9 @@ def _list_readings(expected: Answer, actual: Answer) -> list[tuple[str, str]]:
         readings.append((rf"\frac{{{expected_value}}}{{100}}", actual_value))
     elif PERCENT == actual.unit != expected.unit:
         readings.append((expected_value, rf"\frac{{{actual_value}}}{{100}}"))
+    # Against a fraction, `5:12` is a ratio and no time of day.
+    elif re.fullmatch(r"\d+:[1-9]\d+", actual.text) and re.search("/|frac", expected_value):
+        readings.append((expected_value, actual.text.replace(":", "/")))
     # The `m` of `3 m` is a variable if the other side is an expression in it.
     elif expected.unit and not actual.unit and actual.number is None:
         readings.append((expected.text, actual_value))

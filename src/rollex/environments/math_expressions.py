@@ -42,9 +42,9 @@ _REWRITES = [
             r"{(\1+\3)}",
         ),
         # The parser reads `I` as the imaginary unit, and `\Gamma` as Euler's constant.
-        (r"(?<!\\)I", r"\\Iota "),
+        (r"(?<!\\)I", r"\\iota "),
         (r"\\varnothing", r"\\emptyset"),
-        (r"\\Gamma(?! ?\()", r"\\Chi_{0}"),
+        (r"\\Gamma(?! ?\()", r"\\omicron "),
     )
 ]
 # The parser reads the product `d h` as a differential, and `i` as a variable.

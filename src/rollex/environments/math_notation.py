@@ -10,7 +10,14 @@ import unicodedata
 from fractions import Fraction
 from typing import NamedTuple
 
-from rollex.environments.math_units import SCALES, UnitContext, is_requested_unit, is_unit
+from rollex.environments.math_units import (
+    SCALES,
+    UnitContext,
+    has_operator,
+    has_qualifier,
+    is_requested_unit,
+    is_unit,
+)
 
 PERCENT = r"\%"
 
@@ -31,6 +38,9 @@ _REWRITES = [
     for pattern, replacement in (
         # A completion keeps the stop string that ended it.
         (r"</\w+>[\s.]*$", ""),
+        (r"^\s*(?:\\?#){4}|`|[\u2705\u2713\u2714\ufe0f]+[\s*]*$", " "),
+        # A matrix row's extra spacing.
+        (r"(?<=\\\\)\[-?[\d.]+ ?(?:pt|e[mx]|[cm]m)\]", " "),
         (r"\{,\}|,\\! *|\u066c", ","),
         (r"(?<!\\)\\(?:[,;: ]|q?quad)|~(?<=[\d}]~)", " "),
         (rf"\\(?:left|right|displaystyle)(?![a-z])|(?<!\\)\\[!()\[\]]|{_CURRENCY}|\$", ""),
@@ -41,14 +51,21 @@ _REWRITES = [
         (r"\u066b", "."),
         (r"(?<![\w.])(\d+(?:\.\d+)?)(?=(?:[cmk]m|kg|m[lL]|ft|lbs?|oz|mph)\b)", r"\1 "),
         (r"(?i)\b([ap])\.m\b\.?", r"\1m"),
+        (r"(?<![\\a-zA-Z])pi\b|(?<![\u0370-\u03ff])π(?![\u0370-\u03ff])", r"\\pi "),
         (r"\s+", " "),
         (r"\b(sq|cu)\. ?", r"\1 "),
         (r"(?<=\d) \( ?([a-z]{3}[a-z ]*)\)$", r" \1"),
         (r"^(\d+)(?:st|nd|rd|th|\^\{? ?(?:st|nd|rd|th)\}?)(?= |$)", r"\1"),
         (r"\((\d+)\)_", r"\1_"),
-        (r"(?i)^[a-z ]{0,30}\b(?:answer|result|total)(?: is:?| ?:)", ""),
     )
 ]
+# Pictographs, without crosses, question marks and faces.
+_DECORATION = r"[\u2600-\u2714\u2728\u27a1\u2b50\ufe0f\U0001f300-\U0001f5ff\U0001f7e0-\U0001f7eb ]"
+_LABEL = re.compile(
+    rf"""(?ix) (?P<introduction> {_DECORATION}*
+    (?: (?:therefore|thus|so|hence|then|finally|consequently|overall|in\ (?:conclusion|summary))
+    ,?\ )? ) (?P<modifiers>[a-z\ ]{{0,30}}) \b(?:answer|result|total) (?:\ is:?|\ ?:)"""
+)
 _SCALE = re.compile(rf"(?i)(?P<value>.*[\d}}]) (?P<scales>(?:(?:{'|'.join(SCALES)})s? ?)+)")
 _NUMBER = re.compile(
     r"""(?P<sign>[-+]?) (?: (?: (?P<whole>\d+)\ )? (?P<fraction>\d+/\d*[1-9]\d*) | (?P<digits>
@@ -85,7 +102,7 @@ def parse_answer(text: str, problem_text: str = "") -> Answer:
     plain_text = _remove_formatting(text)
     value, unit = plain_text, ""
     if (quantity := _QUANTITY.fullmatch(plain_text)) and _has_unit(quantity, text, problem_text):
-        value, unit = quantity["value"], quantity["percent"] or quantity["unit"].strip().lower()
+        value, unit = quantity["value"], quantity["percent"] or _normalize_unit(quantity["unit"])
     if scaled := _SCALE.fullmatch(value):
         words = scaled["scales"].lower().split()
         factor = math.prod(SCALES.get(word.removesuffix("s"), 0) for word in words)
@@ -94,6 +111,11 @@ def parse_answer(text: str, problem_text: str = "") -> Answer:
         if factor and scaled["value"].startswith("\\frac") and scaled["value"].count("{") == 2:
             value = rf"{scaled['value']} \cdot {factor}"
     return Answer(value, unit, _parse_number(value), plain_text)
+
+
+def is_answer_label(text: str) -> bool:
+    """Whether `text` has only a label, such as `Final Answer`."""
+    return not _remove_formatting(f"{text.rstrip(':* ')}:")
 
 
 def remove_requested_scale(text: str, problem_text: str) -> str:
@@ -110,6 +132,11 @@ def list_reference_words(reference: str) -> str:
     return " ".join(words + _TEXT_COMMAND.findall(reference))
 
 
+def _normalize_unit(unit: str) -> str:
+    unit = unit.replace("²", "^2").replace("³", "^3")
+    return re.sub(r"[{}]| (?=[\^/])|(?<=/) ", "", unit).strip().lower()
+
+
 def _remove_formatting(text: str) -> str:
     text = _TEXT_COMMAND.sub(r" \1", text)
     text = _TEX_GROUPED_DIGITS.sub(lambda match: re.sub(r"\D", "", match[0]), text)
@@ -119,6 +146,9 @@ def _remove_formatting(text: str) -> str:
     text = _VULGAR_FRACTION.sub(_expand_vulgar_fraction, text)
     for pattern, replacement in _REWRITES:
         text = pattern.sub(replacement, text)
+    if label := _LABEL.match(text):
+        is_hedged = has_qualifier if label["introduction"].strip() else has_operator
+        text = text if is_hedged(label["modifiers"]) else text[label.end() :]
     return text.strip().rstrip(".。").strip()
 
 

@@ -111,6 +111,28 @@ def is_unit(phrase: str, context: UnitContext) -> bool:
     return any(_is_noun(word, context) for word in words)
 
 
+def has_qualifier(phrase: str) -> bool:
+    """Whether the prose around a value negates it, hedges it or computes with it."""
+    # These words are numerals only after a number.
+    phrase = re.sub(r"(?<!\d )\b(?:score|grand|gross)\b", "", phrase.lower())
+    words = set(_WORD.findall(_ADVERBIAL.sub("", phrase))) - {"a", "s"}
+    patterns = (_NUMERAL, _HEDGING_ADVERB)
+    # A single letter is a variable, or the end of a negation such as "isn't".
+    return has_operator(phrase) or any(
+        len(word) == 1 or word == "than" or any(pattern.fullmatch(word) for pattern in patterns)
+        for word in words
+    )
+
+
+def has_operator(phrase: str) -> bool:
+    return any(map(_OPERATOR.fullmatch, set(_WORD.findall(phrase.lower())) - {"is", "and"}))
+
+
+def has_quantity(phrase: str) -> bool:
+    words = re.findall(r"\w+", phrase.lower())
+    return any(word.isdecimal() or _NUMERAL.fullmatch(word) for word in words)
+
+
 def is_requested_unit(word: str, problem_text: str) -> bool:
     """Whether the problem asks for a number of `word`, as in "How many dozen eggs?"."""
     singular = re.escape(word.removesuffix("s"))

@@ -11,6 +11,8 @@ from tests.unit.environments.test_math_equivalence import (  # noqa: F401
 )
 
 SELLS = "\nShe makes 18 dollars by selling 9 eggs."
+CHOICES = "What is 3 * 4? (A) 7 (B) 9 (C) 12\nThink step by step."
+TEX_CHOICES = r"Add. $\textbf{(A)}\ 7 \qquad\textbf{(B) } 9 \qquad\textbf{(C)}\ 12$"
 QUARTERS = "Tom has 2 quarters and finds 3. How many does he have?"
 
 
@@ -159,13 +161,29 @@ def test_a_requested_sum_needs_only_its_value():
     check_rewards(1, "x+y=3", format_boxes("3"), "Find $x + y$.")
 
 
-@pytest.mark.xfail(strict=True, reason="The prompt is not used to resolve these notations.")
 @pytest.mark.parametrize(
     ("expected", "reference", "answer", "prompt"),
     [
         (1, "12", r"\textbf{(C) } 12", "What is 3 * 4? (A) 7 (B) 9 (C) 12"),
         (0, "0.5", r"0.5\%", "What is the probability of heads?"),
         (0, "1,2", "(2,1)", "Find the ordered pair $(x, y)$."),
+        *((1, each, "(B) 9", prompt) for each in ("9", "B") for prompt in (CHOICES, TEX_CHOICES)),
+        (1, "12", "C. 12", "Multiply.\nA. 7\nB. 9\nC. 12"),
+        *(
+            (0, reference, answer, CHOICES)
+            for reference in ("12", "C")
+            for answer in ("(B) 12", "(C) 9", "(C) 12 or (B) 9", "(B) 9, (C) 12", "(C) 12 or 9")
+        ),
+        (0, "12", "(C) 12", "What is 3 * 4?"),
+        *((1, "0.5", each, "Find the probability.") for each in (r"50\%", r"p = 50\%")),
+        *((0, r"\frac12", each, "Find the ratio.") for each in (r"\frac12\%", r"p = 0.5\%")),
+        (0, "0.5", r"0.5\%", r"It rains on 50\% of days. What is the chance of rain?"),
+        (1, "0.5", r"0.5\%", "What is the probability, as a percentage?"),
+        (1, "25", r"25\%", "What is the probability?"),
+        *((0, "1,2", each, "Find $(x, y)$.") for each in ("2, 1", "y=1, x=2", "(1,2), (2,1)")),
+        *((1, "1,2", each, "Find $(x, y)$.") for each in ("1, 2", "(1,2)", "y=2, x=1")),
+        (1, "1,2", "2, 1", "Find all $x$ for which the ordered pair $(x, 0)$ is on the curve."),
+        (1, "(1,2), (3,4)", "(3,4), (1,2)", "Find $(x, y)$."),
     ],
 )
 def test_the_prompt_resolves_an_ambiguous_notation(expected, reference, answer, prompt):

@@ -1,0 +1,40 @@
+"""Reads the parts of an English prompt that resolve an ambiguous answer."""
+
+import re
+
+from rollex.environments.math_notation import parse_answer
+
+_LABELED_VALUE = re.compile(r"\(? ?(?P<label>[A-Z]) ?[).:] ?(?P<value>.+)")
+_CHOICE_LABEL = re.compile(
+    r"(?:\\[a-z]+ ?\{ ?\(?|(?<![^\s$])\(|^)([A-Z])(?:[).:][ \\]*\}|\)|[.:] )", re.MULTILINE
+)
+_PROPORTION = re.compile(r"(?i)\b(?:probability|chance|fraction|proportion|ratio|decimal)\b")
+# After a number, a percent sign belongs to the problem's data.
+_PERCENT_REQUEST = re.compile(r"(?i)(?<![\d\\])(?<!\d )(?:\bper ?cent|\\?%)")
+_TUPLE_REQUEST = re.compile(
+    r"""(?ix) \b(?:find|compute|determine|enter|give|what\ is|what\ are|as)\s+
+    (?: (?:the|an)\ (?:ordered\ (?:pair|triple|[\w-]+uple)|coordinates)\b
+    | (?:the\ point\ )? (?:\$|\\\()? (?:\\left)? \( [a-z]\w* (?:,\ ?[a-z]\w*)+ (?:\\right)? \) )"""
+)
+
+
+def split_labeled_choice(answer: str, problem_text: str) -> list[str]:
+    """Return the label and value of `(C) 12` if the problem lists that choice, or else nothing."""
+    match = _LABELED_VALUE.fullmatch(parse_answer(answer).text)
+    if not match:
+        return []
+    _, *parts = _CHOICE_LABEL.split(problem_text)
+    choices = dict(zip(parts[::2], parts[1::2], strict=True))
+    choice = choices.get(match["label"], "").strip().partition("\n")[0]
+    value = parse_answer(choice.rstrip(" ,;")).text
+    is_listed = len(choices) > 1 and value == match["value"]
+    return [f"({match['label']})", value] if is_listed else []
+
+
+def is_proportion_requested(problem_text: str) -> bool:
+    """Whether the problem is about a part of 1, and does not ask for a percentage."""
+    return bool(_PROPORTION.search(problem_text) and not _PERCENT_REQUEST.search(problem_text))
+
+
+def is_tuple_requested(problem_text: str) -> bool:
+    return _TUPLE_REQUEST.search(problem_text) is not None
