@@ -8,11 +8,14 @@ replayed its step, and later samples had the trainer's value again.
 **Cause.** Within one `from_version` the last call won, and a repeated call looked like a new one. A replayed `set_problem_weights`
 likewise brought back old weights until the replay had caught up.
 
-**Fix.** A call in a replayed step is marked, and sets only what has no value yet. For the open step, the root keeps that step's changes; if
-an earlier learner made the same call, the operator's calls since then are applied again on top of it.
+**Fix.** A call in a replayed step is marked, and sets only what has no value yet. The root also keeps 256 calls; if
+an earlier learner made the same call, its revisions since then are applied again on top of it.
+
+**Failed attempt.** The first fix kept only the open step's calls. An independent model tester of clients showed that a trainer which schedules a change
+at every start still undid a revision from before its checkpoint.
 
 Skipping the call during a replay was rejected: it would drop a call that a restarted trainer makes for the first time.
 
 **Cost.** During a replay, a trainer cannot revise a value that is already set for the same `from_version`, or a problem's weight.
 
-**Tests.** The first three in tests/integration/learner/test_replayed_calls.py.
+**Tests.** The first four in tests/integration/learner/test_replayed_calls.py.

@@ -51,7 +51,7 @@ def change_task(state: State, command: ChangeTask) -> None:
             _check_environment_sizes(root, task.list_environments(root.get_run()[0]))
     _update_schedule(state, changes, change.max_tokens or 0)
     if state.cell.rules_version >= 5 and later_changes is None and not command.is_replayed:
-        root.step_changes = [*root.step_changes, (command.epoch, change)][-_MAX_CHANGE_COUNT:]
+        _record_call(root, command)
 
 
 def add_problem_set(state: State, command: AddProblemSet) -> None:
@@ -133,14 +133,32 @@ def _check_environment_sizes(root: RootState, specs: list[PluginSpec]) -> None:
             )
 
 
+def _record_call(root: RootState, command: ChangeTask) -> None:
+    """At the limit, drop first a learner's call for its own step, which only a replay repeats."""
+    calls = root.step_changes = [*root.step_changes, (root.version, command.epoch, command.change)]
+    if len(calls) > _MAX_CHANGE_COUNT:
+        indexes = (
+            index
+            for index, (step, epoch, change) in enumerate(calls)
+            if epoch is not None and change.from_version == step < root.version
+        )
+        del calls[next(indexes, 0)]
+
+
 def _find_later_changes(root: RootState, command: ChangeTask) -> list[TaskChange] | None:
-    """If an earlier learner made this call in the open step, return the operator's calls since."""
+    """If an earlier learner made this call, return the calls that have revised it since.
+
+    Those of learners in the open step are omitted, since the caller repeats that step.
+    """
     later_changes: list[TaskChange] = []
-    for epoch, change in reversed(root.step_changes):
-        if epoch is None:
-            later_changes.insert(0, change)
-        elif change == command.change and epoch < (command.epoch or 0):
+    for step, epoch, change in reversed(root.step_changes):
+        is_earlier_learner = epoch is not None and epoch < (command.epoch or 0)
+        if is_earlier_learner and change == command.change:
             return later_changes
+        if change.from_version == command.change.from_version and (
+            epoch is None or (is_earlier_learner and step < root.version)
+        ):
+            later_changes.insert(0, change)
     return None
 
 

@@ -309,10 +309,8 @@ class LearnerClient(LoopOwner):
                 raise TypeError("state is None, but rank 0 must pass a TrainerState")
             async with self._abort_when_fenced():
                 await self._publish_state(state)
-        elif not self.is_replaying:
-            await self._ledger.submit(
-                FinishStep(self.epoch, self.step, self._rank.index, self._batches.seal_count)
-            )
+        else:
+            await self._finish_step()
             await self._wait_for_phase(StepPhase.PUBLISHED, self.step)
         self._begin_step(self.step + 1)
         buffer.discard_stale_samples(self.step)
@@ -435,12 +433,21 @@ class LearnerClient(LoopOwner):
     async def _publish_state(self, state: TrainerState) -> None:
         weights = await load_weights(self.step + 1, state.weights)
         if self.is_replaying:
+            # A checkpoint may name files that the other ranks write before their calls.
+            await self._wait_for_phase(StepPhase.FINISHED, self.step)
             await self._versions.replay_version(self.epoch, weights, state)
+            if self._rank.count > 1:
+                await self._finish_step()
             return
         base = await self._versions.fetch_base_weights(self.step)
         seal_count = self._batches.seal_count
         await self._wait_for_phase(StepPhase.FINISHED, self.step)
         await self._versions.publish_version(self.epoch, seal_count, base, weights, state)
+
+    async def _finish_step(self) -> None:
+        await self._ledger.submit(
+            FinishStep(self.epoch, self.step, self._rank.index, self._batches.seal_count)
+        )
 
     async def _wait_for_samples(self, call: Awaitable[T]) -> T:
         async with self._abort_when_fenced():

@@ -396,7 +396,10 @@ class SealBatch(Command[SealedBatch], tag="Seal"):
 
 
 class FinishStep(Command[None]):
-    """A rank other than 0 has trained on all its batches. Rank 0 can publish once all have."""
+    """A rank other than 0 has trained on all its batches. Rank 0 can publish once all have.
+
+    In a replayed step rank 0 sends it too, in place of the publication.
+    """
 
     role = Role.LEARNER
 

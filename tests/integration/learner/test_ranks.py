@@ -69,6 +69,18 @@ async def test_step_is_not_published_without_a_dead_rank_and_every_rank_replays_
     assert harness.state.version == 2
 
 
+@pytest.mark.parametrize("first_index", [0, 1])
+async def test_replayed_step_ends_only_once_every_rank_has_published(first_index):
+    harness = await create_harness()
+    await publish_version(await harness.start_ranks(2), has_checkpoint=False)
+    ranks, state = await harness.start_ranks(2), build_trainer_state(1)
+    publishing = asyncio.create_task(ranks[first_index].publish_version(state))
+    await asyncio.wait([publishing], timeout=0.5)
+    assert (publishing.done(), harness.root.checkpoint.version) == (False, 0)
+    assert await ranks[1 - first_index].publish_version(state) == 1
+    assert harness.root.checkpoint.version == await publishing == 1
+
+
 async def test_rank_count_changes_only_when_no_version_must_be_recomputed():
     harness = await create_harness()
     ranks = await harness.start_ranks(2)

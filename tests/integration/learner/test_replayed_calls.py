@@ -36,6 +36,23 @@ async def test_repeated_change_leaves_the_revision_of_the_operator(is_published)
         assert harness.root.task_schedule.changes == (TaskChange(4, 100, temperature=0.5),)
 
 
+@pytest.mark.parametrize("is_operator", [False, True])
+@pytest.mark.parametrize("step_count", [2, 6, 300])
+async def test_change_at_startup_leaves_a_revision_before_the_checkpoint(is_operator, step_count):
+    harness = await create_learner_harness()
+    await harness.learner.change_task(from_version=4, temperature=0.8)
+    await harness.publish_version()
+    epoch = None if is_operator else harness.learner.epoch
+    harness.apply(ChangeTask(TaskChange(4, temperature=0.5), epoch))
+    for _ in range(step_count):
+        await harness.learner.change_task(max_tokens=100)
+        await harness.publish_version()
+    expected_changes = harness.root.task_schedule.changes
+    await harness.restart_learner()
+    await harness.learner.change_task(from_version=4, temperature=0.8)
+    assert harness.root.task_schedule.changes == expected_changes
+
+
 async def test_new_change_of_a_restarted_trainer_takes_effect():
     harness = await create_learner_harness()
     for temperature in (0.8, 0.5, 0.8):

@@ -64,6 +64,8 @@ def finish_step(state: RootState, command: FinishStep) -> None:
         _check_seal_count(state, command.rank, command.seal_count)
         state.finished_seal_counts[command.rank] = command.seal_count
         update_step_phase(state)
+    elif command.step < state.replay_end_step and command.rank < len(state.replay_steps):
+        state.replay_steps[command.rank] = max(state.replay_steps[command.rank], command.step + 1)
 
 
 def check_step_is_finished(state: RootState, seal_count: int) -> None:
@@ -79,6 +81,8 @@ def get_step_phase(state: RootState, query: GetStepPhase) -> StepPhase:
 
 
 def find_step_phase(state: RootState, step: int) -> StepPhase:
+    if step < state.replay_end_step and step >= state.replay_steps[0]:
+        return StepPhase.FINISHED if step < min(state.replay_steps[1:]) else StepPhase.FILLED
     if step != state.version:
         return StepPhase.PUBLISHED if step < state.version else StepPhase.OPEN
     return state.step_phase

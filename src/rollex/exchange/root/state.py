@@ -122,8 +122,12 @@ class RootState(Struct):
     backup_checkpoints: dict[int, list[Checkpoint]] = {}
     # The last `learner_tokens` of the runs that have ended.
     ended_learner_tokens: list[int] = []
-    # The changes submitted in the open step, in order. An operator's has no epoch.
-    step_changes: list[tuple[int | None, TaskChange]] = []
+    # Recent `ChangeTask` calls as (step, epoch, change). An operator's have no epoch.
+    step_changes: list[tuple[int, int | None, TaskChange]] = []
+    # By rank of the current session, the next step that it replays.
+    replay_steps: list[int] = []
+    # The first step that the session does not replay; 0 if it has only one rank.
+    replay_end_step: int = 0
     # The `CellReport.audit_versions` of cell 0, as of the last publication.
     audit_versions: list[int] = []
 
