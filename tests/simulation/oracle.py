@@ -26,6 +26,7 @@ from tests.simulation.calls import CallChecker
 from tests.simulation.disk import SimulatedDisk
 from tests.simulation.promises import PromiseChecker
 from tests.simulation.replica import SimulatedReplica
+from tests.simulation.revocations import RevocationChecker
 from tests.simulation.world import NODE_INDEXES, World, require
 
 
@@ -53,6 +54,7 @@ class Oracle:
         self.calls = CallChecker(world)
         self.promises = PromiseChecker(world, self._count_copies)
         self.reference = _ObservedExchange(self.promises)
+        self.revocations = RevocationChecker(self.reference)
         # The nodes whose log, and whose blobs, are not yet restored after losing durable data.
         self.node_with_lost_log: int | None = None
         self.node_with_lost_blobs: int | None = None
@@ -223,6 +225,7 @@ class Oracle:
             return
         envelope, run_count = decode_log_command(entry.command), self.reference.run_count
         result = self.reference.apply_entry(envelope, entry.time_ms)
+        self.revocations.observe_entry()
         if envelope.origin is not None:
             has_run = self.reference.run_count > run_count
             self.calls.check_entry(envelope.command, envelope.origin, result, has_run=has_run)

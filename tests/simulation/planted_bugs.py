@@ -19,6 +19,7 @@ from rollex.exchange.clients import ClientTable
 from rollex.exchange.machine import Exchange
 from rollex.exchange.root import batches as root_batches
 from rollex.exchange.root import learner
+from rollex.exchange.uploads import check_uploads
 from rollex.gateway.intake import IntakeQueue
 from rollex.ledger.blobstore.inventory import Inventory
 from rollex.ledger.client.origins import CallSequencer
@@ -99,6 +100,9 @@ PLANTED_BUGS = {
         Inventory.issue_receipt,
         "self._retain_blobs(digests, expires_at_ms,",
         "self._retain_blobs(digests, 0,",
+    ),
+    "accept_a_revoked_receipt": PlantedBug(
+        check_uploads, "state.blobs.list_unrevoked_receipts(upload)", "upload.receipts"
     ),
     "forget_a_receipt_after_a_read_error": PlantedBug(
         Inventory.record_corruption,

@@ -6,7 +6,7 @@ import msgspec
 
 from rollex.ledger.blob_feed import FeedUpdate
 from rollex.ledger.blobstore.inventory import Inventory
-from rollex.protocol.blobs import Receipt, Upload
+from rollex.protocol.blobs import Receipt
 from rollex.protocol.commands import RegisterStore
 from rollex.protocol.errors import RefusedError
 from tests.simulation.disk import SimulatedDisk
@@ -63,6 +63,8 @@ class SimulatedStore:
             self._disk.image.blobs.update(dict.fromkeys(digests))
             receipt = self.inventory.issue_receipt(digests, is_bulk=is_bulk)
             self._receipts[is_bulk].update(dict.fromkeys(digests, receipt))
+            if is_bulk:
+                self._cluster.oracle.revocations.observe_bulk_put(digests)
             self._world.send(self.node_index, CLIENT, mailbox.post, receipt)
 
     def _read_clock(self) -> float:
@@ -110,11 +112,8 @@ class SimulatedStore:
             for is_bulk, receipts in self._receipts.items():
                 receipt = receipts.get(digest)
                 if receipt is not None and receipt.expires_at_ms >= reference.time_ms:
-                    upload = Upload([(digest, 0)], [receipt])
-                    require(
-                        is_bulk and not reference.blobs.list_unrevoked_receipts(upload),
-                        "a store deleted a blob whose receipt is neither expired nor revoked",
-                    )
+                    require(is_bulk, "a store deleted a blob whose receipt has not expired")
+                    self._cluster.oracle.revocations.check_deletion(digest, receipt)
                     self._world.counters["blob collected under a revoked receipt"] += 1
             if digest in self._disk.image.blobs:
                 del self._disk.image.blobs[digest]
