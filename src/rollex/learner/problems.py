@@ -5,7 +5,7 @@ import asyncio
 from rollex.environments import load_environment
 from rollex.environments.interface import ResumableEnvironment
 from rollex.environments.mix import MixEnvironment
-from rollex.learner.staging import Uploader
+from rollex.ledger.client.staging import Uploader
 from rollex.protocol.blobs import Upload, compute_digest
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.manifests import StoredFile

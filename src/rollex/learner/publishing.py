@@ -9,9 +9,9 @@ from msgspec import Struct
 
 from rollex.learner.batches import ExternalCheckpoint, TrainerState
 from rollex.learner.problems import describe_problem_sets, store_problems
-from rollex.learner.staging import Uploader, submit_with_uploads
 from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.replicas import LedgerClient
+from rollex.ledger.client.staging import Uploader, submit_with_uploads
 from rollex.policies import load_policy
 from rollex.policies.interface import Policy, ValidatingPolicy, check_sampling
 from rollex.protocol.blobs import Upload, compute_digest

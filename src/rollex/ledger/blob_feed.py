@@ -22,6 +22,8 @@ class FeedRequest(Struct, frozen=True, array_like=True):
     is_registered: bool = True
     # The size of the store's files, with garbage and spare packs.
     disk_bytes: int = 0
+    # Set while the store's writes hang or fail.
+    disk_fault: str | None = None
 
 
 class FeedUpdate(Struct, frozen=True, array_like=True):

@@ -15,6 +15,9 @@ _TEMPORARY_SUFFIX = ".tmp"
 # IOV_MAX of Linux and macOS.
 _MAX_PARTS_PER_WRITE = 1024
 
+# A node is unhealthy while one of its writes takes longer.
+HUNG_WRITE_TIMEOUT_S = 5.0
+
 
 class Disk:
     """The local file system."""

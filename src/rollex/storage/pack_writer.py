@@ -18,6 +18,7 @@ from rollex.storage.blob_batch import ENTRY, Blob
 from rollex.storage.call_thread import CallThread
 from rollex.storage.pack_directory import PackDirectory
 from rollex.storage.pack_file import Location, Pack
+from rollex.storage.write_monitor import WriteMonitor
 
 PACK_BYTES = 32 * 2**20
 # The unused end of a large recycled file counts as garbage, and must not trigger compaction.
@@ -69,6 +70,7 @@ class PackWriter:
         prepares_packs: bool = False,
         commit_interval_s: float = 0.0,
     ) -> None:
+        self.monitor = WriteMonitor()
         self._directory = directory
         self._queue_name = queue_name
         self._reserve_share = reserve_share
@@ -102,6 +104,7 @@ class PackWriter:
             if previous := self._directory.find_location(blob.digest):
                 blob.flags |= previous.flags
         write = _Write(blobs, byte_count, on_done)
+        self.monitor.record_start()
         self._unanswered.append(write)
         self._unwritten.put(write)
         self._queued_bytes += byte_count
@@ -195,6 +198,7 @@ class PackWriter:
             self._next_pack = asyncio.create_task(self._prepare_pack())
 
     def _answer_writes(self, writes: list[_Write], error: RefusedError | None) -> None:
+        self.monitor.record_result(None, has_more_writes=bool(self._unanswered))
         if not self._unanswered:
             self._has_writes.clear()
         for write in writes:
@@ -226,3 +230,4 @@ class PackWriter:
         writes = list(self._unanswered)
         self._unanswered, self._unwritten = deque(), SimpleQueue()
         self._answer_writes(writes, refusal)
+        self.monitor.record_result(error, has_more_writes=bool(self._unanswered))

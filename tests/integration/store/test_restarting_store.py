@@ -5,7 +5,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from rollex.learner.staging import submit_with_uploads
+from rollex.ledger.client.staging import submit_with_uploads
 from rollex.protocol.commands import EndStaging, StageUploads
 
 RESTARTING_INDEX, SLOWEST_INDEX = 0, 2

@@ -1,14 +1,18 @@
 """An upload may take longer than its receipts last."""
 
 import asyncio
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from rollex.learner import staging
+from rollex.exchange.uploads import check_uploads
 from rollex.learner.publishing import Publisher, PublisherOptions
+from rollex.ledger.client import staging
+from rollex.ledger.replica import compactor
 from rollex.protocol.blobs import BULK_RECEIPT_LIFETIME_MS, Receipt, Upload
-from rollex.protocol.commands import StageUploads
+from rollex.protocol.commands import BundlePayloads, StageUploads
 from rollex.protocol.run import PluginSpec, Problem
+from rollex.protocol.samples import SampleState
 from rollex.protocol.settings import RunSettings
 from tests.support.cluster import build_trainer_state
 from tests.support.exchange import Harness, create_upload, hash_text
@@ -54,3 +58,43 @@ def test_the_staged_blobs_of_a_learner_that_died_are_released():
     assert hash_text("part") in harness.state.blobs.pinned
     harness.advance_time(2)
     assert hash_text("part") not in harness.state.blobs.pinned
+
+
+async def test_bundles_of_one_page_may_outlast_their_receipts(monkeypatch):
+    monkeypatch.setattr(staging, "STAGING_INTERVAL_S", 0)
+    samples = [
+        Mock(sample_id=index, state=SampleState.CONSUMED, payload_size=compactor.BUNDLE_BYTES)
+        for index in (1, 2, 3)
+    ]
+    read_blobs = AsyncMock(side_effect=lambda _ledger, _blobs, digests: [b"data"] * len(digests))
+    monkeypatch.setattr(compactor, "fetch_page", AsyncMock(return_value=samples))
+    monkeypatch.setattr(compactor, "read_retained_blobs", read_blobs)
+    ledger, bundles = MemoryLedger(), []
+
+    async def submit_command(command, **options):
+        if isinstance(command, BundlePayloads):
+            check_uploads(ledger.exchange.state.cell, command.uploads)
+            bundles.extend(command.uploads)
+        else:
+            await ledger.submit(command, **options)
+
+    compaction = Mock(is_reduction=False)
+    await compactor.compact_page(Mock(submit=submit_command), SlowStores(ledger), compaction)
+    assert len(bundles) == 3
+    assert not ledger.exchange.state.cell.stagings
+
+
+async def test_one_put_may_outlast_the_receipt_of_its_first_blob(monkeypatch):
+    ledger = MemoryLedger()
+    stores = SlowStores(ledger)
+    monkeypatch.setattr(staging, "time", Mock(monotonic=lambda: ledger.time_ms / 1000), False)
+
+    async def put_serially(blobs, **_options):
+        uploads = [await stores.put_blobs([blob]) for blob in blobs]
+        return Upload([upload.blobs[0] for upload in uploads], uploads[0].receipts)
+
+    async def build_command(uploader):
+        return StageUploads(1, [await uploader.put_private([b"first", b"second"])])
+
+    await staging.submit_with_uploads(ledger, Mock(put_blobs=put_serially), build_command)
+    assert set(ledger.exchange.blobs.pinned) == set(stores.blobs)

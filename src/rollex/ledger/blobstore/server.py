@@ -11,6 +11,7 @@ from pathlib import Path
 from random import SystemRandom
 
 import msgspec
+from msgspec.structs import replace
 from prometheus_client import Counter, Gauge
 
 from rollex.ledger.blob_feed import FEED_METHOD, FeedUpdate, split_digests
@@ -30,6 +31,7 @@ from rollex.storage.pack_directory import PackDirectory
 from rollex.storage.pack_reader import PackReader
 from rollex.storage.pack_writer import PackWriter
 from rollex.storage.store_marker import StoreMarker
+from rollex.storage.write_monitor import WriteMonitor
 from rollex.transport.backoff import Backoff
 from rollex.transport.client import RpcClient
 from rollex.transport.security import Security
@@ -56,6 +58,7 @@ _READ_BYTES = Counter("rollex_store_read_bytes", "Bytes of blobs sent to clients
 _CORRUPT_BLOBS = Counter("rollex_store_corrupt_blobs", "Local copies that failed verification.")
 _REGISTERED = Gauge("rollex_store_registered", "1 while the store can give receipts.")
 _CURRENT = Gauge("rollex_store_current", "1 once the repair after a start is done.")
+_DISK_FAULT = Gauge("rollex_store_disk_fault", "1 while the store's writes hang or fail.")
 _BLOBS = Gauge("rollex_store_blobs", "Blobs in the index.")
 _MISSING_BLOBS = Gauge("rollex_store_missing_blobs", "Live blobs without a verified local copy.")
 _UNLISTED_PACKS = Gauge("rollex_store_unlisted_packs", "Packs whose records a read error hides.")
@@ -107,6 +110,8 @@ class _Store:
         )
         self._bulk_writer = PackWriter(directory, "bulk", reserve_share=0.5)
         self._maintenance_writer = PackWriter(directory, "maintenance", reserve_share=0.5)
+        # The marker is written even while the store is idle.
+        self._marker_monitor = WriteMonitor()
 
     async def run(self, disk: Disk) -> None:
         options = self._options
@@ -199,7 +204,8 @@ class _Store:
         with contextlib.closing(replica):
             while True:
                 disk_bytes = self._directory.count_file_bytes()
-                request = msgspec.msgpack.encode(self._inventory.create_feed_request(disk_bytes))
+                poll = self._inventory.create_feed_request(disk_bytes)
+                request = msgspec.msgpack.encode(replace(poll, disk_fault=self._find_disk_fault()))
                 try:
                     reply = await replica.call(
                         FEED_METHOD, request, timeout_s=timeouts.draw_delay()
@@ -257,14 +263,24 @@ class _Store:
     async def _maintain_marker(self, marker: StoreMarker, disk: Disk) -> None:
         has_written = False
         while True:
+            self._marker_monitor.record_start()
             condition = await asyncio.to_thread(marker.read_condition)
             if has_written and condition and condition.is_lost:
                 raise RollexError(f"{self._options.directory} was replaced; restart to repair it")
-            with contextlib.suppress(OSError):
+            try:
                 is_current = self._inventory.is_current
                 await asyncio.to_thread(marker.advance_counter, disk, is_store_current=is_current)
+            except OSError as error:
+                self._marker_monitor.record_result(error)
+            else:
+                self._marker_monitor.record_result(None)
                 has_written = True
             await asyncio.sleep(MARKER_INTERVAL_S)
+
+    def _find_disk_fault(self) -> str | None:
+        writers = (self._sample_writer, self._bulk_writer, self._maintenance_writer)
+        monitors = [*(writer.monitor for writer in writers), self._marker_monitor]
+        return next(filter(None, map(WriteMonitor.describe_fault, monitors)), None)
 
     def _record_corruption(self, digest: bytes, cause: str) -> None:
         _CORRUPT_BLOBS.inc()
@@ -276,6 +292,7 @@ class _Store:
         directory = self._directory
         _REGISTERED.set_function(lambda: self._inventory.is_registered)
         _CURRENT.set_function(lambda: self._inventory.is_current)
+        _DISK_FAULT.set_function(lambda: self._find_disk_fault() is not None)
         _MISSING_BLOBS.set_function(lambda: self._inventory.missing_count)
         _BLOBS.set_function(lambda: len(directory.index))
         _UNLISTED_PACKS.set_function(lambda: len(directory.scan_errors))

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.ledger.client.samples import fetch_page, read_retained_blobs
+from rollex.ledger.client.staging import Uploader, submit_with_uploads
 from rollex.protocol.commands import BundlePayloads, ReducePage
 from rollex.protocol.errors import RollexError
 from rollex.protocol.pages import encode_bundle, encode_page, reduce_record
@@ -39,12 +40,17 @@ async def compact_page(ledger: LedgerClient, blobs: BlobClient, compaction: Comp
             ReducePage(compaction.page_index, await blobs.put_blobs([data], is_bulk=True))
         )
         return
-    uploads = []
-    for group in _group_consumed_samples(samples):
-        found = await read_retained_blobs(ledger, blobs, [s.payload_digest for s in group])
-        if payloads := {s.sample_id: data for s, data in zip(group, found, strict=True) if data}:
-            uploads.append(await blobs.put_blobs([encode_bundle(payloads)], is_bulk=True))
-    await ledger.submit(BundlePayloads(compaction.page_index, samples[-1].leased_at_ms, uploads))
+
+    async def upload_bundles(uploader: Uploader) -> BundlePayloads:
+        uploads = []
+        for group in _group_consumed_samples(samples):
+            found = await read_retained_blobs(ledger, blobs, [s.payload_digest for s in group])
+            pairs = zip(group, found, strict=True)
+            if payloads := {sample.sample_id: data for sample, data in pairs if data}:
+                uploads.append(await uploader.put_private([encode_bundle(payloads)]))
+        return BundlePayloads(compaction.page_index, samples[-1].leased_at_ms, uploads)
+
+    await submit_with_uploads(ledger, blobs, upload_bundles)
 
 
 def _group_consumed_samples(samples: list[Sample]) -> Iterator[list[Sample]]:

@@ -11,10 +11,10 @@ from rollex.consensus.durability import Write
 from rollex.ledger.replica import metrics
 from rollex.ledger.replica.core import ReplicaCore
 from rollex.storage.call_thread import CallThread
+from rollex.storage.disk import HUNG_WRITE_TIMEOUT_S
 from rollex.storage.replica_storage import ReplicaStorage
 
 WRITE_RETRY_INTERVAL_S = 0.2
-HUNG_WRITE_TIMEOUT_S = 5.0
 
 _logger = logging.getLogger(__name__)
 

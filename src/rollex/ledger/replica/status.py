@@ -52,6 +52,8 @@ def describe_waiting_reason(
 def _describe_store(core: ReplicaCore) -> str | None:
     if core.is_store_silent:
         return "its blob store does not answer; start it, or read its log"
+    if core.store_disk_fault is not None:
+        return f"its blob store's disk fails or hangs ({core.store_disk_fault})"
     if not core.is_store_current:
         return _STORE_REASON
     return _KEPT_BLOBS_REASON if core.unrepaired_blob_count else None

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import secrets
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from functools import partial
 from typing import Any
@@ -18,6 +19,7 @@ from rollex.transport.backoff import Backoff
 # An upload that is faster than this costs no extra command.
 STAGING_INTERVAL_S = BULK_RECEIPT_LIFETIME_MS / 1000 / 10
 _END_TIMEOUT_S = 2.0
+_MAX_PUT_DURATION_S = BULK_RECEIPT_LIFETIME_MS / 1000 - 2 * STAGING_INTERVAL_S
 # Well within the lifetime of the first two receipts.
 _SPARE_RECEIPT_WAIT_S = STAGING_INTERVAL_S
 
@@ -25,19 +27,35 @@ logger = logging.getLogger(__name__)
 
 
 class Uploader:
-    def __init__(self, blobs: BlobClient, spare_wait_s: float) -> None:
+    def __init__(
+        self, blobs: BlobClient, spare_wait_s: float, stage_uploads: Callable[[], Awaitable[None]]
+    ) -> None:
         self._put_blobs = partial(blobs.put_blobs, is_bulk=True, spare_wait_s=spare_wait_s)
+        self._stage_uploads = stage_uploads
+        self._is_link_slow = False
         self.unstaged_uploads: list[Upload] = []
 
     async def put_public(self, blobs: Sequence[bytes]) -> Upload:
-        return self._record_upload(await self._put_blobs(blobs, is_public=True))
+        return await self._upload_blobs(blobs, is_public=True)
 
     async def put_private(self, blobs: Sequence[bytes]) -> Upload:
-        return self._record_upload(await self._put_blobs(blobs))
+        return await self._upload_blobs(blobs, is_public=False)
 
-    def _record_upload(self, upload: Upload) -> Upload:
-        self.unstaged_uploads.append(upload)
-        return upload
+    async def _upload_blobs(self, blobs: Sequence[bytes], *, is_public: bool) -> Upload:
+        """Once a put has outlasted the receipt of its first blob, stage each blob separately."""
+        if not self._is_link_slow or len(blobs) <= 1:
+            started_at = time.monotonic()
+            upload = await self._put_blobs(blobs, is_public=is_public)
+            if time.monotonic() - started_at < _MAX_PUT_DURATION_S or len(blobs) <= 1:
+                self.unstaged_uploads.append(upload)
+                return upload
+            self._is_link_slow = True
+        staged_blobs = []
+        for blob in blobs:
+            upload = await self._upload_blobs([blob], is_public=is_public)
+            await self._stage_uploads()
+            staged_blobs += upload.blobs
+        return Upload(staged_blobs, upload.receipts)
 
 
 @contextlib.asynccontextmanager
@@ -45,18 +63,22 @@ async def open_uploader(
     ledger: LedgerClient, blobs: BlobClient, spare_wait_s: float
 ) -> AsyncIterator[Uploader]:
     """Submit the command that pins the uploads inside the block."""
-    uploader, staging_id, is_staged = Uploader(blobs, spare_wait_s), secrets.randbits(63), False
+    staging_id, is_staged = secrets.randbits(63), False
 
     async def stage_uploads() -> None:
         nonlocal is_staged
+        uploads, uploader.unstaged_uploads, is_staged = uploader.unstaged_uploads, [], True
+        await ledger.submit(StageUploads(staging_id, uploads))
+
+    async def run_staging() -> None:
         # After a refusal here, the command in the block is refused too.
         with contextlib.suppress(RollexError):
             while True:
                 await asyncio.sleep(STAGING_INTERVAL_S)
-                uploads, uploader.unstaged_uploads, is_staged = uploader.unstaged_uploads, [], True
-                await ledger.submit(StageUploads(staging_id, uploads))
+                await stage_uploads()
 
-    task = asyncio.create_task(stage_uploads())
+    uploader = Uploader(blobs, spare_wait_s, stage_uploads)
+    task = asyncio.create_task(run_staging())
     try:
         yield uploader
     finally:
