@@ -17,4 +17,4 @@ that a publication overtakes.
 `run new` releases still wait for their receipts.
 
 **Tests.** tests/unit/store/test_receipt_revocation.py and tests/integration/store/test_released_files.py. The simulated store now
-requires of a deleted blob's receipts that the ledger has expired or revoked them.
+requires of a deleted blob's receipts that they have expired, or that the blob was released since and a copy of the ledger refuses them (tests/simulation/revocations.py).

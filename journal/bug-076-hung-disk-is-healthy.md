@@ -9,8 +9,9 @@ procedure then allows, stopped the cluster.
 
 **Fix.** A log write that has taken over 5 s counts as that error until it returns.
 
-**Left.** The store's health still ignores its own writes, which matters if it has a disk of its own.
+**Second fix.** A store with a disk of its own still looked healthy. It now times its pack writes and its marker write in the same way, and reports a hung or failing one
+in its `/health` and to its replica. A full disk is not reported, because a backup needs a healthy node and all three fill together.
 
 **Cost.** A node that needs over 5 s to write a received snapshot is unhealthy meanwhile.
 
-**Test.** `test_node_reports_a_disk_that_hangs` in tests/integration/replica/test_replicas.py.
+**Test.** `test_node_reports_a_disk_that_hangs` in tests/integration/replica/test_replicas.py, and test_store_disk_faults.py beside it.

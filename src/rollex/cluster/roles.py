@@ -159,6 +159,8 @@ def run_store_process(config: Config) -> None:
         await run_store(options)
 
     async def check_health(_clients: CellClients) -> None:
+        if REGISTRY.get_sample_value("rollex_store_disk_fault"):
+            raise UnavailableError("the store's disk fails or hangs")
         if not REGISTRY.get_sample_value("rollex_store_current"):
             raise UnavailableError("the store is registering or repairing its blobs")
 
