@@ -41,7 +41,7 @@ async def test_no_acknowledgement_without_quorum(tmp_path: Path) -> None:
             await worker.connect()
             await worker.submit_sample(submission)
             await scenario.wait_for_acknowledgements()
-        assert (await scenario.check_promises()).quorum_outage_count == 2
+        assert (await scenario.check_promises()).quorum_outage_count == 3
 
 
 async def test_isolated_or_paused_leader_is_replaced(tmp_path: Path) -> None:
