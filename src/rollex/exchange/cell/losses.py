@@ -54,7 +54,7 @@ def attribute_loss(state: CellState, sample: Sample, loss: LeaseLoss) -> float:
         if is_credible and worker.account not in group.failed_accounts:
             group.failed_accounts += (worker.account,)
     else:
-        record_loss(state, worker, is_released=loss is LeaseLoss.RELEASED)
+        record_loss(state, worker)
     if not loss.is_task_failure:
         return 0.0
     return 1.0 if is_credible else _EXTERNAL_FAILURE_WEIGHT
