@@ -65,8 +65,7 @@ class Job(Struct, array_like=True):
 
 class Report(Struct, array_like=True):
     # One per entry, which is empty unless `needs_results`, and then one per query.
-    # None if the reply is withheld.
-    results: list[Result | None]
+    results: list[Result]
     feed_update: bytes | None
     # Whether the node's store has verified every pinned blob since either process started.
     is_store_current: bool
@@ -112,7 +111,7 @@ class Applier:
             checksums,
         )
 
-    def _apply_entries(self, job: Job) -> tuple[list[Result | None], float, Checksums]:
+    def _apply_entries(self, job: Job) -> tuple[list[Result], float, Checksums]:
         results, apply_time_s, checksums = [], 0.0, {}
         state = self.exchange.state
         for index, entry in enumerate(job.entries, job.previous_index + 1):
@@ -123,21 +122,17 @@ class Applier:
                 checksums[index] = compute_state_checksum(state, index // CHECKSUM_INTERVAL)
         return results, apply_time_s, checksums
 
-    def _apply_entry(self, entry: Entry, needs_result: bool) -> Result | None:
+    def _apply_entry(self, entry: Entry, needs_result: bool) -> Result:
         if not entry.command:
             return b""
         command = decode_log_command(entry.command)
         result = self.exchange.apply_entry(command, entry.time_ms)
         if isinstance(command, Envelope) and type(command.command) is Tick:
             self._needs_tick = result == _ENCODED_TRUE
-        if not needs_result:
-            return b""
-        return None if self.exchange.is_reply_withheld(command) else result
+        return result if needs_result else b""
 
-    def _run_query(self, encoded_query: bytes) -> Result | None:
+    def _run_query(self, encoded_query: bytes) -> Result:
         query = decode_query(encoded_query)
-        if self.exchange.is_reply_withheld(query):
-            return None
         try:
             return _encoder.encode(self.exchange.query(query))
         except RefusedError as error:
