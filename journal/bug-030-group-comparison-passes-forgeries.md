@@ -16,7 +16,7 @@ workers cannot raise it, and it falls again. A seal names the majority as *conte
 if they would be sealed without the rest of their group.
 
 **Cost.** With a policy that is noisier than 0.001 nats, almost all of each rank's first claim is re-executed: 249 of 256 samples in the unit test,
-where it was 32. Noise that fewer than an eighth of the samples have is always re-executed. Workers that deliver more than that share can still raise the
+where it was 32. Keeping that bound would need a seal that defers suspects without auditing them. Noise that fewer than an eighth of the samples have is always re-executed. Workers that deliver more than that share can still raise the
 tolerance to 2.5 times what re-execution accepts, for as long as they do; they cannot be told from honest noisy machines.
 
 **Tests.** The last three in tests/unit/learner/test_group_comparison.py, and `test_contradicted_majority_that_cannot_wait_is_reexecuted`

@@ -10,6 +10,4 @@ response and does not wake its reader.
 **Fix.** `HttpTransport.close` fails every open response, so each caller retries. This covers added problem
 sets and indexes too.
 
-**Cost.** The interrupted problem download starts again from its first byte.
-
 **Test.** `tests/integration/weights/test_transport_expiry.py`.

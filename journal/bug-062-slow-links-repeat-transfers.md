@@ -21,6 +21,8 @@ A tiny probe reset a store's latency, after which a read was hedged to that stor
 
 A dead node sends nothing, so the election, silence and read timeouts end as before.
 
+**Failed attempt.** At first each retry counted a blob that an earlier one had found as progress, so a read of a stored and a deleted blob never timed out, and a backup hung.
+
 **Rejected.** The kernel's send queue as the measure of progress: a proxy's buffer hides the slow link.
 
 **Cost.** A step now waits for a cell whose payloads arrive slowly; it used to go on without that cell. A client's first read may still go to all three stores.

@@ -11,7 +11,8 @@ its configuration lists the cell.
 **Fix.** Status asks the root which cells have stopped reporting. That also names a cell that refuses the root because it has lost data. A stall's cause names
 the cells that it leaves out.
 
-**Open.** A cell that only the learner cannot reach. A rank's suspension of a cell would have to reach the root, which places accounts. Inferring it from steps
-without samples was considered, and would also name a healthy cell whose first samples have just arrived.
+A rank that has suspended a cell tells the root each second that its call is still unanswered, and status names that cell too.
 
-**Tests.** tests/unit/admin/test_cell_problems.py, of which one is expected to fail.
+**Rejected.** Inferring it from steps without samples, which would also name a healthy cell whose first samples have just arrived.
+
+**Tests.** tests/unit/admin/test_cell_problems.py.

@@ -1,4 +1,4 @@
-# A worker downloaded while paused, and exceeds its upload and disk caps
+# A worker downloaded while paused, and exceeded its upload and disk caps
 
 **Found by** an independent model tester of the worker and weight delivery.
 
@@ -12,6 +12,27 @@
 
 **Test.** `tests/unit/worker/test_paused_downloads.py`.
 
-**Still open.** With very long samples, a low `--max-upload-mbit-s` delays heartbeats and is exceeded after the
-resulting reconnections. Samples that are still running reserve no outbox space, so they can exceed a small
-`--max-disk-mb`.
+## The upload cap
+
+**Symptom.** With samples of 256 kB at 0.2 Mbit/s, a worker sent 4.4 MB in 120 s instead of at most 3.3 MB, and left healthy gateways six times.
+
+**Cause.** The connection slept after each frame, so pings and heartbeats waited behind a sample. Each new connection forgot that sleep.
+
+**Fix.** One `UploadPacer` covers all connections. Reveals wait for it in the submitter, where they count as unsent and delay no other message.
+
+**Rejected.** Letting pings overtake queued reveals: a pong confirms every earlier frame, so the reveals would be repeated.
+
+## The disk cap
+
+**Symptom.** The outbox held 16 MB under `--max-disk-mb 10`.
+
+**Cause.** Only finished samples counted against its share.
+
+**Fix.** Each lease reserves its largest possible payload. An empty outbox allows one lease in any case. So that large machines keep their slots,
+the outbox's share is at least 2% of the cap: 400 MB instead of 64 MB by default.
+
+**Cost.** A small cap limits the running samples: at `max_tokens` 32,768, 1,000 MB allow 190.
+
+**Left.** A worker learns of a raised `max_tokens` from its leases, so the first grant after that change can exceed the share.
+
+**Test** of both caps: `tests/integration/worker/test_worker_limits.py`.

@@ -7,12 +7,12 @@
 **Cause.** Returned leases count as losses. Each pause doubled the throttle's duration, up to 600 s, and halved the lease limit, down to one. Only deliveries
 end the throttle, so that limit also slowed the recovery. One status text covered this and the ordinary lease limit.
 
-**Fix.** Returned leases raise the throttle no further than four steps and an eighth of the slots. Timeouts and failures still double it. A throttled worker
-that holds no lease names the real cause.
+**Fix of the status.** A throttled worker that holds no lease names the real cause.
 
-**Rejected.** Exempting a pause: the ledger cannot tell it from a withholder that delivers its successes and returns the rest.
+**The throttling is open.** The ledger cannot tell a pause from a withholder that delivers its successes and returns the rest, so it cannot exempt one.
 
-**Cost.** A withholder that returns half of its leases is throttled less. In the state machine, over 100 steps of 15 s, it withholds 26 samples instead of 9
-with one slot (of 200 that it could generate), and 55 instead of 32 with 16 slots (of 3,200). The `collusion` workload was not run again.
+**Failed attempt.** Returned leases raised the throttle no further than four steps and an eighth of the slots. On a running cluster that did not help: in the
+150 s after 17 pauses the worker delivered 369 samples, against 272 to 442 without it, and after 30 pauses 57 against 73. Other kinds of loss probably still
+raise the level. A one-slot withholder dropped 26 samples in 100 steps instead of 9, so it was undone. The gap of 145 s recurred in none of four runs without it.
 
-**Test.** `tests/unit/exchange/test_pauses_and_clones.py` and `tests/integration/worker/test_owner_warnings.py`.
+**Test.** `tests/integration/worker/test_owner_warnings.py`. That of the throttling, in `tests/unit/exchange/test_pauses_and_clones.py`, is expected to fail.

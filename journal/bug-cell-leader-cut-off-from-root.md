@@ -1,7 +1,5 @@
 # A cell supplies nothing while its leader alone cannot reach cell 0
 
-**Open.** No fix has been tried.
-
 **Found by** an independent model tester of the core: in 2 of 2 scripted runs on real processes, and twice in random histories.
 
 **Steps.**
@@ -16,7 +14,9 @@ If `min_batch_samples` needs the cell, training stops. With a follower cut off i
 **Cause.** Only the leader runs `run_reconciler` (ledger/replica/reconciler.py). Its calls to the root have no timeout, and
 ledger/replica/transfers.py does not know of them, so leadership stays.
 
-**Possible fix.** Several reconcilers do no harm, so a follower could run one while the cell's updates are overdue.
+**Fix.** Every node outside cell 0 reads the root twice a second, and its status says whether it gets answers. A leader without answers transfers
+leadership to a follower that has had them for 1.5 s.
 
-**Test.** `test_cell_follows_the_root_while_only_its_leader_is_cut_off` in tests/integration/known_issues/test_ledger_faults.py,
-expected to fail. It runs three real replicas, and gives each its own link to an in-memory root.
+**Rejected.** A reconciler on a follower: the leader itself must read the root [before each reveal](bug-089-cut-off-cell-acknowledges-stale-samples.md).
+
+**Test.** `test_cell_follows_the_root_while_only_its_leader_is_cut_off` in tests/integration/replica/test_root_barrier.py.

@@ -11,7 +11,13 @@ not a cell's own. A rank that was paused between its prepare and its commit had 
 **Fix.** A prepared part has its cell's ban count. The root refuses the commit if the cell has reported more bans, or has not reported for 4 s. The rank then
 withdraws the batch, and the other samples are claimed again.
 
-**Cost.** Any ban between a prepare and its commit repeats that seal. A ban in a cell other than 0 can still lose to a commit that reaches the root before the cell's
-next report: about 1 s, and at most 4 s of ledger time. Closing that window would need a third round for every seal.
+That left the time until the cell's next report, about 1 s. So the cell now withholds every reply that could show a ban while the worker has a
+prepared sample, until it hears the batch's outcome or that the root has the ban (exchange/pending_bans.py). The ban excludes the other samples at once,
+and clients repeat their calls. Every commit that the root accepts then precedes the first sight of the ban.
+
+**Rejected.** A third round in which each cell confirms its part: every seal would pay for it, and the root's record of a batch would no longer be final.
+
+**Cost.** Any ban between a prepare and its commit repeats that seal. A ban of a worker with a prepared sample delays its cell's replies to gateways,
+verifiers and lists until the seal ends, by at most about 1 s, or for as long as the cell is cut off from the root.
 
 **Tests.** tests/integration/learner/test_late_commits.py.

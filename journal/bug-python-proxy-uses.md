@@ -8,8 +8,6 @@
 
 **Fix.** `__name__`, `__qualname__` and `__doc__` can be read. Patterns are copied, and the proxy of a `tzinfo` derives from that class.
 
-**Cost.** None. Still open, in rows without a solution: `in` on a returned object without `__iter__`, an expected `StopIteration` or `SystemExit`,
-`__cause__`, live dict views, `is` on tuples, and `isinstance` with `Generator`. Forwarding `in` would let the program judge an expected value,
-and the check at load cannot know what a function returns. The same file has an expected failure for each.
+**Cost.** None. Rows without a solution are in [bug-python-boundary-values.md](bug-python-boundary-values.md).
 
 **Test.** `tests/unit/environments/test_python_boundary.py::test_an_object_keeps_its_name_and_base_class`

@@ -1,12 +1,12 @@
 # An outage of all verifiers erased the trust of honest workers
 
-**Found by** a model's reading of the code, and reproduced in a unit test.
+**Found by** an independent model tester of histories, with two cells.
 
 **How it showed.** While a cell has no verifier, the learner goes on with its backlog or with other cells. Each worker with a pending audit lost its credit.
 
 **Cause.** Those audits expired as if they had been inconclusive.
 
-**Fix.** Audits [stay](bug-034-late-verdict-without-evidence.md) while no verifier is online, and for 10 minutes afterwards. They run late
+**Fix.** Audits [stay](bug-034-late-verdict-without-evidence.md) while every verifier is offline or stalled, and for 10 minutes afterwards. They run late
 instead of being forgiven, so a forger gains nothing from the outage.
 
 **Cost.** The move of an account with such an audit waits for a verifier.

@@ -19,7 +19,6 @@ SAMPLE_IDS_PER_CELL, WORKER_IDS_PER_CELL = 10**13, 10**8
 LIVE_STATES = {"acknowledged", "verified", "claimed"}
 AUDIT_GRACE_VERSIONS = 4
 # P2d does not bind a cell other than 0 during a fault and for this long after it.
-CELL_FAULT_GRACE_S = 10.0
 # After a change of run, processes of the earlier run may exit within this time.
 RUN_CHANGE_EXIT_S = 60.0
 # A forfeit of credit shows as this many audits above the floor among so many consecutive samples.
@@ -708,11 +707,7 @@ class Run:
 
     def check_freshness(self, reveal, at_time, description):
         if self.certain_window.is_stale(reveal, at_time):
-            is_remote = reveal["sample_id"] > SAMPLE_IDS_PER_CELL
-            if is_remote and self.history.is_near_fault(at_time, CELL_FAULT_GRACE_S):
-                self.counts[f"stale sample {description} in a cell behind the root"] += 1
-            else:
-                self.report_violation("P2d", f"stale {reveal} {description} at {at_time}")
+            self.report_violation("P2d", f"stale {reveal} {description} at {at_time}")
 
     def check_acknowledgements(self):
         self.counts["acknowledged"] += len(self.acknowledged_at)

@@ -36,6 +36,7 @@ class Ledger:
         ]
         self.disks = [FaultyDisk() for _ in NODE_INDEXES]
         self.client = LedgerClient(self.addresses, SECURITY)
+        self.root_barriers = [None for _ in NODE_INDEXES]
         self.labels = set()
         self.leader_task_indexes = set()
         self.tasks = {}
@@ -43,7 +44,9 @@ class Ledger:
     def start(self, *indexes):
         for index in indexes:
             options = self.options[index]
-            replica = run_replica(options, self.disks[index], lambda i=index: self._lead(i))
+            replica = run_replica(
+                options, self.disks[index], lambda i=index: self._lead(i), self.root_barriers[index]
+            )
             store_options = StoreOptions(
                 index,
                 options.directory.with_suffix(".store"),

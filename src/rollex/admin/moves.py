@@ -8,7 +8,7 @@ from rollex.cluster.clients import ADMIN_TIMEOUT_S
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.protocol.commands import MoveAccounts
 from rollex.protocol.limits import SAMPLES_PER_SHORT_COMMAND
-from rollex.protocol.queries import ListAccounts, ListMoves
+from rollex.protocol.queries import ListAccounts, ListMoves, ListWorkers
 
 
 async def choose_accounts(ledger: LedgerClient, machine_count: int) -> list[str]:
@@ -23,7 +23,7 @@ async def choose_accounts(ledger: LedgerClient, machine_count: int) -> list[str]
 
 
 async def move_accounts(ledger: LedgerClient, names: list[str], cell_index: int) -> list[str]:
-    """Wait until every move has ended, and return the accounts whose moves were cancelled."""
+    """Wait until every move has ended, and return the accounts that are not in `cell_index`."""
     for start in range(0, len(names), SAMPLES_PER_SHORT_COMMAND):
         command = MoveAccounts(names[start : start + SAMPLES_PER_SHORT_COMMAND], cell_index)
         await ledger.submit(command, timeout_s=ADMIN_TIMEOUT_S)
@@ -33,5 +33,6 @@ async def move_accounts(ledger: LedgerClient, names: list[str], cell_index: int)
             query, wait_s=PROPAGATION_WAIT_S, timeout_s=ADMIN_TIMEOUT_S
         )
         query = ListMoves(len(moving_names))
-    accounts = await list_all(ledger, ListAccounts)
-    return [each.name for each in accounts if each.name in own_names and each.worker_ids]
+    workers = await list_all(ledger, ListWorkers)
+    other_names = {worker.account for worker in workers if worker.moved_to_cell != cell_index}
+    return sorted(own_names & other_names)

@@ -22,7 +22,7 @@ from rollex.protocol.cells import get_sample_cell_index
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.pages import REDUCED_SEED
 from rollex.protocol.payloads import decode_payload
-from rollex.protocol.queries import RunView, WorkerSummary
+from rollex.protocol.queries import ReadSamples, RunView, WorkerSummary
 from rollex.protocol.samples import Sample
 from rollex.protocol.segments import Segment
 from rollex.weights.cache.sources import BlobSource
@@ -109,6 +109,8 @@ class SampleReporter:
     async def report_sample(self, sample_id: int) -> SampleReport:
         cell = await find_cell(self._clients, get_sample_cell_index(sample_id))
         await check_cell_run(cell, get_sample_cell_index(sample_id), self._view.manifest.run_id)
+        # A cell that cannot reach cell 0 answers no read, and `read_samples` has no timeout.
+        await cell.ledger.query(ReadSamples([sample_id]), timeout_s=ADMIN_TIMEOUT_S)
         [sample] = await read_samples(cell.ledger, cell.blobs, [sample_id])
         await self.check_run()
         if sample is None:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import statistics
+from functools import partial
 
 from msgspec import Struct, structs
 
@@ -11,10 +12,19 @@ from rollex.admin.stalls import explain_stall
 from rollex.cluster.clients import Clients
 from rollex.ledger.client.replica_protocol import NodeStatus
 from rollex.ledger.client.replicas import LedgerClient
+from rollex.protocol.cells import LOST_VERSIONS_PROBLEM
 from rollex.protocol.errors import RefusedError, UnavailableError
 from rollex.protocol.manifests import Manifest
 from rollex.protocol.merging import merge_statuses
-from rollex.protocol.queries import GetRun, GetStatus, ListSilentCells, RunView, Status
+from rollex.protocol.queries import (
+    GetRun,
+    GetStatus,
+    ListCellsAhead,
+    ListSilentCells,
+    ListUnreachableCells,
+    RunView,
+    Status,
+)
 
 # Long enough for an election.
 QUORUM_TIMEOUT_S = 3.0
@@ -44,11 +54,19 @@ class CellStatus(Struct):
             return "fewer than two blob stores have registered with the ledger"
         return None
 
+    @property
+    def can_read_samples(self) -> bool:
+        leaders = (node for node in self.nodes if node is not None and node.role == "leader")
+        return not (self.quorum_problem or any(node.is_root_silent for node in leaders))
+
 
 class ClusterStatus(Struct):
     cells: list[CellStatus]
     # Those that cell 0 has stopped hearing from.
     silent_cell_indexes: list[int] = []
+    # See `ListCellsAhead` and `ListUnreachableCells`.
+    ahead_cell_indexes: list[int] = []
+    unreachable_cell_indexes: list[int] = []
 
     @property
     def has_quorum(self) -> bool:
@@ -118,12 +136,16 @@ class ClusterStatus(Struct):
             return OTHER_RUN_PROBLEM
         if cell.quorum_problem or cell.run is None or root is None or root.version is None:
             return cell.quorum_problem
+        if index in self.ahead_cell_indexes:
+            return LOST_VERSIONS_PROBLEM
         if index >= root.cell_count:
             return "the learner does not read it; restart the learner with the current rollex.toml"
         if (cell.run.version or 0) < root.version - 1:
             return f"it has not received version {root.version - 1} from cell 0"
         if index in self.silent_cell_indexes:
             return "it does not report to cell 0; it is cut off, or its leader logs why it refuses"
+        if index in self.unreachable_cell_indexes:
+            return "the learner gets no answer from its replicas or stores"
         if not cell.run.verifier_count:
             return "no verifier is online"
         return None
@@ -137,9 +159,10 @@ async def get_cluster_status(clients: Clients) -> ClusterStatus:
     status = ClusterStatus(cells + [CellStatus(None, [])] * unlisted_count)
     if clients.remote_cells and cells[0].run:
         with contextlib.suppress(RefusedError, UnavailableError):
-            status.silent_cell_indexes = await clients.ledger.query(
-                ListSilentCells(), timeout_s=QUORUM_TIMEOUT_S
-            )
+            query_root = partial(clients.ledger.query, timeout_s=QUORUM_TIMEOUT_S)
+            status.silent_cell_indexes = await query_root(ListSilentCells())
+            status.ahead_cell_indexes = await query_root(ListCellsAhead())
+            status.unreachable_cell_indexes = await query_root(ListUnreachableCells())
     return status
 
 

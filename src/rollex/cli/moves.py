@@ -32,7 +32,7 @@ def move_accounts(
 
     if cancelled := call_cluster(load_command_config(config_path), complete_moves):
         raise RollexError(
-            f"{len(cancelled)} accounts, such as {cancelled[0]!r}, stay in cell 0: a ban, "
-            f"a stalled step or an outage of cell {cell_index} cancelled their moves"
+            f"{len(cancelled)} accounts, such as {cancelled[0]!r}, are not in cell {cell_index}: a "
+            "ban, stalled steps, an outage of that cell or a later command cancelled their moves"
         )
     print("The accounts have moved.")

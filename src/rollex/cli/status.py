@@ -131,7 +131,7 @@ def _print_nodes(config: "Config", cell: "CellStatus") -> None:
         elif node is None:
             rows.append((index, address, "unreachable", None, None, ""))
         else:
-            reason = node.waiting_reason or ""
+            reason = node.waiting_reason or ("cell 0" if node.is_root_silent else "")
             rows.append((index, address, node.role, node.term, node.applied_index, reason))
     print_table(["NODE", "ADDRESS", "ROLE", "TERM", "APPLIED", "WAITING FOR"], rows)
 

@@ -113,6 +113,7 @@ def build_replica_options(config: Config, node_index: int) -> "ReplicaOptions":
 def run_replica_process(config: Config) -> None:
     from rollex.ledger.replica.archiver import archive_every_run
     from rollex.ledger.replica.reconciler import run_reconciler
+    from rollex.ledger.replica.root_barrier import RootBarrier
     from rollex.ledger.replica.server import run_replica
 
     node_index = config.get_node_index()
@@ -129,7 +130,11 @@ def run_replica_process(config: Config) -> None:
                 tasks.create_task(run_reconciler(clients.ledger, cell.ledger, index, urls))
 
     async def serve(clients: Clients) -> None:
-        await run_replica(options, leader_task=partial(run_leader_tasks, clients))
+        cell = clients.cells[config.cell_index]
+        barrier = RootBarrier(clients.ledger, cell.ledger) if config.cell_index > 0 else None
+        await run_replica(
+            options, leader_task=partial(run_leader_tasks, clients), root_barrier=barrier
+        )
 
     async def check_health(clients: CellClients) -> None:
         status = (await clients.ledger.get_node_statuses())[node_index]

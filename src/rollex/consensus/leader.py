@@ -17,6 +17,8 @@ class Leader:
         # The chosen successor, and when the transfer is abandoned.
         self._transfer: tuple[Progress, int] | None = None
         self._is_transfer_sent = False
+        # While set, entries repeat the ledger time of the last one.
+        self.is_time_paused = False
         self.propose(b"")
 
     @property
@@ -56,7 +58,8 @@ class Leader:
         state, log = self._state, self._state.log
         last_time_ms = log.get_entry(log.last_index).time_ms
         max_time_ms = log.get_entry(state.commit_index).time_ms + state.config.max_uncommitted_ms
-        time_ms = min(last_time_ms + state.now_ms - self._stamped_at_ms, max_time_ms)
+        elapsed_ms = 0 if self.is_time_paused else state.now_ms - self._stamped_at_ms
+        time_ms = min(last_time_ms + elapsed_ms, max_time_ms)
         self._stamped_at_ms = state.now_ms
         log.append_entries([Entry(state.term, max(time_ms, last_time_ms), command)])
         return log.last_index

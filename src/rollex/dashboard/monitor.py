@@ -171,7 +171,7 @@ class Monitor:
         sections["supply"] = timeline.summarize_supply(status, self._steps)
         sections["fleet"] = timeline.build_fleet_series(self._history, status)
         self._refreshed_at_s = time.monotonic()
-        indexes = [index for index in runs if not self.status.cells[index].quorum_problem]
+        indexes = [index for index in runs if self.status.cells[index].can_read_samples]
         if 0 in indexes:
             count, samples = math.ceil(SHOWN_SAMPLE_COUNT / len(indexes)), []
             for index in indexes:

@@ -18,14 +18,21 @@ from rollex.environments.problem_files import (
     normalize_line_breaks,
     read_problems,
 )
+from rollex.environments.python_excerpts import list_excerpted_names
 from rollex.environments.python_test_limits import find_unsupported_use, find_unverified_use
 from rollex.environments.sandbox import Sandbox, SandboxLimits
 from rollex.protocol.reasoning import strip_reasoning
 from rollex.protocol.run import Problem, encode_problems
 
 # An opening fence is indented, or follows text and names a language. The closing one is optional.
+# A fence with another indentation does not close the block inside a triple-quoted string.
 _CODE_BLOCK = re.compile(
-    r"(?:^(?P<indent> *)```[^\n`]*|```\w+ *)\n(?P<code>.*?)(?:^ *```|\Z)", re.DOTALL | re.MULTILINE
+    r"""(?: ^(?P<indent>\ *)```[^\n`]* | ```\w+\ * ) \n
+    (?P<code> (?:
+        (?P<quotes>"{3}|'{3}) (?: (?!\n(?(indent)(?P=indent))```) . )*? (?P=quotes)
+        | \#[^\n]* | "[^"\n]*" | '[^'\n]*' | .
+    )*? ) (?: ^\ *``` | \Z )""",
+    re.DOTALL | re.MULTILINE | re.VERBOSE,
 )
 _TILDE_BLOCK = re.compile(r"^~~~(\w*\n)(.*?)^~~~$", re.DOTALL | re.MULTILINE)
 _LEADING_FENCE = re.compile(r"^ *```|```\w+ *$", re.MULTILINE)
@@ -128,54 +135,51 @@ def extract_code(completion: str, names: Sequence[str], prefix: str = "") -> str
     text = _STOP_KEYWORD.sub("", normalize_line_breaks(completion))
     if "```" not in text:
         text = _TILDE_BLOCK.sub(r"```\1\2```", text)
+    elif _list_statements(prefix + text):
+        # Every fence is in a string or a comment.
+        return text
     text = _TRAILING_FENCE.sub("\n```", text) if len(_LEADING_FENCE.findall(text)) % 2 else text
+    name = "|".join(map(re.escape, names))
+    pattern = rf"(?m)^(?:def|class) +({name})\b|^({name}) *= *lambda\b"
+    # An unpaired fence after code closes a block that the prompt was taken to have opened.
+    before, _, after = f"{text}\n".partition("\n```\n")
+    is_solution = re.search(pattern, before) or (prefix and _FUNCTION_BODY.match(before))
+    if is_solution and len(_LEADING_FENCE.findall(text)) % 2 and _list_statements(prefix + before):
+        text = f"```\n{text}"
     blocks = [
         re.sub(f"(?m)^{indent}", "", code) if indent else code
-        for indent, code in _CODE_BLOCK.findall(text)
+        for indent, code, _ in _CODE_BLOCK.findall(text)
     ]
-    name = "|".join(map(re.escape, names))
+    excerpted_names = list_excerpted_names(blocks, prefix)
     originals = [
-        block
+        index
         for index, block in enumerate(blocks)
         if not any(block != other and block.strip() in other for other in blocks[:index])
         or _list_statements(block)
     ]
-    pattern = rf"(?m)^(def|class) +({name})\b|^({name}) *= *lambda\b"
     solutions = [
-        block for block in originals if re.search(pattern, block) and not _is_stub(block, names)
+        index
+        for index in originals
+        if set(map("".join, re.findall(pattern, blocks[index]))) - excerpted_names[index]
     ]
     if prefix and not solutions:
-        solutions = [block for block in originals if _FUNCTION_BODY.match(block)]
-    # A lone fence after code closes a block that the prompt was taken to have opened.
-    before, _, after = f"{text}\n".partition("\n```\n")
+        solutions = [index for index in originals if _FUNCTION_BODY.match(blocks[index])]
     if not solutions and "```" not in before + after and re.match(r"\n*( |def |class )", before):
         return before
-    code = str([text, *blocks, *solutions][-1])
     if not solutions:
-        return code
-    earlier_blocks = blocks[: len(blocks) - 1 - blocks[::-1].index(code)]
-    return _add_earlier_definitions(code, earlier_blocks, names, prefix)
+        return str([text, *blocks][-1])
+    return _add_definitions(blocks, solutions[-1], excerpted_names, names, prefix)
 
 
-def _is_stub(block: str, names: Sequence[str]) -> bool:
-    """Whether `block` defines `names` only as functions with nothing but a docstring or `...`."""
-    definitions = [
-        each for each, _ in _list_statements(block) if _list_bound_names(each) & {*names}
-    ]
-    return bool(definitions) and all(
-        isinstance(definition, ast.FunctionDef)
-        and all(
-            isinstance(each, ast.Expr) and isinstance(each.value, ast.Constant)
-            for each in definition.body
-        )
-        for definition in definitions
-    )
-
-
-def _add_earlier_definitions(
-    code: str, blocks: Sequence[str], names: Sequence[str], prefix: str
+def _add_definitions(
+    blocks: Sequence[str],
+    code_index: int,
+    excerpted_names: Sequence[set[str]],
+    names: Sequence[str],
+    prefix: str,
 ) -> str:
-    """Prepend the imports and definitions of earlier `blocks` that `code` or the tests lack."""
+    """Return `blocks[code_index]` with the imports and definitions that it or the tests lack."""
+    code = blocks[code_index]
     try:
         module = ast.parse(code)
     except (SyntaxError, ValueError, RecursionError, MemoryError):
@@ -183,14 +187,17 @@ def _add_earlier_definitions(
     own_statements = [*module.body, *(statement for statement, _ in _list_statements(prefix))]
     bound = {name for statement in own_statements for name in _list_bound_names(statement)}
     needed = (_list_free_names(module) | set(names)) - bound
-    # An example may use the name of a built-in for a variable, as in `sum = 1 + 2`.
-    statements = [
-        (statement, source)
-        for block in blocks
-        for statement, source in _list_statements(block)
-        if not isinstance(statement, ast.Assign | ast.AnnAssign)
-        or _list_bound_names(statement).isdisjoint(dir(builtins))
-    ]
+    earlier: list[tuple[ast.stmt, str]] = []
+    later: list[tuple[ast.stmt, str]] = []
+    for index, block in enumerate(blocks):
+        for statement, source in _list_statements(block) if index != code_index else []:
+            # An example may use the name of a built-in for a variable, as in `sum = 1 + 2`.
+            may_be_example = index > code_index or isinstance(statement, ast.Assign | ast.AnnAssign)
+            ignored_names = excerpted_names[index].union(vars(builtins) if may_be_example else ())
+            if _list_bound_names(statement).isdisjoint(ignored_names):
+                (earlier if index < code_index else later).append((statement, source))
+    # A definition before the code takes precedence.
+    statements = later + earlier
     indexes: set[int] = set()
     while needed:
         bound.add(name := needed.pop())
@@ -198,7 +205,14 @@ def _add_earlier_definitions(
         if candidates:
             indexes.add(candidates[-1])
             needed |= _list_free_names(ast.Module([statements[candidates[-1]][0]], [])) - bound
-    return "".join(statements[index][1] for index in sorted(indexes)) + code
+    header, footer = "", ""
+    for index in sorted(indexes):
+        statement, source = statements[index]
+        if index >= len(later) or isinstance(statement, ast.Import | ast.ImportFrom):
+            header += source
+        else:
+            footer += source
+    return header + code + footer
 
 
 def _list_statements(block: str) -> list[tuple[ast.stmt, str]]:

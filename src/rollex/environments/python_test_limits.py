@@ -19,6 +19,13 @@ _UNSUPPORTED_MEMBERS = (
     *("decimal.setcontext", "random.getstate", "random.setstate", "unittest.main", "unittest.mock"),
 )
 _UNSUPPORTED_BUILTINS = ("__builtins__", "__import__", "dir", "globals", "memoryview")
+# The program can neither raise these exceptions in the tests nor send these attributes of one.
+_LOCAL_EXCEPTION_NAMES = frozenset(
+    {
+        *("GeneratorExit", "KeyboardInterrupt", "StopIteration", "SystemExit"),
+        *("__cause__", "__context__", "__notes__", "__suppress_context__", "__traceback__"),
+    }
+)
 _MUTABLE_EXPRESSIONS = (
     *(ast.List, ast.Dict, ast.Set, ast.ListComp, ast.DictComp, ast.SetComp),
     *(ast.GeneratorExp, ast.Call),
@@ -124,7 +131,64 @@ def find_unverified_use(tests: ast.Module, names: Sequence[str]) -> str | None:
                 continue
         if len({_is_instance(each, class_names, [*instance_names]) for each in (left, right)}) > 1:
             return f"apply an operator to the program's object in `{ast.unparse(node):.60}`"
+    return _find_local_exception_use(tests) or _find_opaque_result_use(tests, names)
+
+
+def _find_local_exception_use(tests: ast.Module) -> str | None:
+    used_names = _list_names([tests])
+    used_names |= {node.attr for node in ast.walk(tests) if isinstance(node, ast.Attribute)}
+    # The end of an iterator does cross.
+    if "next" in _list_names([tests]) or "__next__" in used_names:
+        used_names.discard("StopIteration")
+    name = min(used_names & _LOCAL_EXCEPTION_NAMES, default=None)
+    return f"use `{name}`" if name else None
+
+
+def _find_opaque_result_use(tests: ast.Module, names: Sequence[str]) -> str | None:
+    """Find `is` between two results, or `in` on a result that no test uses as a collection."""
+    results = _map_results_to_functions(tests, names)
+    membership_tests, collection_functions = {}, set()
+    for node in ast.walk(tests):
+        match node:
+            case ast.Compare(left, [ast.Is() | ast.IsNot()], [right]):
+                if left in results and right in results:
+                    return f"compare the identity of two results in `{ast.unparse(node):.60}`"
+            case ast.Compare(_, [ast.In() | ast.NotIn()], [right]) if right in results:
+                membership_tests[results[right]] = node
+            case ast.Assign() | ast.Attribute() | ast.Expr():
+                pass
+            case _:
+                children = ast.iter_child_nodes(node)
+                collection_functions |= {results[child] for child in children if child in results}
+    for name, node in membership_tests.items():
+        if name not in collection_functions:
+            return f"apply `in` to a result of unknown type in `{ast.unparse(node):.60}`"
     return None
+
+
+def _map_results_to_functions(tests: ast.Module, names: Sequence[str]) -> dict[ast.AST, str]:
+    """Map each call of a program's function, and each variable with its result, to its name."""
+    nodes = list(ast.walk(tests))
+    function_names = [name for name in names if not name[0].isupper()]
+    for node in nodes:
+        if isinstance(node, ast.FunctionDef) and node.name == "check" and function_names:
+            function_names += [argument.arg for argument in node.args.args[:1]]
+    calls: dict[ast.AST, str] = {
+        node: ast.unparse(node.func)
+        for node in nodes
+        if isinstance(node, ast.Call) and _is_name(node.func, function_names)
+    }
+    variables = {
+        ast.unparse(target): calls[node.value]
+        for node in nodes
+        if isinstance(node, ast.Assign) and node.value in calls
+        for target in node.targets
+    }
+    return calls | {
+        node: variables[node.id]
+        for node in nodes
+        if isinstance(node, ast.Name) and node.id in variables
+    }
 
 
 def _is_instance(node: ast.AST, class_names: Sequence[str], instance_names: Sequence[str]) -> bool:

@@ -9,6 +9,7 @@ from typing import Any, NoReturn
 from rollex.environments.sandbox_proxies import apply_operation
 from rollex.environments.sandbox_values import SCALAR_TYPES, ObjectTable
 
+# For the program's messages. Those of the tests are trusted.
 MAX_MESSAGE_BYTES = 8_000_000
 TEST_MODULE_NAME = "tests"
 
@@ -71,7 +72,7 @@ class Channel:
         self._writer.flush()
 
     def receive_message(self) -> list[Any]:
-        line = self._reader.readline(MAX_MESSAGE_BYTES)
+        line = self._reader.readline(-1 if self._is_program else MAX_MESSAGE_BYTES)
         has_changes, self._peer_has_dormant_containers, message = json.loads(line)
         self._is_decoding = True
         changes, *values = self._table.decode_message(message)

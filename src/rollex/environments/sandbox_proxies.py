@@ -8,7 +8,8 @@ import collections
 import copy
 import operator
 import os
-from collections.abc import Callable, Mapping, Set
+from abc import ABCMeta
+from collections.abc import Callable, Generator, Mapping, Set
 from typing import Any
 
 # Takes the name of an operation, a proxy and further arguments.
@@ -28,6 +29,7 @@ _LOCAL_ATTRIBUTES = SPECIAL_METHODS | {
     *("__class__", "__copy__", "__deepcopy__"),
     *("__traceback__", "__context__", "__suppress_context__"),
 }
+_GENERATOR_KIND = "generator"
 # Collections that equal a built-in one with the same items.
 _ABSTRACT_COLLECTIONS: dict[str, tuple[type, Callable[[Any], object]]] = {
     "mapping": (Mapping, lambda proxy: {key: proxy[key] for key in proxy}),
@@ -72,6 +74,8 @@ def describe_methods(cls: type, copied_bases: Set[type]) -> tuple[list[str], str
         is_inherited = owner in copied_bases or (owner is object and name in _OPERATORS)
         if owner is not None and not is_inherited and getattr(cls, name) is not None:
             names.append(name)
+    if issubclass(cls, Generator):
+        return names, _GENERATOR_KIND
     kinds = (kind for kind, (base, _) in _ABSTRACT_COLLECTIONS.items() if issubclass(cls, base))
     return names, next(kinds, "") if copied_bases.isdisjoint(cls.__mro__) else ""
 
@@ -112,7 +116,10 @@ def create_proxy_class(
         __copy__=lambda self: call_remotely("copy", self),
         __deepcopy__=lambda self, memo: call_remotely("deepcopy", self),
     )
-    return ProxyClass(name, bases, namespace)
+    cls: type[Any] = ProxyClass(name, bases, namespace)
+    if collection_kind == _GENERATOR_KIND:
+        ABCMeta.register(Generator, cls)
+    return cls
 
 
 def apply_operation(name: str, target: Any, *arguments: Any) -> Any:
@@ -163,7 +170,7 @@ def _apply_locally(name: str, proxy: Any, operand: object, collection_kind: str)
             return getattr(base, name)(proxy, operand)
     if name == "__contains__":
         return operator.contains(list(proxy), operand)
-    if collection_kind and not name.startswith("__i"):
+    if collection_kind in _ABSTRACT_COLLECTIONS and not name.startswith("__i"):
         data = _ABSTRACT_COLLECTIONS[collection_kind][1](proxy)
         return getattr(data, name, lambda _: NotImplemented)(operand)
     return NotImplemented

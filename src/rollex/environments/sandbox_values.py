@@ -6,7 +6,9 @@ changes since the last one. Any other object stays in its process, and the other
 
 import builtins
 import functools
+import gc
 import itertools
+import math
 import operator
 import re
 import sys
@@ -24,14 +26,21 @@ from rollex.environments.sandbox_proxies import (
     create_proxy_class,
     describe_methods,
 )
+from rollex.environments.sandbox_sets import SetOrderSearch
 
 SCALAR_TYPES = frozenset({type(None), bool, int, float, str})
 
+_SET_ORDER_SEARCH = SetOrderSearch()
+_VIEW_METHODS: dict[type, str] = {
+    type({}.keys()): "keys",
+    type({}.values()): "values",
+    type({}.items()): "items",
+}
 _CLOCK_FIELDS = ("hour", "minute", "second", "microsecond", "tzinfo")
 # The parts of each immutable type, and the function that takes them.
 _VALUE_TYPES: dict[type, tuple[Callable[[Any], Any], Callable[..., object]]] = {
     tuple: (iter, lambda *items: items),
-    frozenset: (iter, lambda *items: frozenset(items)),
+    frozenset: (iter, lambda *items: frozenset(_SET_ORDER_SEARCH.find_source(list(items)))),
     bytes: (lambda value: [value.hex()], bytes.fromhex),
     complex: (operator.attrgetter("real", "imag"), complex),
     range: (operator.attrgetter("start", "stop", "step"), range),
@@ -192,10 +201,16 @@ class ObjectTable:
 
     def _encode_value(self, value: Any) -> object:
         kind = type(value)
-        if kind in SCALAR_TYPES:
+        # Containers compare NaN by identity, so it gets a key.
+        if kind in SCALAR_TYPES and not (kind is float and math.isnan(value)):
             return value
+        if value is math.nan:
+            return ["nan"]
         if kind is tuple:
             return ["tuple", *map(self._encode_value, value)]
+        # A view must not reveal a dict that the other process does not have.
+        if kind in _VIEW_METHODS and id(mapping := gc.get_referents(value)[0]) in self._keys_by_id:
+            return ["view", _VIEW_METHODS[kind], self._encode_value(mapping)]
         if kind in _VALUE_TYPES:
             return ["value", kind.__name__, *map(self._encode_value, _VALUE_TYPES[kind][0](value))]
         if id(value) in self._keys_by_id:
@@ -210,6 +225,8 @@ class ObjectTable:
             if issubclass(kind, _PRIVATE_TYPES):
                 raise TypeError(f"a test cannot pass a {kind.__name__} to the program")
         key = self._register_object(next(self._new_keys), value)
+        if kind is float:
+            return ["nan", key]
         if issubclass(kind, _CONTAINER_TYPES):
             self._unsent_keys.append(key)
         if kind in _PLAIN_CONTAINER_TYPES:
@@ -237,6 +254,12 @@ class ObjectTable:
                 value: Any = []
             case ["dict" | "set" as name, key] if not self._is_own_key(key):
                 value = _COMMON_TYPES[name]()
+            case ["nan"]:
+                return math.nan
+            case ["nan", key] if not self._is_own_key(key):
+                value = float("nan")
+            case ["view", "keys" | "values" | "items" as name, mapping]:
+                return getattr(dict, name)(self._decode_value(mapping))
             case ["key", key]:
                 if key in self._snapshots:
                     self._watch_container(key)
@@ -336,5 +359,7 @@ def _replace_items(container: Any, items: list[Any]) -> None:
         key_count = len(items) // 2
         for key, value in zip(items[:key_count], items[key_count:], strict=True):
             base.__setitem__(container, key, value)
+    elif base is set:
+        set.update(container, _SET_ORDER_SEARCH.find_source(items))
     else:
-        (base.update if base is set else base.extend)(container, items)
+        base.extend(container, items)

@@ -66,7 +66,9 @@ def _screen_applicant(state: State, applicant: Applicant) -> Refusal | None:
 
 def _find_redirection(state: State, public_key: bytes) -> Refusal | None:
     worker_id = state.cell.worker_ids_by_key.get(public_key)
-    if worker_id is not None and state.cell.workers[worker_id].account in state.root.moves:
+    if worker_id is not None and state.root.is_account_stopped(
+        state.cell.workers[worker_id].account
+    ):
         return Refusal(Reason.UNAVAILABLE, _MOVING_DETAIL)
     if (index := state.root.cell_indexes_by_key.get(public_key)) is None:
         return None
@@ -78,7 +80,7 @@ def _check_new_key(state: State, applicant: Applicant | AttachSession) -> Invite
     if (index := state.cell.cell_index) != HOST_CELL_INDEX:
         raise RefusedError(Reason.UNAVAILABLE, f"cell {index} has not been told of this key")
     invite = get_usable_invite(state.root, applicant.invite_id, state.cell.rules_version)
-    if invite.account in state.root.moves:
+    if state.root.is_account_stopped(invite.account or ""):
         raise RefusedError(Reason.UNAVAILABLE, _MOVING_DETAIL)
     accounts.check_enrollment(state.cell, invite, applicant.source)
     return invite

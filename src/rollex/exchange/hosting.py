@@ -27,7 +27,7 @@ from rollex.exchange.root.state import RemoteCell
 from rollex.exchange.state import HOST_CELL_INDEX, ReleasedClaims, State
 from rollex.protocol.batches import CommittedBatch, SealedBatch
 from rollex.protocol.blobs import BULK_RECEIPT_LIFETIME_MS
-from rollex.protocol.cells import CellReport, CellUpdate, select_top_counts
+from rollex.protocol.cells import CELL_TIMEOUT_MS, CellReport, CellUpdate, select_top_counts
 from rollex.protocol.commands import (
     AddCheckpoint,
     AddSnapshot,
@@ -38,6 +38,7 @@ from rollex.protocol.commands import (
     PublishVersion,
     RecordBackup,
     ReportCell,
+    ReportUnreachableCell,
     Resumption,
     SealBatch,
     SetAccountBan,
@@ -51,6 +52,7 @@ from rollex.protocol.queries import (
     GetCredit,
     GetRun,
     ListCurrentCells,
+    ListUnreachableCells,
     RunView,
 )
 from rollex.protocol.records import Account
@@ -65,6 +67,7 @@ def create_run(state: State, command: CreateRun) -> None:
 
 def open_session(state: State, command: OpenSession) -> Resumption:
     if state.cell.rules_version >= 5 and command.token not in state.root.learner_tokens:
+        cells.check_no_cell_is_ahead(state.root)
         disk_limit.check_new_settings(state, command.settings)
     resumption = learner.open_session(state.root, state.cell, command)
     update_step_phase(state.root)
@@ -115,6 +118,7 @@ def publish_version(state: State, command: PublishVersion) -> None:
         if not state.cell.has_released_rules:
             checkpoints.check_disk_space(state.cell, command.publication)
             if state.cell.rules_version >= 5:
+                cells.check_no_cell_is_ahead(state.root)
                 disk_limit.check_publication(state, command.publication)
             record_step_size(state.root)
         if state.cell.rules_version >= 5:
@@ -199,6 +203,17 @@ def apply_tick(state: State, command: Tick) -> bool:
         has_more_work |= limit_evidence_payloads(state.cell, command.limit)
     finish_moves(state)
     return has_more_work
+
+
+def report_unreachable_cell(state: State, command: ReportUnreachableCell) -> None:
+    learner.check_epoch(state.root, command.epoch)
+    if (remote := state.root.remote_cells.get(command.cell_index)) is not None:
+        remote.unreachable_until_ms = state.cell.time_ms + CELL_TIMEOUT_MS
+
+
+def list_unreachable_cells(state: State, _query: ListUnreachableCells) -> list[int]:
+    remote_cells = state.root.remote_cells.items()
+    return [key for key, cell in remote_cells if state.cell.time_ms < cell.unreachable_until_ms]
 
 
 def list_current_cells(state: State, query: ListCurrentCells) -> list[int]:

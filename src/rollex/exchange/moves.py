@@ -11,6 +11,7 @@ from rollex.exchange.cell import accounts, bans, reports
 from rollex.exchange.cell.sessions import end_session
 from rollex.exchange.cell.state import LeaseLoss
 from rollex.exchange.root.cells import find_usable_cells
+from rollex.exchange.root.state import MoveSuspension
 from rollex.exchange.state import State
 from rollex.protocol.cells import Enrollment, ForwardedBan, TransferredCounts
 from rollex.protocol.commands import MoveAccounts, RemoveBan
@@ -21,6 +22,9 @@ from rollex.protocol.records import Account, Ban
 _MOVES_PER_TICK = 256
 _STALLED_STEP_FACTOR = 4
 _MIN_STALLED_STEP_MS = 30_000
+# If steps need the moving machines, every attempt stalls one.
+_MAX_SUSPENSION_COUNT = 3
+_MAX_DESTINATION_SILENCE_MS = 60_000
 
 
 def begin_moves(state: State, command: MoveAccounts) -> None:
@@ -34,32 +38,46 @@ def begin_moves(state: State, command: MoveAccounts) -> None:
         _check_move(state, name)
     for name in names:
         root.moves[name] = index
-        for worker_id in cell.accounts[name].worker_ids:
-            for session_id in list(cell.workers[worker_id].session_ids):
-                end_session(cell, cell.sessions[session_id], LeaseLoss.CANCELLED)
+        root.move_suspensions.pop(name, None)
+        _end_account_sessions(state, name)
 
 
 def finish_moves(state: State) -> None:
     """Transfer the accounts that have no live sample and no pending audit left.
 
-    A ban cancels a move. So do a destination that is down, and a stalled step, which may be
-    waiting for the stopped machines.
+    A ban cancels a move. A destination that is down suspends it, and so does a stalled step, which
+    may be waiting for the stopped machines.
     """
     cell, moves = state.cell, state.root.moves
     usable_cells = find_usable_cells(state.root, cell.time_ms)
     stall_ms = max(_STALLED_STEP_FACTOR * cell.step_duration_ms, _MIN_STALLED_STEP_MS)
+    is_stalled = cell.time_ms - cell.step.started_at_ms >= stall_ms
     audits = cell.audits.values() if moves and cell.rules_version >= 5 else ()
     audited_ids = {audit.sample.worker_id for audit in audits}.union(cell.suspicions)
     for name in list(islice(moves, _MOVES_PER_TICK)):
         index, account = moves.pop(name), cell.accounts[name]
-        if account.has_bans or index not in usable_cells:
-            continue
-        if not any(
+        suspension = state.root.move_suspensions.get(name)
+        if suspension and suspension.is_active and index in usable_cells and not is_stalled:
+            suspension.is_active = False
+            _end_account_sessions(state, name)
+        if account.has_bans:
+            pass
+        elif suspension and suspension.is_active:
+            silence_ms = cell.time_ms - state.root.remote_cells[index].reported_at_ms
+            if silence_ms < _MAX_DESTINATION_SILENCE_MS and index < state.root.cell_count:
+                moves[name] = index
+        elif index not in usable_cells:
+            _suspend_move(state, name, index)
+        elif not any(
             cell.workers[key].sample_ids or key in audited_ids for key in account.worker_ids
         ):
             _transfer_account(state, account, index)
-        elif cell.time_ms - cell.step.started_at_ms < stall_ms:
+        elif not is_stalled:
             moves[name] = index
+        else:
+            _suspend_move(state, name, index)
+        if name not in moves:
+            state.root.move_suspensions.pop(name, None)
 
 
 def forward_ban(state: State, ban: Ban) -> None:
@@ -98,6 +116,21 @@ def list_workers(state: State, query: ListWorkers) -> list[WorkerSummary]:
         worker.moved_to_cell = state.root.cell_indexes_by_key.get(worker.public_key)
         worker.is_banned |= worker.public_key in pending_keys
     return workers
+
+
+def _suspend_move(state: State, name: str, cell_index: int) -> None:
+    """Put the move back into `moves`, unless it is over the limit and so is cancelled."""
+    suspension = state.root.move_suspensions.get(name, MoveSuspension())
+    if state.cell.rules_version >= 5 and suspension.count < _MAX_SUSPENSION_COUNT:
+        state.root.moves[name] = cell_index
+        state.root.move_suspensions[name] = MoveSuspension(suspension.count + 1, is_active=True)
+
+
+def _end_account_sessions(state: State, name: str) -> None:
+    cell = state.cell
+    for worker_id in cell.accounts[name].worker_ids:
+        for session_id in list(cell.workers[worker_id].session_ids):
+            end_session(cell, cell.sessions[session_id], LeaseLoss.CANCELLED)
 
 
 def _check_move(state: State, name: str) -> None:

@@ -60,6 +60,8 @@ def is_request_ready(state: State, request: Command[Any] | Query[Any]) -> bool:
         case queries.GetRun():
             revision = max(root.revision, cell.manifest_revision) if cell.run else 0
             return revision != request.after_revision
+        case queries.GetRunPosition() if request.required is not None:
+            return updates.get_run_position(cell).has_reached(request.required)
         case queries.ListMoves():
             return len(root.moves) != request.known_count
         case queries.GetCellUpdate():
@@ -140,6 +142,7 @@ _CELL_HANDLERS: _Handlers[CellState] = {
         query.worker_id, query.worker_id
     ),
     queries.CheckCellUpdate: lambda state, query: updates.check_update(state, query.update),
+    queries.GetRunPosition: lambda state, _query: updates.get_run_position(state),
     queries.HasPreparedSamples: bans.has_prepared_samples,
     queries.ListBans: reports.list_bans,
     queries.ListBanChanges: bans.list_ban_changes,
@@ -157,6 +160,7 @@ _ROOT_HANDLERS: _Handlers[RootState] = {
     queries.ListBatches: root_batches.list_batches,
     queries.GetEvidenceRoute: evidence.get_evidence_route,
     queries.ListMoves: lambda state, _query: list(state.moves),
+    queries.ListCellsAhead: lambda state, _query: cells.list_cells_ahead(state),
     queries.IsInviteIgnored: invites.is_invite_ignored,
     queries.ListInvites: invites.list_invites,
     queries.ListNeededCheckpoints: backups.list_needed_checkpoints,
@@ -183,6 +187,8 @@ _HOST_HANDLERS: _Handlers[State] = {
     commands.RemoveBan: moves.remove_ban,
     commands.MoveAccounts: moves.begin_moves,
     commands.ReportCell: hosting.report_cell,
+    commands.ReportUnreachableCell: hosting.report_unreachable_cell,
+    queries.ListUnreachableCells: hosting.list_unreachable_cells,
     queries.GetCellUpdate: hosting.get_cell_update,
     queries.ListSilentCells: lambda state, _: [
         key for key, cell in state.root.remote_cells.items() if not cell.is_up(state.cell.time_ms)

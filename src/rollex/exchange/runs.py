@@ -52,7 +52,7 @@ def end_run(state: State, command: EndRun) -> None:
             cell_indexes_by_key=root.cell_indexes_by_key,
             cell_indexes_by_account=root.cell_indexes_by_account,
             moves=root.moves,
-            epoch=root.epoch + 1,
+            epoch=_find_highest_epoch(root) + 1,
             cell_count=root.cell_count,
             kept_checkpoints=root.kept_checkpoints,
             backup_count=root.backup_count,
@@ -75,6 +75,7 @@ def follow_series(state: State, update: CellUpdate) -> CellReport:
     report = apply_update(state.cell, update)
     if state.cell.rules_version >= 5:
         report.progress = get_progress(state.cell)
+        state.cell.reported_ban_count = max(state.cell.reported_ban_count, update.ban_count)
         report.audit_versions = list_audit_versions(state.cell)
     if state.cell.rules_version >= 5 and state.cell.settings.retention.disk_limit_mb:
         report.disk_use = describe_disk_use(state.cell)
@@ -87,6 +88,12 @@ def apply_root_update(state: State, update: CellUpdate) -> ReleasedCellReport:
     if state.cell.rules_version >= 5:
         return report
     return ReleasedCellReport(*astuple(report)[: len(ReleasedCellReport.__struct_fields__)])
+
+
+def _find_highest_epoch(root: RootState) -> int:
+    """A cell's epoch exceeds the root's only if `--trust-disk` has lost sessions in the root."""
+    cells = root.remote_cells.values()
+    return max([root.epoch, *(cell.progress[0] for cell in cells if cell.progress)])
 
 
 def _carry_remote_cell(remote: RemoteCell, unconfirmed_ids: list[BatchId]) -> None:

@@ -18,6 +18,7 @@ from rollex.learner.batches import TrainingSample
 from rollex.learner.reading import SampleReader
 from rollex.ledger.client.cells import CellClients
 from rollex.protocol.batches import BatchId, PreparedPart, SampleCounts, SampleRecord, StoredBatch
+from rollex.protocol.cells import CELL_REPORT_INTERVAL_S
 from rollex.protocol.commands import ClaimSamples, PrepareBatch, ReleaseSamples, SealRequest
 from rollex.protocol.errors import Reason, RefusedError, RollexError
 from rollex.protocol.queries import CountReadySamples, GetBatch, GetStatus
@@ -41,6 +42,7 @@ class CellLink:
         problems: StoredProblems,
         epoch: int,
         list_current_cells: Callable[[], Awaitable[list[int]]],
+        report_unreachable_cell: Callable[[int], Awaitable[None]],
     ) -> None:
         self.index = index
         self.reader = SampleReader(clients.ledger, clients.blobs, problems)
@@ -50,6 +52,7 @@ class CellLink:
         self._blobs = clients.blobs
         self._epoch = epoch
         self._list_current_cells = list_current_cells
+        self._report_unreachable_cell = report_unreachable_cell
         self._claim_indexes = itertools.count()
         # Samples whose read has finished without a payload, as opposed to timing out.
         self._lost_ids: set[int] = set()
@@ -146,6 +149,8 @@ class CellLink:
             try:
                 if call is not None:
                     with contextlib.suppress(RollexError):
+                        while not (await asyncio.wait([call], timeout=CELL_REPORT_INTERVAL_S))[0]:
+                            await self._report_unreachable_cell(self.index)
                         undo(await call)
                 await asyncio.sleep(_POLL_INTERVAL_S)
                 while self.index not in await self._list_current_cells():

@@ -21,7 +21,13 @@ from rollex.protocol.batches import (
     SealedBatch,
 )
 from rollex.protocol.cells import CELL_TIMEOUT_MS, get_sample_cell_index
-from rollex.protocol.commands import ClaimSamples, ClaimScope, CommitBatch, SealRequest
+from rollex.protocol.commands import (
+    ClaimSamples,
+    ClaimScope,
+    CommitBatch,
+    ReportUnreachableCell,
+    SealRequest,
+)
 from rollex.protocol.errors import RollexError
 from rollex.protocol.queries import CountReadySamples, ListBatches, ListCurrentCells
 
@@ -42,7 +48,14 @@ class MultiCellSupply:
         self._root = cells[0].ledger
         self._epoch = epoch
         self._links = [
-            CellLink(index, clients, problems, epoch, self._list_current_cells)
+            CellLink(
+                index,
+                clients,
+                problems,
+                epoch,
+                self._list_current_cells,
+                self._report_unreachable_cell,
+            )
             for index, clients in enumerate(cells)
         ]
         self._claim_order = deque(self._links)
@@ -119,6 +132,9 @@ class MultiCellSupply:
 
     async def _list_current_cells(self, wait_s: float = 0) -> list[int]:
         return await self._root.query(ListCurrentCells(self._epoch), wait_s=wait_s)
+
+    async def _report_unreachable_cell(self, cell_index: int) -> None:
+        await self._root.submit(ReportUnreachableCell(self._epoch, cell_index))
 
     async def _visit_cells(self, command: ClaimSamples) -> ClaimedSamples:
         """Take all that each cell has until the claim is full. Each claim starts one cell later."""

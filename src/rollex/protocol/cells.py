@@ -24,6 +24,11 @@ CELL_TIMEOUT_MS = 4000
 # The length of the longest leaderboard.
 RANKED_ACCOUNT_COUNT = MAX_SAMPLES_PER_COMMAND
 
+LOST_VERSIONS_PROBLEM = (
+    "it has versions that cell 0 has lost; continue from a checkpoint with "
+    "`rollex run new --from-version`"
+)
+
 # Stale versions whose weights are kept, so that audits which are already drawn can finish.
 _AUDIT_GRACE_VERSIONS = 4
 

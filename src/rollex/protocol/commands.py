@@ -395,6 +395,15 @@ class SealBatch(Command[SealedBatch], tag="Seal"):
     request: SealRequest
 
 
+class ReportUnreachableCell(Command[None]):
+    """In the root: a rank has suspended the cell, and still has no answer from it."""
+
+    role = Role.LEARNER
+
+    epoch: int
+    cell_index: int
+
+
 class FinishStep(Command[None]):
     """A rank other than 0 has trained on all its batches. Rank 0 can publish once all have.
 

@@ -76,6 +76,24 @@ class GetPosition(Query[LedgerPosition]):
     result_type = LedgerPosition
 
 
+class RunPosition(Struct, array_like=True):
+    """What decides whether a sample is stale. `progress` is (ended runs, epoch, version)."""
+
+    first_run_id: bytes
+    progress: tuple[int, int, int]
+
+    def has_reached(self, other: "RunPosition") -> bool:
+        return self.first_run_id == other.first_run_id and self.progress >= other.progress
+
+
+class GetRunPosition(Query[RunPosition]):
+    """A long poll waits until the cell has reached `required`."""
+
+    result_type = RunPosition
+
+    required: RunPosition | None = None
+
+
 class StepProgress(Struct):
     """The step that is open."""
 
@@ -279,6 +297,18 @@ class GetCellUpdate(Query[CellUpdate]):
 
 class ListSilentCells(Query[list[int]]):
     """The cells that have reported to the root, but not within `CELL_TIMEOUT_MS`."""
+
+    result_type = list[int]
+
+
+class ListCellsAhead(Query[list[int]]):
+    """The cells that have reported a version above the root's."""
+
+    result_type = list[int]
+
+
+class ListUnreachableCells(Query[list[int]]):
+    """The cells of a `ReportUnreachableCell` within `CELL_TIMEOUT_MS`."""
 
     result_type = list[int]
 

@@ -5,18 +5,27 @@ import time
 from contextlib import nullcontext
 from functools import partial
 
-from rollex.execution.interface import Runner
+from msgspec.structs import replace
+
+from rollex.execution.interface import Runner, UseVersion
 from rollex.plugins import PluginError
 from rollex.protocol.commands import Outcome, Verdict
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.manifests import Weights
+from rollex.protocol.payloads import decode_accepted_payload, encode_payload
 from rollex.protocol.run import Problem
 from rollex.protocol.samples import Sample
-from rollex.verifier.verdicts import MachineFaultError, reexecute_samples, rescore_samples
+from rollex.verifier.verdicts import (
+    MachineFaultError,
+    create_verdict,
+    reexecute_samples,
+    rescore_samples,
+)
 from rollex.weights.parallel import compute_weights_hash, run_by_size
 
 # Several, so that one payload whose scoring fails at random cannot stop the verifier.
 REFERENCE_PAYLOAD_COUNT = 4
+_FORGED_LOG_PROBABILITY_ERROR = 10.0
 
 
 class SelfTest:
@@ -72,6 +81,18 @@ class SelfTest:
                 return
         raise MachineFaultError(f"the policy fails on payloads that it verified: {verdict.detail}")
 
+    async def check_refutation(
+        self, use_version: UseVersion, sample: Sample, payload: bytes, verdict: Verdict
+    ) -> Verdict:
+        """Return `verdict`, which contradicts a mismatch, or an error if a forgery gets it too."""
+        [control] = await reexecute_samples(
+            self._runner, use_version, self._problems, [sample], [_forge_first_token(payload)]
+        )
+        if control.outcome is not verdict.outcome:
+            return verdict
+        detail = f"this verifier is faulty: its outcome for a known forgery is {control.outcome}"
+        return create_verdict(sample, True, Outcome.ERROR, detail)
+
     async def check_policy(self, weights: Weights) -> None:
         """Raise `MachineFaultError` unless an audit that has just used `weights` is reliable."""
         try:
@@ -111,3 +132,13 @@ class SelfTest:
                     f"the weights of version {weights.version} no longer match their hash"
                 )
             self._intact_id, self._hashed_at = id(weights), started_at
+
+
+def _forge_first_token(payload: bytes) -> bytes:
+    decoded = decode_accepted_payload(payload)
+    token_ids = decoded.generation.token_ids.copy()
+    log_probabilities = decoded.generation.log_probabilities.copy()
+    token_ids[0] = abs(token_ids.item(0) - 1)
+    log_probabilities[0] -= _FORGED_LOG_PROBABILITY_ERROR
+    forged = replace(decoded.generation, token_ids=token_ids, log_probabilities=log_probabilities)
+    return encode_payload(replace(decoded, generation=forged))

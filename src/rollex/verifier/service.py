@@ -317,6 +317,10 @@ class _Verifier:
                     verdicts[index] = create_suspicion(verdict)
                     if checks.is_sole_auditor:
                         repeated_indexes.setdefault(sample.worker_id, index)
+                elif is_confirmed and verdict.outcome in (Outcome.PASS, Outcome.DOUBTFUL):
+                    verdicts[index] = await self._self_test.check_refutation(
+                        use_version, sample, payloads[index], verdict
+                    )
             # The ledger would assign these again too, but not once their version has expired.
             for index in repeated_indexes.values():
                 self._add_verdict(verdicts[index])

@@ -17,6 +17,7 @@ from rollex.worker.options import WorkerOptions
 from rollex.worker.participant import Machine, Participant
 from rollex.worker.session import Session
 from rollex.worker.trust import OperatorTrust
+from rollex.worker.upload_pacer import UploadPacer
 from rollex.worker.weights import WeightFollower
 
 RunnerFactory = Callable[[RunDescription], Awaitable[GenerationRunner]]
@@ -29,7 +30,10 @@ class RunChangedError(RollexError):
 
 
 class Worker:
-    """One session of one identity. `run` may be called once."""
+    """One session of one identity. `run` may be called once.
+
+    If `link` has an upload cap, pass its `upload_pacer`.
+    """
 
     def __init__(
         self,
@@ -43,10 +47,12 @@ class Worker:
         create_follower: FollowerFactory,
         observer: Observer | None = None,
         trust: OperatorTrust | None = None,
+        upload_pacer: UploadPacer | None = None,
     ) -> None:
         observer = observer or Observer()
         trust = trust or OperatorTrust(invite, disk)
-        self._machine = Machine(key, trust, options, disk, create_follower, observer)
+        upload_pacer = upload_pacer or UploadPacer()
+        self._machine = Machine(key, trust, options, disk, create_follower, observer, upload_pacer)
         self._create_runner = create_runner
         self._session = Session(invite, trust, key, options, link, observer, self._join_run)
         self._task_group = asyncio.TaskGroup()

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import ssl
+import time
 from collections import deque
 from functools import lru_cache
 from typing import Protocol
@@ -12,11 +13,14 @@ import aiohttp
 from rollex.protocol.errors import Reason, RefusedError, UnavailableError
 from rollex.protocol.messages import SESSION_PATH
 from rollex.transport.http import describe_connection_error, find_proxy
+from rollex.worker.upload_pacer import UploadPacer
 
 # Bounds a manifest, which is the largest message from a gateway.
 MAX_RECEIVED_MESSAGE_BYTES = 16 * 2**20
 # How long `close` waits for the closing handshake.
 CLOSE_TIMEOUT_S = 0.2
+# Frames up to this size, such as pings and heartbeats, do not wait for the pacing of larger ones.
+MAX_CONTROL_FRAME_BYTES = 2048
 
 
 class Connection(Protocol):
@@ -65,6 +69,7 @@ class WebSocketLink:
         connector: aiohttp.BaseConnector | None = None,
     ) -> None:
         self._upload_bytes_per_s = upload_bytes_per_s
+        self.upload_pacer = UploadPacer(upload_bytes_per_s)
         connector = connector or aiohttp.TCPConnector(ssl=ssl_context or True, limit=0)
         self._session = aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout())
 
@@ -93,7 +98,7 @@ class WebSocketLink:
             ssl=verifies_certificate,
             max_msg_size=MAX_RECEIVED_MESSAGE_BYTES,
         )
-        return _WebSocketConnection(socket, self._upload_bytes_per_s)
+        return _WebSocketConnection(socket, self._upload_bytes_per_s, self.upload_pacer)
 
     async def _fetch_first_frame(self, gateway_url: str) -> bytes:
         """Read one frame from a server with any certificate, and send none."""
@@ -113,16 +118,22 @@ class _WebSocketConnection:
     """The queue is bounded by its senders: the outbox, and one ping or demand per timer."""
 
     def __init__(
-        self, socket: aiohttp.ClientWebSocketResponse, upload_bytes_per_s: float | None
+        self,
+        socket: aiohttp.ClientWebSocketResponse,
+        upload_bytes_per_s: float | None,
+        pacer: UploadPacer | None = None,
     ) -> None:
         self._socket = socket
+        self._pacer = pacer or UploadPacer(upload_bytes_per_s)
         self._upload_bytes_per_s = upload_bytes_per_s
-        self._frames: deque[bytes] = deque()
+        # Each with the earliest time at which the cap allows it.
+        self._frames: deque[tuple[bytes, float]] = deque()
         self._has_frames = asyncio.Event()
         self._writer = asyncio.create_task(self._write_frames())
 
     def send(self, data: bytes) -> None:
-        self._frames.append(data)
+        self._frames.append((data, time.monotonic() + self._pacer.get_delay_s()))
+        self._pacer.charge_bytes(len(data))
         self._has_frames.set()
 
     async def receive(self) -> bytes:
@@ -147,9 +158,12 @@ class _WebSocketConnection:
             while True:
                 await self._has_frames.wait()
                 while self._frames:
-                    frame = self._frames.popleft()
+                    frame, send_at = self._frames.popleft()
+                    is_control_frame = len(frame) <= MAX_CONTROL_FRAME_BYTES
+                    if not is_control_frame and send_at > time.monotonic():
+                        await asyncio.sleep(send_at - time.monotonic())
                     await self._socket.send_bytes(frame)
-                    if self._upload_bytes_per_s is not None:
+                    if is_control_frame and self._upload_bytes_per_s is not None:
                         await asyncio.sleep(len(frame) / self._upload_bytes_per_s)
                 self._has_frames.clear()
 

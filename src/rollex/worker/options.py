@@ -9,6 +9,7 @@ class WorkerOptions(Struct, frozen=True):
     name: str = ""
     # While the outbox is at either limit, the worker asks for no leases.
     max_unacknowledged_samples: int = MAX_LEASES_PER_SESSION
+    # Each unfinished lease reserves the size of its largest possible payload.
     max_outbox_bytes: int = 64_000_000
     # Most batches that wait in the queue for each slot; 0 turns prefetching off.
     max_prefetch_batches: int = 2

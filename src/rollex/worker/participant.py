@@ -5,7 +5,7 @@ import contextlib
 import itertools
 import logging
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 from nacl.signing import SigningKey
@@ -37,6 +37,7 @@ from rollex.worker.scheduler import Constraints, Scheduler
 from rollex.worker.submission import build_submission
 from rollex.worker.submitter import Submitter
 from rollex.worker.trust import OperatorTrust
+from rollex.worker.upload_pacer import UploadPacer
 from rollex.worker.weights import WeightFollower
 
 # A request is sent again after this long, or after so many lease latencies if that is longer.
@@ -58,6 +59,7 @@ class Machine:
     disk: WorkerDisk
     create_follower: Callable[[Callable[[Weights], None]], WeightFollower]
     observer: Observer
+    upload_pacer: UploadPacer = field(default_factory=UploadPacer)
 
 
 class Participant:
@@ -79,13 +81,20 @@ class Participant:
         self.description = description
         self.fingerprint = fingerprint
         self.slot_count = min(runner.slot_count * runner.batch_size, MAX_LEASES_PER_SESSION)
-        self._constraints = Constraints(machine.disk.load_problems(description.problems))
+        self._constraints = Constraints(
+            machine.disk.load_problems(description.problems),
+            default_max_tokens=description.sampling.max_tokens,
+        )
         self._follower = follower = machine.create_follower(self._install_weights)
         if runner.is_stepwise:
             follower.store.updates_in_place = True
             follower.store.stop_readers = runner.unload_weights
         self._submitter = Submitter(
-            machine.disk, observer, follower.network.reserve_uplink, self._handle_completion
+            machine.disk,
+            observer,
+            follower.network.reserve_uplink,
+            self._handle_completion,
+            machine.upload_pacer,
         )
         self._scheduler = Scheduler(
             runner,

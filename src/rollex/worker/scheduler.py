@@ -12,6 +12,7 @@ from rollex.protocol.limits import (
     MAX_LEASES_PER_SESSION,
     MAX_PAYLOAD_BYTES,
     MAX_RELEASE_DETAIL_LENGTH,
+    MAX_TOKENS_PER_SAMPLE,
 )
 from rollex.protocol.manifests import Manifest
 from rollex.protocol.messages import Grant, Release, WaitReason
@@ -30,6 +31,7 @@ from rollex.worker.submitter import Submitter
 # batches in a row it backs off.
 MAX_CONSECUTIVE_FAILURES = 3
 MAX_FAILURE_DELAY_S = 60.0
+_BYTES_PER_TOKEN, _PAYLOAD_OVERHEAD_BYTES = divmod(MAX_PAYLOAD_BYTES, MAX_TOKENS_PER_SAMPLE)
 
 # Under these holds a lease would be returned or fail. Under the others one more does no harm.
 _WITHDRAWAL_REASONS = (IdleReason.STOPPING, IdleReason.PAUSED, IdleReason.FAILING)
@@ -46,6 +48,8 @@ class Constraints:
     min_lease_version: int = 0
     is_paused: bool = False
     is_stopping: bool = False
+    # Of a lease that has no sampling parameters of its own.
+    default_max_tokens: int = MAX_TOKENS_PER_SAMPLE
 
 
 class Scheduler:
@@ -83,6 +87,8 @@ class Scheduler:
         self._is_closed = False
         # Of the returned leases since the last manifest. Demand waits for its set.
         self._max_problem_index = 0
+        # Of the newest lease. A task change can raise it.
+        self._max_tokens = constraints.default_max_tokens
         self.demander = Demander()
         # Set once the worker is stopping and no lease is left.
         self.drained = asyncio.Event()
@@ -173,6 +179,8 @@ class Scheduler:
     def _queue_lease(self, lease: Lease) -> None:
         constraints = self._constraints
         problems = constraints.problems or ()
+        sampling = lease.sampling
+        self._max_tokens = sampling.max_tokens if sampling else constraints.default_max_tokens
         if lease.version < constraints.min_lease_version:
             self._observer.on_lease_ended(lease, LeaseEnd.STALE, "")
             return
@@ -239,9 +247,8 @@ class Scheduler:
             return IdleReason.NO_WEIGHTS
         if self._max_problem_index >= len(constraints.problems or ()):
             return IdleReason.NO_PROBLEMS
-        if (
-            len(self._submitter.entries) >= self._options.max_unacknowledged_samples
-            or self._submitter.outbox_bytes >= self._options.max_outbox_bytes
+        if len(self._submitter.entries) >= self._options.max_unacknowledged_samples or (
+            self._submitter.entries and self._count_outbox_capacity() <= 0
         ):
             return IdleReason.OUTBOX_FULL
         return IdleReason.FAILING if now < self._failing_until else None
@@ -260,9 +267,15 @@ class Scheduler:
         remaining_lease_count = (
             MAX_LEASES_PER_SESSION - slots.lease_count - len(self._submitter.entries)
         )
-        return max(
-            0, min(batch_count * self._batch_size - len(slots.queued), remaining_lease_count)
-        )
+        storable_count = self._count_outbox_capacity() - slots.lease_count
+        missing_count = batch_count * self._batch_size - len(slots.queued)
+        return max(0, min(missing_count, remaining_lease_count, storable_count))
+
+    def _count_outbox_capacity(self) -> int:
+        """Return how many more payloads of `_max_tokens` fit. An empty outbox takes any one."""
+        free_bytes = self._options.max_outbox_bytes - self._submitter.outbox_bytes
+        count = free_bytes // (_BYTES_PER_TOKEN * self._max_tokens + _PAYLOAD_OVERHEAD_BYTES)
+        return count if self._submitter.entries else max(1, count)
 
     def _schedule_update(self, due_at: float, now: float) -> None:
         if due_at < self._timer_due_at:

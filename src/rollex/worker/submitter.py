@@ -15,6 +15,7 @@ from rollex.worker.channel import Channel
 from rollex.worker.disk import WorkerDisk
 from rollex.worker.events import Observer
 from rollex.worker.submission import Submission
+from rollex.worker.upload_pacer import UploadPacer
 
 MAX_RETRY_DELAY_S = 1.0
 # Bounds the delay that a server can impose.
@@ -58,6 +59,7 @@ class Submitter:
         observer: Observer,
         reserve_uplink: Callable[[int], None],
         on_completion: Callable[[], None],
+        upload_pacer: UploadPacer,
     ) -> None:
         self._disk = disk
         self._observer = observer
@@ -71,6 +73,10 @@ class Submitter:
         self._backoff = Backoff(0.05, MAX_RETRY_DELAY_S)
         self._retry_timer: asyncio.TimerHandle | None = None
         self._blocked_until = 0.0
+        self._upload_pacer = upload_pacer
+        # Reveals wait for the upload cap here. In the connection they would delay heartbeats.
+        self._pending_reveals: dict[int, _Entry] = {}
+        self._reveal_timer: asyncio.TimerHandle | None = None
 
     def add_submission(self, submission: Submission) -> None:
         """Submit a sample that is already on the disk."""
@@ -89,9 +95,11 @@ class Submitter:
     def detach_channel(self) -> None:
         self._channel = None
         self._deferred.clear()
-        if self._retry_timer is not None:
-            self._retry_timer.cancel()
-            self._retry_timer = None
+        self._pending_reveals.clear()
+        for timer in (self._retry_timer, self._reveal_timer):
+            if timer is not None:
+                timer.cancel()
+        self._retry_timer = self._reveal_timer = None
         for entry in self.entries.values():
             entry.sent_at = math.inf
 
@@ -109,16 +117,12 @@ class Submitter:
         entry = self.entries.get(sample_id)
         if entry is None or entry.is_revealed or self._channel is None:
             return
-        submission = entry.submission
-        self._observer.on_committed(submission)
+        self._observer.on_committed(entry.submission)
         self._deferred.pop(sample_id, None)
-        self._set_revealed(entry, True)
-        entry.sent_at = time.monotonic()
-        self._reserve_uplink(len(submission.payload))
-        self._observer.on_reveal_sent(submission)
-        self._channel.send(
-            Reveal(sample_id, submission.salt, submission.payload, submission.generation_ms)
-        )
+        entry.sent_at = math.inf
+        self._pending_reveals[sample_id] = entry
+        if self._reveal_timer is None:
+            self._send_reveals(self._channel)
 
     def handle_acknowledged(self, sample_id: int) -> None:
         if entry := self.entries.get(sample_id):
@@ -138,6 +142,24 @@ class Submitter:
             self._channel.send(Release([sample_id], is_failure=True))
         self._complete_entry(entry)
 
+    def _send_reveals(self, channel: Channel) -> None:
+        self._reveal_timer = None
+        while self._pending_reveals:
+            if delay_s := self._upload_pacer.get_delay_s():
+                loop = asyncio.get_running_loop()
+                self._reveal_timer = loop.call_later(delay_s, self._send_reveals, channel)
+                return
+            sample_id = next(iter(self._pending_reveals))
+            entry = self._pending_reveals.pop(sample_id)
+            submission = entry.submission
+            self._set_revealed(entry, True)
+            entry.sent_at = time.monotonic()
+            self._reserve_uplink(len(submission.payload))
+            self._observer.on_reveal_sent(submission)
+            channel.send(
+                Reveal(sample_id, submission.salt, submission.payload, submission.generation_ms)
+            )
+
     def _send_commit(self, entry: _Entry) -> None:
         if self._channel is not None:
             self._set_revealed(entry, False)
@@ -152,6 +174,7 @@ class Submitter:
     def _complete_entry(self, entry: _Entry) -> None:
         sample_id = entry.submission.sample_id
         del self.entries[sample_id]
+        self._pending_reveals.pop(sample_id, None)
         self._set_revealed(entry, False)
         self.outbox_bytes -= len(entry.submission.payload)
         self._disk.delete_submission(sample_id)
@@ -163,6 +186,7 @@ class Submitter:
 
     def _defer_entry(self, entry: _Entry, retry_after_s: float | None) -> None:
         self._deferred[entry.submission.sample_id] = entry
+        self._pending_reveals.pop(entry.submission.sample_id, None)
         blocked_until = time.monotonic() + draw_retry_after(retry_after_s)
         self._blocked_until = max(self._blocked_until, blocked_until)
         self._schedule_probe()

@@ -60,6 +60,8 @@ from rollex.worker.weights import FollowerOptions, WeightFollower
 
 # The outbox gets this share of the disk cap, up to its default size.
 OUTBOX_DISK_SHARE = 0.05
+# Leases reserve space in the outbox, so a machine with many slots needs more than the default size.
+MIN_OUTBOX_DISK_SHARE = 0.02
 PAUSE_POLL_INTERVAL_S = 0.5
 # Gateways that disagree on the run cause one restart after another, and each loads the policy.
 MIN_RESTART_DELAY_S = 1.0
@@ -173,8 +175,10 @@ class _Volunteer:
         self._console = console
         self._trust = OperatorTrust(invite, DirectoryDisk(directory))
         self._ssl_context = self._trust.create_ssl_context()
-        self._outbox_bytes = min(
-            WorkerOptions().max_outbox_bytes, int(OUTBOX_DISK_SHARE * settings.max_disk_mb * 10**6)
+        max_disk_bytes = settings.max_disk_mb * 10**6
+        self._outbox_bytes = max(
+            min(WorkerOptions().max_outbox_bytes, int(OUTBOX_DISK_SHARE * max_disk_bytes)),
+            int(MIN_OUTBOX_DISK_SHARE * max_disk_bytes),
         )
 
     async def run(self) -> None:
@@ -226,6 +230,7 @@ class _Volunteer:
             create_follower=partial(self._create_follower, tracker),
             observer=tracker,
             trust=self._trust,
+            upload_pacer=link.upload_pacer,
         )
         coroutines = (
             self._apply_pauses(worker, tracker, pause_executor),

@@ -15,7 +15,6 @@ from rollex.transport.backoff import Backoff
 from rollex.weights.cache.download import Download
 from rollex.weights.cache.storage import MemoryStorage
 from rollex.weights.cache.store import WeightStore
-from rollex.weights.files import fetch_file
 from rollex.weights.swarm.network import PeerNetwork
 from rollex.weights.swarm.source import SwarmSource
 from rollex.weights.swarm.transport import HttpTransport
@@ -67,6 +66,8 @@ class WeightFollower:
         self._usable_version: int | None = None
         # The pinned version that is served to workers without weights, and its file.
         self._snapshot: tuple[int, Download] | None = None
+        # Of the last `fetch_file`, if that failed.
+        self._partial_download: Download | None = None
         self._needs_update = asyncio.Event()
 
     async def run(self) -> None:
@@ -124,8 +125,18 @@ class WeightFollower:
         return self._manifest.version, download.present_share
 
     async def fetch_file(self, stored_file: StoredFile) -> bytes:
-        """Download a file that is not weights, such as the problem set, from the gateway."""
-        return await fetch_file(self._source.get_gateway_source(), stored_file)
+        """Download a file that is not weights, such as the problem set, from the gateway.
+
+        A retry after a failure requests only the chunks that are still missing.
+        """
+        source, index_digest = self._source.get_gateway_source(), stored_file.index_digest
+        download = self._partial_download
+        if download is None or download.index_digest != index_digest:
+            index = await source.fetch_index(index_digest)
+            download = self._partial_download = Download(index_digest, index)
+        await source.complete_download(download)
+        self._partial_download = None
+        return bytes(download.buffer)
 
     async def _catch_up(self) -> None:
         # The route is chosen again after every artifact, for the manifest that is newest by then.

@@ -1,11 +1,17 @@
 """With cells, a commit that arrives after a ban does not consume the banned worker's samples."""
 
-import pytest
+import time
 
+import pytest
+from msgspec.msgpack import encode
+
+from rollex.consensus.log import Entry
 from rollex.learner.client import LearnerClient
 from rollex.ledger.client.cells import CellClients
-from rollex.protocol import commands
+from rollex.ledger.replica.applier import Applier, Job
+from rollex.protocol import commands, queries
 from rollex.protocol.batches import CommittedBatch
+from rollex.protocol.envelopes import RULES_VERSION, Envelope
 from rollex.protocol.errors import RefusedError
 from tests.support.cluster import build_trainer_state
 from tests.support.learners import create_learner_harness
@@ -35,26 +41,64 @@ async def test_seal_whose_commit_follows_a_ban_is_empty(monkeypatch):
     await learner.close()
 
 
-UNREPORTED_BAN = pytest.param(
-    "unreported ban",
-    marks=pytest.mark.xfail(strict=True, reason="the root learns of a ban with the next report"),
-)
+def commit_part(logs):
+    batch = CommittedBatch(logs.request.batch_id, (CELL_INDEX,), 2)
+    return logs.host.apply(commands.CommitBatch(batch, {}, {CELL_INDEX: logs.contents.ban_count}))
 
 
-@pytest.mark.parametrize("event", [None, "reported ban", "no report", UNREPORTED_BAN])
+def reconcile_cell(logs):
+    logs.host.apply(commands.ReportCell(logs.cell.apply(commands.FollowRoot(logs.get_view())), []))
+
+
+@pytest.mark.parametrize("event", [None, "reported ban", "no report"])
 def test_root_commits_a_remote_part_only_if_it_knows_of_no_ban_since(event):
     logs = TwoLogs()
     if event == "reported ban":
         logs.cell.apply(commands.AddBan(logs.workers[0].worker_id, "test"))
-    logs.host.apply(commands.ReportCell(logs.cell.apply(commands.FollowRoot(logs.get_view())), []))
-    if event == "unreported ban":
-        logs.cell.apply(commands.AddBan(logs.workers[0].worker_id, "test"))
+    reconcile_cell(logs)
     if event == "no report":
         logs.host.advance_time(5)
-    batch = CommittedBatch(logs.request.batch_id, (CELL_INDEX,), 2)
-    command = commands.CommitBatch(batch, {}, {CELL_INDEX: logs.contents.ban_count})
     if event is None:
-        assert logs.host.apply(command) == 0
+        assert commit_part(logs) == 0
     else:
         with pytest.raises(RefusedError, match="cell 1 is down, or has banned a worker"):
-            logs.host.apply(command)
+            commit_part(logs)
+
+
+@pytest.mark.parametrize("reconciliation_count", range(3))
+def test_no_reply_shows_a_ban_while_the_root_can_commit_the_workers_sample(reconciliation_count):
+    logs = TwoLogs()
+    reconcile_cell(logs)
+    applier = Applier(None, time.monotonic)
+    applier.exchange = logs.cell.exchange
+    ban = Envelope(commands.AddBan(logs.workers[0].worker_id, "test"), None, RULES_VERSION)
+    reads = [queries.ListBans(), queries.ListWorkers(), queries.ListBanChanges()]
+    job = Job(entries=[Entry(1, 0, encode(ban))], needs_results=True, queries=[*map(encode, reads)])
+
+    def count_replies():
+        return sum(result is not None for result in applier.run_job(job).results)
+
+    assert count_replies() == 0
+    for _ in range(reconciliation_count):
+        reconcile_cell(logs)
+    # The first round tells the root of the ban, and the second tells the cell that it has.
+    assert count_replies() == (4 if reconciliation_count == 2 else 0)
+    if reconciliation_count:
+        with pytest.raises(RefusedError, match="has banned a worker"):
+            commit_part(logs)
+    else:
+        commit_part(logs)
+        logs.follow_root()
+        assert (count_replies(), logs.cell.state.bans[0].consumed_count) == (4, 1)
+
+
+def test_ban_of_a_worker_without_a_prepared_sample_is_answered_without_the_root():
+    logs = TwoLogs()
+    logs.cell.apply(commands.ReleaseSamples(logs.cell.epoch, [], logs.request.batch_id))
+    logs.cell.claim_samples()
+    logs.cell.apply(
+        commands.PrepareBatch(logs.cell.create_seal_request([logs.leases[1].sample_id]))
+    )
+    for worker, is_pending in zip(logs.workers, [False, True], strict=True):
+        logs.cell.apply(ban := commands.AddBan(worker.worker_id, "test"))
+        assert logs.cell.exchange.is_reply_withheld(ban) is is_pending

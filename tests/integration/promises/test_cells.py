@@ -3,13 +3,16 @@
 import asyncio
 import time
 
+import pytest
+
 from rollex.admin.backup import write_backup
 from rollex.bench.history.records import OperatorBan
 from rollex.cluster.clients import open_clients
 from rollex.protocol import messages
 from rollex.protocol.cells import get_worker_cell_index
 from rollex.protocol.commands import AddBan, MoveAccounts
-from rollex.protocol.queries import GetStatus
+from rollex.protocol.errors import RefusedError
+from rollex.protocol.queries import GetStatus, ReadSamples
 from tests.integration.promises.cell_races import BAN_KINDS, RESTARTS, TWO_CELLS, Race
 from tests.support.scenario import build_fault, open_loaded_scenario, poll_until
 
@@ -44,7 +47,7 @@ async def test_steps_continue_without_a_cell_and_it_rejoins(tmp_path):
         assert (await scenario.check_promises()).quorum_outage_count == 1
 
 
-async def test_cell_acknowledges_and_bans_without_the_root_and_a_new_learner_replays(tmp_path):
+async def test_cell_bans_without_the_root_and_a_new_learner_replays(tmp_path):
     faults = [
         build_fault("kill", "learner", trigger="after_batch_read"),
         build_fault("power_loss", "cell:0"),
@@ -54,15 +57,44 @@ async def test_cell_acknowledges_and_bans_without_the_root_and_a_new_learner_rep
         await wait_for_consumption(scenario, 1)
         worker = next(w for w in scenario.workers if get_worker_cell_index(w.worker_id) == 1)
         async with scenario.apply_fault(faults[0]), scenario.apply_fault(faults[1]):
-            await wait_for_increase(scenario, 1, lambda status: status.totals.acknowledged_count)
-            invoked_at = time.monotonic()
-            await scenario.system.cells[1].ledger.submit(AddBan(worker.worker_id, "test"))
+            invoked_at, ledger = time.monotonic(), scenario.system.cells[1].ledger
+            # If the worker has a prepared sample, the reply waits for the root.
+            banning = asyncio.create_task(ledger.submit(AddBan(worker.worker_id, "test")))
+
+            async def count_bans():
+                return (await ledger.query(GetStatus())).ban_count
+
+            await poll_until(count_bans)
             ban = OperatorBan(invoked_at, time.monotonic(), worker.worker_id, False)
             scenario.system.recorder.append(ban)
+        await banning
         await asyncio.gather(*(wait_for_consumption(scenario, index) for index in range(2)))
         await scenario.wait_for_versions(2)
         coverage = await scenario.check_promises()
         assert (coverage.learner_count, coverage.caught_worker_count) == (2, 1)
+
+
+async def test_cut_off_cell_delays_a_stale_reveal_and_then_refuses_it(tmp_path):
+    fault = build_fault("partition", "cell:1", peers="cell:0")
+    async with open_loaded_scenario(tmp_path, [fault], **TWO_CELLS) as scenario:
+        while not get_worker_cell_index((worker := await scenario.connect_worker()).worker_id):
+            pass
+        ledger = scenario.system.cells[1].ledger
+        # The load's delayed reveals would use all of the gateway's calls, and so delay the commit.
+        await scenario.stop_load()
+        submission = worker.prepare_submission((await worker.take_leases())[0])
+        await worker.commit_sample(submission)
+        async with scenario.apply_fault(fault):
+            scenario.start_load()
+            await scenario.wait_for_versions(6)
+            revealing = asyncio.create_task(worker.reveal_sample(submission))
+            reading = asyncio.create_task(ledger.query(ReadSamples([submission.lease.sample_id])))
+            assert not (await asyncio.wait([revealing, reading], timeout=1))[0]
+        with pytest.raises(RefusedError, match="below min_version"):
+            await revealing
+        await reading
+        await wait_for_consumption(scenario, 1)
+        await scenario.check_promises()
 
 
 async def test_moved_worker_repeats_its_reveal_and_its_ban_stops_no_step_and_is_backed_up(tmp_path):

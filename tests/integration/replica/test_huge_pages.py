@@ -67,3 +67,23 @@ def test_only_a_busy_or_large_process_is_collapsed(
     clock.process_time.return_value += 2 * cpu_share
     collapser.collapse_next_range()
     assert libc.madvise.called == is_collapsed
+
+
+def test_collapser_takes_a_fifth_of_the_time_and_pauses_between_passes(monkeypatch):
+    clock, call_times_ms = Mock(time_ms=0), []
+    clock.monotonic = clock.process_time = lambda: clock.time_ms / 1000
+
+    def collapse_range(*_arguments):
+        call_times_ms.append(clock.time_ms)
+        clock.time_ms += 10
+
+    monkeypatch.setattr(huge_pages, "time", clock)
+    monkeypatch.setattr(huge_pages, "_libc", Mock(madvise=collapse_range))
+    monkeypatch.setattr(huge_pages, "are_huge_pages_allowed", lambda: True)
+    monkeypatch.setattr(huge_pages, "_has_child_process", lambda: False)
+    monkeypatch.setattr(huge_pages, "_list_heap_ranges", lambda: [0] * 3)
+    collapser = huge_pages.HeapCollapser()
+    while clock.time_ms < 3000:
+        clock.time_ms += 1
+        collapser.collapse_next_range()
+    assert call_times_ms == pytest.approx([1000, 1050, 1100, 2100, 2150, 2200], abs=5)

@@ -54,3 +54,9 @@ async def test_read_of_the_problems_ends_with_its_run(cluster):
     with pytest.raises(RefusedError) as raised:
         await asyncio.wait_for(StoredProblems.fetch_all(ledger, source, run), 30)
     assert raised.value.reason is Reason.OTHER_RUN
+
+
+async def test_read_of_a_stored_and_a_deleted_blob_times_out(cluster):
+    digests = cluster.pin_upload(await cluster.client.put_blobs([b"stored"]))
+    with pytest.raises(UnavailableError):
+        await asyncio.wait_for(cluster.client.get_blobs([*digests, bytes(32)], timeout_s=1), 20)

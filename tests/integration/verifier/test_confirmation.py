@@ -94,6 +94,21 @@ async def test_lasting_fault_on_the_only_verifier_bans_nobody():
         assert not cluster.state.bans
 
 
+@pytest.mark.parametrize("agreement", [Agreement.MATCH, Agreement.DOUBTFUL])
+async def test_verifier_that_detects_no_forgery_refutes_no_mismatch(agreement):
+    async with (
+        open_memory_cluster(verification=ALL_AUDITS) as cluster,
+        run_scripted_verifier(cluster, audits=(mismatches := [MISMATCH] * 1000)),
+        run_scripted_verifier(cluster, audits=[Comparison(agreement)] * 1000),
+    ):
+        state, volunteer = cluster.state, cluster.add_volunteer()
+        await wait_until(lambda: len(state.verifiers) == 2)
+        while len(mismatches) == 1000:
+            await volunteer.submit_samples()
+            await wait_until(lambda: not state.state_counts[SampleState.ACKNOWLEDGED])
+        assert state.bans
+
+
 async def test_mismatch_on_both_verifiers_bans():
     async with (
         open_memory_cluster(verification=ALL_AUDITS) as cluster,

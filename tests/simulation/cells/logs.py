@@ -69,9 +69,11 @@ class Log:
             self._long_polls.append((message, wait_until, reply))
         elif self.is_up and isinstance(message, Envelope):
             entry = decode_log_command(msgspec.msgpack.encode(message))
-            reply(self.exchange.apply_entry(entry, self._world.now))
+            result = self.exchange.apply_entry(entry, self._world.now)
+            if not self.exchange.is_reply_withheld(entry):
+                reply(result)
             self._release_long_polls()
-        elif self.is_up:
+        elif self.is_up and not self.exchange.is_reply_withheld(message):
             try:
                 reply(msgspec.msgpack.encode(self.exchange.query(message)))
             except RefusedError as error:

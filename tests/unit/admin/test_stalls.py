@@ -66,6 +66,19 @@ def test_full_disk_is_named():
     assert "disk_limit_mb" in explain_after_waiting(harness, volunteer)
 
 
+def test_disk_that_one_lease_fills_does_not_stall_the_step():
+    harness = Harness(min_batch_samples=2, retention=RetentionSettings(disk_limit_mb=0.01))
+    volunteer = harness.add_volunteer()
+    volunteer.submit(volunteer.take_lease(), token_count=2000)
+    harness.verify_all()
+    assert "1 of the 2 samples" in explain_after_waiting(harness, volunteer)
+    [lease] = volunteer.request_grant(2).leases
+    assert "disk_limit_mb" in explain_after_waiting(harness, volunteer)
+    volunteer.submit(lease)
+    harness.verify_all()
+    assert "the learner has 2 verified" in explain_after_waiting(harness, volunteer)
+
+
 def test_errors_of_workers_are_quoted():
     harness = Harness()
     volunteer = harness.add_volunteer()

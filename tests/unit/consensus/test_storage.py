@@ -5,7 +5,9 @@ import errno
 import shutil
 import tempfile
 from pathlib import Path
+from unittest import mock
 
+import msgspec
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -15,6 +17,7 @@ from rollex.consensus.log import Entry, Snapshot
 from rollex.protocol.errors import CorruptDataError, RollexError
 from rollex.storage import write_ahead_log
 from rollex.storage.disk import Disk
+from rollex.storage.framing import encode_frame
 from rollex.storage.replica_storage import ReplicaStorage
 from rollex.storage.snapshot_files import CHUNK_BYTES, SnapshotFiles
 
@@ -191,6 +194,9 @@ def test_damaged_file_gives_the_whole_state_or_one_that_is_not_current(data):
         perform_writes(root, create_write(1, create_entries(1, 4)))
         perform_writes(root, create_write(5, create_entries(1, 2), snapshot, [b"state"]))
         perform_writes(root, *(create_write(6, create_entries(t, 2), snapshot) for t in (2, 3)))
+        if data.draw(st.booleans(), label="last record ends in a zero byte"):
+            record = Record(9, 1, snapshot, 8, create_entries(3, 1), commit_index=0)
+            perform_writes(root, Write(record, None, is_disk_current=True))
         expected = load_state(root)
 
         path = data.draw(st.sampled_from([*sorted(root.rglob("*.bin")), root / "marker"]))
@@ -218,6 +224,37 @@ def test_log_of_format_1_is_continued(tmp_path, monkeypatch):
     perform_writes(tmp_path, create_write(4, entries[3:]))
     state = load_state(tmp_path)
     assert (state.entries, state.is_current) == (entries, True)
+
+
+@pytest.mark.parametrize("field_count", [5, 6])
+@pytest.mark.parametrize("is_synced", [True, False])
+def test_record_that_ends_in_zero_bytes_is_continued(tmp_path, field_count, is_synced):
+    """A record of 0.5.0 has five fields and ends with a command. The sixth is `commit_index`."""
+    disk, entries = ForgetfulDisk(), [Entry(1, 0, b"command" + bytes(16))]
+    record = Record(9, 1, Snapshot(), 2, entries, commit_index=0)
+    body = msgspec.msgpack.encode((2, msgspec.structs.astuple(record)[:field_count]))
+    frame = encode_frame(body)
+    assert frame.endswith(b"\0")
+    with open_storage(tmp_path, disk) as storage:
+        storage.load_state()
+        storage.perform_write(create_write(1, entries))
+        offset, disk.is_failing = count_record_bytes(tmp_path), not is_synced
+        with (
+            mock.patch.object(write_ahead_log, "encode_frame", return_value=frame),
+            contextlib.nullcontext() if is_synced else pytest.raises(OSError, match="Input/output"),
+        ):
+            storage.perform_write(Write(record, None, is_disk_current=True))
+    (segment,) = (tmp_path / "data").glob("log-*")
+    assert segment.read_bytes()[offset:].startswith(frame)
+
+    disk = ForgetfulDisk()
+    with open_storage(tmp_path, disk) as storage:
+        state = storage.load_state()[0]
+        assert (state.entries, state.is_current) == (entries * 2, True)
+        storage.perform_write(create_write(3, entries))
+    assert is_synced or disk.synced_ranges[0] == (offset, offset + len(frame))
+    state = load_state(tmp_path)
+    assert (state.entries, state.is_current) == (entries * 3, True)
 
 
 def test_log_of_a_later_format_is_refused(tmp_path, monkeypatch):

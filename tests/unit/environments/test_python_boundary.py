@@ -170,7 +170,6 @@ def test_an_object_keeps_its_name_and_base_class(sandbox, program, tests):
     check_plain_reward(sandbox, program, tests, 1)
 
 
-@pytest.mark.xfail(strict=True, reason="A row without a solution is loaded, and its tests fail.")
 @pytest.mark.parametrize(
     ("program", "tests"),
     [
@@ -189,3 +188,61 @@ def test_an_object_keeps_its_name_and_base_class(sandbox, program, tests):
 def test_a_row_without_a_solution_is_skipped_or_solvable(tmp_path, sandbox, program, tests):
     is_skipped = count_loaded_rows(tmp_path, {"text": "Do.", "test_list": [tests]}) == 0
     assert is_skipped or sandbox.run_tests(program, tests, ["f"]) == Score(1.0)
+
+
+@pytest.mark.parametrize(
+    "tests",
+    [
+        "items = f()\nassert 1 in items and len(items) == 2",
+        "assert f(1) == [1] and 2 in f(2)",
+        "assert f() in (1, 2)",
+        "assert f() is None",
+        "assert Singleton() is Singleton()",
+        "try: next(f())\nexcept StopIteration: pass",
+    ],
+)
+def test_a_solvable_row_without_a_solution_is_loaded(tmp_path, tests):
+    assert count_loaded_rows(tmp_path, {"text": "Do.", "test_list": [tests]}) == 1
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        *("set([7, 15])", "set([15, 7])", "frozenset([7, 15, 23])", "{40, 8, 24, 56, 0, 16}"),
+        "{(i, -i) for i in range(12)}",
+        pytest.param(
+            "(s := set(range(999)), [s.remove(i) for i in range(999) if i not in (1, 512)])[0]",
+            marks=pytest.mark.xfail(strict=True, reason="The copy has a smaller hash table."),
+        ),
+    ],
+)
+def test_a_set_keeps_its_iteration_order(sandbox, expression):
+    tests = f"assert list(f()) == list({expression})"
+    check_plain_reward(sandbox, f"def f(): return {expression}", tests, 1)
+    check_plain_reward(sandbox, "f = lambda s: [*s]", f"s = {expression}\nassert f(s) == [*s]", 1)
+
+
+@pytest.mark.parametrize(
+    ("expression", "tests", "expected"),
+    [
+        ("[math.nan]", "assert f(0) == [math.nan]", 1),
+        ("[float('nan')]", "assert f(0) == [math.nan]", 0),
+        ("[float('nan')]", "assert f(0) == f(0)", 0),
+        ("x[:]", "items = [float('nan')]\nassert f(items) == items", 1),
+        ("float('nan')", "assert math.isnan(f(0))", 1),
+    ],
+)
+def test_nan_keeps_its_identity(sandbox, expression, tests, expected):
+    program = f"import math\nf = lambda x: {expression}"
+    check_plain_reward(sandbox, program, f"import math\n{tests}", expected)
+
+
+def test_only_the_program_s_messages_have_a_size_limit(sandbox):
+    check_plain_reward(sandbox, "f = lambda x: len(x)", "assert f('a' * 9**7 * 2) == 9**7 * 2", 1)
+    assert sandbox.run_tests("f = lambda: 'a' * 9**7 * 2", "f()", ["f"]) == Score(0.0)
+
+
+def test_a_view_of_keys_does_not_reveal_the_values(sandbox):
+    program, tests = "f = lambda keys: keys.mapping[1]", "assert f({1: 42}.keys()) == 42"
+    assert execute_plainly(program, tests) == 1
+    assert sandbox.run_tests(program, tests, ["f"]) == Score(0.0)

@@ -10,6 +10,10 @@ pytestmark = requires_sandbox
 
 BODY = HUMAN_EVAL_ROW["canonical_solution"]
 SPREAD_ROW = {"text": "Write it.", "test_list": ["assert spread([1, 5]) == 4"]}
+SIGNATURE = "def spread(items):\n"
+FIRST_LINES = SIGNATURE + '    """Subtract."""\n    size = max(items)\n'
+SOLUTION = FIRST_LINES + "    size -= min(items)\n    return size"
+WRONG_SOLUTION = SOLUTION.replace("-=", "+=")
 
 
 def format_blocks(*blocks):
@@ -47,3 +51,54 @@ def test_a_kept_stop_string_is_removed(tmp_path):
     stop_strings = ["\n@", "\nprint(", "\nimport", "\nfrom ", "\nfor", "\nasync def", "\ndef"]
     assert [stop for stop in stop_strings if not score(BODY + stop).value] == []
     assert score(BODY + "\nfoo(") == Score(0.0)
+
+
+@pytest.mark.parametrize(
+    "excerpt",
+    [
+        FIRST_LINES,
+        SIGNATURE + "    size = max( items )  # Start here.",
+        SIGNATURE + "    ...\n    return size",
+        SIGNATURE + "    # ... as above\n\nassert spread([1]) == 0",
+        SIGNATURE + "    pass  # as above",
+    ],
+)
+def test_an_excerpt_does_not_replace_the_solution(tmp_path, excerpt):
+    _, score = load_row(tmp_path, SPREAD_ROW)
+    assert score(format_blocks(SOLUTION, excerpt)) == Score(1.0)
+    assert score(format_blocks(SOLUTION, WRONG_SOLUTION, excerpt)) == Score(0.0)
+
+
+@pytest.mark.parametrize(
+    "revision",
+    [FIRST_LINES + "    return size", FIRST_LINES + "    print(size)", SOLUTION + " +"],
+)
+def test_a_revision_replaces_the_solution(tmp_path, revision):
+    _, score = load_row(tmp_path, SPREAD_ROW)
+    assert score(format_blocks(SOLUTION, revision)) == Score(0.0)
+    assert score(format_blocks(revision, SOLUTION)) == Score(1.0)
+
+
+def test_a_fence_in_a_docstring_does_not_close_the_block(tmp_path):
+    _, score = load_row(tmp_path, SPREAD_ROW)
+    code = SOLUTION.replace("Subtract.", "Use:\n    ```python\n    spread([1])\n    ```\n    ")
+    assert score(code) == score(format_blocks(code)) == Score(1.0)
+    assert score(format_blocks(code, WRONG_SOLUTION)) == Score(0.0)
+    assert score(format_blocks(SIGNATURE + '    """Open', SOLUTION)) == Score(1.0)
+    assert score(f"```python\n{SOLUTION}\n    ```\nIt subtracts.") == Score(1.0)
+
+
+def test_blocks_may_follow_a_body_that_closes_the_prompt_s_block(tmp_path):
+    _, score = load_row(tmp_path, HUMAN_EVAL_ROW)
+    assert score(f"{BODY}```\n" + format_blocks("print(decode(1))")) == Score(1.0)
+    assert score(f"{BODY}```\n" + format_blocks("def decode(n): return n")) == Score(0.0)
+    assert score("    return n\n```\n" + format_blocks(BODY)) == Score(1.0)
+
+
+def test_a_solution_gets_its_helpers_from_later_blocks(tmp_path):
+    _, score = load_row(tmp_path, SPREAD_ROW)
+    code = "from typing import Any\ndef spread(items): return subtract(max(items), min(items))"
+    helper = "import operator\ndef subtract(a: Any, b): return operator.sub(a, b)"
+    assert score(format_blocks(code, helper, "def subtract(a, b): ...")) == Score(1.0)
+    assert score(format_blocks(code, helper, "def max(items): return 0")) == Score(1.0)
+    assert score(format_blocks(code, helper, "def subtract(a, b): return 0")) == Score(0.0)

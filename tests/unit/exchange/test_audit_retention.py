@@ -64,6 +64,15 @@ def test_outage_of_all_verifiers_keeps_the_audit_and_the_trust(harness):
     check_invariants(harness.state)
 
 
+def test_audit_that_is_queued_behind_a_stalled_verifier_keeps_the_trust(harness):
+    harness.add_volunteer(harness.state.workers[0].name, "veteran").submit_samples(1)
+    harness.take_checks(audit_count=1)
+    harness.advance_time_while_online(10)
+    harness.publish(20)
+    assert len(harness.state.audits) == 2
+    assert harness.state.workers[0].trust.reputation == 1000
+
+
 def test_audit_at_which_every_verifier_exits_expires(harness):
     for verifier_id in range(2, 22):
         harness.take_checks(verifier_id=verifier_id)

@@ -140,7 +140,49 @@ def test_ban_cancels_a_move():
         cells.apply(commands.MoveAccounts(["lab"], 1))
 
 
-def test_move_that_stalls_the_step_is_cancelled():
+def test_move_completes_after_a_slow_step():
+    cells = TwoCells()
+    cells.import_account("lab", 1)
+    cells.add_volunteer("a", "lab").submit_samples(1)
+    cells.apply(commands.MoveAccounts(["lab"], 1))
+    for _ in range(600):
+        cells.advance_time(1)
+        cells.reconcile_cell()
+    cells.verify_all()
+    cells.consume()
+    cells.publish()
+    cells.reconcile_cell()
+    assert cells.enroll_key("a", "lab") == 1
+
+
+@pytest.mark.parametrize(("outage_s", "cell_index"), [(5, 1), (60, 0)])
+def test_move_outlasts_only_a_short_outage_of_its_destination(outage_s, cell_index):
+    cells = TwoCells()
+    cells.add_credited_accounts(lab=1)
+    cells.apply(commands.MoveAccounts(["lab"], 1))
+    cells.advance_time(outage_s)
+    cells.advance_time(1)
+    for _ in range(2):
+        cells.reconcile_cell()
+    assert (cells.enroll_key("lab", "lab"), cells.root.moves) == (cell_index, {})
+
+
+def test_move_that_stalls_four_steps_is_cancelled():
+    cells = TwoCells()
+    cells.import_account("lab", 1)
+    cells.add_volunteer("a", "lab").submit_samples(1)
+    cells.apply(commands.MoveAccounts(["lab"], 1))
+    for _ in range(4):
+        assert cells.root.is_account_stopped("lab")
+        cells.time_ms += 5 * cells.state.step_duration_ms
+        cells.reconcile_cell()
+        assert cells.enroll_key("a", "lab") == 0
+        cells.publish()
+        cells.reconcile_cell()
+    assert cells.root.moves == cells.root.move_suspensions == {}
+
+
+def test_move_that_stalls_the_step_is_suspended():
     cells = TwoCells()
     cells.import_account("lab", 1)
     cells.add_volunteer("a", "lab").submit_samples(1)
@@ -166,7 +208,7 @@ def test_moved_machine_has_one_ban_which_is_in_its_new_cell():
         assert not cells.exchange.query(ListWorkers())[0].is_banned
 
 
-def test_move_to_a_cell_that_stops_reporting_is_cancelled():
+def test_move_to_a_cell_that_stops_reporting_is_suspended():
     cells = TwoCells()
     cells.import_account("lab", 1)
     cells.add_volunteer("a", "lab").submit_samples(1)

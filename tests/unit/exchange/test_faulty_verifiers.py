@@ -169,7 +169,19 @@ def test_suspicion_holds_every_unconsumed_sample_of_the_worker(outcome):
     check_invariants(harness.state)
 
 
-@pytest.mark.xfail(strict=True, reason="admission control sees only checks that are queued")
+def test_cell_without_verifiers_does_not_lease_expired_tasks_again():
+    harness = Harness(verification=NO_AUDITS)
+    harness.take_checks()
+    volunteer = harness.add_volunteer()
+    volunteer.submit_samples(1)
+    harness.publish(harness.settings.context_lag_limit + 1)
+    volunteer.submit_samples(1)
+    harness.advance_time(40)
+    assert harness.state.reopened_group_ids
+    harness.advance_time(10)
+    assert not harness.add_volunteer().request_grant(1).leases
+
+
 def test_backlog_of_assigned_rescores_stops_admission():
     harness = Harness(verification=NO_AUDITS, max_batch_samples=1000)
     for _ in range(4):
@@ -283,3 +295,11 @@ def test_end_of_a_run_does_not_forgive_a_suspected_audit():
     scenario.report_outcome(FAULTY, Outcome.SUSPECTED)
     scenario.apply(EndRun(bytes(16), None))
     assert scenario.worker.trust == Trust()
+
+
+def test_long_check_that_every_verifier_holds_does_not_stop_admission():
+    scenario = Scenario(is_audit=True)
+    scenario.advance_while_polling(4)
+    assert scenario.take_samples(HEALTHY)
+    scenario.advance_while_polling(60)
+    assert not scenario.state.is_verification_behind

@@ -120,3 +120,16 @@ def test_lease_that_blocks_a_synchronous_step_is_reopened_within_seconds(is_hold
     harness.verify_all()
     assert harness.state.complete_sample_count == 4
     check_invariants(harness.state)
+
+
+def test_only_worker_is_not_throttled_for_retries_of_one_faulty_task():
+    harness = Harness(verification=VERIFICATION)
+    harness.state.step_duration_ms = 100
+    volunteer = harness.add_volunteer(slot_count=1)
+    lease = volunteer.take_lease()
+    while lease is not None:
+        volunteer.release(lease, is_failure=True)
+        harness.advance_time(0.1)
+        lease = take_task(volunteer, lease.task_id)
+    assert harness.state.workers[volunteer.worker_id].throttle_level == 0
+    assert harness.state.totals.closed_task_count == 1

@@ -82,6 +82,7 @@ def test_tolerance_rises_to_the_noise_of_a_policy_with_few_reexecutions():
             for index in suspect_ids:
                 samples[index].record = replace(samples[index].record, is_reexecuted=True)
     # The first claim is withheld: until samples have passed, noise cannot be told from forgery.
+    assert withheld_counts[0] == 249
     assert sum(withheld_counts[1:]) < 100 - 32
     assert comparison.select_suspects([*samples, create_sample(999, errors=0.5)]) == [999]
 

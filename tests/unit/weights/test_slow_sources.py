@@ -5,19 +5,46 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from rollex.weights.swarm import grant_download, relay
-from tests.support.known_issues import mark_known_issue
+from rollex.weights.swarm import grant_download, relay, relay_speed
+
+PIECE_BYTES = 1000
 
 
-@mark_known_issue("each piece has its own timeout", is_deterministic=False)
-async def test_relay_below_the_minimum_rate_fails_although_each_piece_is_in_time(monkeypatch):
-    monkeypatch.setattr(grant_download, "RELAY_TIMEOUT_S", 0.5)
-    transfer = Mock(open_mask=2**32 - 1, file=Mock(piece_bytes=1000))
-    grant = Mock(byte_count=32_000, offset=0, relay_url="http://127.0.0.1")
-    download = grant_download.GrantDownload(grant, transfer, Mock())
-    monkeypatch.setattr(download, "_fetch_pieces", lambda pieces: asyncio.sleep(0.05))
+@pytest.mark.parametrize("is_link_slow", [False, True])
+async def test_slow_relay_fails_only_if_the_gateway_is_faster(monkeypatch, is_link_slow):
+    monkeypatch.setattr(relay_speed, "MAX_LAG_S", 0.5)
+    monkeypatch.setattr(relay_speed, "PROBE_DURATION_S", 0.1)
+    transfer = Mock(open_mask=2**32 - 1, file=Mock(piece_bytes=PIECE_BYTES))
+    grant = Mock(byte_count=32 * PIECE_BYTES, offset=0, relay_url="http://127.0.0.1")
+    relay_source, gateway_source, used_sources = Mock(), Mock(), []
+
+    async def fetch_pieces(_pieces, source):
+        used_sources.append(source)
+        if source is relay_source or is_link_slow:
+            await asyncio.sleep(0.05)
+
+    download = grant_download.GrantDownload(
+        grant, transfer, relay_source, gateway_source, relay_speed.RelaySpeed()
+    )
+    monkeypatch.setattr(download, "_fetch_pieces", fetch_pieces)
     await download.run()
-    assert download.get_report().has_relay_failed
+    assert gateway_source in used_sources
+    assert download.get_report().has_relay_failed is not is_link_slow
+
+
+def test_gateway_is_probed_only_for_a_slow_relay_and_once_per_interval():
+    speed = relay_speed.RelaySpeed()
+
+    def start_probe_after_pieces(now, bytes_per_s, open_bytes=10**7):
+        for _ in range(10):
+            speed.record_piece(bytes_per_s, 1.0)
+        return speed.start_probe(now, open_bytes)
+
+    assert start_probe_after_pieces(0, 10**6) is None
+    assert start_probe_after_pieces(0, 30_000, open_bytes=PIECE_BYTES) is None
+    assert start_probe_after_pieces(0, 30_000) == 120_000
+    assert start_probe_after_pieces(relay_speed.PROBE_INTERVAL_S - 1, 30_000) is None
+    assert start_probe_after_pieces(relay_speed.PROBE_INTERVAL_S, 30_000) == 120_000
 
 
 async def test_upstream_is_demoted_when_the_caller_times_out(monkeypatch):

@@ -13,12 +13,10 @@ from rollex.bench.history.derivations import find_lineage, find_quorum_outages
 from rollex.bench.history.files import History
 from rollex.bench.history.records import (
     Commit,
-    Fault,
     Judgement,
     Lease,
     Method,
     Move,
-    Propagation,
     Publish,
     Record,
     Report,
@@ -34,8 +32,6 @@ R = TypeVar("R", bound=Record)
 
 # The states of a sample that is acknowledged and not terminal.
 OPEN_STATES = ("acknowledged", "verified", "claimed")
-# For this long after a fault on the ledger, a cell may still be behind the root.
-CELL_RECOVERY_S = 10.0
 
 
 class Violation(NamedTuple):
@@ -110,17 +106,6 @@ class HistoryIndex:
             lambda call: call.returned_at + self.clock_error_s,
             lambda call: call.version,
         )
-        self._propagated_versions = RunningMaximum(
-            filter(self._is_undisturbed, history.get_records(Propagation)),
-            lambda call: call.returned_at + self.clock_error_s,
-            lambda call: call.version,
-        )
-
-    def get_known_version(self, sample_id: int, time: float) -> int:
-        """Return the newest version that the sample's cell must have at `time`."""
-        is_remote = get_sample_cell_index(sample_id) > 0
-        versions = self._propagated_versions if is_remote else self.published_versions
-        return versions.get_maximum(time)
 
     def get_worker_ids(self, worker: int) -> tuple[int, ...]:
         """Return every ID of the machine, which has two if it has moved."""
@@ -144,14 +129,6 @@ class HistoryIndex:
     ) -> bool:
         reported_at = self.verdict_times[method, judgement].get(sample_id, math.inf)
         return reported_at <= not_after.returned_at + self.clock_error_s
-
-    def _is_undisturbed(self, call: Record) -> bool:
-        return not any(
-            fault.invoked_at <= call.returned_at
-            and call.invoked_at <= fault.returned_at + CELL_RECOVERY_S
-            for fault in self.history.get_records(Fault)
-            if fault.target.startswith(("ledger", "cell"))
-        )
 
     def _index_seals(self) -> dict[int, Seal]:
         """Map each sample to its seal.

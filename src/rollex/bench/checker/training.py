@@ -89,7 +89,7 @@ def _find_verification_defect(
 def _check_staleness(index: HistoryIndex) -> Iterator[Violation]:
     for sample_id, acknowledgement in index.acknowledgements.items():
         first_attempt = index.reveal_attempts[sample_id][0]
-        latest_version = index.get_known_version(sample_id, first_attempt.invoked_at)
+        latest_version = index.published_versions.get_maximum(first_attempt.invoked_at)
         if index.is_stale(acknowledgement, latest_version):
             yield Violation(
                 "P2d",
@@ -99,7 +99,7 @@ def _check_staleness(index: HistoryIndex) -> Iterator[Violation]:
     for read in index.history.get_records(Read):
         if read.state in OPEN_STATES and read.sample_id in index.leases:
             reveals = index.reveal_attempts.get(read.sample_id, [])
-            latest_version = index.get_known_version(read.sample_id, read.invoked_at)
+            latest_version = index.published_versions.get_maximum(read.invoked_at)
             if all(index.is_stale(reveal, latest_version) for reveal in reveals):
                 yield Violation(
                     "P2d",

@@ -69,8 +69,11 @@ class Injector:
         async with contextlib.AsyncExitStack() as stack:
             async with self._hold_learner(fault):
                 nodes = await self.find_nodes(fault.target)
+                # A partition can change the leader, so `fault.peers` is resolved only once.
+                is_partition = fault.kind is FaultKind.PARTITION
+                peers = await self.find_nodes(fault.peers) if is_partition else []
                 invoked_at = time.monotonic()
-                await stack.enter_async_context(self._create_effect(fault, nodes, copy_name))
+                await stack.enter_async_context(self._create_effect(fault, nodes, peers, copy_name))
                 injection_s = time.monotonic() - invoked_at
             _logger.info("injected %s on %s", fault.kind, ", ".join(nodes))
             disabled_nodes = [
@@ -78,7 +81,7 @@ class Injector:
                 for node in nodes
                 if is_ledger_node(node) and fault.kind in _DISABLING_KINDS
             ]
-            cut_node_pairs = await self._list_cut_node_pairs(fault, nodes)
+            cut_node_pairs = self._list_cut_node_pairs(nodes, peers)
             try:
                 yield nodes
             finally:
@@ -153,7 +156,7 @@ class Injector:
                 await self.perform_actions([actions.HoldLearner(LEARNER, None)])
 
     def _create_effect(
-        self, fault: Fault, nodes: list[str], copy_name: str
+        self, fault: Fault, nodes: list[str], peers: list[str], copy_name: str
     ) -> AbstractAsyncContextManager[None]:
         match fault.kind:
             case FaultKind.KILL | FaultKind.POWER_LOSS:
@@ -161,7 +164,7 @@ class Injector:
             case FaultKind.PAUSE:
                 return self._pause_nodes(nodes)
             case FaultKind.PARTITION:
-                return self._partition_nodes(fault, nodes)
+                return self._partition_nodes(fault, nodes, peers)
             case FaultKind.DROP_RESPONSES:
                 links = [link for node in nodes for link in list_reply_links(self._workload, node)]
                 return self._change_links(links, "reply_drop_probability", fault.probability)
@@ -206,17 +209,16 @@ class Injector:
                 actions.ResumeNode(node) for node in nodes if not self._pause_counts[node]
             )
 
-    async def _list_cut_node_pairs(self, fault: Fault, nodes: list[str]) -> list[tuple[int, int]]:
-        if fault.kind is not FaultKind.PARTITION:
-            return []
+    def _list_cut_node_pairs(self, nodes: list[str], peers: list[str]) -> list[tuple[int, int]]:
         senders = list(filter(is_ledger_node, nodes))
-        links = list_crossing_links(senders, await self.find_nodes(fault.peers))
+        links = list_crossing_links(senders, peers)
         pairs = [list(map(get_node_index, link)) for link in links]
         return sorted({(min(pair), max(pair)) for pair in pairs})
 
     @contextlib.asynccontextmanager
-    async def _partition_nodes(self, fault: Fault, nodes: list[str]) -> AsyncIterator[None]:
-        peers = await self.find_nodes(fault.peers)
+    async def _partition_nodes(
+        self, fault: Fault, nodes: list[str], peers: list[str]
+    ) -> AsyncIterator[None]:
         outbound = list(list_crossing_links(nodes, peers))
         inbound = list(list_crossing_links(peers, nodes))
         request_links = outbound if fault.one_way else outbound + inbound

@@ -1,5 +1,8 @@
 """Admission control: issue only the work that can be verified, stored and trained on in time."""
 
+from itertools import takewhile
+
+from rollex.exchange.cell.assignments import is_unscored
 from rollex.exchange.cell.lifecycle import CLAIMED, COMMITTED, LEASED, VERIFIED
 from rollex.exchange.cell.state import AuditKind, CellState
 from rollex.exchange.cell.task_limit import adapt_task_limit, is_task_limit_reached
@@ -14,6 +17,8 @@ _RETAINED_SHARE_OF_BLOBS = 0.5
 # Verified samples may wait for the rest of their groups within this share.
 _WAITING_SHARE_OF_BLOBS = 0.125
 _MIN_VERIFICATION_DELAY_MS = 5_000
+# Verifiers may hold too few rescores to delay half of a large fleet.
+_MAX_DELAYED_WORKERS = 128
 # Generating takes longer than re-executing, so verifiers need more leases than queued audits.
 _LEASES_PER_QUEUED_AUDIT = 2
 
@@ -82,7 +87,7 @@ def update_verification_delay(state: CellState) -> None:
     state.is_verification_behind = any(
         next((queue[key] for key in queue if key not in suspected_ids), state.time_ms) < cutoff_ms
         for queue in (state.rescore_queue, state.audit_queues[AuditKind.FLOOR])
-    )
+    ) or _has_assigned_backlog(state, cutoff_ms)
 
 
 def update_pace(state: CellState, total_count: int) -> None:
@@ -108,6 +113,23 @@ def count_free_bytes(state: CellState) -> float:
     blobs = state.blobs
     used_bytes = blobs.pinned_bytes + blobs.permanent_bytes + lease_count * state.mean_payload_size
     return get_blob_limit_bytes(state) - used_bytes
+
+
+def _has_assigned_backlog(state: CellState, cutoff_ms: int) -> bool:
+    """Return whether most workers wait for a rescore that was assigned before `cutoff_ms`.
+
+    One worker's samples must not suffice, since a completion decides how long its scoring takes.
+    """
+    worker_ids: set[int] = set()
+    for verifier in state.verifiers.values():
+        times_ms = verifier.progress[False].assignment_times_ms
+        overdue_ids = [
+            key for key, _ in takewhile(lambda item: item[1] < cutoff_ms, times_ms.items())
+        ]
+        worker_ids.update(
+            s.worker_id for s in state.samples.find_all(overdue_ids) if is_unscored(s)
+        )
+    return len(worker_ids) > min(state.online_worker_count // 2, _MAX_DELAYED_WORKERS)
 
 
 def _is_step_short_of_tasks(state: CellState) -> bool:

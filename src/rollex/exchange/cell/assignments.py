@@ -56,6 +56,10 @@ def list_available_ids(state: CellState, is_audit: bool) -> list[int]:
     return _list_responsive_ids(state, is_audit, compute_stall_timeout_ms(state, is_audit))
 
 
+def has_responsive_verifier(state: CellState, is_audit: bool) -> bool:
+    return bool(_list_responsive_ids(state, is_audit, compute_check_timeout_ms(state, is_audit)))
+
+
 def record_registration(state: CellState, verifier: Verifier) -> None:
     """If several verifiers restart or time out together, the first one back is not the only one."""
     verifier.registered_at_ms = state.time_ms

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 
-from rollex.exchange.cell.assignments import compute_stall_timeout_ms
+from rollex.exchange.cell.assignments import compute_stall_timeout_ms, has_responsive_verifier
 from rollex.exchange.cell.state import Audit, CellState
 
 _RETENTION_TO_STALL_RATIO = 5
@@ -15,6 +15,12 @@ def retain_audits(state: CellState, audits: Iterable[Audit]) -> None:
     duration_ms = int(_RETENTION_TO_STALL_RATIO * compute_stall_timeout_ms(state, True))
     for audit in audits:
         audit.retained_until_ms = state.time_ms + duration_ms
+
+
+def retain_stalled_audits(state: CellState) -> None:
+    """Queued audits also stay while every verifier is stalled, such as for lack of weights."""
+    if state.rules_version >= 5 and state.verifiers and not has_responsive_verifier(state, True):
+        retain_audits(state, (each for each in state.audits.values() if not each.assignment_count))
 
 
 def is_audit_retained(state: CellState, audit: Audit) -> bool:

@@ -36,7 +36,9 @@ def attribute_loss(state: CellState, sample: Sample, loss: LeaseLoss) -> float:
     if state.has_released_rules:
         return released_losses.attribute_loss(state, worker, loss)
     share = get_share(state, worker)
-    share.loss_count += 1
+    # Otherwise a small fleet, which gets its own failed tasks back, is throttled for each attempt.
+    is_repeated = loss is LeaseLoss.FAILED and _has_failed_task(state, worker.account, sample)
+    share.loss_count += not is_repeated
     is_too_long = loss is LeaseLoss.AGED_OUT and are_samples_long(state)
     if is_too_long and worker.acknowledged_count and _can_blame_problem(share, sample):
         # The task is too long, and a retry would age out too (journal/placement.md).
@@ -48,13 +50,13 @@ def attribute_loss(state: CellState, sample: Sample, loss: LeaseLoss) -> float:
     is_credible = worker.acknowledged_count > 0 and is_reliable(worker)
     if loss.is_timeout and _is_explained_by_outage(state, share):
         is_credible = False
-    elif loss is LeaseLoss.FAILED and _can_blame_problem(share, sample):
+    elif is_repeated or (loss is LeaseLoss.FAILED and _can_blame_problem(share, sample)):
         group = state.get_group(sample.task_id)
         group.reported_failures += ((sample.task_id, worker.worker_id),)
         if is_credible and worker.account not in group.failed_accounts:
             group.failed_accounts += (worker.account,)
     else:
-        record_loss(state, worker, is_released=loss is LeaseLoss.RELEASED)
+        record_loss(state, worker)
     if not loss.is_task_failure:
         return 0.0
     return 1.0 if is_credible else _EXTERNAL_FAILURE_WEIGHT
@@ -131,6 +133,13 @@ def _is_explained_by_outage(state: CellState, share: Share) -> bool:
 def _can_blame_problem(share: Share, sample: Sample) -> bool:
     max_count = _BASE_LOSS_COUNT + _FAILURES_PER_DELIVERY * share.delivery_count
     return sample.repeated_sample_id is None and share.loss_count <= max_count
+
+
+def _has_failed_task(state: CellState, account: str, sample: Sample) -> bool:
+    if sample.repeated_sample_id is not None:
+        return False
+    accounts_by_task = state.get_group(sample.task_id).failed_accounts_by_task
+    return account in accounts_by_task.get(sample.task_id, ())
 
 
 def _can_others_retry(state: CellState, failed_accounts: tuple[str, ...]) -> bool:

@@ -8,6 +8,7 @@ from rollex.exchange.cell.admission import (
     compute_probation_capacity,
     find_admission_block,
 )
+from rollex.exchange.cell.audit_retention import is_verifier_outage
 from rollex.exchange.cell.leases import hold_lease
 from rollex.exchange.cell.lifecycle import LEASED, create_sample
 from rollex.exchange.cell.losses import is_left_to_other_accounts
@@ -108,6 +109,9 @@ def _lease_tasks(
     state: CellState, session: Session, version: int, count: int, leases: list[Lease]
 ) -> int:
     """Lease open, new and then reclaimed tasks, and return how many of `count` are missing."""
+    if state.rules_version >= 5 and state.is_verification_behind and is_verifier_outage(state):
+        # Each expiry reopens its task, whose next sample would expire too.
+        return count
     count -= _lease_open_tasks(state, session, version, count, leases)
     while count and find_admission_block(state) is None:
         group = open_group(state)

@@ -13,8 +13,6 @@ _RELIABLE_LOSS_RATE = 0.1
 _OUTAGE_LOSS_RATE = 0.12
 _MIN_FLEET_WINDOW = 256
 _MAX_THROTTLE_LEVEL = 10
-# An owner's pause returns every lease. That delays no task, but looks the same as withholding.
-_MAX_RELEASE_THROTTLE_LEVEL = 3
 _MAX_PAUSE_MS = 600_000
 # A worker cannot slow its detection further by declaring more slots than this.
 _MAX_AVERAGED_SLOTS = 64
@@ -40,16 +38,12 @@ def record_fleet_timeout(state: CellState) -> None:
     state.fleet_loss_rate += (1 - state.fleet_loss_rate) / get_fleet_window(state)
 
 
-def record_loss(state: CellState, worker: Worker, *, is_released: bool = False) -> None:
+def record_loss(state: CellState, worker: Worker) -> None:
     worker.loss_rate += worker.loss_weight * (1 - worker.loss_rate)
     if worker.loss_rate > _THROTTLE_LOSS_RATE and not _is_paused(state, worker):
-        level = worker.throttle_level
-        if is_released and level >= _MAX_RELEASE_THROTTLE_LEVEL and state.rules_version >= 5:
-            # Repeat the previous pause instead of doubling it.
-            level -= 1
-        pause_ms = min(state.step_duration_ms << level, _MAX_PAUSE_MS)
+        pause_ms = min(state.step_duration_ms << worker.throttle_level, _MAX_PAUSE_MS)
         worker.throttled_until_ms = state.time_ms + pause_ms
-        worker.throttle_level = min(level + 1, _MAX_THROTTLE_LEVEL)
+        worker.throttle_level = min(worker.throttle_level + 1, _MAX_THROTTLE_LEVEL)
 
 
 def is_reliable(worker: Worker) -> bool:

@@ -8,15 +8,18 @@ from rollex.exchange.cell.checkpoints import is_checkpoint_due
 from rollex.exchange.cell.following import follow_root
 from rollex.exchange.cell.state import CellState
 from rollex.protocol.cells import (
+    LOST_VERSIONS_PROBLEM,
     SAMPLE_IDS_PER_CELL,
     CellProgress,
     CellReport,
     CellUpdate,
     Enrollment,
+    RootView,
     select_top_counts,
 )
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import SAMPLES_PER_SHORT_COMMAND
+from rollex.protocol.queries import RunPosition
 from rollex.protocol.records import OVERTAKEN_ENROLLMENT_DETAIL, BanCause
 from rollex.protocol.samples import get_page_index
 
@@ -80,10 +83,25 @@ def check_update(state: CellState, update: CellUpdate) -> None:
             f"cell {update.cell_index} has lost its data: it is behind its own last report, of "
             f"version {update.progress[1]}; restore every cell from the same backup",
         )
+    if update.view is not None and update.series == state.run_series and state.rules_version >= 5:
+        _check_lineage(state, update.view)
+
+
+def _check_lineage(state: CellState, view: RootView) -> None:
+    """A root that has lost versions publishes their numbers again, with other weights."""
+    own_hashes = state.weights_hashes
+    if any(own_hashes.get(key, value) != value for key, value in view.weights_hashes.items()):
+        raise RefusedError(Reason.CONFLICT, f"cell {state.cell_index}: {LOST_VERSIONS_PROBLEM}")
 
 
 def get_progress(state: CellState) -> CellProgress:
     return state.epoch, state.version, state.last_sample_id
+
+
+def get_run_position(state: CellState) -> RunPosition:
+    # Between runs, the epochs of the cells may differ.
+    series, epoch = state.run_series, state.epoch if state.run else 0
+    return RunPosition(series.first_run_id, (series.ended_count, epoch, state.version))
 
 
 def _assign_id_ranges(state: CellState, group_size: int) -> None:

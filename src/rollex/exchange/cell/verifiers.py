@@ -28,6 +28,7 @@ from rollex.exchange.cell.audit_retention import (
     is_audit_retained,
     is_verifier_outage,
     retain_audits,
+    retain_stalled_audits,
 )
 from rollex.exchange.cell.audits import (
     advance_worker,
@@ -156,6 +157,7 @@ def expire_verifiers(state: CellState) -> None:
 
 def drop_audits_below(state: CellState, version: int, *, keeps_trust: bool = False) -> None:
     """Give up the audits of samples older than `version`, except those that are retained."""
+    retain_stalled_audits(state)
     for sample_id in [key for key, audit in state.audits.items() if audit.sample.version < version]:
         if not is_audit_retained(state, state.audits[sample_id]):
             _drop_audit(state, sample_id, keeps_trust=keeps_trust)

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from rollex.exchange.root.batches import confirm_batches
 from rollex.exchange.root.state import RemoteCell, RootState
-from rollex.protocol.cells import CellReport
+from rollex.protocol.cells import LOST_VERSIONS_PROBLEM, CellReport
 from rollex.protocol.commands import CommitBatch, ReportCell
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import GetCellUpdate
@@ -53,6 +53,16 @@ def check_forwarded_bans(state: RootState, command: CommitBatch) -> None:
         cell = state.remote_cells.get(index)
         if cell and command.forwarded_ban_counts.get(index, 0) < len(cell.forwarded_bans):
             raise RefusedError(Reason.UNAVAILABLE, f"cell {index} had not heard of a ban")
+
+
+def list_cells_ahead(state: RootState) -> list[int]:
+    """Return the cells that have reported a version which `--trust-disk` has lost in the root."""
+    return [key for key, cell in state.remote_cells.items() if cell.report.version > state.version]
+
+
+def check_no_cell_is_ahead(state: RootState) -> None:
+    if indexes := list_cells_ahead(state):
+        raise RefusedError(Reason.CONFLICT, f"cell {indexes[0]}: {LOST_VERSIONS_PROBLEM}")
 
 
 def find_usable_cells(state: RootState, time_ms: int) -> dict[int, RemoteCell]:

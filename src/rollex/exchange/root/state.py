@@ -51,6 +51,8 @@ class RemoteCell(Struct):
     ended_batch_ids: list[BatchId] = []
     # The highest of all its reports, also of ended runs.
     progress: CellProgress | None = None
+    # See `ReportUnreachableCell`.
+    unreachable_until_ms: int = 0
 
     @property
     def next_worker_id(self) -> int:
@@ -61,6 +63,14 @@ class RemoteCell(Struct):
 
     def is_up(self, time_ms: int) -> bool:
         return time_ms - self.reported_at_ms <= CELL_TIMEOUT_MS
+
+
+class MoveSuspension(Struct, array_like=True):
+    """`count` is the number of times that a move has been suspended."""
+
+    count: int = 0
+    # While it is suspended, its machines work in cell 0.
+    is_active: bool = False
 
 
 class RootState(Struct):
@@ -130,6 +140,12 @@ class RootState(Struct):
     replay_end_step: int = 0
     # The `CellReport.audit_versions` of cell 0, as of the last publication.
     audit_versions: list[int] = []
+    # By account, for those of `moves` that have been suspended.
+    move_suspensions: dict[str, MoveSuspension] = {}
+
+    def is_account_stopped(self, name: str) -> bool:
+        suspension = self.move_suspensions.get(name)
+        return name in self.moves and not (suspension and suspension.is_active)
 
     def get_run(self) -> tuple[Run, Checkpoint]:
         if self.run is None or self.checkpoint is None:

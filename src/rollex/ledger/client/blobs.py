@@ -181,6 +181,7 @@ class BlobClient:
         on_progress: Callable[[], None],
     ) -> bool:
         """Ask one store after another. Return whether every digest now has a final answer."""
+        digests = [digest for digest in digests if digest not in found]
         slot = contextlib.AsyncExitStack()
         if required_flags & PUBLIC_FLAG:
             await slot.enter_async_context(self._public_read_slots)
@@ -394,7 +395,9 @@ async def _wait_until_hedge(
             return done
         if (latest_at := max(store.progress_at for store in reads.values())) > progress_at:
             progress_at = latest_at
-            on_progress()
+            # The quick replies to retries for an absent blob must not extend a timeout.
+            if time.monotonic() - started_at >= MAX_HEDGE_DELAY_S:
+                on_progress()
 
 
 def _rank_stores(stores: list[StoreConnection]) -> list[StoreConnection]:

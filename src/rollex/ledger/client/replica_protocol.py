@@ -36,6 +36,8 @@ NOT_READY = b"\1"
 # The node is not, or no longer, able to lead. A command may still take effect.
 NOT_LEADER = b"\2"
 OVERLOADED = b"\3"
+# The cell cannot answer until it has heard from the root. A command may have taken effect.
+NEEDS_ROOT = b"\4"
 
 
 class FileRead(Struct, array_like=True):
@@ -73,3 +75,5 @@ class NodeStatus(Struct, frozen=True):
     apply_time_s: float = 0.0
     # The size of the blob store's files, with garbage and spare packs.
     store_bytes: int = 0
+    # Outside cell 0: whether this node gets no answer from cell 0.
+    is_root_silent: bool = False

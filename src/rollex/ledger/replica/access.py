@@ -26,6 +26,8 @@ _ROLES_BY_QUERY: dict[type, tuple[Role, ...]] = {
     queries.GetPosition: LIMITED_ROLES,
     queries.GetRun: LIMITED_ROLES,
     queries.GetStatus: LIMITED_ROLES,
+    queries.ListCellsAhead: LIMITED_ROLES,
+    queries.ListUnreachableCells: LIMITED_ROLES,
     queries.ListSilentCells: LIMITED_ROLES,
     queries.ReadSamples: LIMITED_ROLES,
     queries.ListBanChanges: (Role.GATEWAY,),

@@ -65,7 +65,8 @@ class Job(Struct, array_like=True):
 
 class Report(Struct, array_like=True):
     # One per entry, which is empty unless `needs_results`, and then one per query.
-    results: list[Result]
+    # None if the reply is withheld.
+    results: list[Result | None]
     feed_update: bytes | None
     # Whether the node's store has verified every pinned blob since either process started.
     is_store_current: bool
@@ -111,7 +112,7 @@ class Applier:
             checksums,
         )
 
-    def _apply_entries(self, job: Job) -> tuple[list[Result], float, Checksums]:
+    def _apply_entries(self, job: Job) -> tuple[list[Result | None], float, Checksums]:
         results, apply_time_s, checksums = [], 0.0, {}
         state = self.exchange.state
         for index, entry in enumerate(job.entries, job.previous_index + 1):
@@ -122,17 +123,21 @@ class Applier:
                 checksums[index] = compute_state_checksum(state, index // CHECKSUM_INTERVAL)
         return results, apply_time_s, checksums
 
-    def _apply_entry(self, entry: Entry, needs_result: bool) -> Result:
+    def _apply_entry(self, entry: Entry, needs_result: bool) -> Result | None:
         if not entry.command:
             return b""
         command = decode_log_command(entry.command)
         result = self.exchange.apply_entry(command, entry.time_ms)
         if isinstance(command, Envelope) and type(command.command) is Tick:
             self._needs_tick = result == _ENCODED_TRUE
-        return result if needs_result else b""
+        if not needs_result:
+            return b""
+        return None if self.exchange.is_reply_withheld(command) else result
 
-    def _run_query(self, encoded_query: bytes) -> Result:
+    def _run_query(self, encoded_query: bytes) -> Result | None:
         query = decode_query(encoded_query)
+        if self.exchange.is_reply_withheld(query):
+            return None
         try:
             return _encoder.encode(self.exchange.query(query))
         except RefusedError as error:

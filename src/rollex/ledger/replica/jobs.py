@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from rollex.consensus.log import Snapshot
 from rollex.consensus.state import State
 from rollex.ledger.blob_feed import FeedRequest
-from rollex.ledger.client.replica_protocol import DONE
+from rollex.ledger.client.replica_protocol import DONE, NEEDS_ROOT
 from rollex.ledger.replica.applier import Job, Report, Watch
 from rollex.ledger.replica.calls import Call, Responder
 from rollex.protocol.envelopes import Result
@@ -179,8 +179,10 @@ class JobQueue:
         return pending.job
 
 
-def _send_result(responder: Responder, result: Result) -> None:
-    if isinstance(result, bytes):
+def _send_result(responder: Responder, result: Result | None) -> None:
+    if result is None:
+        responder.reply(NEEDS_ROOT)
+    elif isinstance(result, bytes):
         responder.reply(DONE, result)
     else:
         responder.refuse(RefusedError(*result))

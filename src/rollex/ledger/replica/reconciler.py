@@ -20,13 +20,15 @@ async def run_reconciler(
     root: LedgerClient, cell: LedgerClient, cell_index: int, gateway_urls: list[str]
 ) -> None:
     """Run until cancelled. One reconciler for a cell is enough, and several do no harm."""
-    report = CellReport(cell_index)
+    report, wait_s = CellReport(cell_index), CELL_REPORT_INTERVAL_S
     while True:
         query = GetCellUpdate(cell_index, report.epoch, report.revision)
         try:
-            update = await root.query(query, wait_s=CELL_REPORT_INTERVAL_S)
+            update = await root.query(query, wait_s=wait_s)
             report = await cell.submit(FollowRoot(update))
             await root.submit(ReportCell(report, gateway_urls))
+            # A ban may be pending until the next update confirms it.
+            wait_s = 0 if report.ban_count > update.ban_count else CELL_REPORT_INTERVAL_S
         except RefusedError as error:
             if error.reason is Reason.OTHER_RUN:
                 # This is safe, because updates and reports name their own run.

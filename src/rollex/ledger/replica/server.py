@@ -25,6 +25,7 @@ from rollex.ledger.client.replica_protocol import (
     Method,
     NodeStatus,
 )
+from rollex.ledger.client.replicas import STATUS_TIMEOUT_S
 from rollex.ledger.replica import files, metrics, quarantine
 from rollex.ledger.replica.access import ROLES_BY_METHOD, RoleViewResponder, check_access
 from rollex.ledger.replica.applier_client import ApplierClient, start_applier
@@ -33,6 +34,7 @@ from rollex.ledger.replica.core import ReplicaCore
 from rollex.ledger.replica.divergence import DivergenceError
 from rollex.ledger.replica.peers import Peers
 from rollex.ledger.replica.persistence import Persistence
+from rollex.ledger.replica.root_barrier import RootBarrier, needs_root_barrier
 from rollex.ledger.replica.snapshots import Snapshots
 from rollex.ledger.replica.status import describe_role, describe_waiting_reason
 from rollex.ledger.replica.transfers import SPEED_SAMPLE_INTERVAL_S
@@ -92,7 +94,10 @@ class ReplicaOptions:
 
 
 async def run_replica(
-    options: ReplicaOptions, disk: Disk | None = None, leader_task: LeaderTask | None = None
+    options: ReplicaOptions,
+    disk: Disk | None = None,
+    leader_task: LeaderTask | None = None,
+    root_barrier: RootBarrier | None = None,
 ) -> None:
     """Serve until cancelled. `leader_task` runs whenever, and only while, this node leads."""
     disk, directory, security = disk or Disk(), options.directory, options.security
@@ -102,7 +107,7 @@ async def run_replica(
         while reason is None:
             try:
                 async with start_applier(options.node_index) as applier:
-                    await _Replica(options, storage, applier, leader_task).run()
+                    await _Replica(options, storage, applier, leader_task, root_barrier).run()
             except DivergenceError as error:
                 reason = str(error)
                 quarantine.write_quarantine_reason(directory, disk, reason)
@@ -124,6 +129,7 @@ class _Replica:
         storage: ReplicaStorage,
         applier: ApplierClient,
         leader_task: LeaderTask | None,
+        root_barrier: RootBarrier | None,
     ) -> None:
         self._options = options
         self._started_at = time.monotonic()
@@ -146,6 +152,7 @@ class _Replica:
             self._persistence.snapshot_thread,
             options.min_snapshot_interval_bytes,
         )
+        self._root_barrier = root_barrier
         self._create_leader_coroutine = leader_task
         self._leader_task: tuple[Leader, asyncio.Task[None]] | None = None
         self._batch_timer: asyncio.TimerHandle | None = None
@@ -182,6 +189,9 @@ class _Replica:
                 self._tasks.create_task(self._run_effects())
                 self._tasks.create_task(self._compare_checksums())
                 self._tasks.create_task(self._monitor_store_directory())
+                if self._root_barrier is not None:
+                    self._tasks.create_task(self._root_barrier.run(self._admit_call))
+                    self._tasks.create_task(self._compare_root_links())
                 if self._options.has_several_hosts:
                     self._tasks.create_task(self._compare_speeds())
         except* RollexError as group:
@@ -211,6 +221,12 @@ class _Replica:
             responder = RoleViewResponder(request, role, load_signer)
         wait_ms = min(wait_ms, MAX_WAIT_MS)
         call = Call(responder, is_query, body, wait_ms, is_final, count_reveals(message))
+        if self._root_barrier and self._node.leader and needs_root_barrier(call, message):
+            self._root_barrier.add_call(call)
+        else:
+            self._admit_call(call)
+
+    def _admit_call(self, call: Call) -> None:
         self._core.handle_call(call)
         self._has_work.set()
 
@@ -251,6 +267,14 @@ class _Replica:
             if self._node.leader is not None:
                 statuses = await self._peers.list_statuses(SPEED_SAMPLE_INTERVAL_S)
                 self._core.transfers.compare_speeds(self._build_status(), statuses)
+
+    async def _compare_root_links(self) -> None:
+        while True:
+            await asyncio.sleep(SPEED_SAMPLE_INTERVAL_S)
+            statuses = []
+            if self._node.leader is not None and self._build_status().is_root_silent:
+                statuses = await self._peers.list_statuses(STATUS_TIMEOUT_S)
+            self._core.transfers.compare_root_links(self._build_status(), statuses)
 
     async def _compare_checksums(self) -> None:
         while True:
@@ -302,11 +326,19 @@ class _Replica:
     async def _run_timers(self) -> None:
         while True:
             self._core.run_timers()
+            self._run_barrier_timers()
             self._peers.connect_peers()
             self._update_leader_task()
             self._publish_status()
             self._has_work.set()
             await asyncio.sleep(TIMER_INTERVAL_S)
+
+    def _run_barrier_timers(self) -> None:
+        if self._root_barrier is not None:
+            self._root_barrier.expire_calls()
+            if self._node.leader is not None:
+                # As without a quorum, no lease or session expires while workers cannot deliver.
+                self._node.leader.is_time_paused = self._root_barrier.is_blocked
 
     def _update_leader_task(self) -> None:
         leader = self._node.leader
@@ -342,6 +374,7 @@ class _Replica:
             uptime_s=time.monotonic() - self._started_at,
             apply_time_s=self._core.jobs.apply_time_s,
             store_bytes=self._core.store_bytes,
+            is_root_silent=self._root_barrier is not None and self._root_barrier.is_root_silent,
         )
 
     def _publish_status(self) -> None:

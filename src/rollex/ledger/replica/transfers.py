@@ -1,6 +1,6 @@
 """When a leader transfers leadership, and to which node. It has no I/O and reads no clock.
 
-A leader that is *blocked*, by its disk or its applier, answers nobody, so it transfers at once.
+A leader that is *blocked*, by its disk, its applier or its link to cell 0, transfers at once.
 For one that is only *slow*, a transfer costs a pause, so those back off exponentially
 (journal/slow-leader.md).
 """
@@ -28,6 +28,8 @@ MIN_BUSY_SHARE = 0.5
 MIN_SPEED_RATIO = 1.4
 # A follower's score rises by one in each sample in which both apply, and otherwise falls by one.
 MIN_SCORE = 4
+# After an outage of cell 0, the nodes reconnect to it within this many samples of each other.
+MIN_ROOT_SILENCE_SAMPLES = 6
 
 
 class Transfer(NamedTuple):
@@ -47,6 +49,16 @@ class TransferPolicy:
         state = self._node.state
         self._leader, self._term_started_at_ms, self._retry_at_ms = leader, state.now_ms, 0
         self._disk, self._speeds = _DiskMonitor(state), _SpeedMonitor(state.config)
+        # By follower, the consecutive samples in which it reached the root and this node did not.
+        self._root_scores: dict[int, int] = {}
+
+    def compare_root_links(self, own: NodeStatus, peers: Sequence[NodeStatus]) -> None:
+        """Call it every `SPEED_SAMPLE_INTERVAL_S` on a leader outside cell 0."""
+        self._root_scores = {
+            peer.node_index: self._root_scores.get(peer.node_index, 0) + 1
+            for peer in peers
+            if own.is_root_silent and not peer.is_root_silent and _is_ready_follower(peer, own)
+        }
 
     def compare_speeds(self, own: NodeStatus, peers: Sequence[NodeStatus]) -> None:
         """Call it every `SPEED_SAMPLE_INTERVAL_S` on a leader whose peers are other machines."""
@@ -90,9 +102,16 @@ class TransferPolicy:
             successor = max(leader.followers.values(), key=lambda follower: follower.quorum_index)
             is_blocked = self._disk.lag_ms >= config.slow_disk_timeout_ms
             return Transfer(successor.peer_index, "this node's disk delays commits", is_blocked)
+        for index, score in self._root_scores.items():
+            if score >= MIN_ROOT_SILENCE_SAMPLES:
+                return Transfer(index, "this node cannot reach cell 0", is_blocked=True)
         if (node_index := self._speeds.faster_index) is not None:
             return Transfer(node_index, "that node applies entries faster", is_blocked=False)
         return None
+
+
+def _is_ready_follower(peer: NodeStatus, leader: NodeStatus) -> bool:
+    return (peer.role, peer.term, peer.waiting_reason) == ("follower", leader.term, None)
 
 
 class _DiskMonitor:
@@ -161,7 +180,8 @@ class _SpeedMonitor:
         return {
             peer.node_index: time_s
             for peer in peers
-            if (peer.role, peer.term, peer.waiting_reason) == ("follower", own.term, None)
+            if _is_ready_follower(peer, own)
+            and not peer.is_root_silent
             and peer.applied_index >= previous.applied_index
             and peer.last_index - peer.durable_index <= self._max_fsync_lag_s * entries_per_s
             and (time_s := self._measure_entry_time_s(peer)) is not None

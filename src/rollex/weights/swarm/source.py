@@ -19,6 +19,7 @@ from rollex.weights.swarm.http_source import HttpSource
 from rollex.weights.swarm.links import LinkTable
 from rollex.weights.swarm.network import PeerNetwork
 from rollex.weights.swarm.pieces import Catalog, PieceFile
+from rollex.weights.swarm.relay_speed import RelaySpeed
 from rollex.weights.swarm.transfer import Transfer
 from rollex.weights.swarm.transport import HttpTransport
 from rollex.weights.swarm.uploader import Uploader
@@ -60,6 +61,7 @@ class SwarmSource:
         self._pushed_index = b""
         self._index_timeout: asyncio.Timeout | None = None
         self._transfer: Transfer | None = None
+        self._relay_speeds: dict[str, RelaySpeed] = {}
         self._is_grant_expected = False
 
     @property
@@ -203,10 +205,11 @@ class SwarmSource:
         if gateway is None or transfer is None or not (is_current and transfer.open_mask):
             end_grant(swarm.GrantEnded(grant.byte_count))
             return
-        source = self.get_gateway_source()
+        source = gateway_source = self.get_gateway_source()
         if grant.relay_url:
             source = HttpSource(self._transport, grant.relay_url, lambda _: grant.relay_token)
-        download = GrantDownload(grant, transfer, source)
+        relay_speed = self._relay_speeds.setdefault(grant.relay_url, RelaySpeed())
+        download = GrantDownload(grant, transfer, source, gateway_source, relay_speed)
         task = transfer.start_task(download.run())
         task.add_done_callback(lambda _: end_grant(download.get_report()))
 

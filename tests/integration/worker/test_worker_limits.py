@@ -1,0 +1,79 @@
+"""The owner's caps on uploads and on the disk."""
+
+import time
+from functools import partial
+
+import pytest
+from aiohttp import web
+
+from rollex.protocol.messages import SESSION_PATH, Committed, Grant, Reveal
+from rollex.worker.core import Worker
+from rollex.worker.events import IdleReason
+from rollex.worker.link import WebSocketLink
+from tests.support.known_issues import is_true_within
+from tests.support.volunteers import open_memory_cluster
+from tests.support.weights import serve_routes
+
+
+async def test_upload_cap_holds_across_connections():
+    bytes_per_s, frame, received_sizes = 1000, bytes(256_000), []
+
+    async def receive_frames(request):
+        socket = web.WebSocketResponse()
+        await socket.prepare(request)
+        async for message in socket:
+            received_sizes.append(len(message.data))
+        return socket
+
+    link, started_at = WebSocketLink(upload_bytes_per_s=bytes_per_s), time.monotonic()
+    async with serve_routes([web.get(SESSION_PATH, receive_frames)]) as url:
+        for count in (1, 2):
+            connection = await link.connect(url)
+            connection.send(frame)
+            await is_true_within(lambda count=count: len(received_sizes) == count, 10)
+            await connection.close()
+        await link.close()
+    assert sum(received_sizes) <= len(frame) + bytes_per_s * (time.monotonic() - started_at)
+
+
+async def test_heartbeats_are_answered_while_a_reveal_waits_for_the_upload_cap(monkeypatch):
+    link, grants = WebSocketLink(upload_bytes_per_s=10**6), []
+    monkeypatch.setattr("rollex.worker.demand.HEARTBEAT_INTERVAL_S", 0.05)
+    monkeypatch.setattr(
+        "tests.support.volunteers.Worker", partial(Worker, upload_pacer=link.upload_pacer)
+    )
+
+    def record_grant(message):
+        if isinstance(message, Committed) and not volunteer.events["committed"]:
+            # As if an earlier sample had just used 3 s of the cap.
+            link.upload_pacer.charge_bytes(3 * 10**6)
+        is_reveal_pending = volunteer.events["committed"] and not volunteer.link.list_sent(Reveal)
+        if isinstance(message, Grant) and is_reveal_pending:
+            grants.append(message)
+        return message
+
+    async with open_memory_cluster() as cluster:
+        volunteer = cluster.add_volunteer(link=link)
+        volunteer.link.filter_received = record_grant
+        await volunteer.submit_samples()
+        assert len(grants) > 2
+
+
+@pytest.mark.parametrize("max_bytes", [1, 1000, 5000])
+async def test_outbox_exceeds_its_cap_only_with_a_single_sample(max_bytes):
+    async with open_memory_cluster() as cluster:
+        volunteer = cluster.add_volunteer(slot_count=16, max_outbox_bytes=max_bytes)
+        volunteer.link.filter_received = lambda message: (
+            None if isinstance(message, Committed) else message
+        )
+        volunteer.permit_batches(1000)
+        await volunteer.wait_until(
+            lambda: (
+                (IdleReason.OUTBOX_FULL,) in volunteer.events["waiting"]
+                and not volunteer.runner.running_ids
+            )
+        )
+        sizes = [len(submission.payload) for (submission,) in volunteer.events["sample_finished"]]
+        assert sum(sizes) <= max(max_bytes, *sizes)
+        volunteer.link.filter_received = lambda message: message
+        await volunteer.wait_for_acknowledged(len(sizes) + 1)
