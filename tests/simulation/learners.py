@@ -318,3 +318,4 @@ def run_reconciler(cluster: Cluster) -> Process:
         if isinstance(update, CellUpdate) and update.view and update.view.epoch:
             yield from ledger.call(commands.FollowRoot(update))
             yield from ledger.call(commands.ReportCell(CellReport(1, series=update.series), []))
+            yield from ledger.call(commands.ReportUnreachableCell(update.view.epoch, 1))

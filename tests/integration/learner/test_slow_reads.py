@@ -28,6 +28,9 @@ async def test_read_at_1_mbit_s_is_discarded_only_if_it_stalls(tmp_path, is_stal
     async def list_current_cells():
         return [0, 1]
 
+    async def report_unreachable_cell(_cell_index):
+        pass
+
     async with contextlib.AsyncExitStack() as stack:
         stores, link = StoreCluster(tmp_path), SlowLink(LINK_BYTES_PER_S)
         await stores.start()
@@ -43,7 +46,7 @@ async def test_read_at_1_mbit_s_is_discarded_only_if_it_stalls(tmp_path, is_stal
         cluster = await stack.enter_async_context(open_memory_cluster())
         clients = SimpleNamespace(ledger=cluster.ledger, blobs=blobs)
         epoch = cluster.ledger.exchange.state.root.epoch
-        cell_link = CellLink(1, clients, None, epoch, list_current_cells)
+        cell_link = CellLink(1, clients, None, epoch, list_current_cells, report_unreachable_cell)
         stack.callback(cell_link.close)
         cell_link.reader.read_claimed_samples = read_payload
 
