@@ -66,20 +66,25 @@ async def copy_replica(ledger: LedgerClient, cell_id: bytes, node_index: int | N
 
 
 async def _wait_for_durable_commits(ledger: LedgerClient, node_index: int | None) -> NodeStatus:
-    """Return a node that has on its disk all that is committed now, a follower if possible."""
+    """Return a node that has on its disk all that is committed now, a follower if possible.
+
+    A node that is starting, is in an election or misses a status request gets time to return.
+    """
     nodes = await ledger.get_node_statuses()
     commit_index = max((node.commit_index for node in nodes if node), default=0)
-    serving = [
-        n for n in nodes if n and not n.waiting_reason and node_index in (None, n.node_index)
-    ]
-    node = min(serving, key=lambda each: each.role == "leader", default=None)
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(CATCH_UP_TIMEOUT_S):
-            while node and node.waiting_reason is None:
-                if _get_durable_commit_index(node) >= commit_index:
+            while True:
+                serving = [
+                    n
+                    for n in nodes
+                    if n and not n.waiting_reason and node_index in (None, n.node_index)
+                ]
+                node = min(serving, key=lambda each: each.role == "leader", default=None)
+                if node and _get_durable_commit_index(node) >= commit_index:
                     return node
                 await asyncio.sleep(CATCH_UP_POLL_INTERVAL_S)
-                node = (await ledger.get_node_statuses())[node.node_index]
+                nodes = await ledger.get_node_statuses()
     raise UnavailableError("the node to copy lags or is not in the quorum; back up another node")
 
 
