@@ -16,7 +16,7 @@ timer's failures.
 
 **Limit.** A ledger that `--trust-disk` reverted counts as a descendant once it has passed the backup's count of backups and reached its version.
 
-**Cost.** Each backup decodes the previous one's state, and fails if it may not read it. The operator deletes superseded backups.
+**Cost.** Each backup decodes the previous one's state. The operator deletes superseded backups.
 
 **Tests.** `test_backups_after_a_restore_preserve_the_newer_ones_that_they_replace` in tests/integration/cluster/test_backup.py, and
 tests/unit/admin/test_superseded_backups.py.

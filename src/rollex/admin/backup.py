@@ -13,9 +13,9 @@ from rollex.admin.cells import call_cells, update_cell
 from rollex.admin.replica_copy import ReplicaCopy, SourceChangedError, copy_replica
 from rollex.admin.samples import create_file_source
 from rollex.admin.superseded_backups import (
-    BackupSummary,
+    ArchiveSummaries,
     preserve_superseded_backup,
-    read_backup_summary,
+    read_archive_summaries,
 )
 from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
 from rollex.cluster.config.credentials import load_cell_id
@@ -49,7 +49,7 @@ async def write_backup(
     # Name a cell that is down before any work is done.
     await call_cells(clients, lambda c: c.ledger.query(GetPosition(), timeout_s=ADMIN_TIMEOUT_S))
     with lock_backup(path):
-        previous = await asyncio.to_thread(read_backup_summary, path)
+        previous = await asyncio.to_thread(read_archive_summaries, path)
         for _ in range(MAX_ATTEMPTS - 1):
             try:
                 return await _attempt_backup(config, clients, path, kept_count, previous)
@@ -59,7 +59,7 @@ async def write_backup(
 
 
 async def _attempt_backup(
-    config: Config, clients: Clients, path: Path, kept_count: int, previous: BackupSummary | None
+    config: Config, clients: Clients, path: Path, kept_count: int, previous: ArchiveSummaries
 ) -> list[State]:
     start = RecordBackup(secrets.randbits(63), kept_count, is_complete=False)
     completion = replace(start, is_complete=True)

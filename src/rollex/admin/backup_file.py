@@ -120,6 +120,16 @@ def open_backup_writer(path: Path, *states: bytes) -> Iterator[BackupWriter]:
         raise RollexError(f"cannot write {path}: {error}") from error
 
 
+def list_archive_paths(path: Path) -> list[Path]:
+    """Return the files with a state that a backup to `path` replaces, whether intact or not."""
+    try:
+        if path.is_dir():
+            return [archive_path for _, archive_path in _list_archives(path)]
+        return [path] if path.is_file() and path.stat().st_size else []
+    except OSError as error:
+        raise RollexError(f"cannot read {path}: {error}") from error
+
+
 def duplicate_backup(path: Path, name: str) -> Path:
     """Copy a backup directory to its subdirectory `name`, or a file to one with that suffix."""
     try:

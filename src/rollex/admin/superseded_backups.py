@@ -4,11 +4,11 @@ import logging
 from dataclasses import dataclass
 from pathlib import Path
 
-from rollex.admin.backup_file import duplicate_backup, read_backup
+from rollex.admin.backup_file import duplicate_backup, list_archive_paths, read_backup
 from rollex.exchange.machine import Exchange
 from rollex.exchange.state import State
 from rollex.protocol.blobs import compute_digest
-from rollex.protocol.errors import CorruptDataError
+from rollex.protocol.errors import RollexError
 
 SUPERSEDED_PREFIX = "superseded-"
 
@@ -38,14 +38,15 @@ class BackupSummary:
         )
 
 
+ArchiveSummaries = dict[Path, BackupSummary | None]
+
+
 def read_backup_summary(path: Path) -> BackupSummary | None:
-    """Return None if `path` holds no intact backup."""
-    if not (path.is_file() or path.is_dir()):
-        return None
+    """Return None if the state is damaged or unreadable. An archive's blobs are not read."""
     try:
         with read_backup(path) as (encoded_states, _):
             state = Exchange.decode_snapshot(encoded_states[0]).state
-    except CorruptDataError:
+    except (OSError, RollexError):
         return None
     return BackupSummary(
         compute_digest(encoded_states[0]),
@@ -57,12 +58,23 @@ def read_backup_summary(path: Path) -> BackupSummary | None:
     )
 
 
-def preserve_superseded_backup(path: Path, previous: BackupSummary | None, state: State) -> None:
-    """Duplicate the backup `previous` at `path`, unless `state` descends from it."""
-    if previous is not None and not previous.is_ancestor_of(state):
-        copy_path = duplicate_backup(path, SUPERSEDED_PREFIX + previous.state_digest.hex()[:16])
-        _logger.warning(
-            "the ledger does not descend from the previous backup in %s, which is preserved as %s",
-            path,
-            copy_path,
-        )
+def read_archive_summaries(path: Path) -> ArchiveSummaries:
+    return {each: read_backup_summary(each) for each in list_archive_paths(path)}
+
+
+def preserve_superseded_backup(path: Path, previous: ArchiveSummaries, state: State) -> None:
+    """Duplicate the backup at `path`, unless `state` descends from each of its archives."""
+    for archive_path, summary in previous.items():
+        if summary is None:
+            # The digest is the same after a failed attempt, and differs for another file.
+            status = archive_path.stat()
+            digest = compute_digest(b"%d %d" % (status.st_size, status.st_mtime_ns))
+            cause = f"cannot read the state of the previous backup in {path}"
+        elif summary.is_ancestor_of(state):
+            continue
+        else:
+            digest = summary.state_digest
+            cause = f"the ledger does not descend from the previous backup in {path}"
+        copy_path = duplicate_backup(path, SUPERSEDED_PREFIX + digest.hex()[:16])
+        _logger.warning("%s, which is preserved as %s", cause, copy_path)
+        return

@@ -255,3 +255,32 @@ async def test_backups_after_a_restore_preserve_the_newer_ones_that_they_replace
 
     await restore_cluster(cluster, preserved_paths[0])
     assert "label" in (await run_rollex("invite", "list", *flags[1:])).stdout
+
+
+def read_files(path):
+    paths = [each for each in path.rglob("*") if each.is_file()] if path.is_dir() else [path]
+    return {each.relative_to(path): each.read_bytes() for each in paths}
+
+
+async def test_backups_after_a_restore_preserve_newer_ones_that_are_damaged(cluster, tmp_path):
+    flags, output_directory = ["--index=0", "--config", cluster.directory], tmp_path / "backups"
+    older, *newer_paths = (output_directory / name for name in ("older", "a", "b", "c.tar"))
+    for directory in newer_paths[:2]:
+        directory.mkdir(parents=True)
+    await train_steps(cluster.config_path, 0)
+    await run_rollex("backup", "create", older, *flags)
+    await cluster.ledger.submit(CreateInvite(bytes(32), "label"))
+    for path in newer_paths:
+        await run_rollex("backup", "create", path, *flags)
+    next(newer_paths[0].glob("public/*")).unlink()
+    for path in (*newer_paths[1].glob("state-*.tar"), newer_paths[2]):
+        path.write_bytes(b"?" + path.read_bytes()[1:])
+    expected = [read_files(path) for path in newer_paths]
+
+    for name in ("gateway-0", "verifier-0"):
+        await cluster.stop_process(name)
+    await restore_cluster(cluster, older)
+    for path in newer_paths * 2:
+        await run_rollex("backup", "create", path, *flags)
+    preserved_paths = sorted(output_directory.rglob("*superseded-*"))
+    assert [read_files(path) for path in preserved_paths] == expected

@@ -5,7 +5,11 @@ from unittest import mock
 import pytest
 
 from rollex.admin.backup_file import duplicate_backup
-from rollex.admin.superseded_backups import read_backup_summary
+from rollex.admin.superseded_backups import (
+    preserve_superseded_backup,
+    read_archive_summaries,
+    read_backup_summary,
+)
 from rollex.exchange.machine import Exchange
 from tests.support.checkpoints import CheckpointHarness
 from tests.unit.admin.test_backup_faults import FIRST, SECOND, read_contents, write_backup
@@ -37,3 +41,21 @@ def test_a_backup_is_duplicated_on_a_file_system_without_hard_links(tmp_path, na
         copy_path = duplicate_backup(tmp_path / name, "copy")
     write_backup(tmp_path / name, *SECOND)
     assert (read_contents(copy_path), read_contents(tmp_path / name)) == (FIRST, SECOND)
+
+
+def test_an_ancestor_that_lacks_a_blob_is_replaced_without_a_copy(tmp_path):
+    harness = CheckpointHarness()
+    record_backup(harness, 1)
+    write_backup(tmp_path, harness.exchange.encode_snapshot(), [b"page"])
+    next(tmp_path.glob("private/*")).unlink()
+    preserve_superseded_backup(tmp_path, read_archive_summaries(tmp_path), harness.exchange.state)
+    assert not list(tmp_path.glob("superseded-*"))
+
+
+def test_a_backup_with_a_read_error_is_preserved_once(tmp_path):
+    path, state = tmp_path / "backup.tar", CheckpointHarness().exchange.state
+    write_backup(path, *FIRST)
+    with mock.patch("tarfile.open", side_effect=OSError(errno.EIO, "read error")):
+        for _ in range(2):
+            preserve_superseded_backup(path, read_archive_summaries(path), state)
+    assert [read_contents(each) for each in tmp_path.glob("*superseded-*")] == [FIRST]
