@@ -287,7 +287,7 @@ class History:
                 change["invoked_at"] < event["time"] < change["time"] + RUN_CHANGE_EXIT_S
                 for change in changes
             )
-            is_faulty = any(
+            is_faulty = event["code"] == 1 and any(
                 fault["description"].startswith(f"verifier_fault {event['name']} ")
                 and "error_rate" in fault["description"]
                 and fault["started_at"] < event["time"] < fault["time"] + 10

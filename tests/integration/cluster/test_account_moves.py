@@ -1,7 +1,6 @@
 """Volunteers keep their accounts, credit and bans through a move, a restore and a new run."""
 
 import asyncio
-import contextlib
 import signal
 from functools import partial
 
@@ -10,8 +9,6 @@ import pytest
 from rollex import connect_learner
 from rollex.cluster.local.processes import LocalCluster
 from rollex.protocol.cells import WORKER_IDS_PER_CELL
-from rollex.protocol.commands import MoveAccounts
-from rollex.protocol.errors import RefusedError
 from rollex.protocol.queries import ListMoves
 from tests.integration.cluster.test_cell_operations import restore_cells, wait_for_cell
 from tests.support.cluster import (
@@ -41,24 +38,12 @@ async def cluster(tmp_path):
         yield cluster
 
 
-async def is_in_next_step(cluster, worker_id):
-    samples = await train_steps(cluster.config_path, 1)
-    return any(sample.record.worker_id == worker_id for sample in samples)
-
-
 async def train_on_worker(cluster, worker_id):
-    await poll_until(partial(is_in_next_step, cluster, worker_id))
+    async def is_trained_on():
+        samples = await train_steps(cluster.config_path, 1)
+        return any(sample.record.worker_id == worker_id for sample in samples)
 
-
-async def train_until_moved(cluster):
-    """On a slow machine, a long step or a late start of cell 1 cancels the move."""
-
-    async def has_moved():
-        with contextlib.suppress(RefusedError):
-            await cluster.ledger.submit(MoveAccounts(["ana"], 1))
-        return await is_in_next_step(cluster, MOVED_WORKER_ID)
-
-    await poll_until(has_moved)
+    await poll_until(is_trained_on)
 
 
 async def list_credits(cluster):
@@ -71,22 +56,20 @@ async def list_banned_ids(cluster):
     return [ban["worker_id"] for ban in bans if not ban["is_lifted"]]
 
 
-async def test_running_worker_moves_and_a_backup_during_the_move_loses_nothing(cluster, tmp_path):
+async def test_running_worker_moves_and_a_backup_during_the_move_repeats_it(cluster, tmp_path):
     flags, backup = ["-c", cluster.directory], tmp_path / "backup.tar"
     await run_rollex("ban", "add", 1, "--reason=test", *flags)
     await wait_for_cell(cluster, 0, lambda status: status.sample_counts["verified"])
-    move = asyncio.create_task(
-        run_rollex("account", "move", "--to=1", "--machines=5", *flags, exit_code=None)
-    )
+    move = asyncio.create_task(run_rollex("account", "move", "--to=1", "--machines=5", *flags))
     await poll_until(partial(cluster.ledger.query, ListMoves()))
     await run_rollex("backup", "create", backup, *flags)
     credits = await list_credits(cluster)
-    await train_until_moved(cluster)
+    await train_on_worker(cluster, MOVED_WORKER_ID)
     assert "Moving 1 accounts" in (await move).stdout
 
     await restore_cells(cluster, backup)
     assert (await list_credits(cluster), await list_banned_ids(cluster)) == (credits, [1])
-    await train_until_moved(cluster)
+    await train_on_worker(cluster, MOVED_WORKER_ID)
     status = await run_rollex_json("status", *flags)
     assert sum((await list_credits(cluster)).values()) == status["sample_counts"]["consumed"]
 

@@ -174,6 +174,6 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path)
     parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--round-count", type=int, default=3)
+    parser.add_argument("--round-count", type=int, default=5)
     parser.add_argument("--worker-count", type=int, default=60)
     print(json.dumps(asyncio.run(run_races(**vars(parser.parse_args())))))
