@@ -80,7 +80,9 @@ class Ledger:
         self.labels.update(labels)
 
     async def check_invites(self):
-        invites = await self.client.query(ListInvites(), timeout_s=TIMEOUT_S)
+        invites = []
+        while page := await self.client.query(ListInvites(len(invites)), timeout_s=TIMEOUT_S):
+            invites += page
         assert {invite.label for invite in invites} >= self.labels
 
     async def wait_for_status(self, index, condition):

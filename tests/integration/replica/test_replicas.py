@@ -4,6 +4,9 @@ import asyncio
 import contextlib
 import dataclasses
 import shutil
+import threading
+import time
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -13,7 +16,9 @@ from rollex.cluster.clients import Clients
 from rollex.consensus.state import InconsistentLogError, State
 from rollex.ledger.client.replica_protocol import DONE, REQUEST_HEADER, Method, NodeStatus
 from rollex.ledger.client.replicas import LedgerClient
+from rollex.ledger.replica import persistence
 from rollex.ledger.replica.server import run_replica
+from rollex.ledger.replica.snapshots import Snapshots
 from rollex.protocol.commands import RevokeInvite, Tick
 from rollex.protocol.errors import Reason, RefusedError, RollexError, UnavailableError
 from rollex.protocol.queries import GetRun, LedgerPosition, ListInvites
@@ -22,7 +27,10 @@ from rollex.transport.security import Security
 from rollex.transport.server import RpcServer
 from tests.support.replicas import TIMEOUT_S
 from tests.support.stores import NODE_INDEXES, SECURITY
+from tests.support.volunteers import cancel_task
 from tests.support.waiting import wait_until
+
+FAILOVER_TIMEOUT_S = 6
 
 
 async def test_client_and_leader_task_follow_the_new_leader(ledger):
@@ -291,19 +299,74 @@ async def test_leader_whose_write_without_entries_hangs_is_replaced(ledger, monk
     monkeypatch.setattr(State, "take_write", start_empty_write)
     try:
         await wait_until(lambda: not is_running.is_set())
-        await wait_until(lambda: ledger.leader_task_indexes - {leader_index})
+        await wait_until(lambda: ledger.leader_task_indexes - {leader_index}, FAILOVER_TIMEOUT_S)
         await ledger.write_invites(1)
     finally:
         monkeypatch.undo()
         is_running.set()
 
 
-async def test_node_reports_a_disk_that_hangs(ledger):
+@pytest.mark.parametrize("fault", ["hang", "error"])
+async def test_leader_whose_disk_fails_at_a_snapshot_is_replaced(ledger, monkeypatch, fault):
+    await ledger.list_nodes()
+    take_write, snapshot_indexes, failed_indexes = State.take_write, {}, set()
+
+    def fail_write_of_snapshot(state):
+        if write := take_write(state):
+            index, record = state.node_index, write.record
+            has_new_snapshot = record.snapshot.index > snapshot_indexes.get(index, 0)
+            snapshot_indexes[index] = record.snapshot.index
+            is_leader = index in ledger.leader_task_indexes
+            if has_new_snapshot and is_leader and not (record.entries or failed_indexes):
+                failed_indexes.add(index)
+                if fault == "hang":
+                    ledger.disks[index].is_running.clear()
+                else:
+                    ledger.disks[index].failing_operation = "write"
+        return write
+
+    async def write_until_cancelled():
+        while True:
+            await ledger.write_invites(50)
+            await asyncio.sleep(0.1)
+
+    monkeypatch.setattr(State, "take_write", fail_write_of_snapshot)
+    # A snapshot's write has no entries only by chance, so each batch of invites causes a snapshot.
+    monkeypatch.setattr(Snapshots, "snapshot_bytes", 0)
+    writer = asyncio.create_task(write_until_cancelled())
+    try:
+        await wait_until(lambda: failed_indexes, TIMEOUT_S)
+        await wait_until(lambda: ledger.leader_task_indexes - failed_indexes, FAILOVER_TIMEOUT_S)
+        await ledger.write_invites(1)
+        await cancel_task(writer)
+        await ledger.check_invites()
+    finally:
+        for disk in ledger.disks:
+            disk.is_running.set()
+        await cancel_task(writer)
+
+
+async def test_node_reports_a_disk_that_has_hung_for_8_seconds(ledger, monkeypatch):
     _, index, _ = await ledger.list_nodes()
-    ledger.disks[index].is_running.clear()
+    disk, clock, has_hung = ledger.disks[index], Mock(), threading.Event()
+    sync_file = disk.sync_file
+
+    def hang_first_sync(descriptor):
+        if not has_hung.is_set():
+            disk.is_running.clear()
+            has_hung.set()
+        sync_file(descriptor)
+
+    clock.perf_counter.return_value = time.perf_counter()
+    monkeypatch.setattr(persistence, "time", clock)
+    monkeypatch.setattr(disk, "sync_file", hang_first_sync)
     try:
         await ledger.write_invites(5)
-        await ledger.wait_for_status(index, lambda s: "to its disk" in (s.waiting_reason or ""))
+        await wait_until(has_hung.is_set)
+        clock.perf_counter.return_value += 8
+        await ledger.wait_for_status(
+            index, lambda s: "write to its disk" in (s.waiting_reason or "")
+        )
     finally:
         ledger.disks[index].is_running.set()
     await ledger.wait_for_status(index, lambda s: "its disk" not in (s.waiting_reason or ""))
