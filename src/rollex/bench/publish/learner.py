@@ -5,9 +5,13 @@ per version to `steps.jsonl` in its directory.
 """
 
 import asyncio
+import contextlib
+import fcntl
 import sys
 import time
+from collections.abc import AsyncIterator
 from pathlib import Path
+from typing import BinaryIO
 
 import msgspec
 
@@ -36,6 +40,14 @@ class StepRecord(msgspec.Struct, frozen=True):
     publish_s: float
 
 
+@contextlib.asynccontextmanager
+async def lock_steps_file(directory: Path) -> AsyncIterator[BinaryIO]:
+    """The lock prevents a kill between a publication and its record."""
+    with (directory / STEPS_FILE_NAME).open("ab") as file:
+        await asyncio.to_thread(fcntl.flock, file, fcntl.LOCK_EX)
+        yield file
+
+
 async def run_learner(config_path: Path, options: LearnerOptions) -> None:
     model = ModelFile(round(options.model_mb * 1e6), options.changed_share)
     directory = Path(options.directory)
@@ -61,10 +73,10 @@ async def run_learner(config_path: Path, options: LearnerOptions) -> None:
             sample_count = sum([len(batch.samples) async for batch in client.stream_batches()])
             state = await asyncio.to_thread(create_state, client.step + 1)
             await asyncio.sleep(step_end - time.monotonic())
-            started_at = time.monotonic()
-            version = await client.publish_version(state)
-            record = StepRecord(version, sample_count, round(time.monotonic() - started_at, 2))
-            with (directory / STEPS_FILE_NAME).open("ab") as file:
+            async with lock_steps_file(directory) as file:
+                started_at = time.monotonic()
+                version = await client.publish_version(state)
+                record = StepRecord(version, sample_count, round(time.monotonic() - started_at, 2))
                 file.write(msgspec.json.encode(record) + b"\n")
 
 

@@ -10,7 +10,12 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from rollex.bench.publish.learner import STEPS_FILE_NAME, LearnerOptions, StepRecord
+from rollex.bench.publish.learner import (
+    STEPS_FILE_NAME,
+    LearnerOptions,
+    StepRecord,
+    lock_steps_file,
+)
 from rollex.bench.saturate.intake import (
     SHARED_MACHINE_OVERRIDES,
     build_overrides,
@@ -78,7 +83,8 @@ async def measure_publishing(
         start = await take_reading(site)
         await _wait_for_steps(cluster, read_steps, 1 + options.step_count // 2)
         await asyncio.sleep(options.step_interval_s / 2)
-        await cluster.stop_process("learner", signal.SIGKILL)
+        async with lock_steps_file(model_directory):
+            await cluster.stop_process("learner", signal.SIGKILL)
         cluster.start_process("learner")
         await _wait_for_steps(cluster, read_steps, 1 + options.step_count)
         await asyncio.sleep(options.step_interval_s / 3)
