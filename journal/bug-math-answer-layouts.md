@@ -15,8 +15,7 @@
 label would give 1 to "Probably, the answer is 18".
 
 **Cost.** Two different boxes with only spacing between them are now a list, where the last one counted. Prose and prompts are understood in
-English only. A `####` sentence that contradicts its box without a known qualifier or another number, such as "It differs from 18", is
-ignored like any other prose after a box. Only the boxed value can score.
+English only. The rule for a restatement [rewarded contradictions](bug-math-contradicted-box.md), and was replaced.
 
 **Tests.** `tests/unit/environments/test_math_layouts.py`, which also tries hedges in each accepted layout, and
 `test_the_prompt_resolves_an_ambiguous_notation`. The script is `tests/reproductions/rewards/wrong_math_rewards.py`.

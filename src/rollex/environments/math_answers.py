@@ -7,7 +7,16 @@ from fractions import Fraction
 
 from rollex.environments.math_boxes import BOX, MAX_ANSWER_LENGTH, read_last_boxes
 from rollex.environments.math_notation import is_answer_label, parse_answer
-from rollex.environments.math_units import has_qualifier, has_quantity
+from rollex.environments.math_prose import (
+    DIGITS,
+    STATED_ANSWER,
+    contradicts_box,
+    is_restatement,
+    is_title,
+    list_numbers,
+    states_other_number,
+)
+from rollex.environments.math_units import has_quantity
 from rollex.environments.problem_files import UnsolvableRowError
 
 _QUOTED_MARKER = re.compile(r"""["'`\u2018\u201c]#### ?[.,]?["'`\u2019\u201d](?! *\$?-?\d)""")
@@ -17,41 +26,49 @@ _SECTION_NUMBER = re.compile(
 )
 # A larger number starts a section only if it continues a numbering.
 _MAX_FIRST_SECTION_NUMBER = 9
-_STATED_ANSWER = re.compile(r"(?i)\b(answer|result|total)(?: is\b:?| ?[:=])([^\n]*)")
+_MAX_CONTEXT_LENGTH = 4000
 _CONDITIONAL_NOTE = re.compile(
     r"(?im)^[ (*_]*note(?: that|:)[*_]* if (?P<condition>[^,\n]*),(?:[^.\n]|\.\d)*"
 )
 _OPERATION = re.compile(r"\d[\d.,]*(?: ?(?:[-+*/x\u00d7]|\\[a-z]+|and|plus|by) ?\$?\d[\d.,]*)+")
-_DIGITS = re.compile(r"\d+(?:[.,]\d+)*")
 _DECIMAL_COMMA_NUMBER = re.compile(r"[-+]?\d{1,3}\.\d{3}(?:(?:\.\d{3})*,\d+|(?:\.\d{3})+)")
 
 
-def extract_answer(text: str) -> str | None:
+def extract_answer(text: str, problem_text: str = "") -> str | None:
     r"""Return the content of the last `\boxed{}` or `####` line, whichever comes later."""
     text = _QUOTED_MARKER.sub('""', text)
     boxed_answer, box_end = read_last_boxes(text)
     answer, section_count = boxed_answer, 0
+    earlier_text = f"{problem_text}\n{text[:box_end][-_MAX_CONTEXT_LENGTH:]}"
     for match, successor in itertools.pairwise([*_MARKED_LINE.finditer(text, box_end), None]):
         assert match is not None
         line = match[1].rstrip("# \t\r").rpartition("####")[2].strip()[: MAX_ANSWER_LENGTH + 1]
         body = text[match.end() : successor.start() if successor else None].strip()
         if body and is_answer_label(line):
             line = _read_labeled_answer(body)
-            if not box_end or parse_answer(line).number is not None:
+            paragraph = body.partition("\n\n")[0][:MAX_ANSWER_LENGTH]
+            is_value = not box_end or parse_answer(line).number is not None
+            if is_value or contradicts_box(paragraph, boxed_answer, earlier_text):
                 answer = line
             continue
         section = _SECTION_NUMBER.fullmatch(line)
         is_next_section = section is not None and int(section["number"]) == section_count + 1
         section_count += is_next_section
         # `####` also starts a Markdown heading, which has text below it.
-        if box_end and (body or successor) and parse_answer(line).number is None:
+        may_be_heading = box_end and (body or successor) and parse_answer(line).number is None
+        if may_be_heading and (
+            is_title(line) or not contradicts_box(line, boxed_answer, earlier_text)
+        ):
             continue
         is_first = section is not None and int(section["number"]) <= _MAX_FIRST_SECTION_NUMBER
         follows_box = bool(box_end and is_first and section and section["mark"])
         is_numbered = follows_box or (is_next_section and section_count > 1)
         preceding_text = text[max(0, match.start() - MAX_ANSWER_LENGTH) : match.start()]
         is_heading = body and _is_heading(line, preceding_text, body, is_numbered)
-        answer = boxed_answer if is_heading or _is_restatement(line, boxed_answer) else line
+        keeps_box = is_heading or is_restatement(line, boxed_answer, problem_text)
+        answer = boxed_answer if keeps_box else line
+    if answer == boxed_answer and answer and states_other_number(text[box_end:], answer):
+        return None
     return answer if 0 < len(answer) <= MAX_ANSWER_LENGTH else None
 
 
@@ -66,7 +83,9 @@ def normalize_reference(value: object) -> str:
     text = extract_answer(value)
     if text is None:
         if BOX.search(value):
-            raise UnsolvableRowError("the solution's last \\boxed is empty or not closed")
+            raise UnsolvableRowError(
+                "the solution's last \\boxed is empty, not closed or contradicted"
+            )
         text = value.strip()
         if not text or "####" in text or "\n" in text or len(text) > MAX_ANSWER_LENGTH:
             raise ValueError(f"the answer {value!r:.60} has no final answer after #### or \\boxed")
@@ -80,8 +99,8 @@ def normalize_reference(value: object) -> str:
 def _read_labeled_answer(body: str) -> str:
     """Return the first paragraph's lines as a list, or all lines if others add a candidate."""
     paragraph, _, remainder = body.partition("\n\n")
-    has_other_numbers = not set(_list_numbers(remainder)) <= set(_list_numbers(paragraph))
-    has_numerals = has_quantity(_DIGITS.sub("", remainder))
+    has_other_numbers = not set(list_numbers(remainder)) <= set(list_numbers(paragraph))
+    has_numerals = has_quantity(DIGITS.sub("", remainder))
     has_candidates = has_other_numbers or has_numerals or re.match(r"(?i)\W*or\b", remainder)
     text = body if has_candidates or not re.search(r"\w{2} \w{2}", remainder) else paragraph
     if len(text) > MAX_ANSWER_LENGTH:
@@ -89,23 +108,11 @@ def _read_labeled_answer(body: str) -> str:
     return ", ".join(line.strip() for line in text.splitlines() if parse_answer(line).text)
 
 
-def _is_restatement(line: str, boxed_answer: str) -> bool:
-    """Whether `line` is a sentence whose only value is the number `boxed_answer`, unqualified."""
-    if not boxed_answer or (number := parse_answer(boxed_answer).number) is None:
-        return False
-    word = r"[^\W\d_]+(?:['\u2019-][a-z]*)?[,:]?"
-    pattern = rf"((?:{word} ){{2,}})(\S*\d)(?:\\%)?,?((?: {word})*)!?"
-    sentence = re.fullmatch(pattern, parse_answer(line).text)
-    if not sentence or has_qualifier(sentence[1] + sentence[3]):
-        return False
-    return parse_answer(sentence[2]).number == number
-
-
 def _remove_problem_variants(body: str, numbers: list[str]) -> str:
     """Remove notes whose condition has a quantity other than `numbers`: they change the problem."""
 
     def replace_note(note: re.Match[str]) -> str:
-        is_about_answer = set(numbers) & set(_list_numbers(note["condition"]))
+        is_about_answer = set(numbers) & set(list_numbers(note["condition"]))
         return "" if has_quantity(note["condition"]) and not is_about_answer else note[0]
 
     return _CONDITIONAL_NOTE.sub(replace_note, body)
@@ -116,13 +123,13 @@ def _is_heading(line: str, preceding_text: str, body: str, is_numbered: bool) ->
 
     `is_numbered` is true if `line` continues a numbering, or is an enumerator after a box.
     """
-    numbers = _list_numbers(line)
+    numbers = list_numbers(line)
     body = _remove_problem_variants(body, numbers)
-    body_numbers = _list_numbers(body)
+    body_numbers = list_numbers(body)
     if not numbers or numbers[-1:] == body_numbers[-1:]:
         return False
-    subject, statement = [("", ""), *_STATED_ANSWER.findall(body)][-1]
-    stated_numbers = _list_numbers(_OPERATION.sub("", statement.rpartition("=")[2]))
+    subject, statement = [("", ""), *STATED_ANSWER.findall(body)][-1]
+    stated_numbers = list_numbers(_OPERATION.sub("", statement.rpartition("=")[2]))
     if numbers[0] in stated_numbers:
         return False
     section = _SECTION_NUMBER.fullmatch(line)
@@ -131,11 +138,7 @@ def _is_heading(line: str, preceding_text: str, body: str, is_numbered: bool) ->
         return True
     # The text around an answer derives or repeats it.
     last_line = preceding_text.rstrip().rpartition("\n")[2]
-    results = _list_numbers(_OPERATION.sub("", f"{last_line}\n{body}"))
+    results = list_numbers(_OPERATION.sub("", f"{last_line}\n{body}"))
     if not section or int(section["number"]) > _MAX_FIRST_SECTION_NUMBER or numbers[0] in results:
         return False
     return is_contradicted or bool(section["mark"] and (body_numbers or subject))
-
-
-def _list_numbers(text: str) -> list[str]:
-    return [digits.replace(",", "") for digits in _DIGITS.findall(text)]

@@ -13,8 +13,6 @@ from typing import NamedTuple
 from rollex.environments.math_units import (
     SCALES,
     UnitContext,
-    has_operator,
-    has_qualifier,
     is_requested_unit,
     is_unit,
 )
@@ -61,10 +59,15 @@ _REWRITES = [
 ]
 # Pictographs, without crosses, question marks and faces.
 _DECORATION = r"[\u2600-\u2714\u2728\u27a1\u2b50\ufe0f\U0001f300-\U0001f5ff\U0001f7e0-\U0001f7eb ]"
+# Any other word may negate, hedge or change the value, as in "I doubt the answer is 18".
+_LABEL_WORD = r"""therefore|thus|so|hence|then|finally|consequently|overall|in|conclusion|summary
+    |actually|and|now|here|this|that|is|we|get|gives|find|conclude|means|the|my|our|your|his|her
+    |its|their|final|correct(?:ed)?|right|true|real|actual|exact|simplified|numeric(?:al)?|short
+    |boxed|required|requested|desired|revised|updated|new|end|net|grand|sum|combined|complete|full
+    |total|(?:hour|dai|week|month|year)ly|annual"""
 _LABEL = re.compile(
-    rf"""(?ix) (?P<introduction> {_DECORATION}*
-    (?: (?:therefore|thus|so|hence|then|finally|consequently|overall|in\ (?:conclusion|summary))
-    ,?\ )? ) (?P<modifiers>[a-z\ ]{{0,30}}) \b(?:answer|result|total) (?:\ is:?|\ ?:)"""
+    rf"""(?ix) {_DECORATION}* (?:(?:{_LABEL_WORD}),?\ ){{0,8}} (?:answer|result|total)
+    (?:\ is:?|\ ?:)"""
 )
 _SCALE = re.compile(rf"(?i)(?P<value>.*[\d}}]) (?P<scales>(?:(?:{'|'.join(SCALES)})s? ?)+)")
 _NUMBER = re.compile(
@@ -147,8 +150,7 @@ def _remove_formatting(text: str) -> str:
     for pattern, replacement in _REWRITES:
         text = pattern.sub(replacement, text)
     if label := _LABEL.match(text):
-        is_hedged = has_qualifier if label["introduction"].strip() else has_operator
-        text = text if is_hedged(label["modifiers"]) else text[label.end() :]
+        text = text[label.end() :]
     return text.strip().rstrip(".。").strip()
 
 

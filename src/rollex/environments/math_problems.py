@@ -115,7 +115,7 @@ class MathEnvironment:
         return Score(math.fsum(terms), score.status, is_reproducible)
 
     def _check_answer(self, problem: Problem, final_text: str) -> Score:
-        answer = extract_answer(final_text)
+        answer = extract_answer(final_text, problem.prompt)
         if answer is None:
             return Score(0.0, ScoreStatus.UNPARSED)
         return compare_answers(

@@ -130,6 +130,89 @@ def test_only_the_final_answer_scores(completion):
     check_rewards(0, "6", [completion])
 
 
+EGGS = "Janet sells 9 eggs at the farmers' market in 2 hours. How much does she make every day?"
+
+
+@pytest.mark.parametrize(
+    "ending",
+    [
+        "#### It differs from 18",
+        "#### The real answer exceeds 18",
+        "#### The answer cannot be 18",
+        "#### The answer surpasses 18",
+        "#### My mistaken result was 18",
+        "#### Nobody makes 18 a day",
+        "#### Janet denies 18",
+        "#### Janet makes 18 supposing luck",
+        *(
+            f"#### {line}\nI hope that this helps."
+            for line in (
+                "She makes 19 a day.",
+                "18 or 19",
+                r"\frac{19}{2}",
+                "x + 1",
+                "It is not 18",
+            )
+        ),
+        "#### The answer is nineteen\nI hope that this helps.",
+        *(
+            f"#### Final Answer\n{paragraph}"
+            for paragraph in ("She makes 19 dollars.", "nineteen", "18 or 19", r"\frac{1}{2}")
+        ),
+        "#### Final Answer\nShe makes 19 dollars from 18 eggs.",
+        "#### Final Answer\nThere is no solution.",
+        "#### Final Answer\nIt is not equal to 18.",
+        "#### Final Answer\nShe makes 18 or more.",
+        "Actually, the answer is 19.",
+        "#### 3.\n**Final answer:** 19",
+    ],
+)
+def test_a_contradicted_box_does_not_score(ending):
+    check_rewards(0, "18", [f"\\boxed{{18}}\n{ending}"], EGGS)
+
+
+@pytest.mark.parametrize(
+    "ending",
+    [
+        "#### Janet makes $18 every day at the farmers' market.",
+        "#### So she sells the eggs for 18 dollars.",
+        *(
+            f"#### {title}\n9 * 2 = 18"
+            for title in ("Verification", "Step 3: Let x = 2.", "Method 2", "2. Check", "Q.E.D.")
+        ),
+        "#### Double-check.\n9 * 2 = 18",
+        "#### Checking the result\n9 * 2 = 18",
+        "#### Why the answer is 18\nEach of 9 eggs costs 2 dollars.",
+        "#### Final Answer\nHer income from 9 eggs comes to $18.",
+        "#### Final Answer\n**18**\n\nCheck: 9 * 2 = 18",
+        "#### Final Answer\nShe does not eat them, so she makes $18.00 more than Tom.",
+        "The answer is 18.",
+        "Without the last egg, the answer is 16.",
+    ],
+)
+def test_text_that_agrees_with_a_box_keeps_it(ending):
+    check_rewards(1, "18", [f"\\boxed{{18}}\n{ending}"], EGGS)
+
+
+def test_a_sentence_may_repeat_a_boxed_expression():
+    template = "\\boxed{\\frac{1}{2}}\n#### Final Answer\nThe probability is $VALUE$."
+    check_rewards(1, "0.5", [template.replace("VALUE", r"\frac{1}{2}")])
+    check_rewards(0, "0.5", [template.replace("VALUE", r"\frac{1}{3}")])
+
+
+@pytest.mark.parametrize(
+    ("expected", "label"),
+    [
+        *((1, each) for each in ("My final", "The correct", "So the", "We conclude that the")),
+        *((0, f"I {verb} the") for verb in ("think", "believe", "doubt")),
+        *((0, each) for each in ("Probably the", "Possible", "Twice the", "Nobody thinks the")),
+    ],
+)
+def test_a_label_has_no_hedge(expected, label):
+    line = f"#### {label} answer is 18"
+    check_rewards(expected, "18", [line, f"\\boxed{{18}}\n{line}"], "Think step by step.")
+
+
 @pytest.mark.parametrize(
     ("reference", "correct_answers", "wrong_answers"),
     [
