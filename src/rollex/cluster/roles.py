@@ -24,6 +24,7 @@ from rollex.cluster.config.schema import Config, is_loopback
 from rollex.cluster.garbage_collection import GarbageCollector, reduce_garbage_collection
 from rollex.cluster.logs import configure_logging
 from rollex.cluster.monitoring import HEALTH_TIMEOUT_S, serve_admin_port
+from rollex.cluster.unconfirmed_settings import check_settings_are_confirmed
 from rollex.ledger.client.cells import CellClients
 from rollex.protocol.blobs import compute_digest
 from rollex.protocol.errors import UnavailableError
@@ -262,6 +263,7 @@ def run_learner_process(config: Config) -> None:
 
     async def serve(clients: Clients) -> None:
         await log_missing_quorum(clients)
+        await check_settings_are_confirmed(config, config.run)
         client = LearnerClient(
             config.run, clients.ledger, clients.blobs, remote_cells=clients.remote_cells
         )

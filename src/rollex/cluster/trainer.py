@@ -6,8 +6,11 @@ from contextlib import AbstractAsyncContextManager
 from pathlib import Path
 from typing import Any
 
+from msgspec.structs import replace
+
 from rollex.cluster.clients import Clients, open_clients
 from rollex.cluster.config.schema import load_config
+from rollex.cluster.unconfirmed_settings import check_settings_are_confirmed
 from rollex.learner.client import LearnerClient
 from rollex.learner.publishing import PublisherOptions
 from rollex.learner.threads import enter_in_thread
@@ -28,6 +31,9 @@ async def connect_learner(
     are published as deltas.
     """
     config = load_config(config_path, overrides)
+    if config.unconfirmed_run_digest is not None:
+        file_config = replace(config, run=load_config(config_path).run)
+        await check_settings_are_confirmed(file_config, config.run)
     async with open_learner(
         config.run, open_clients(config, Role.LEARNER), PublisherOptions(snapshot_every_versions)
     ) as client:

@@ -20,6 +20,7 @@ from rollex.cluster.provisioning.directories import (
     replace_ledger_host,
     write_host_directory,
 )
+from rollex.cluster.unconfirmed_settings import compute_settings_digest
 from rollex.protocol.errors import ConfigError
 from rollex.protocol.invites import decode_invite
 from rollex.protocol.roles import Role
@@ -222,6 +223,15 @@ def test_a_new_learner_host_gets_the_settings_of_the_existing_one(tmp_path, host
     expected = update_config_file(tmp_path / "hosts/trainer/rollex.toml", values)
     config = load_config(write_host_directory(tmp_path / "rollex.toml", host, roles, None))
     assert (config.run, config.learner) == (expected.run, expected.learner)
+
+
+def test_learner_hosts_without_a_predecessor_are_marked_as_unconfirmed(tmp_path):
+    create_distributed_cluster(tmp_path, Topology(HOSTS), {})
+    assert load_config(tmp_path / "hosts/trainer").unconfirmed_run_digest is None
+    shutil.rmtree(tmp_path / "hosts/trainer")
+    for host in ("second", "third"):
+        config = load_config(write_host_directory(tmp_path / "rollex.toml", host, [], None))
+        assert config.unconfirmed_run_digest == compute_settings_digest(config.run)
 
 
 def test_a_new_learner_host_is_refused_if_the_settings_are_ambiguous(tmp_path):

@@ -163,6 +163,8 @@ class Config(_Table, frozen=True):
     admin: AdminConfig = AdminConfig()
     log: LogConfig = LogConfig()
     run: RunSettings = RunSettings()
+    # Identifies a `run` that may differ from the ledger's. See `cluster.unconfirmed_settings`.
+    unconfirmed_run_digest: str | None = None
 
     def __post_init__(self) -> None:
         audit_rate = self.run.verification.min_audit_rate

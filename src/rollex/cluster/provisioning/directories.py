@@ -34,7 +34,10 @@ from rollex.cluster.provisioning.certificates import (
     issue_certificate,
 )
 from rollex.cluster.provisioning.keys import generate_keys, write_host_keys
-from rollex.cluster.provisioning.learner_settings import select_learner_tables
+from rollex.cluster.provisioning.learner_settings import (
+    mark_unconfirmed_settings,
+    select_learner_tables,
+)
 from rollex.protocol.errors import ConfigError
 from rollex.protocol.roles import Role
 from rollex.transport.addresses import format_address, parse_address
@@ -159,7 +162,7 @@ def create_distributed_cluster(
     for cell in remote_cells:
         add_cell(path, cell, [], certificate_directory)
     for host, roles in roles_by_host.items():
-        write_host_directory(path, host, roles, certificate_directory)
+        write_host_directory(path, host, roles, certificate_directory, is_cluster_new=True)
     return load_config(path)
 
 
@@ -194,6 +197,8 @@ def write_host_directory(
     roles: Collection[Role],
     certificate_directory: Path | None,
     cell_index: int | None = None,
+    *,
+    is_cluster_new: bool = False,
 ) -> Path:
     """Write what `host` needs for `roles` and its earlier ones. `config_path` is the operator's.
 
@@ -201,7 +206,8 @@ def write_host_directory(
     """
     config = _load_distributed_config(config_path)
     cell_index = _choose_host_cell(config_path, config, host, cell_index)
-    return _write_host(config_path, host, roles, certificate_directory, {"cell_index": cell_index})
+    overrides = {"cell_index": cell_index}
+    return _write_host(config_path, host, roles, certificate_directory, overrides, is_cluster_new)
 
 
 def replace_ledger_host(
@@ -346,6 +352,7 @@ def _write_host(
     roles: Collection[Role],
     certificate_directory: Path | None,
     overrides: Mapping[str, Any],
+    is_cluster_new: bool = False,
 ) -> Path:
     config = load_config(config_path, overrides)
     host_directory = get_host_directory(config_path, host)
@@ -357,6 +364,8 @@ def _write_host(
     values = {**overrides, "credentials_directory": output_directory.name}
     if Role.LEARNER in roles and host_path not in (paths := _list_learner_files(config_path)):
         values |= select_learner_tables(config_path, paths, host_path)
+        if not is_cluster_new:
+            values |= mark_unconfirmed_settings(config_path, paths, host_path)
     install_certificate(config, host_directory, roles, certificate_directory)
     write_host_keys(config.credentials_directory, output_directory, roles)
 

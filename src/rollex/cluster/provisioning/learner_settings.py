@@ -9,7 +9,8 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
-from rollex.cluster.config.schema import read_config_text, read_overrides
+from rollex.cluster.config.schema import load_config, read_config_text, read_overrides
+from rollex.cluster.unconfirmed_settings import compute_settings_digest
 from rollex.protocol.errors import ConfigError
 
 _TABLE_NAMES = ("run", "learner")
@@ -46,6 +47,22 @@ def select_learner_tables(
         )
     _logger.warning("%s sets %s, which %s does not", host_path, ", ".join(keys), source_path)
     return {}
+
+
+def mark_unconfirmed_settings(
+    operator_path: Path, learner_paths: Sequence[Path], host_path: Path
+) -> dict[str, str]:
+    """Return the key that stops a new learner host from reverting a deleted one's settings."""
+    if learner_paths:
+        digest = load_config(learner_paths[0]).unconfirmed_run_digest
+    else:
+        _logger.warning(
+            "%s has no other learner's [run] and [learner] to copy; repeat any edits of them",
+            host_path,
+        )
+        initial_path = host_path if host_path.exists() else operator_path
+        digest = compute_settings_digest(load_config(initial_path).run)
+    return {} if digest is None else {"unconfirmed_run_digest": digest}
 
 
 def _read_learner_keys(path: Path) -> dict[str, Any]:
