@@ -1,7 +1,7 @@
 """The group comparison: finds wrong weights and false log-probabilities with no forward pass.
 
-A token's log-probability depends only on the weights and on the tokens before it. So members of a
-group that start on one version must report the same values for as long as their tokens are equal.
+A token's log-probability depends only on the tokens up to it and on their weights. So members of a
+group must report the same values for as long as their tokens and the tokens' versions are equal.
 The comparison only selects samples for re-execution; it never convicts.
 """
 
@@ -19,6 +19,7 @@ from rollex.protocol.batches import SampleRecord
 # Members rarely have more tokens in common.
 _MAX_PREFIX_LENGTH = 64
 _NO_TOKEN = -1
+_TOKEN_ID_BITS = 32
 # In nats, above the rounding of float32. `GroupComparison` raises it for a noisier policy.
 _INITIAL_TOLERANCE = 0.001
 _TOLERANCE_MARGIN = 1.25
@@ -27,6 +28,9 @@ _TOLERANCE_MARGIN = 1.25
 _NOISE_FACTOR = 4
 _NOISY_SHARE = 1 / 8
 _RECENT_SAMPLE_COUNT = 2048
+# A value that this many workers report, up to the rounding of float32, is taken to have no noise.
+_MIN_CONSENSUS_WORKERS = 2
+_MAX_CONSENSUS_GAP = 0.0001
 
 
 class Contradictions(NamedTuple):
@@ -64,13 +68,21 @@ class GroupComparison:
 
         suspect_ids: dict[int, None] = {}
         contested_ids: dict[int, None] = {}
+        # The gap between two re-executed samples may be the sum of two opposite errors. So against
+        # a consensus, half of it is all that re-execution is known to accept.
+        max_error = _TOLERANCE_MARGIN * self._max_reexecuted_gap / 2
+        consensus_tolerance = min(self._tolerance, max(_INITIAL_TOLERANCE, max_error))
         for index in np.argsort(-max_gaps, kind="stable").tolist():
-            if max_gaps[index] <= self._tolerance:
+            if max_gaps[index] <= consensus_tolerance:
                 break
+            needs_consensus = max_gaps[index] <= self._tolerance
+            max_gap = _MAX_CONSENSUS_GAP if needs_consensus else self._tolerance / 2
             sides = [
-                table.find_agreeing_records(row, int(gaps[index].argmax()), self._tolerance / 2)
+                table.find_agreeing_records(row, int(gaps[index].argmax()), max_gap)
                 for row in rows[index : index + 2]
             ]
+            if needs_consensus and max(map(_count_workers, sides)) < _MIN_CONSENSUS_WORKERS:
+                continue
             suspect_ids |= dict.fromkeys(_select_weaker_side(sides))
             for side in sides:
                 if not any(record.is_reexecuted for record in side):
@@ -94,7 +106,7 @@ class GroupComparison:
 
 
 class _PrefixTable:
-    """The start of each sample's first segment, as [row, position].
+    """The start of each sample, as [row, position]. Tokens of different versions are unequal.
 
     Only the samples of one item of `sample_sets` are compared with each other.
     """
@@ -107,9 +119,14 @@ class _PrefixTable:
         self._log_probabilities = np.zeros(self._token_ids.shape)
         for row, sample in enumerate(samples):
             generation, segments = sample._generation, sample.record.segments
-            token_count = segments[0].token_count if segments else len(generation.token_ids)
-            length = min(token_count, _MAX_PREFIX_LENGTH)
+            length = min(len(generation.token_ids), _MAX_PREFIX_LENGTH)
             self._token_ids[row, :length] = generation.token_ids[:length]
+            start = 0
+            for segment in segments:
+                end = min(length, start + segment.token_count)
+                version_offset = segment.version - sample.record.version
+                self._token_ids[row, start:end] += version_offset << _TOKEN_ID_BITS
+                start = end
             self._log_probabilities[row, :length] = generation.log_probabilities[:length]
         # A low temperature magnifies rounding errors.
         temperatures = np.array([record.sampling.temperature for record in self.records])
@@ -144,14 +161,17 @@ class _PrefixTable:
         return [self.records[other] for other in rows[abs(values[rows] - values[row]) <= max_gap]]
 
 
+def _count_workers(records: list[SampleRecord]) -> int:
+    return len({record.worker_id for record in records})
+
+
 def _select_weaker_side(sides: list[list[SampleRecord]]) -> list[int]:
     """A re-executed sample outweighs any majority of workers, and a tie selects both sides.
 
     If forgers are the majority, the group returns with its honest members re-executed.
     """
     supports = [
-        (any(record.is_reexecuted for record in side), len({record.worker_id for record in side}))
-        for side in sides
+        (any(record.is_reexecuted for record in side), _count_workers(side)) for side in sides
     ]
     return [
         record.sample_id

@@ -6,29 +6,19 @@ from tests.support.known_issues import mark_known_issue
 from tests.unit.learner.test_group_comparison import create_sample, select_suspects
 
 
-@mark_known_issue("only the first segment is compared")
-def test_sample_with_a_first_segment_of_one_token_is_compared():
-    segments = (Segment(0, 1), Segment(1, 2))
-    honest = [create_sample(index, segments=segments) for index in range(2)]
-    forged = create_sample(9, errors=(0, 0.5, 0.5), segments=segments)
-    assert select_suspects(*honest, forged) == [9]
+@mark_known_issue("no other member has these tokens on these versions")
+def test_sample_that_alone_switches_versions_after_one_token_is_compared():
+    forged = create_sample(9, errors=(0, 0.5, 0.5), segments=(Segment(0, 1), Segment(1, 2)))
+    assert select_suspects(create_sample(0), create_sample(1), forged) == [9]
 
 
-@mark_known_issue("they cannot be told from honest machines with that much noise")
-def test_workers_that_deliver_a_quarter_of_the_samples_cannot_raise_the_tolerance():
+@mark_known_issue("two samples cannot be told from two honest ones with opposite errors")
+def test_raised_tolerance_does_not_hide_an_error_from_a_single_other_worker():
     comparison = GroupComparison()
-
-    def create_group(group_id, errors, is_reexecuted):
-        return [
-            create_sample(
-                8 * group_id + index,
-                errors=error,
-                group_id=group_id,
-                is_reexecuted=is_reexecuted and bool(error),
-            )
-            for index, error in enumerate(errors + [0.0] * (8 - len(errors)))
+    comparison.select_suspects(
+        [
+            create_sample(index, errors=0.09 * (-1) ** index, is_reexecuted=True)
+            for index in range(2)
         ]
-
-    for group_id in range(20):
-        comparison.select_suspects(create_group(group_id, [0.09, -0.09], True))
-    assert comparison.select_suspects(create_group(20, [0.2], False)) == [160]
+    )
+    assert comparison.select_suspects([create_sample(2), create_sample(3, errors=0.2)])

@@ -64,6 +64,16 @@ def test_first_segment_is_compared_even_if_it_is_context():
     assert select_suspects(create_sample(0, is_reexecuted=True), forged) == [1]
 
 
+def test_later_segments_are_compared_while_their_versions_are_equal():
+    segments = (Segment(0, 1), Segment(1, 2))
+    honest = [create_sample(index, segments=segments) for index in range(2)]
+    assert select_suspects(*honest, create_sample(9, errors=(0, 0.5, 0.5), segments=segments)) == [
+        9
+    ]
+    skipping = create_sample(9, errors=(0, 0.5, 0.5), segments=(Segment(0, 1), Segment(2, 2)))
+    assert select_suspects(*honest, skipping) == []
+
+
 def test_rounding_that_a_low_temperature_magnifies_is_tolerated():
     sampling = SamplingParameters(temperature=0.01)
     samples = [create_sample(index, errors=0.01 * index, sampling=sampling) for index in (0, 1)]
@@ -105,7 +115,7 @@ def test_majority_is_contested_unless_one_of_it_was_reexecuted():
     assert find_contradictions([create_sample(0), checked, minority]) == ([9], [])
 
 
-@pytest.mark.parametrize(("noisy_group_count", "noisy_interval"), [(4, 1), (1000, 4)])
+@pytest.mark.parametrize(("noisy_group_count", "noisy_interval"), [(4, 1), (1000, 4), (1000, 1)])
 def test_two_workers_cannot_keep_the_tolerance_raised(noisy_group_count, noisy_interval):
     comparison = GroupComparison()
 
