@@ -17,11 +17,18 @@ available, or all others fail to run the check, the first repeats it. A sole ver
 A verifier whose mismatch was refuted confirms none of its own until 10 minutes after its suspension, so the healthy one can restart.
 After [a restart of both](bug-cut-off-verifier-prevents-ban.md), the first one back waits for the other.
 
-**Left.** A lasting fault that the self-test misses still bans while no other verifier is online. No rule in the ledger can prevent that. An honest sample
-on a verifier that computes it wrongly, and a forged one on a correct verifier, give the same reports, and the second must be a ban. Volunteers cannot
-decide it, since they may collude. A limit on the share of workers that one verifier bans would let a forger with enough keys disable bans. More self-tests
-would find more faults, but none that depends on the input.
+Before a sole verifier reports a `fail`, it repeats the check on controls: samples that have passed, which it reads from the ledger, so that they
+outlast its restart. It exits if all of them fail. With a policy that had begun to mismatch everything, six of six honest workers were banned before,
+and none afterwards. A restarted verifier waits for its predecessor's timeout, because until then it is not told that it is alone.
 
-**Cost.** A ban takes a second check.
+Suspensions used to double for the life of a process. They now start again at 10 s after 10 minutes without one.
 
-**Tests.** `tests/unit/exchange/test_faulty_verifiers.py` and `tests/integration/verifier/test_confirmation.py`.
+**Left.** A sole verifier's fault still bans if no sample has passed yet, or if it depends on the input and spares a control. An honest sample
+on a verifier that computes it wrongly, and a forged one on a correct verifier, then give the same reports, and the second must be a ban. Volunteers cannot
+decide it, since they may collude. A limit on the share of workers that one verifier bans would let a forger with enough keys disable bans. Exiting
+if any one control fails would let a forgery that a faulty verifier once passed stop a healthy one. A cell that is cut off from the root finds no controls.
+
+**Cost.** A ban takes a second check. On a sole verifier it also takes a read of 512 records and one control, or 3 s in a cell that is cut off.
+
+**Tests.** `tests/unit/exchange/test_faulty_verifiers.py`, `tests/integration/verifier/test_confirmation.py` and
+`tests/reproductions/verifiers/sole_faulty_verifier_bans_workers.py`.

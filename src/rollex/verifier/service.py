@@ -31,6 +31,7 @@ from rollex.protocol.queries import RunView
 from rollex.protocol.records import RunDescription
 from rollex.protocol.samples import Sample
 from rollex.transport.batcher import Batcher
+from rollex.verifier.controls import Controls
 from rollex.verifier.prefixes import PrefixBudget
 from rollex.verifier.self_test import SelfTest
 from rollex.verifier.slots import SplitBatchError, VerifierSlots
@@ -121,6 +122,7 @@ class _Verifier:
         self._problems = stored.problems
         self._weights = weights
         self._self_test = self_test
+        self._controls = Controls(ledger, blobs, runner, stored.problems)
         self._store_probe = store_probe
         self._next_probe_at = 0.0
         self._verifier_id = secrets.randbits(63)
@@ -262,7 +264,9 @@ class _Verifier:
                     samples[0].worker_id, duration_s
                 )
             await self._self_test.check_scorer(samples, payloads, verdicts)
-        # `rescore_samples` has repeated each overclaim, which is all that a sole verifier can do.
+            if checks.is_sole_scorer and (failed := _find_failed_sample(verdicts)):
+                await self._controls.check_scorer(failed)
+        # `rescore_samples` has repeated each overclaim, so a sole verifier has confirmed it.
         for index, verdict in enumerate(verdicts):
             is_confirmed = (
                 checks.is_sole_scorer or verdict.sample_id in checks.confirming_rescore_ids
@@ -326,6 +330,8 @@ class _Verifier:
                 self._add_verdict(verdicts[index])
             for index in repeated_indexes.values():
                 [verdicts[index]] = await run_audits([samples[index]], [payloads[index]])
+            if checks.is_sole_auditor and (failed := _find_failed_sample(verdicts)):
+                await self._controls.check_policy(failed, use_version, checks.weights_hashes)
         return verdicts
 
     def _finish_check(self, verdict: Verdict) -> None:
@@ -344,6 +350,10 @@ class _Verifier:
         tally = collections.Counter((verdict.is_audit, verdict.outcome) for verdict in verdicts)
         for (is_audit, outcome), verdict_count in tally.items():
             _VERDICTS.labels("audit" if is_audit else "rescore", outcome.value).inc(verdict_count)
+
+
+def _find_failed_sample(verdicts: list[Verdict]) -> Sample | None:
+    return next((each.evidence for each in verdicts if each.outcome is Outcome.FAIL), None)
 
 
 def _check_weights_hash(weights: Weights, checks: AssignedChecks) -> None:

@@ -85,7 +85,30 @@ async def test_lasting_fault_beside_a_healthy_verifier_costs_no_sample(check, re
         assert state.state_counts[SampleState.VERIFIED] == len(volunteer.acknowledged_ids)
 
 
-@mark_known_issue("its reports equal those of a correct verifier about a forgery")
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize(("check", "result"), [("audits", MISMATCH), ("scores", Score(-1.0))])
+async def test_only_verifier_exits_when_it_fails_samples_that_have_passed(
+    check, result, is_restarted
+):
+    async with open_memory_cluster(verification=ALL_AUDITS) as cluster:
+        results, state, volunteer = [], cluster.state, cluster.add_volunteer()
+        async with contextlib.AsyncExitStack() as stack:
+            start_verifier = partial(run_scripted_verifier, cluster, **{check: results})
+            task = await stack.enter_async_context(start_verifier())
+            await volunteer.submit_samples()
+            await wait_until(lambda: count_decided_samples(state))
+            if is_restarted:
+                await stack.aclose()
+                await cluster.ledger.advance_time(6)
+                task = await stack.enter_async_context(start_verifier())
+            results += [result] * 1000
+            await volunteer.submit_samples()
+            await wait_until(lambda: task.done() or state.bans)
+            assert not state.bans
+            assert "would ban honest workers" in str(task.exception())
+
+
+@mark_known_issue("no sample has passed, so its reports equal a correct verifier's on a forgery")
 async def test_lasting_fault_on_the_only_verifier_bans_nobody():
     async with open_memory_cluster(verification=ALL_AUDITS) as cluster:
         await cluster.add_volunteer().submit_samples()

@@ -303,3 +303,28 @@ def test_long_check_that_every_verifier_holds_does_not_stop_admission():
     assert scenario.take_samples(HEALTHY)
     scenario.advance_while_polling(60)
     assert not scenario.state.is_verification_behind
+
+
+@pytest.mark.parametrize(("healthy_s", "expected_suspension_s"), [(20, 20), (700, 10)])
+def test_suspension_doubles_only_if_the_last_one_was_recent(healthy_s, expected_suspension_s):
+    scenario = Scenario(is_audit=False)
+    for _ in range(2):
+        scenario.report_outcome(FAULTY, Outcome.SUSPECTED)
+        scenario.take_samples(HEALTHY)
+        scenario.report_outcome(HEALTHY, Outcome.PASS)
+        suspension_ms = scenario.state.verifiers[FAULTY].suspended_until_ms - scenario.time_ms
+        scenario.advance_while_polling(healthy_s + 1)
+        scenario.add_volunteer().submit_samples(1)
+        [scenario.sample] = scenario.take_samples(FAULTY)
+    assert suspension_ms == 1000 * expected_suspension_s
+
+
+def test_restarted_verifier_repeats_its_own_mismatch_only_as_the_sole_one():
+    harness = Harness(verification=ALL_AUDITS)
+    harness.add_volunteer().submit_samples(1)
+    harness.report_verdicts(harness.take_checks().audits, True, Outcome.SUSPECTED)
+    for _ in range(10):
+        harness.advance_time(1)
+        if (checks := harness.take_checks(verifier_id=RESTARTED)).audits:
+            break
+    assert checks.audits and checks.is_sole_auditor

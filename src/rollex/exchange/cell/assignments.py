@@ -44,9 +44,10 @@ def record_check_latency(state: CellState, is_audit: bool, assigned_at_ms: int |
 
 
 def suspend_verifier(state: CellState, verifier: Verifier) -> None:
-    """Another verifier has passed a check that this one suspected. Each suspension doubles."""
+    """Another verifier has passed a check that this one suspected. A repeat doubles the time."""
     if not _is_suspended(state, verifier):
-        duration_ms = max(_MIN_SUSPENSION_MS, 2 * verifier.suspension_ms)
+        last_duration_ms = verifier.suspension_ms if _was_refuted_recently(state, verifier) else 0
+        duration_ms = max(_MIN_SUSPENSION_MS, 2 * last_duration_ms)
         verifier.suspension_ms = min(duration_ms, _MAX_SUSPENSION_MS)
         verifier.suspended_until_ms = state.time_ms + verifier.suspension_ms
 
@@ -172,10 +173,19 @@ def _is_suspended(state: CellState, verifier: Verifier) -> bool:
     return state.time_ms < verifier.suspended_until_ms
 
 
+def _was_refuted_recently(state: CellState, verifier: Verifier) -> bool:
+    end_ms = verifier.suspended_until_ms + _MAX_SUSPENSION_MS
+    return verifier.suspension_ms > 0 and state.time_ms < end_ms
+
+
 def _can_confirm_own_mismatch(state: CellState, verifier_id: int) -> bool:
     """One whose mismatch was refuted must not ban while the verifier that refuted it restarts."""
     verifier = state.verifiers[verifier_id]
-    if verifier.suspension_ms and state.time_ms < verifier.suspended_until_ms + _MAX_SUSPENSION_MS:
+    # Until its predecessor has timed out, it is not told that it is alone, and runs no controls.
+    has_predecessor = any(
+        other.last_seen_ms < verifier.registered_at_ms for other in state.verifiers.values()
+    )
+    if has_predecessor or _was_refuted_recently(state, verifier):
         return False
     return state.time_ms >= state.verifier_rejoin_deadline_ms
 

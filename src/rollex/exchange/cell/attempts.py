@@ -95,7 +95,11 @@ def remove_ended_attempts(state: CellState) -> None:
 
 def _suspect_worker(state: CellState, suspicion: Suspicion) -> None:
     sample_id = suspicion.sample_id
-    sample = state.audits[sample_id].sample if suspicion.is_audit else state.samples[sample_id]
+    if suspicion.is_audit:
+        sample = state.audits[sample_id].sample
+    else:
+        # The record of a sample that has ended may be archived.
+        sample = state.suspected_rescores.get(sample_id) or state.samples[sample_id]
     suspicions = state.suspicions.setdefault(sample.worker_id, [])
     if not suspicions:
         worker = state.workers[sample.worker_id]

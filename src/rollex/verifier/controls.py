@@ -1,0 +1,126 @@
+"""Before a sole verifier bans a worker, it repeats the check on samples that have passed it.
+
+They come from the ledger, so they also expose a fault that began with a restart of the verifier.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Container, Sequence
+from contextlib import suppress
+from functools import partial
+
+from rollex.execution.interface import Runner, UseVersion
+from rollex.ledger.client.blobs import BlobClient
+from rollex.ledger.client.replicas import LedgerClient
+from rollex.ledger.client.samples import read_retained_payloads, read_samples
+from rollex.protocol.commands import Outcome, Verdict
+from rollex.protocol.errors import RollexError
+from rollex.protocol.payloads import decode_accepted_payload
+from rollex.protocol.run import Problem
+from rollex.protocol.samples import Sample, SampleState
+from rollex.verifier.verdicts import MachineFaultError, reexecute_samples, rescore_samples
+
+# Of different workers, so that one forgery that a faulty verifier passed cannot stop this one.
+_MAX_CONTROL_COUNT = 4
+_IDS_PER_READ = 512
+_MAX_READ_COUNT = 8
+# A cell that is cut off from the root answers no read of samples, and must still ban.
+_SEARCH_TIMEOUT_S = 3.0
+_PASSED_STATES = (SampleState.VERIFIED, SampleState.CLAIMED, SampleState.CONSUMED)
+
+_Control = tuple[Sample, bytes]
+
+
+class Controls:
+    """Each `check_` method raises `MachineFaultError` if all of its control samples now fail."""
+
+    def __init__(
+        self,
+        ledger: LedgerClient,
+        blobs: BlobClient,
+        runner: Runner,
+        problems: Sequence[Problem],
+    ) -> None:
+        self._ledger = ledger
+        self._blobs = blobs
+        self._runner = runner
+        self._problems = problems
+
+    async def check_policy(
+        self, failed: Sample, use_version: UseVersion, kept_versions: Container[int]
+    ) -> None:
+        def rank_sample(sample: Sample) -> float | None:
+            versions = sample.version, *(segment.version for segment in sample.segments)
+            if not (sample.is_reexecuted and all(each in kept_versions for each in versions)):
+                return None
+            return abs(sample.version - failed.version) + len(sample.segments)
+
+        reexecute = partial(reexecute_samples, self._runner, use_version, self._problems)
+        await _run_controls(await self._find_controls(failed, rank_sample), reexecute)
+
+    async def check_scorer(self, failed: Sample) -> None:
+        def rank_sample(sample: Sample) -> float | None:
+            """Only a score that is too low bans, so the highest scores show the most."""
+            is_comparable = sample.encoded_environment == failed.encoded_environment
+            return -sample.reward if is_comparable and sample.reward is not None else None
+
+        controls = [
+            (sample, payload)
+            for sample, payload in await self._find_controls(failed, rank_sample)
+            if decode_accepted_payload(payload).score == sample.reward
+        ]
+        await _run_controls(controls, partial(rescore_samples, self._runner, self._problems))
+
+    async def _find_controls(
+        self, failed: Sample, rank_sample: Callable[[Sample], float | None]
+    ) -> list[_Control]:
+        """Prefer samples of low rank, and omit those of rank None."""
+        with suppress(TimeoutError, RollexError):
+            async with asyncio.timeout(_SEARCH_TIMEOUT_S):
+                samples = await self._find_samples(failed.sample_id, rank_sample)
+                payloads = await read_retained_payloads(self._ledger, self._blobs, samples)
+                pairs = zip(samples, payloads, strict=True)
+                return [(sample, payload) for sample, payload in pairs if payload is not None]
+        return []
+
+    async def _find_samples(
+        self, near_id: int, rank_sample: Callable[[Sample], float | None]
+    ) -> list[Sample]:
+        ranked: list[tuple[float, Sample]] = []
+        for end_id in range(near_id + _IDS_PER_READ // 2, 1, -_IDS_PER_READ)[:_MAX_READ_COUNT]:
+            sample_ids = range(max(1, end_id - _IDS_PER_READ), end_id)
+            for sample in await read_samples(self._ledger, self._blobs, sample_ids):
+                if sample is None or sample.state not in _PASSED_STATES:
+                    continue
+                is_loaded = sample.problem_index < len(self._problems)
+                if is_loaded and (rank := rank_sample(sample)) is not None:
+                    ranked.append((rank, sample))
+            if ranked:
+                break
+        by_worker_id: dict[int, Sample] = {}
+        for _, sample in sorted(ranked, key=lambda pair: (pair[0], -pair[1].sample_id)):
+            by_worker_id.setdefault(sample.worker_id, sample)
+        return [*by_worker_id.values()][:_MAX_CONTROL_COUNT]
+
+
+async def _run_controls(
+    controls: list[_Control],
+    run_check: Callable[[list[Sample], list[bytes]], Awaitable[list[Verdict]]],
+) -> None:
+    failures = []
+    for sample, payload in controls:
+        try:
+            [verdict] = await run_check([sample], [payload])
+        except MachineFaultError:
+            raise
+        except RollexError:
+            # The weights of its version may have been deleted since the assignment.
+            continue
+        if verdict.outcome is Outcome.PASS:
+            return
+        if verdict.outcome is Outcome.FAIL:
+            failures.append(verdict)
+    if failures:
+        raise MachineFaultError(
+            f"samples {[verdict.sample_id for verdict in failures]} passed their checks, but fail "
+            f"on this verifier ({failures[0].detail}); it would ban honest workers"
+        )
