@@ -11,8 +11,6 @@
 
 **Cost.** The search took 0.05 s at its limit. Rows without a solution that use `is` or only `in` are skipped even if a list would pass.
 
-**Still open.** The search restored all of 400 random sets of 3 to 20 integers, and 85 of 100 with 50. It cannot restore a table that
-removals left oversized, which has an expected failure. A subclass with its own `__iter__` would fail tests of the type. Tests with about
-100,000 calls can exceed `timeout_s`.
+The search missed some orders, and was [replaced](bug-python-set-order.md). Tests with [very many calls](bug-python-many-calls.md) were fixed later.
 
 **Tests.** `tests/unit/environments/test_python_boundary.py`.

@@ -18,9 +18,10 @@ from rollex.environments.problem_files import (
     normalize_line_breaks,
     read_problems,
 )
+from rollex.environments.python_call_counts import estimate_round_trips
 from rollex.environments.python_excerpts import list_excerpted_names
 from rollex.environments.python_test_limits import find_unsupported_use, find_unverified_use
-from rollex.environments.sandbox import Sandbox, SandboxLimits
+from rollex.environments.sandbox import MAX_ROUND_TRIP_COUNT, Sandbox, SandboxLimits
 from rollex.protocol.reasoning import strip_reasoning
 from rollex.protocol.run import Problem, encode_problems
 
@@ -68,7 +69,7 @@ class PythonEnvironment:
         self._path, self._sha256 = path, sha256
         limits = {"timeout_s": timeout_s, "memory_mb": memory_mb}
         self._sandbox = Sandbox(msgspec.convert(limits, SandboxLimits))
-        self._can_execute = functools.cache(lambda source: self._can_pass("", source, []))
+        self._can_execute = functools.cache(self._can_import)
 
     def load_problems(self) -> list[Problem]:
         return read_problems(self._path, self._sha256, _parse_row, self._find_defect)
@@ -117,13 +118,23 @@ class PythonEnvironment:
             return f"the tests {use}, which differs when the program runs in another process"
         if has_solution:
             program = _hoist_future_imports(reference.prefix + normalize_line_breaks(str(solution)))
-            if not self._can_pass(program, reference.tests, reference.names):
+            score, count = self._sandbox.measure_tests(program, reference.tests, reference.names)
+            if score.status is ScoreStatus.TIMEOUT:
+                return "the row's own solution exceeds timeout_s in the sandbox"
+            if not score.value:
                 return "the row's own solution fails its tests in the sandbox"
+        else:
+            count = estimate_round_trips(tests, reference.names)
+        if count > MAX_ROUND_TRIP_COUNT:
+            return (
+                f"the tests need {count:,} round trips to the program's process; "
+                f"the limit is {MAX_ROUND_TRIP_COUNT:,}"
+            )
         return None
 
-    def _can_pass(self, program: str, tests: str, names: Sequence[str]) -> bool:
+    def _can_import(self, statement: str) -> bool:
         """A timeout proves nothing, since this machine may be busy."""
-        return self._sandbox.run_tests(program, tests, names) != Score(0.0)
+        return self._sandbox.run_tests("", statement, []) != Score(0.0)
 
 
 def extract_code(completion: str, names: Sequence[str], prefix: str = "") -> str:

@@ -15,19 +15,26 @@ import threading
 import time
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import psutil
 from msgspec import Meta, Struct
 
 from rollex.environments.interface import Score, ScoreStatus
+from rollex.environments.sandbox_channel import ROUND_TRIPS_PER_BYTE
 from rollex.protocol.errors import RollexError
+
+# More may not fit in `_MAX_TOTAL_TIME_S` on a slow machine.
+MAX_ROUND_TRIP_COUNT = 250_000
 
 # Exit codes of the harness. They differ from those of bubblewrap and of a failing interpreter.
 _EXIT_INCONCLUSIVE = 66
 _SCORES = {64: Score(1.0), 65: Score(0.0), _EXIT_INCONCLUSIVE: Score(0.0)}
 # For all attempts, with their waits for a processor. The runner kills a scorer after 60 s.
 _MAX_TOTAL_TIME_S = 50.0
+# Each round trip between the two processes extends the timeout by this.
+_ROUND_TRIP_ALLOWANCE_S = 0.00025
+_MAX_PROGRESS_BYTES = 4096
 # A longer interval between two polls includes a pause.
 _MAX_POLL_INTERVAL_S = 2.0
 _POLL_INTERVAL_S = 0.1
@@ -55,6 +62,13 @@ class SandboxLimits(Struct, frozen=True):
     memory_mb: Annotated[int, Meta(ge=64, le=2048)]
 
 
+class _Attempt(NamedTuple):
+    exit_code: int
+    errors: bytes
+    elapsed_s: float
+    round_trip_count: int
+
+
 class Sandbox:
     """The constructor raises `SandboxError` unless a program really runs in the sandbox."""
 
@@ -70,62 +84,72 @@ class Sandbox:
 
     def run_tests(self, program: str, tests: str, names: Sequence[str]) -> Score:
         """Score 1 if `tests` runs to its end, with `names` bound to those of `program`."""
+        return self.measure_tests(program, tests, names)[0]
+
+    def measure_tests(self, program: str, tests: str, names: Sequence[str]) -> tuple[Score, int]:
+        """Return the score of `run_tests`, and the number of round trips unless it timed out."""
         try:
             request = json.dumps([program, tests, names, True]).encode()
-            exit_code, errors, elapsed_s = _run_command(
-                self._command, request, self._timeout_s, _MAX_TOTAL_TIME_S
-            )
-            if exit_code == _EXIT_INCONCLUSIVE:
+            attempt = _run_command(self._command, request, self._timeout_s, _MAX_TOTAL_TIME_S)
+            if attempt.exit_code == _EXIT_INCONCLUSIVE:
                 request = json.dumps([program, tests, names, False]).encode()
-                exit_code, errors, _ = _run_command(
-                    self._command, request, self._timeout_s, _MAX_TOTAL_TIME_S - elapsed_s
+                attempt = _run_command(
+                    self._command, request, self._timeout_s, _MAX_TOTAL_TIME_S - attempt.elapsed_s
                 )
         except subprocess.TimeoutExpired:
-            return Score(0.0, ScoreStatus.TIMEOUT)
+            return Score(0.0, ScoreStatus.TIMEOUT), 0
         except OSError as error:
             raise SandboxError(f"the sandbox did not start: {error}") from error
-        if exit_code not in _SCORES:
-            detail = errors.decode(errors="replace").strip().rpartition("\n")[2]
-            raise SandboxError(f"the sandbox failed with exit code {exit_code}: {detail}")
-        return _SCORES[exit_code]
+        if attempt.exit_code not in _SCORES:
+            detail = attempt.errors.decode(errors="replace").strip().rpartition("\n")[2]
+            raise SandboxError(f"the sandbox failed with exit code {attempt.exit_code}: {detail}")
+        return _SCORES[attempt.exit_code], attempt.round_trip_count
 
 
 def _run_command(
     command: list[str], request: bytes, timeout_s: float, max_elapsed_s: float
-) -> tuple[int, bytes, float]:
-    """Return the exit code, stderr and duration.
+) -> _Attempt:
+    """Round trips and waits for a processor count toward `max_elapsed_s` only.
 
-    Waits for a processor count toward `max_elapsed_s` only, and pauses toward neither limit.
+    Pauses count toward neither limit.
     """
     # `communicate` cannot resume writing to a pipe after a timeout.
     read_descriptor, write_descriptor = os.pipe()
     threading.Thread(target=_write_request, args=(write_descriptor, request), daemon=True).start()
-    try:
-        process = subprocess.Popen(
-            command,
-            stdin=read_descriptor,
-            stdout=subprocess.DEVNULL,
-            stderr=subprocess.PIPE,
-            env={},
-        )
-    finally:
-        os.close(read_descriptor)
-    with process:
-        try:
-            elapsed_s, polled_at = 0.0, time.monotonic()
-            while elapsed_s < max_elapsed_s and (
-                elapsed_s < timeout_s or elapsed_s < timeout_s + _measure_cpu_wait(process.pid)
-            ):
-                with contextlib.suppress(subprocess.TimeoutExpired):
-                    # The harness closes stderr before it runs either source, which bounds this.
-                    _, errors = process.communicate(timeout=_POLL_INTERVAL_S)
-                    return process.returncode, errors, elapsed_s
-                previous_poll_at, polled_at = polled_at, time.monotonic()
-                interval_s = polled_at - previous_poll_at
-                elapsed_s += interval_s if interval_s < _MAX_POLL_INTERVAL_S else _POLL_INTERVAL_S
-            raise subprocess.TimeoutExpired(command, timeout_s)
-        finally:
-            process.kill()
+    with contextlib.ExitStack() as stack:
+        with contextlib.ExitStack() as child_descriptors:
+            child_descriptors.callback(os.close, read_descriptor)
+            progress_descriptor, stdout_descriptor = os.pipe()
+            stack.callback(os.close, progress_descriptor)
+            child_descriptors.callback(os.close, stdout_descriptor)
+            process = subprocess.Popen(
+                command,
+                stdin=read_descriptor,
+                stdout=stdout_descriptor,
+                stderr=subprocess.PIPE,
+                env={},
+            )
+        stack.enter_context(process)
+        stack.callback(process.kill)
+        os.set_blocking(progress_descriptor, False)
+        elapsed_s, polled_at, round_trip_count, limit_s = 0.0, time.monotonic(), 0, timeout_s
+        while elapsed_s < max_elapsed_s and (
+            elapsed_s < limit_s or elapsed_s < limit_s + _measure_cpu_wait(process.pid)
+        ):
+            errors = None
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                # The harness closes stderr before it runs either source, which bounds this.
+                _, errors = process.communicate(timeout=_POLL_INTERVAL_S)
+            with contextlib.suppress(BlockingIOError):
+                progress = os.read(progress_descriptor, _MAX_PROGRESS_BYTES)
+                round_trip_count += len(progress) * ROUND_TRIPS_PER_BYTE
+            if errors is not None:
+                return _Attempt(process.returncode, errors, elapsed_s, round_trip_count)
+            limit_s = timeout_s + round_trip_count * _ROUND_TRIP_ALLOWANCE_S
+            previous_poll_at, polled_at = polled_at, time.monotonic()
+            interval_s = polled_at - previous_poll_at
+            elapsed_s += interval_s if interval_s < _MAX_POLL_INTERVAL_S else _POLL_INTERVAL_S
+        raise subprocess.TimeoutExpired(command, timeout_s)
 
 
 def _write_request(descriptor: int, request: bytes) -> None:

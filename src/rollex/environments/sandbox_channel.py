@@ -12,6 +12,8 @@ from rollex.environments.sandbox_values import SCALAR_TYPES, ObjectTable
 # For the program's messages. Those of the tests are trusted.
 MAX_MESSAGE_BYTES = 8_000_000
 TEST_MODULE_NAME = "tests"
+# The tests' process writes one byte to its `progress_descriptor` for this many round trips.
+ROUND_TRIPS_PER_BYTE = 100
 
 # After this many items, an iterator is read ahead by an eighth, since each call is a round trip.
 _READ_AHEAD_START_COUNT = 4096
@@ -49,6 +51,8 @@ class Channel:
         self._sent_variables: dict[str, object] = {}
         self.variables: dict[str, object] = {}
         self.shared_names: list[str] = []
+        self._message_count = 0
+        self.progress_descriptor: int | None = None
 
     @property
     def may_have_missed_changes(self) -> bool:
@@ -70,6 +74,9 @@ class Channel:
         envelope = [has_changes, self._table.has_dormant_containers, message]
         self._writer.write(json.dumps(envelope, separators=(",", ":")).encode() + b"\n")
         self._writer.flush()
+        self._message_count += 1
+        if self.progress_descriptor is not None and self._message_count % ROUND_TRIPS_PER_BYTE == 0:
+            os.write(self.progress_descriptor, b".")
 
     def receive_message(self) -> list[Any]:
         line = self._reader.readline(-1 if self._is_program else MAX_MESSAGE_BYTES)

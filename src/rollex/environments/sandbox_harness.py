@@ -99,6 +99,7 @@ def restrict_process(memory_bytes: int) -> None:
     for kind, limit in limits.items():
         resource.setrlimit(kind, (limit, limit))
     null_descriptor = os.open(os.devnull, os.O_WRONLY)
+    os.dup2(null_descriptor, 1)
     os.dup2(null_descriptor, 2)
     if seccomp.seccomp_load(context) != 0:
         raise OSError("the kernel refused the seccomp filter")
@@ -114,6 +115,8 @@ def main() -> NoReturn:
     if is_program:
         os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
     channel = Channel((incoming[0], outgoing[1]), exit_with_failure, is_program=is_program)
+    if not is_program:
+        channel.progress_descriptor = os.dup(1)
     restrict_process(int(sys.argv[1]) * 10**6)
     try:
         (serve_program if is_program else run_tests)(channel)

@@ -26,11 +26,15 @@ from rollex.environments.sandbox_proxies import (
     create_proxy_class,
     describe_methods,
 )
-from rollex.environments.sandbox_sets import SetOrderSearch
+from rollex.environments.sandbox_sets import (
+    create_frozenset,
+    fill_set,
+    read_layout,
+    summarize_layout,
+)
 
 SCALAR_TYPES = frozenset({type(None), bool, int, float, str})
 
-_SET_ORDER_SEARCH = SetOrderSearch()
 _VIEW_METHODS: dict[type, str] = {
     type({}.keys()): "keys",
     type({}.values()): "values",
@@ -40,7 +44,7 @@ _CLOCK_FIELDS = ("hour", "minute", "second", "microsecond", "tzinfo")
 # The parts of each immutable type, and the function that takes them.
 _VALUE_TYPES: dict[type, tuple[Callable[[Any], Any], Callable[..., object]]] = {
     tuple: (iter, lambda *items: items),
-    frozenset: (iter, lambda *items: frozenset(_SET_ORDER_SEARCH.find_source(list(items)))),
+    frozenset: (lambda value: (read_layout(value), *value), create_frozenset),
     bytes: (lambda value: [value.hex()], bytes.fromhex),
     complex: (operator.attrgetter("real", "imag"), complex),
     range: (operator.attrgetter("start", "stop", "step"), range),
@@ -180,8 +184,12 @@ class ObjectTable:
         return len(items) != len(snapshot) or not all(map(operator.is_, items, snapshot))
 
     def _encode_items(self, key: int) -> list[object]:
-        self._snapshots[key], self._idle_counts[key] = _list_items(self._objects[key]), 0
-        return list(map(self._encode_value, self._snapshots[key]))
+        container = self._objects[key]
+        self._snapshots[key], self._idle_counts[key] = _list_items(container), 0
+        items = self._snapshots[key]
+        if issubclass(type(container), set):
+            items = [read_layout(container), *items[1:]]
+        return list(map(self._encode_value, items))
 
     def _release_if_unused(self, key: int) -> bool:
         """A container that only one process uses needs no more updates."""
@@ -346,6 +354,8 @@ def _list_items(container: Any) -> list[object]:
     if type(container) is list:
         return container.copy()
     base = _get_container_base(container)
+    if base is set:
+        return [summarize_layout(container), *set.__iter__(container)]
     if not issubclass(base, dict):
         return list(base.__iter__(container))
     keys = list(base.__iter__(container))
@@ -360,6 +370,6 @@ def _replace_items(container: Any, items: list[Any]) -> None:
         for key, value in zip(items[:key_count], items[key_count:], strict=True):
             base.__setitem__(container, key, value)
     elif base is set:
-        set.update(container, _SET_ORDER_SEARCH.find_source(items))
+        fill_set(container, items[1:], items[0])
     else:
         base.extend(container, items)

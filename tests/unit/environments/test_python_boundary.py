@@ -5,6 +5,8 @@ import pytest
 from rollex.environments.interface import Score, ScoreStatus
 from rollex.environments.python_problems import PythonEnvironment
 from rollex.environments.sandbox import Sandbox, SandboxLimits
+from rollex.environments.sandbox_sets import create_frozenset
+from tests.support.known_issues import mark_known_issue
 from tests.support.problems import MBPP_ROW, requires_sandbox, write_rows
 from tests.unit.environments.test_python_plain_execution import execute_plainly
 
@@ -210,16 +212,98 @@ def test_a_solvable_row_without_a_solution_is_loaded(tmp_path, tests):
     [
         *("set([7, 15])", "set([15, 7])", "frozenset([7, 15, 23])", "{40, 8, 24, 56, 0, 16}"),
         "{(i, -i) for i in range(12)}",
-        pytest.param(
-            "(s := set(range(999)), [s.remove(i) for i in range(999) if i not in (1, 512)])[0]",
-            marks=pytest.mark.xfail(strict=True, reason="The copy has a smaller hash table."),
-        ),
+        "(s := set(range(999)), [s.remove(i) for i in range(999) if i not in (1, 512)])[0]",
+        *("{i * i * 7919 % 10007 for i in range(500)}", "frozenset(map(str, range(300)))"),
     ],
 )
 def test_a_set_keeps_its_iteration_order(sandbox, expression):
     tests = f"assert list(f()) == list({expression})"
     check_plain_reward(sandbox, f"def f(): return {expression}", tests, 1)
     check_plain_reward(sandbox, "f = lambda s: [*s]", f"s = {expression}\nassert f(s) == [*s]", 1)
+
+
+RANDOM_SET_CHANGES = """
+import random
+def change_set(items, seed):
+    generator = random.Random(seed)
+    for _ in range(generator.choice([0, 1, 3, 20, 200])):
+        number = generator.randrange(generator.choice([16, 300, 10**6]))
+        item = generator.choice([number, -number, str(number), (number, 1), number / 4])
+        action = generator.randrange(40)
+        if action == 0: items -= set(range(number % 300))
+        elif action == 1: items.update(dict.fromkeys(range(number % 50)))
+        elif action < seed % 30 and items: items.pop()
+        elif action > 35: items.discard(number)
+        else: items.add(item)
+    return frozenset(items)
+"""
+
+
+def test_a_set_that_both_processes_change_has_the_order_of_a_local_one(sandbox):
+    tests = f"""{RANDOM_SET_CHANGES}
+for first_seed in range(0, 900, 6):
+    shared, local = set(), set()
+    for seed in range(first_seed, first_seed + 6):
+        frozen = (f if seed % 2 else change_set)(shared, seed)
+        assert type(frozen) is frozenset and list(frozen) == list(change_set(local, seed))
+        assert list(shared) == list(local) and shared == local and {{frozen: 1}}[frozenset(local)]
+"""
+    check_plain_reward(sandbox, f"{RANDOM_SET_CHANGES}\nf = change_set", tests, 1)
+
+
+@pytest.mark.parametrize("layout", [(8, 0, "80", "ff"), (64, 7, "1", "0"), (3, -5, "4", "fff")])
+def test_a_false_layout_leaves_a_set_s_items(layout):
+    assert create_frozenset(layout, "item") == {"item"}
+
+
+def test_round_trips_extend_the_timeout(monkeypatch):
+    monkeypatch.setattr("rollex.environments.sandbox._ROUND_TRIP_ALLOWANCE_S", 0.02, raising=False)
+    limited_sandbox = Sandbox(SandboxLimits(timeout_s=1, memory_mb=200))
+    tests = "for i in range(1000): assert f(i) == i\nimport time\ntime.sleep(2)"
+    assert limited_sandbox.run_tests("f = abs", tests, ["f"]) == Score(1.0)
+
+
+def test_a_program_cannot_report_round_trips(sandbox):
+    program = (
+        "import os\nfor i in (1, 2, *range(7, 32)):\n try: os.write(i, b'.')\n except OSError: 0"
+    )
+    assert sandbox.measure_tests(program, "print('text', flush=True)", []) == (Score(1.0), 0)
+
+
+@pytest.mark.parametrize(
+    ("tests", "expected_count"),
+    [
+        ("for i in range(100_000): assert f(i) == i", 1),
+        ("for i in range(10**6): assert f(i) == i", 0),
+        ("n = 1000\nassert all(f(i, j) for i in range(n) for j in range(-n, n + 1, 2))", 0),
+        ("stack = Stack()\nfor i in range(200_000): stack.push(i)", 0),
+        ("assert f([abs(i) for i in range(10**6)])", 1),
+        ("for i in f(10**6): assert i", 1),
+        pytest.param(
+            "i = 0\nwhile i < 10**7: i = f(i)",
+            0,
+            marks=mark_known_issue("only a solution shows how often such a loop runs"),
+        ),
+    ],
+)
+def test_a_row_with_too_many_calls_is_skipped(tmp_path, tests, expected_count):
+    assert count_loaded_rows(tmp_path, {"text": "Do.", "test_list": [tests]}) == expected_count
+
+
+def test_a_solution_shows_the_number_of_calls(tmp_path, monkeypatch, caplog):
+    name = "rollex.environments.python_problems.MAX_ROUND_TRIP_COUNT"
+    monkeypatch.setattr(name, 500, raising=False)
+    tests = "i = 0\nwhile i < 1000: i = f(i)"
+    row = {"text": "Do.", "test_list": [tests], "code": "def f(i): return i + 1"}
+    assert count_loaded_rows(tmp_path, row) == 0
+    assert "code.jsonl:2" in caplog.text
+    assert "1,000 round trips" in caplog.text
+
+
+def test_a_row_whose_solution_times_out_is_skipped(tmp_path):
+    row = MBPP_ROW | {"text": "Wait.", "code": "import time\ntime.sleep(60)"}
+    path = write_rows(tmp_path / "code.jsonl", [MBPP_ROW, row])
+    assert len(PythonEnvironment(path, timeout_s=3).load_problems()) == 1
 
 
 @pytest.mark.parametrize(

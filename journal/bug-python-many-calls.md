@@ -1,0 +1,17 @@
+# Tests with 100,000 calls gave 0 to correct programs
+
+**Found by** an independent model tester of rewards, in process.
+
+**Cause.** Each call is a round trip between two processes, of about 75 µs on a busy machine, and counted toward `timeout_s`. 100,000 method calls took 15 s.
+A row was also loaded if its own solution timed out.
+
+**Fix.** The tests' process reports its round trips on a descriptor that the program lacks, and each extends the timeout by 0.25 ms, up to 50 s in all.
+A row is skipped, with its line and the reason, if its solution times out or it needs over 250,000 round trips. Without a solution,
+they are counted in the source.
+
+**Cost.** A slow program can use the part of the allowance that the round trips leave, and one that keeps a test calling ends after up to 50 s.
+A learner that gets almost no processor time can skip a good row.
+
+**Still open.** Without a solution, nothing shows how often a `while` loop or a loop over data runs. Such a row loads, and times out if its calls need over 50 s.
+
+**Tests.** `test_round_trips_extend_the_timeout` and the three after it in `tests/unit/environments/test_python_boundary.py`. The open case is an expected failure there.
