@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.support.known_issues import mark_known_issue
 from tests.unit.environments.test_math_context import check_rewards, format_boxes
 from tests.unit.environments.test_math_equivalence import disable_timeout  # noqa: F401
 
@@ -192,6 +193,15 @@ def test_a_contradicted_box_does_not_score(ending):
 )
 def test_text_that_agrees_with_a_box_keeps_it(ending):
     check_rewards(1, "18", [f"\\boxed{{18}}\n{ending}"], EGGS)
+
+
+@mark_known_issue("prose is read by word lists")
+@pytest.mark.parametrize(
+    ("expected", "ending"),
+    [(0, "That was a slip, and she really makes 19."), (1, "#### Her income comes to $18.")],
+)
+def test_any_prose_after_a_box_is_understood(expected, ending):
+    check_rewards(expected, "18", [f"\\boxed{{18}}\n{ending}"], EGGS)
 
 
 def test_a_sentence_may_repeat_a_boxed_expression():
