@@ -176,6 +176,11 @@ async def fetch_ban_report(
     The ban's `consumed_count` and the impact cover every ID that the machine has had.
     """
     position = await clients.ledger.query(GetPosition(), timeout_s=ADMIN_TIMEOUT_S)
+    if not position.run_id:
+        raise RefusedError(
+            Reason.NOT_FOUND,
+            "the ledger holds no run, and only a backup has the sample records of an earlier run",
+        )
     workers, bans = await list_current_run_bans(clients, worker_id)
     kept_versions = [*await list_restart_points(clients)]
     impact = WorkerImpact([], {}, {}, 0)

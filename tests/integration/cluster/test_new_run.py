@@ -134,3 +134,13 @@ async def test_learner_does_not_replay_the_batches_of_the_next_run(tmp_path, mon
             with pytest.raises(RefusedError) as refusal:
                 await anext(client.stream_batches())
         assert refusal.value.reason is Reason.FENCED
+
+
+async def test_ban_report_is_refused_between_two_runs(cluster):
+    flags = ["--config", cluster.directory]
+    await start_worker(cluster, "laptop", "mallory")
+    await train_steps(cluster.config_path, 1)
+    await run_rollex("run", "new", "--yes", *flags)
+    await run_rollex("ban", "add", 0, "--reason=poison", *flags)
+    result = await run_rollex("ban", "report", 0, *flags, exit_code=1)
+    assert "earlier run" in result.stderr
