@@ -9,13 +9,15 @@ replayed its step, and later samples had the trainer's value again.
 likewise brought back old weights until the replay had caught up.
 
 **Fix.** A call in a replayed step is marked, and sets only what has no value yet. The root also keeps 256 calls; if
-an earlier learner made the same call, its revisions since then are applied again on top of it.
+an earlier learner made the same call in the same step, or both made it in their first step, its revisions since then are applied again on top of it.
 
 **Failed attempt.** The first fix kept only the open step's calls. An independent model tester of clients showed that a trainer which schedules a change
 at every start still undid a revision from before its checkpoint.
+The second took any equal call for a repeat. An independent model tester of request histories showed that a restarted trainer which returned to an
+earlier value, steps later, got its predecessor's revision instead (tests/reproductions/rewards/restarted_trainer_revision_is_replaced.py).
 
 Skipping the call during a replay was rejected: it would drop a call that a restarted trainer makes for the first time.
 
 **Cost.** During a replay, a trainer cannot revise a value that is already set for the same `from_version`, or a problem's weight.
 
-**Tests.** The first four in tests/integration/learner/test_replayed_calls.py.
+**Tests.** The first five in tests/integration/learner/test_replayed_calls.py.

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from rollex.exchange.hosting import update_host_cell
 from rollex.exchange.root.learner import check_epoch
-from rollex.exchange.root.state import RootState
+from rollex.exchange.root.state import RootState, TaskChangeCall
 from rollex.exchange.state import State
 from rollex.exchange.uploads import check_uploads, pin_uploads
 from rollex.protocol.commands import AddProblemSet, ChangeTask, SetProblemWeights
@@ -37,11 +37,12 @@ def change_task(state: State, command: ChangeTask) -> None:
     if command.epoch is not None:
         check_epoch(root, command.epoch)
     _check_change(root, change)
-    schedule, later_changes = root.task_schedule.changes, _find_later_changes(root, command)
+    schedule = root.task_schedule.changes
+    repeated_call, later_changes = _find_repeated_call(root, command)
     if command.is_replayed:
         changes = _merge_changes(root, (change, *schedule))
     else:
-        changes = _merge_changes(root, (*schedule, change, *(later_changes or ())))
+        changes = _merge_changes(root, (*schedule, change, *later_changes))
     if len(changes) > _MAX_CHANGE_COUNT:
         raise RefusedError(Reason.OVERSIZED, f"at most {_MAX_CHANGE_COUNT} changes can be stored")
     tasks = _resolve_schedule(root, changes)
@@ -50,8 +51,11 @@ def change_task(state: State, command: ChangeTask) -> None:
         for task in tasks.values():
             _check_environment_sizes(root, task.list_environments(root.get_run()[0]))
     _update_schedule(state, changes, change.max_tokens or 0)
-    if state.cell.rules_version >= 5 and later_changes is None and not command.is_replayed:
-        _record_call(root, command)
+    startup_epoch = (command.epoch or 0) if command.is_startup else 0
+    if repeated_call is not None:
+        repeated_call.startup_epoch = max(repeated_call.startup_epoch, startup_epoch)
+    elif state.cell.rules_version >= 5 and not command.is_replayed:
+        _record_call(root, TaskChangeCall(root.version, command.epoch, change, startup_epoch))
 
 
 def add_problem_set(state: State, command: AddProblemSet) -> None:
@@ -133,33 +137,41 @@ def _check_environment_sizes(root: RootState, specs: list[PluginSpec]) -> None:
             )
 
 
-def _record_call(root: RootState, command: ChangeTask) -> None:
+def _record_call(root: RootState, new_call: TaskChangeCall) -> None:
     """At the limit, drop first a learner's call for its own step, which only a replay repeats."""
-    calls = root.step_changes = [*root.step_changes, (root.version, command.epoch, command.change)]
+    calls = root.step_changes = [*root.step_changes, new_call]
     if len(calls) > _MAX_CHANGE_COUNT:
         indexes = (
             index
-            for index, (step, epoch, change) in enumerate(calls)
-            if epoch is not None and change.from_version == step < root.version
+            for index, call in enumerate(calls)
+            if call.epoch is not None and call.change.from_version == call.step < root.version
         )
         del calls[next(indexes, 0)]
 
 
-def _find_later_changes(root: RootState, command: ChangeTask) -> list[TaskChange] | None:
-    """If an earlier learner made this call, return the calls that have revised it since.
+def _find_repeated_call(
+    root: RootState, command: ChangeTask
+) -> tuple[TaskChangeCall | None, list[TaskChange]]:
+    """Return the earlier learner's call that `command` repeats, and the revisions of it since.
 
-    Those of learners in the open step are omitted, since the caller repeats that step.
+    A restart repeats the calls of the open step, so revisions by learners in that step are omitted.
+    It also repeats startup calls, unless a learner in between started with other values.
     """
     later_changes: list[TaskChange] = []
-    for step, epoch, change in reversed(root.step_changes):
-        is_earlier_learner = epoch is not None and epoch < (command.epoch or 0)
-        if is_earlier_learner and change == command.change:
-            return later_changes
-        if change.from_version == command.change.from_version and (
-            epoch is None or (is_earlier_learner and step < root.version)
-        ):
-            later_changes.insert(0, change)
-    return None
+    values, other_startup_epoch = command.change.get_values(), 0
+    for call in reversed(root.step_changes):
+        if call.change.from_version != command.change.from_version:
+            continue
+        is_earlier_learner = call.epoch is not None and call.epoch < (command.epoch or 0)
+        if is_earlier_learner and call.change == command.change:
+            is_startup = command.is_startup and call.startup_epoch >= max(other_startup_epoch, 1)
+            if is_startup or call.step == root.version:
+                return call, later_changes
+        if call.epoch is None or (is_earlier_learner and call.step < root.version):
+            later_changes.insert(0, call.change)
+            if _omit_overridden(values, call.change.get_values()) != values:
+                other_startup_epoch = max(other_startup_epoch, call.startup_epoch)
+    return None, []
 
 
 def _merge_changes(root: RootState, changes: tuple[TaskChange, ...]) -> tuple[TaskChange, ...]:

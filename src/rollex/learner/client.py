@@ -109,6 +109,7 @@ class LearnerClient(LoopOwner):
         # The base version of the step in progress.
         self.step = 0
         self.epoch = 0
+        self._first_step = 0
         self._ledger = ledger
         self._cells = [CellClients(ledger, blobs), *remote_cells]
         self._source = BlobSource(partial(blobs.get_blobs, is_bulk=True))
@@ -153,7 +154,7 @@ class LearnerClient(LoopOwner):
                 view.settings, policy=self.settings.policy, environment=self.settings.environment
             )
         checkpoint = resumption.checkpoint
-        self.epoch = resumption.epoch
+        self.epoch, self._first_step = resumption.epoch, checkpoint.version
         self._seal_counts = dict(enumerate(resumption.seal_counts, checkpoint.version))
         self._versions.resume_session(resumption, view.manifest)
         self._supply = self._create_supply()
@@ -326,7 +327,8 @@ class LearnerClient(LoopOwner):
         async with self._abort_when_fenced():
             view, values = await fetch_run(self._ledger), {"from_version": self.step, **values}
             change = await build_task_change(values, view, self._stored)
-        await self._ledger.submit(ChangeTask(change, self.epoch, self.is_replaying))
+        is_startup = self.step == self._first_step
+        await self._ledger.submit(ChangeTask(change, self.epoch, self.is_replaying, is_startup))
 
     @run_on_own_loop
     async def add_problem_set(self, set_name: str, /, **values: object) -> None:

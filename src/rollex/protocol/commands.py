@@ -453,6 +453,7 @@ class ChangeTask(Command[None]):
     """Adds `change` to the schedule. An operator sends it without an `epoch`.
 
     If `is_replayed`, the values that the schedule has for `change.from_version` take precedence.
+    `is_startup` marks a call in the first step of a session, which each restart may repeat.
     """
 
     role = Role.LEARNER
@@ -460,6 +461,7 @@ class ChangeTask(Command[None]):
     change: TaskChange
     epoch: int | None = None
     is_replayed: bool = False
+    is_startup: bool = False
 
 
 class AddProblemSet(Command[None]):

@@ -65,6 +65,34 @@ async def test_new_change_of_a_restarted_trainer_takes_effect():
     assert harness.root.task_schedule.changes == (TaskChange(0, 100, temperature=0.8),)
 
 
+async def run_launches(harness, launches):
+    """Each launch is a list of steps, and each step a list of temperatures to set in it."""
+    for steps in launches:
+        await harness.restart_learner()
+        for temperatures in steps:
+            for temperature in temperatures:
+                await harness.learner.change_task(from_version=10, temperature=temperature)
+            await harness.publish_version()
+
+
+@pytest.mark.parametrize(
+    ("launches", "expected"),
+    [
+        ([[[], [0.8], [0.5]], [[], [0.9], [0.8]]], 0.8),
+        ([[[0.8], [0.5]], [[], [0.8]]], 0.8),
+        ([[[], [0.8], [0.5]], [[0.8]]], 0.8),
+        ([[[0.8]], [[0.5]], [[0.8]]], 0.8),
+        ([[[0.8]], [[0.5]], [[0.8]], [[0.5]]], 0.5),
+        ([[[0.8]], [[0.8, 0.5]], [[0.8]]], 0.5),
+        ([[[0.8], [0.5]], [[0.8]], [[0.8]]], 0.5),
+    ],
+)
+async def test_only_a_repeated_startup_call_keeps_earlier_revisions(launches, expected):
+    harness = await create_learner_harness()
+    await run_launches(harness, launches)
+    assert harness.root.task_schedule.changes == (TaskChange(10, temperature=expected),)
+
+
 async def test_replayed_problem_weight_does_not_undo_a_later_one():
     harness = await create_learner_harness()
     for weight in (2, 0):

@@ -73,6 +73,15 @@ class MoveSuspension(Struct, array_like=True):
     is_active: bool = False
 
 
+class TaskChangeCall(Struct):
+    step: int
+    # None for an operator's call.
+    epoch: int | None
+    change: TaskChange
+    # The latest epoch whose learner made this call in its first step; 0 if none did.
+    startup_epoch: int
+
+
 class RootState(Struct):
     # The run.
     run: Run | None = None
@@ -132,8 +141,8 @@ class RootState(Struct):
     backup_checkpoints: dict[int, list[Checkpoint]] = {}
     # The last `learner_tokens` of the runs that have ended.
     ended_learner_tokens: list[int] = []
-    # Recent `ChangeTask` calls as (step, epoch, change). An operator's have no epoch.
-    step_changes: list[tuple[int, int | None, TaskChange]] = []
+    # Recent `ChangeTask` calls, oldest first.
+    step_changes: list[TaskChangeCall] = []
     # By rank of the current session, the next step that it replays.
     replay_steps: list[int] = []
     # The first step that the session does not replay; 0 if it has only one rank.
