@@ -27,7 +27,10 @@ async def list_restart_points(clients: Clients) -> dict[int, RestartPoint]:
 
 
 async def end_run(
-    clients: Clients, start_version: int | None, can_discard_checkpoint: bool = False
+    clients: Clients,
+    start_version: int | None,
+    can_discard_checkpoint: bool = False,
+    start_run_id: bytes | None = None,
 ) -> list[int]:
     """Return the cells that did not answer. Each ends the run when it next reaches the root."""
     await check_cell_count(clients)
@@ -38,7 +41,9 @@ async def end_run(
             "0.6.0 has deleted its weights; let the learner publish one more checkpoint, or pass "
             "--discard-checkpoint to end the run without it"
         )
-    start = None if start_version is None else _get_point(restart_points, start_version)
+    start = (
+        None if start_version is None else _get_point(restart_points, start_version, start_run_id)
+    )
     command = EndRun(view.manifest.run_id if view else b"", start)
     await clients.ledger.submit(command, timeout_s=ADMIN_TIMEOUT_S)
     indexes = range(1, len(clients.cells))
@@ -46,7 +51,9 @@ async def end_run(
     return [index for index, has_ended in zip(indexes, results, strict=True) if not has_ended]
 
 
-async def export_weights(clients: Clients, path: Path, version: int | None) -> int:
+async def export_weights(
+    clients: Clients, path: Path, version: int | None, run_id: bytes | None = None
+) -> int:
     """Write a safetensors file, or else a model directory. Return the version that it holds."""
     _check_absent(path)
     view, restart_points = await _fetch_restart_points(clients)
@@ -59,8 +66,9 @@ async def export_weights(clients: Clients, path: Path, version: int | None) -> i
         raise RollexError(f"policy {policy.name!r} has no model files; name a .safetensors file")
     if version is None:
         version = view.manifest.version if view else versions[-1]
-    if view is None or version in versions:
-        manifest = _get_point(restart_points, version).manifest
+    is_recent = view and any(each.version == version for each in view.manifest.artifacts)
+    if view is None or not is_recent or version in versions or run_id is not None:
+        manifest = _get_point(restart_points, version, run_id).manifest
     else:
         manifest = view.manifest
     weights = await fetch_weights(create_file_source(clients), manifest, version)
@@ -82,11 +90,21 @@ async def _fetch_restart_points(clients: Clients) -> tuple[RunView | None, Resta
     return view, restart_points
 
 
-def _get_point(restart_points: RestartPoints, version: int) -> RestartPoint:
-    points = {point.checkpoint.version: point for point in restart_points.points}
-    if version not in points:
-        raise RollexError(f"version {version} has no kept checkpoint; {[*points]} have one")
-    return points[version]
+def _get_point(restart_points: RestartPoints, version: int, run_id: bytes | None) -> RestartPoint:
+    candidates, others = restart_points.points, restart_points.unattributed_points
+    if run_id is not None:
+        candidates = [point for point in candidates + others if point.manifest.run_id == run_id]
+    points = {point.checkpoint.version: point for point in candidates}
+    if version in points:
+        return points[version]
+    message = f"version {version} has no kept checkpoint; {[*points]} have one"
+    for other_id in dict.fromkeys(point.manifest.run_id for point in others):
+        versions = [each.checkpoint.version for each in others if each.manifest.run_id == other_id]
+        message += (
+            f". --run-id={other_id.hex()} selects among versions {versions} of an earlier run, "
+            "or of this one before a restore by 0.5.0"
+        )
+    raise RollexError(message)
 
 
 def _check_absent(path: Path) -> None:

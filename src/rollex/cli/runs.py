@@ -7,6 +7,15 @@ import typer
 
 from rollex.cli.options import ConfigOption, call_cluster, load_command_config
 
+_RunIdOption = Annotated[
+    bytes | None,
+    typer.Option(
+        parser=bytes.fromhex,
+        metavar="ID",
+        help="The run that has the version, if 0.5.0 has restored it under a new ID.",
+    ),
+]
+
 
 def start_new_run(
     from_version: Annotated[
@@ -20,11 +29,14 @@ def start_new_run(
             help="End the run although an earlier release has deleted its checkpoint's weights.",
         ),
     ] = False,
+    run_id: _RunIdOption = None,
     config_path: ConfigOption = None,
 ) -> None:
     """End the run. The next learner creates another, with the same accounts, invites and bans."""
     from rollex.admin.runs import end_run
 
+    if run_id is not None and from_version is None:
+        raise typer.BadParameter("--run-id needs --from-version")
     config = load_command_config(config_path)
     if not is_confirmed:
         typer.confirm(
@@ -33,7 +45,7 @@ def start_new_run(
             abort=True,
         )
     for index in call_cluster(
-        config, lambda clients: end_run(clients, from_version, can_discard_checkpoint)
+        config, lambda clients: end_run(clients, from_version, can_discard_checkpoint, run_id)
     ):
         print(f"Cell {index} does not answer. It ends the run as soon as it reaches cell 0.")
     origin = "scratch" if from_version is None else f"the checkpoint of version {from_version}"
@@ -45,13 +57,16 @@ def export_weights(
         Path, typer.Argument(help="A .safetensors file, or a directory for `from_pretrained`.")
     ],
     version: Annotated[int | None, typer.Option(min=0, help="Default: the newest.")] = None,
+    run_id: _RunIdOption = None,
     config_path: ConfigOption = None,
 ) -> None:
     """Write the weights of a recent version, or of one with a kept checkpoint."""
     from rollex.admin import runs
 
+    if run_id is not None and version is None:
+        raise typer.BadParameter("--run-id needs --version")
     exported_version = call_cluster(
         load_command_config(config_path),
-        lambda clients: runs.export_weights(clients, path, version),
+        lambda clients: runs.export_weights(clients, path, version, run_id),
     )
     print(f"Wrote version {exported_version} to {path}.")

@@ -16,6 +16,7 @@ from rollex.protocol.cells import CellReport, CellUpdate, ReleasedCellReport, Ru
 from rollex.protocol.commands import EndRun
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import ListRestartPoints, RestartPoints
+from rollex.protocol.records import RestartPoint
 
 
 def list_restart_points(state: State, _query: ListRestartPoints) -> RestartPoints:
@@ -24,7 +25,18 @@ def list_restart_points(state: State, _query: ListRestartPoints) -> RestartPoint
     if root.checkpoint is not None and all(p.checkpoint != root.checkpoint for p in points):
         lost_version = root.checkpoint.version
     # Between runs, the cell still has the last run's settings.
-    return RestartPoints(points, root.start_point, state.cell.settings.policy, lost_version)
+    policy = state.cell.settings.policy
+    return RestartPoints(
+        points, root.start_point, policy, lost_version, _list_unattributed_points(state)
+    )
+
+
+def _list_unattributed_points(state: State) -> list[RestartPoint]:
+    """The first run of a series has checkpoints with other run IDs only if it was restored."""
+    is_first_run = state.cell.run_series.ended_count == (0 if state.root.run else 1)
+    if not is_first_run or not (run_points := checkpoints.list_run_points(state.root)):
+        return []
+    return [point for point in checkpoints.list_all_points(state.root) if point not in run_points]
 
 
 def end_run(state: State, command: EndRun) -> None:
@@ -33,11 +45,12 @@ def end_run(state: State, command: EndRun) -> None:
         raise RefusedError(Reason.CONFLICT, f"run {command.run_id.hex()} has already ended")
     rules_version = cell.rules_version
     list_points = checkpoints.list_run_points if rules_version >= 5 else checkpoints.list_all_points
-    if command.start is not None and command.start not in list_points(root):
+    unattributed_points = _list_unattributed_points(state)
+    if command.start is not None and command.start not in list_points(root) + unattributed_points:
         raise RefusedError(Reason.NOT_FOUND, "that checkpoint is no longer kept")
     if root.run is not None:
         checkpoints.keep_checkpoint(root, cell)
-        if rules_version >= 5:
+        if rules_version >= 5 and not unattributed_points:
             checkpoints.release_earlier_runs(root, cell)
         series = RunSeries(cell.run_series.first_run_id, cell.run_series.ended_count + 1)
         state.cell, state.released_claims = end_cell_run(cell, series), ReleasedClaims()

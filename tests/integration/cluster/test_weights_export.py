@@ -1,15 +1,16 @@
 """`rollex weights export` and `rollex run new`, with checkpoints that are older than the window."""
 
 import asyncio
+import shutil
 from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
 
 from rollex import TrainerState, connect_learner
-from rollex.admin import backup, runs
+from rollex.admin import backup, restore, runs
 from rollex.cluster.clients import open_clients
-from rollex.cluster.config.schema import load_config
+from rollex.cluster.config.schema import LEDGER_NODE_COUNT, load_config
 from rollex.learner.publishing import Publisher
 from rollex.protocol.errors import RollexError
 from rollex.protocol.queries import GetRun, ListNeededCheckpoints
@@ -131,3 +132,42 @@ async def test_export_does_not_replace_the_file_of_an_overlapping_one(tmp_path, 
     [version] = [result for result in results if not isinstance(result, RollexError)]
     assert path.read_bytes() == build_trainer_state(version).weights
     assert list(directory.iterdir()) == [path]
+
+
+async def test_commands_use_a_checkpoint_from_before_a_restore_by_0_5_0(tmp_path, monkeypatch):
+    begin_restored_run = restore.begin_restored_run
+
+    def restore_without_relabeling(state, *arguments):
+        kept_checkpoints, state.root.kept_checkpoints = state.root.kept_checkpoints, []
+        begin_restored_run(state, *arguments)
+        state.root.kept_checkpoints = kept_checkpoints
+
+    overrides = {"run.retention.keep_checkpoint_every_versions": 2}
+    async with open_cluster(tmp_path / "run", **overrides) as cluster:
+        flags, path = ["--config", cluster.directory], tmp_path / "model.safetensors"
+        async with connect_learner(cluster.config_path) as client:
+            await client.open_session(lambda: build_trainer_state(0))
+            for version in range(1, 6):
+                await client.publish_version(build_trainer_state(version))
+        run_id_flag = f"--run-id={(await cluster.ledger.query(GetRun())).manifest.run_id.hex()}"
+        await run_rollex("backup", "create", tmp_path / "backup.tar", "--index=0", *flags)
+        node_names = [f"ledger-{index}" for index in range(LEDGER_NODE_COUNT)]
+        for name in ("gateway-0", "verifier-0", *node_names):
+            await cluster.stop_process(name)
+        for name in node_names:
+            shutil.rmtree(cluster.get_data_directory(name))
+        monkeypatch.setattr(restore, "begin_restored_run", restore_without_relabeling)
+        config = load_config(cluster.config_path, {"ledger.node_index": 0})
+        await restore.restore_node(config, cluster.clients, tmp_path / "backup.tar")
+        for name in node_names:
+            cluster.start_process(name)
+        await cluster.wait_for_quorum()
+
+        new_run = ["run", "new", "--yes", "--from-version=2", *flags]
+        assert run_id_flag in (await run_rollex(*new_run, exit_code=1)).stderr
+        await run_rollex("weights", "export", path, "--version=4", run_id_flag, *flags)
+        assert path.read_bytes() == build_trainer_state(4).weights
+        await run_rollex(*new_run, run_id_flag)
+        async with connect_learner(cluster.config_path) as client:
+            resume = await client.open_session(lambda: build_trainer_state(0))
+        assert resume.checkpoint == build_trainer_state(2).checkpoint

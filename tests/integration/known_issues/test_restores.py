@@ -2,13 +2,10 @@
 
 import contextlib
 
-from msgspec.structs import replace
-
 from rollex.admin.backup_file import open_backup_writer
 from rollex.admin.sibling_backups import adopt_sibling_checkpoints
 from rollex.exchange.machine import Exchange
 from rollex.protocol.errors import Reason, RefusedError
-from rollex.protocol.settings import RetentionSettings
 from tests.support.checkpoints import CheckpointHarness
 from tests.support.known_issues import mark_known_issue
 from tests.unit.exchange.test_restart_points import list_needed_uris, record_backup, restore_state
@@ -37,18 +34,6 @@ def test_backup_can_be_taken_between_two_runs():
     with contextlib.suppress(RefusedError):
         record_backup(harness, 1)
     assert 1 in harness.root.complete_backups
-
-
-@mark_known_issue("they carry the ID of the lost run, as an earlier run's checkpoints would")
-def test_kept_checkpoints_of_a_run_that_0_5_0_has_restored_are_listed():
-    harness = CheckpointHarness(retention=RetentionSettings(keep_checkpoint_every_versions=10))
-    harness.publish(27)
-    lost_run_id = harness.state.run_id
-    restore_state(harness)
-    # 0.5.0 did not relabel them.
-    for kept in harness.root.kept_checkpoints:
-        kept.point = replace(kept.point, manifest=replace(kept.point.manifest, run_id=lost_run_id))
-    assert harness.list_point_versions() == [10, 20, 27]
 
 
 @mark_known_issue("a restore reads only the backups in the directory of its own")

@@ -2,6 +2,7 @@
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from rollex.admin.backup_file import open_backup_writer
 from rollex.admin.sibling_backups import adopt_sibling_checkpoints
@@ -181,3 +182,21 @@ def test_repeated_end_of_a_run_gets_the_stored_result():
     assert harness.apply_call(command, origin) == SUCCESS
     assert harness.apply_call(command, Origin(run_id, 2, 0, [], 0))[0] is Reason.OTHER_RUN
     assert harness.root.run is not None
+
+
+def test_checkpoints_from_before_a_restore_by_0_5_0_last_until_the_next_run():
+    harness = CheckpointHarness(retention=RetentionSettings(keep_checkpoint_every_versions=10))
+    harness.publish(27)
+    lost_run_id = harness.state.run_id
+    restore_state(harness)
+    # 0.5.0 did not relabel them.
+    for kept in harness.root.kept_checkpoints:
+        kept.point = replace(kept.point, manifest=replace(kept.point.manifest, run_id=lost_run_id))
+    points = harness.exchange.query(ListRestartPoints()).unattributed_points
+    assert [point.checkpoint.version for point in points] == [10, 20]
+    for start in (None, *points):
+        harness.end_run(start)
+        assert harness.list_point_versions() == [27]
+        assert start is None or start.checkpoint.digest in harness.state.blobs.pinned
+    harness.create_next_run(start=points[-1])
+    assert harness.root.kept_checkpoints == []
