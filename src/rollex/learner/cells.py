@@ -140,6 +140,9 @@ class MultiCellSupply:
         """Take all that each cell has until the claim is full. Each claim starts one cell later."""
         records: list[SampleRecord] = []
         scopes = _SCOPE_PASSES.get(command.scope, [command.scope])
+        if command.max_count == 0:
+            await asyncio.gather(*(link.claim_samples(command) for link in self._links))
+            return ClaimedSamples([], self._sum_counts())
         self._claim_order.rotate(-1)
         for scope in scopes:
             has_counts = scope is ClaimScope.COMPLETE and scope is not scopes[0]

@@ -97,6 +97,11 @@ class ClaimBuffer:
         async with self._serialize_claims():
             return await self._submit_claim(self._create_claim(0, max_count, scope, max_bytes))
 
+    async def report_wait(self, sample_count: int) -> None:
+        """Tell every cell that the trainer waits for `sample_count` samples."""
+        async with self._serialize_claims():
+            await self._submit_claim(self._create_claim(sample_count, 0, ClaimScope.COMPLETE))
+
     async def take_claim(self, min_count: int, max_count: int, scope: ClaimScope) -> Claim:
         """Remove up to `max_count` samples, and claim those that the buffer lacks.
 

@@ -39,7 +39,7 @@ from rollex.learner.batches import (
     create_replay_claim,
 )
 from rollex.learner.cells import MultiCellSupply
-from rollex.learner.claims import ClaimBuffer
+from rollex.learner.claims import POLL_S, ClaimBuffer
 from rollex.learner.fencing import abort_when_fenced
 from rollex.learner.group_comparison import GroupComparison
 from rollex.learner.problems import check_problems, load_problems, reload_problems
@@ -249,9 +249,12 @@ class LearnerClient(LoopOwner):
         max_count = min(max_count, MAX_SAMPLES_PER_COMMAND)
         min_count = min(min_count, max_count)
         if wait_s > 0:
-            await self._wait_for_samples(buffer.wait_for_samples(min_count, wait_s, allow_partial))
+            await self._wait_for_samples(self._wait_for_min_count(min_count, wait_s, allow_partial))
         scope = ClaimScope.ALL if allow_partial else ClaimScope.EXPIRING_OR_COMPLETE
-        return await self._wait_for_samples(buffer.take_claim(min_count, max_count, scope))
+        claim = await self._wait_for_samples(buffer.take_claim(min_count, max_count, scope))
+        if not (claim.samples or claim.unreadable_sample_ids):
+            await self._wait_for_samples(self._report_wait(max(1, min_count)))
+        return claim
 
     @run_on_own_loop
     async def seal_batch(self, claim: Claim, withheld_sample_ids: Iterable[int] = ()) -> Batch:
@@ -450,6 +453,18 @@ class LearnerClient(LoopOwner):
         await self._ledger.submit(
             FinishStep(self.epoch, self.step, self._rank.index, self._batches.seal_count)
         )
+
+    async def _wait_for_min_count(self, min_count: int, wait_s: float, allow_partial: bool) -> None:
+        buffer, loop = self._get_buffer(), asyncio.get_running_loop()
+        deadline = loop.time() + wait_s
+        while (remaining_s := deadline - loop.time()) > 0:
+            if await buffer.wait_for_samples(min_count, min(remaining_s, POLL_S), allow_partial):
+                return
+            await self._report_wait(min_count)
+
+    async def _report_wait(self, sample_count: int) -> None:
+        if self.settings.retention.disk_limit_mb is not None:
+            await self._get_buffer().report_wait(sample_count)
 
     async def _wait_for_samples(self, call: Awaitable[T]) -> T:
         async with self._abort_when_fenced():

@@ -314,7 +314,8 @@ class ClaimSamples(Command[ClaimedSamples], tag="Claim"):
     """Reserves up to `max_count` verified samples, oldest group first.
 
     A group is divided only to reach `min_count`. A rank's `claim_index` increases, and repeating
-    the last one repeats its result.
+    the last one repeats its result. With `max_count` 0, it reports that the trainer waits for
+    `min_count` samples, which a cell at `disk_limit_mb` then admits.
     """
 
     role = Role.LEARNER

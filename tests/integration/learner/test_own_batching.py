@@ -9,10 +9,13 @@ from msgspec.structs import replace
 from rollex.learner.batches import Rank, TrainerState
 from rollex.learner.client import LearnerClient
 from rollex.learner.threads import enter_in_thread
-from rollex.protocol.commands import OpenSession
+from rollex.protocol.commands import OpenSession, StageUploads
 from rollex.protocol.errors import CorruptDataError, RefusedError
+from rollex.protocol.settings import RetentionSettings
 from tests.support.cluster import build_trainer_state
+from tests.support.exchange import create_upload
 from tests.support.learners import create_learner_harness
+from tests.support.waiting import wait_until
 
 BATCH_SIZE, STEP_SIZE = 4, 16
 
@@ -210,3 +213,30 @@ async def test_batch_that_a_cancellation_has_dropped_blocks_the_publication(
             await harness.publish_version()
         assert [index for _, index, _ in await seal_batches(learner, 1)] == [0]
         await harness.publish_version()
+
+
+@pytest.mark.parametrize("options", [{}, {"min_count": BATCH_SIZE, "wait_s": 3600}])
+async def test_trainer_gets_more_than_min_batch_samples_at_the_disk_limit(options, monkeypatch):
+    monkeypatch.setattr("rollex.learner.client.POLL_S", 0.01, raising=False)
+    retention = RetentionSettings(disk_limit_mb=100)
+    harness = await create_learner_harness(
+        min_batch_samples=1, max_batch_samples=STEP_SIZE, retention=retention
+    )
+    harness.apply(StageUploads(1, [create_upload("upload", 100_000_000)]))
+    harness.state.step_duration_ms = 100
+    harness.time_ms = harness.ledger.time_ms = 1000
+
+    async def seal_step():
+        sealed_count = 0
+        while sealed_count < STEP_SIZE:
+            claim = await harness.learner.claim_samples(BATCH_SIZE, **options)
+            sealed_count += len((await harness.learner.seal_batch(claim)).samples)
+
+    def supply_samples():
+        harness.deliver_samples(harness.volunteer.request_grant(1).leases)
+        return sealing.done()
+
+    sealing = asyncio.create_task(seal_step())
+    await wait_until(supply_samples)
+    await sealing
+    assert harness.state.totals.acknowledged_count == STEP_SIZE

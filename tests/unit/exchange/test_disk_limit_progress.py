@@ -68,6 +68,51 @@ def test_open_step_gets_its_minimum_and_no_more_whatever_has_filled_the_disk():
         harness.publish()
 
 
+def create_full_run():
+    harness, volunteer = create_limited_run(max_batch_samples=100)
+    harness.apply(commands.StageUploads(1, [create_upload("upload", BLOB_LIMIT_BYTES)]))
+    harness.state.step_duration_ms = 1000
+    assert deliver_samples(harness, volunteer, 1000) == STEP_SAMPLE_COUNT
+    return harness, volunteer
+
+
+@pytest.mark.parametrize("is_sealed", [True, False])
+def test_waiting_trainer_gets_one_claim_at_a_time_up_to_the_maximum(is_sealed):
+    harness, volunteer = create_full_run()
+    harness.claim_samples(0, min_count=30)
+    assert deliver_samples(harness, volunteer, 1000) == 0
+    harness.advance_time(2)
+    counts = []
+    for _ in range(5):
+        counts.append(deliver_samples(harness, volunteer, 1000))
+        (harness.consume if is_sealed else harness.claim_samples)()
+    assert counts == [20, 30, 30, 10, 0]
+
+
+def test_overdue_step_gets_no_more_samples_unless_the_trainer_waits_in_it():
+    harness, volunteer = create_full_run()
+    harness.claim_samples(0, min_count=30)
+    harness.consume()
+    harness.publish()
+    assert deliver_samples(harness, volunteer, 1000) == STEP_SAMPLE_COUNT
+    harness.claim_samples()
+    harness.advance_time(10)
+    assert volunteer.request_grant(1).wait_reason is WaitReason.DISK_FULL
+
+
+def test_steps_that_must_become_overdue_do_not_lengthen_each_other():
+    harness, volunteer = create_full_run()
+    for _ in range(20):
+        started_at_ms, sealed_count = harness.time_ms, 0
+        while sealed_count <= STEP_SAMPLE_COUNT:
+            harness.claim_samples(0, min_count=1)
+            harness.advance_time(0.1)
+            deliver_samples(harness, volunteer)
+            sealed_count += len(harness.consume())
+        harness.publish()
+        assert harness.time_ms - started_at_ms < 2000
+
+
 @pytest.mark.parametrize("snapshot_bytes", [300_000, 350_000])
 def test_due_checkpoints_leave_room_for_background_snapshots(snapshot_bytes):
     harness, volunteer = create_limited_run()

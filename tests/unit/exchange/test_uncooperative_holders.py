@@ -2,6 +2,7 @@
 
 import pytest
 
+from rollex.protocol.messages import WaitReason
 from rollex.protocol.settings import VerificationSettings
 from tests.support.exchange import Harness, check_invariants
 
@@ -133,3 +134,77 @@ def test_only_worker_is_not_throttled_for_retries_of_one_faulty_task():
         lease = take_task(volunteer, lease.task_id)
     assert harness.state.workers[volunteer.worker_id].throttle_level == 0
     assert harness.state.totals.closed_task_count == 1
+
+
+def test_account_cannot_close_a_task_after_the_others_have_been_idle():
+    harness, first, second, honest = create_fleet(0.1)
+    honest.submit_samples(20)
+    delivered, lease = first.request_grant(2).leases
+    for _ in range(10):
+        harness.advance_time(1)
+    first.submit(delivered)
+    for holder, successor in ((first, second), (second, first), (first, honest)):
+        holder.release(lease, is_failure=True)
+        assert harness.state.totals.closed_task_count == 0
+        harness.advance_time(5)
+        lease = take_task(successor, lease.task_id)
+
+
+def test_two_accounts_retry_each_other_s_tasks_of_one_group_at_once():
+    _, first, second, honest = create_fleet(5, group_size=3)
+    leases = [volunteer.take_lease() for volunteer in (first, second, honest)]
+    honest.release(leases[2], is_failure=True)
+    first.release(leases[0], is_failure=True)
+    assert honest.take_lease().task_id == leases[0].task_id
+    assert second.take_lease().task_id == leases[2].task_id
+
+
+@pytest.mark.parametrize(
+    ("account_count", "slot_count", "group_size", "faulty_count"),
+    [(1, 4, 16, 50), (1, 1, 4, 75), (2, 4, 16, 50)],
+)
+def test_faulty_problems_do_not_stall_a_small_fleet(
+    account_count, slot_count, group_size, faulty_count
+):
+    harness = Harness(problem_count=100, group_size=group_size, max_batch_samples=32)
+    volunteers = []
+    for name in map(str, range(account_count)):
+        harness.import_account(name, 1)
+        volunteers.append(harness.add_volunteer(account=name, slot_count=slot_count))
+    while harness.state.totals.acknowledged_count < 256:
+        assert harness.time_ms < 60_000
+        for volunteer in volunteers:
+            for lease in volunteer.request_grant(slot_count).leases:
+                if lease.problem_index < faulty_count:
+                    volunteer.release(lease, is_failure=True)
+                else:
+                    volunteer.submit(lease)
+        harness.verify_all()
+        harness.consume()
+        harness.advance_time(0.01)
+    assert not any(worker.throttled_until_ms for worker in harness.state.workers.values())
+    check_invariants(harness.state)
+
+
+def test_only_worker_is_throttled_if_every_problem_is_faulty():
+    harness = Harness()
+    volunteer = harness.add_volunteer(slot_count=1)
+    volunteer.submit_samples(1)
+    while (grant := volunteer.request_grant(1)).leases:
+        volunteer.release(grant.leases[0], is_failure=True)
+        assert harness.state.totals.closed_task_count < 300
+    assert grant.wait_reason is WaitReason.THROTTLED
+
+
+def test_worker_that_takes_no_lease_does_not_delay_each_attempt_of_a_faulty_group():
+    harness = Harness(group_size=16, max_batch_samples=1, max_lag=0)
+    volunteer = harness.add_volunteer(slot_count=1)
+    volunteer.submit_samples(16)
+    harness.verify_all()
+    harness.consume()
+    harness.add_volunteer()
+    while harness.state.totals.closed_task_count < 16:
+        assert harness.time_ms < 25_000
+        for lease in volunteer.request_grant(1).leases:
+            volunteer.release(lease, is_failure=True)
+        harness.advance_time(0.1)

@@ -5,7 +5,7 @@ from itertools import takewhile
 from rollex.exchange.cell.assignments import is_unscored
 from rollex.exchange.cell.lifecycle import CLAIMED, COMMITTED, LEASED, VERIFIED
 from rollex.exchange.cell.state import AuditKind, CellState
-from rollex.exchange.cell.task_limit import adapt_task_limit, is_task_limit_reached
+from rollex.exchange.cell.task_limit import adapt_task_limit, is_step_overdue, is_task_limit_reached
 from rollex.exchange.released_rules import admission as released_admission
 from rollex.exchange.released_rules import retention as released_retention
 from rollex.protocol.messages import WaitReason
@@ -32,8 +32,9 @@ def find_admission_block(state: CellState) -> WaitReason | None:
     if state.is_verification_behind:
         return WaitReason.VERIFIERS_BUSY
     if settings.retention.disk_limit_mb and count_free_bytes(state) <= 0:
-        # Only a publication frees space, so the open step gets its minimum in any case.
-        return None if _is_step_short_of_tasks(state) else WaitReason.DISK_FULL
+        # Only a publication frees space, so the open step gets what it needs in any case.
+        is_exempt = _is_step_short_of_tasks(state) or _is_claim_short_of_tasks(state)
+        return None if is_exempt else WaitReason.DISK_FULL
     return None
 
 
@@ -102,6 +103,9 @@ def update_pace(state: CellState, total_count: int) -> None:
         # After one long step, a queue of its audits would outlast the version window.
         if elapsed_ms > state.step_duration_ms:
             state.audits_per_step = step.audit_count * state.step_duration_ms // elapsed_ms
+    if step.awaited_count and is_step_overdue(state) and count_free_bytes(state) <= 0:
+        # The step had to become overdue to get its samples, so each would lengthen the next.
+        elapsed_ms = max(state.step_duration_ms, elapsed_ms // 2)
     # One long outage of the learner must not stretch every timeout that follows the pace.
     elapsed_ms = min(elapsed_ms, 4 * state.step_duration_ms)
     state.step_duration_ms = max(100, (state.step_duration_ms + elapsed_ms) // 2)
@@ -137,3 +141,18 @@ def _is_step_short_of_tasks(state: CellState) -> bool:
         return False
     unusable_count = state.state_counts[CLAIMED] if deficit.has_filled_rank else 0
     return state.unfinished_task_count - unusable_count < deficit.sample_count
+
+
+def _is_claim_short_of_tasks(state: CellState) -> bool:
+    """Return whether a trainer with its own batching may need more than `min_batch_samples`.
+
+    One whose steps end on a timer reports waiting too, so the step must be overdue.
+    """
+    step, settings, task_count = state.step, state.settings, state.unfinished_task_count
+    unclaimed_count = task_count - state.state_counts[CLAIMED]
+    return (
+        step.awaited_count > 0
+        and is_step_overdue(state)
+        and unclaimed_count < max(step.awaited_count, settings.min_batch_samples)
+        and sum(step.lag_counts) + task_count < settings.max_batch_samples
+    )

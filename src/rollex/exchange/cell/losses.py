@@ -3,8 +3,8 @@
 import re
 
 from rollex.exchange.cell.placement import are_samples_long
-from rollex.exchange.cell.shares import decay_share, get_share
-from rollex.exchange.cell.state import CellState, Group, LeaseLoss, Share
+from rollex.exchange.cell.shares import get_share, get_supply_count
+from rollex.exchange.cell.state import CellState, Group, LeaseLoss, Share, Worker
 from rollex.exchange.cell.throttling import (
     get_fleet_window,
     is_outage,
@@ -25,6 +25,8 @@ _FAILURES_PER_DELIVERY = 4
 # The share of recent deliveries that the accounts which have not tried a task need for it to wait
 # for them. Smaller ones could not try every faulty task before those fill the admission limit.
 _MIN_RETRY_DELIVERY_SHARE = 1 / 4
+# Beyond this, probably every problem is faulty, and unthrottled retries would only fill the log.
+_MAX_CONSECUTIVE_FAILED_GROUPS = 256
 _MAX_WORKER_ERRORS = 16
 _VERSIONS_PER_ERROR_HALVING = 16
 _NUMBER = re.compile("[0-9]+")
@@ -36,9 +38,8 @@ def attribute_loss(state: CellState, sample: Sample, loss: LeaseLoss) -> float:
     if state.has_released_rules:
         return released_losses.attribute_loss(state, worker, loss)
     share = get_share(state, worker)
-    # Otherwise a small fleet, which gets its own failed tasks back, is throttled for each attempt.
-    is_repeated = loss is LeaseLoss.FAILED and _has_failed_task(state, worker.account, sample)
-    share.loss_count += not is_repeated
+    is_exempt = loss is LeaseLoss.FAILED and _record_failure(state, worker, sample)
+    share.loss_count += not is_exempt
     is_too_long = loss is LeaseLoss.AGED_OUT and are_samples_long(state)
     if is_too_long and worker.acknowledged_count and _can_blame_problem(share, sample):
         # The task is too long, and a retry would age out too (journal/placement.md).
@@ -50,7 +51,7 @@ def attribute_loss(state: CellState, sample: Sample, loss: LeaseLoss) -> float:
     is_credible = worker.acknowledged_count > 0 and is_reliable(worker)
     if loss.is_timeout and _is_explained_by_outage(state, share):
         is_credible = False
-    elif is_repeated or (loss is LeaseLoss.FAILED and _can_blame_problem(share, sample)):
+    elif is_exempt or (loss is LeaseLoss.FAILED and _can_blame_problem(share, sample)):
         group = state.get_group(sample.task_id)
         group.reported_failures += ((sample.task_id, worker.worker_id),)
         if is_credible and worker.account not in group.failed_accounts:
@@ -80,14 +81,14 @@ def limit_failure_weight(state: CellState, sample: Sample, failure_weight: float
     return min(failure_weight, max_weight) if _can_others_retry(state, accounts) else failure_weight
 
 
-def is_left_to_other_accounts(state: CellState, group: Group, account: str) -> bool:
-    """Return whether `account` has failed an open task of `group` that others can retry."""
-    return any(
-        account in accounts
-        and task_id in group.open_task_ids
-        and _can_others_retry(state, accounts)
-        for task_id, accounts in group.failed_accounts_by_task.items()
-    )
+def list_retryable_tasks(state: CellState, group: Group, account: str) -> list[int]:
+    """Return the open tasks of `group`, except those that `account` leaves to other accounts."""
+    return [
+        task_id
+        for task_id in group.open_task_ids
+        if account not in (accounts := group.failed_accounts_by_task.get(task_id, ()))
+        or not _can_others_retry(state, accounts)
+    ]
 
 
 def settle_reported_failures(state: CellState, group: Group, task_id: int) -> None:
@@ -135,15 +136,27 @@ def _can_blame_problem(share: Share, sample: Sample) -> bool:
     return sample.repeated_sample_id is None and share.loss_count <= max_count
 
 
-def _has_failed_task(state: CellState, account: str, sample: Sample) -> bool:
-    if sample.repeated_sample_id is not None:
+def _record_failure(state: CellState, worker: Worker, sample: Sample) -> bool:
+    """Return whether the failure is attributed to the problem without the bound of the share.
+
+    An account in a small fleet gets most tasks of a faulty group, and each several times. And
+    throttling one that supplies nearly all samples would only stop the run.
+    """
+    if state.rules_version < 5 or sample.repeated_sample_id is not None:
         return False
     accounts_by_task = state.get_group(sample.task_id).failed_accounts_by_task
-    return account in accounts_by_task.get(sample.task_id, ())
+    if any(worker.account in accounts for accounts in accounts_by_task.values()):
+        return True
+    share = state.shares[worker.account]
+    share.failed_group_count += 1
+    return share.failed_group_count <= _MAX_CONSECUTIVE_FAILED_GROUPS and (
+        state.online_worker_count == 1
+        or (worker.acknowledged_count > 0 and not _can_others_retry(state, (worker.account,)))
+    )
 
 
 def _can_others_retry(state: CellState, failed_accounts: tuple[str, ...]) -> bool:
-    other_count = state.fleet_delivery_count
+    other_count = state.fleet_supply_count
     for account in failed_accounts:
-        other_count -= decay_share(state, state.shares[account]).delivery_count
-    return other_count > _MIN_RETRY_DELIVERY_SHARE * state.fleet_delivery_count
+        other_count -= get_supply_count(state, state.shares[account])
+    return other_count > _MIN_RETRY_DELIVERY_SHARE * state.fleet_supply_count

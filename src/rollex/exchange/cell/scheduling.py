@@ -11,7 +11,7 @@ from rollex.exchange.cell.admission import (
 from rollex.exchange.cell.audit_retention import is_verifier_outage
 from rollex.exchange.cell.leases import hold_lease
 from rollex.exchange.cell.lifecycle import LEASED, create_sample
-from rollex.exchange.cell.losses import is_left_to_other_accounts
+from rollex.exchange.cell.losses import list_retryable_tasks
 from rollex.exchange.cell.placement import compute_pool_size, sort_by_fit
 from rollex.exchange.cell.reclamation import reclaim_leases
 from rollex.exchange.cell.sessions import get_session, renew_session, set_session_version
@@ -192,7 +192,11 @@ def _lease_from(
 ) -> int:
     """Lease the session's even share of the group, so that no group waits on one machine."""
     share = -(-state.settings.group_size // len(state.sessions))
-    task_ids = group.open_task_ids[: share if share < limit else limit]
+    task_ids = group.open_task_ids
+    if group.failed_accounts_by_task:
+        account = state.workers[session.worker_id].account
+        task_ids = list_retryable_tasks(state, group, account) or task_ids
+    task_ids = task_ids[: share if share < limit else limit]
     for task_id in task_ids:
         sample = create_sample(state, session, group, task_id, version)
         take_open_task(state, group, task_id, sample.sample_id)
@@ -218,12 +222,14 @@ def _is_suitable(state: CellState, session: Session, group: Group, is_placed: bo
     waited_ms = state.time_ms - group.opened_at_ms
     if waited_ms >= _MAX_MATCHING_WAIT_MS or waited_ms >= state.step_duration_ms:
         return True
-    if group.avoided_worker_id is not None and (
-        group.avoided_worker_id == session.worker_id
-        or not is_reliable(state.workers[session.worker_id])
-    ):
-        return False
-    if group.failed_accounts_by_task and is_left_to_other_accounts(
+    if group.avoided_worker_id is not None:
+        if state.rules_version >= 5 and state.online_worker_count == 1:
+            return True
+        if group.avoided_worker_id == session.worker_id or not is_reliable(
+            state.workers[session.worker_id]
+        ):
+            return False
+    if group.failed_accounts_by_task and not list_retryable_tasks(
         state, group, state.workers[session.worker_id].account
     ):
         return False

@@ -24,6 +24,8 @@ _ACCOUNT_WEIGHT = 1 / 16
 _DELIVERIES_PER_RECLAIMED_LEASE = 2
 # Hoarding delays others for under a period, so repeating it costs them under 2%.
 _RESTRICTED_PERIOD_COUNT = 64
+# `fleet_supply_count` is halved at this many deliveries, or at two steps' if those are more.
+_MIN_SUPPLY_WINDOW = 256
 
 
 def get_share(state: CellState, worker: Worker) -> Share:
@@ -61,6 +63,19 @@ def count_delivery(state: CellState, worker: Worker, lease_ms: float) -> None:
     state.fleet_delivery_count += 1.0
     if worker.probation_remaining:
         state.newcomer_share.delivery_count += 1
+    if state.rules_version >= 5:
+        share.supply_count = get_supply_count(state, share) + 1.0
+        share.supply_period, share.failed_group_count = state.supply_period, 0
+        state.fleet_supply_count += 1.0
+        count = state.fleet_supply_count
+        if count >= _MIN_SUPPLY_WINDOW and count >= 2 * state.settings.min_batch_samples:
+            state.fleet_supply_count /= 2
+            state.supply_period += 1
+
+
+def get_supply_count(state: CellState, share: Share) -> float:
+    """Unlike `delivery_count`, it does not decay while the fleet waits for the learner."""
+    return math.ldexp(share.supply_count, share.supply_period - state.supply_period)
 
 
 def restrict_borrower(state: CellState, worker: Worker) -> None:

@@ -40,7 +40,7 @@ def is_task_limit_reached(state: CellState) -> bool:
     task_count = state.unfinished_task_count
     if task_count < compute_task_limit(state):
         return False
-    if not (state.task_limit and _is_step_overdue(state)):
+    if not (state.task_limit and is_step_overdue(state)):
         return True
     batch_count = 2 if state.settings.max_lag else 1
     overdue_limit = max(
@@ -75,7 +75,7 @@ def is_on_standby(state: CellState, session: Session) -> bool:
     Speed is per token and a task is drawn without regard to it, so short samples gain nothing.
     """
     standby_tokens_per_ms = state.standby_speed_ratio * state.mean_tokens_per_ms
-    if not 0 < session.tokens_per_ms < standby_tokens_per_ms or _is_step_overdue(state):
+    if not 0 < session.tokens_per_ms < standby_tokens_per_ms or is_step_overdue(state):
         return False
     slowness = min(1.0, standby_tokens_per_ms / session.tokens_per_ms - 1)
     limit = state.task_limit * (1 - _SLOW_SESSION_MARGIN * slowness)
@@ -138,7 +138,7 @@ def _adapt_standby_speed(state: CellState, limit: float) -> None:
     state.standby_speed_ratio = min(1.0, max(0.0, ratio))
 
 
-def _is_step_overdue(state: CellState) -> bool:
+def is_step_overdue(state: CellState) -> bool:
     return state.time_ms - state.step.started_at_ms > _OVERDUE_STEP_FACTOR * state.step_duration_ms
 
 

@@ -72,7 +72,10 @@ def reopen_task(state: CellState, task_id: int, worker_id: int, failure_weight: 
     if failure_weight and group.failure_counts[task_id] >= state.settings.max_attempts:
         _close_tasks(state, group, [task_id])
         return
-    group.opened_at_ms = state.time_ms
+    # Otherwise a worker with one slot would wait for other workers before each task's each attempt.
+    is_waiting = group.group_id in state.reopened_group_ids
+    if not (state.rules_version >= 5 and is_waiting and failure_weight >= 1):
+        group.opened_at_ms = state.time_ms
     group.avoided_worker_id = worker_id
     state.open_group_ids.pop(group.group_id, None)
     state.reopened_group_ids[group.group_id] = None
