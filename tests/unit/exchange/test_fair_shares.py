@@ -5,6 +5,7 @@ import random
 
 import pytest
 
+from rollex.exchange.cell.shares import can_borrow, restrict_borrower
 from rollex.exchange.cell.task_limit import compute_task_limit
 from rollex.protocol.commands import AddBan, Outcome, RemoveBan, ReportVerdicts, Verdict
 from rollex.protocol.errors import Reason, RefusedError
@@ -160,6 +161,37 @@ def test_fleet_of_newcomers_uses_the_whole_admission_limit():
     harness.take_checks()
     grants = [harness.add_volunteer().request_grant(64) for _ in range(20)]
     assert sum(len(grant.leases) for grant in grants) >= compute_task_limit(harness.state)
+
+
+@pytest.mark.parametrize(
+    ("account_count", "lease_count", "is_restricted"),
+    [(1, 1, False), (1, 256, False), (8, 1, False), (2, 16, True), (32, 1, True)],
+)
+def test_reclaimed_leases_restrict_other_newcomers_only_beyond_one_account_s_debt(
+    account_count, lease_count, is_restricted
+):
+    harness = Harness(group_size=8, verification=VERIFICATION)
+    state = harness.state
+    honest, *holders = (
+        state.workers[harness.add_volunteer().worker_id] for _ in range(1 + account_count)
+    )
+    for holder in holders * lease_count:
+        restrict_borrower(state, holder)
+    assert not any(can_borrow(state, holder) for holder in holders)
+    assert can_borrow(state, honest) != is_restricted
+
+
+def test_one_new_key_at_a_time_can_hoard_only_once_in_64_periods():
+    harness = Harness(group_size=8, verification=VERIFICATION)
+    state, hoard_periods = harness.state, []
+    for period in range(256):
+        state.share_period = period
+        hoarder = state.workers[harness.add_volunteer().worker_id]
+        if can_borrow(state, hoarder):
+            hoard_periods.append(period)
+            for _ in range(64):
+                restrict_borrower(state, hoarder)
+    assert hoard_periods == [0, 1, 64, 128, 192]
 
 
 @pytest.mark.parametrize("worker_count", [19, 200])

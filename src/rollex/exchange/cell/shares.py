@@ -82,8 +82,12 @@ def restrict_borrower(state: CellState, worker: Worker) -> None:
     """After a lease had to be reclaimed from `worker`, stop it from borrowing again."""
     share = get_share(state, worker)
     share.delivery_count = max(0.0, share.delivery_count - _DELIVERIES_PER_RECLAIMED_LEASE)
+    if share.restricted_until_period <= state.share_period:
+        share.debt_period_count = 0.0
     share.restricted_until_period = state.share_period + _RESTRICTED_PERIOD_COUNT
-    if worker.probation_remaining:
+    if worker.probation_remaining and state.rules_version >= 5:
+        _add_newcomer_debt(state, share)
+    elif worker.probation_remaining:
         state.newcomer_share.restricted_until_period = share.restricted_until_period
 
 
@@ -109,8 +113,7 @@ def compute_account_capacity(state: CellState, worker: Worker) -> int:
 
 def compute_newcomer_capacity(state: CellState) -> int:
     """Return how many more leases the workers on probation are entitled to, all together."""
-    group_count = compute_task_limit(state) / state.settings.group_size
-    base_count = max(_BASE_LEASE_COUNT, _NEWCOMER_SHARE_OF_GROUPS * group_count)
+    base_count = _compute_newcomer_base_count(state)
     return int(base_count + state.newcomer_share.delivery_count) - state.probation_lease_count
 
 
@@ -120,3 +123,26 @@ def is_borrowing(state: CellState, worker: Worker) -> bool:
         share = get_share(state, worker)
         return share.lease_count > share.delivery_count
     return compute_account_capacity(state, worker) < 0
+
+
+def _add_newcomer_debt(state: CellState, share: Share) -> None:
+    """Restrict all newcomers while their debt exceeds the most that one account can add.
+
+    One machine that sleeps thus restricts no other. A hoard of the newcomers' base count or more
+    still adds `_RESTRICTED_PERIOD_COUNT`, so new keys can repeat it no more often than that.
+    """
+    period_count = min(
+        _RESTRICTED_PERIOD_COUNT / _compute_newcomer_base_count(state),
+        _RESTRICTED_PERIOD_COUNT - share.debt_period_count,
+    )
+    share.debt_period_count += period_count
+    end_period = state.newcomer_debt_end_period = min(
+        max(state.newcomer_debt_end_period, state.share_period) + period_count,
+        state.share_period + 2.0 * _RESTRICTED_PERIOD_COUNT,
+    )
+    state.newcomer_share.restricted_until_period = round(end_period) - _RESTRICTED_PERIOD_COUNT
+
+
+def _compute_newcomer_base_count(state: CellState) -> float:
+    group_count = compute_task_limit(state) / state.settings.group_size
+    return max(_BASE_LEASE_COUNT, _NEWCOMER_SHARE_OF_GROUPS * group_count)
