@@ -20,6 +20,10 @@ samples. If retries crowd out their deliveries, they fall below that, and the ru
 of an attempt instead of none, so a faulty task closes even if nobody else asks for it. An age-out counts against its worker once another sample wins the task.
 Both of the tester's scripts pass. In the run that stalled, the longest of 117 steps took 2 s.
 
+**A way around the fix.** The shares were the counts that are halved every few lease durations. While a fleet waits for the learner they all decay, so an
+account that held two leases for some seconds and then delivered one had "delivered" over three quarters, and closed the other's task in three attempts.
+The rule now has its own counts, which are halved after 128 deliveries or a minimal step's, and not by time.
+
 **Cost.** A task that is too long ages out twice before it is closed; the effect on efficiency was not measured. Accounts that deliver three quarters of a cell's
 samples can still close tasks.
 
