@@ -23,7 +23,14 @@ that were meant to avoid this looked only at cell 0, reserved one delta, and kne
 read-ahead claims what arrives, so a step would grow to `max_batch_samples` above the limit. For the same reason, claimed
 samples count as available unless one rank has its share and another does not.
 
+**A fifth way.** A trainer with its own batching that waited for more than `min_batch_samples` still stalled. `claim_samples` now reports
+an unmet wait to every cell, as a claim with `max_count` 0. Once the step is overdue, a full cell keeps one claim's tasks unfinished, up to
+`max_batch_samples` in the step. Both conditions are needed: a stopped learner's step is overdue too, and a trainer that ends its steps on a timer
+waits too. Only half of such a step's time counts toward the usual duration, or each step would be a quarter longer than the last. On a running cluster
+with a limit of 2 MB, the first step of 400 samples stalled before. Now twelve took 6 s rising to 13 s, and 3 to 4 s with two cells; the formula
+levels off at four times the time to generate the excess. A trainer that waits for more than `max_batch_samples` still stalls at the limit.
+
 **Cost.** A full cell exceeds its budget for blobs by up to one step. Workers that are far behind may need a snapshot
 sooner. Under a limit, checkpoints are due earlier, and each publication adds up the sizes of the kept files.
 
-**Tests.** tests/unit/exchange/test_disk_limit_progress.py.
+**Tests.** tests/unit/exchange/test_disk_limit_progress.py, and the last test of tests/integration/learner/test_own_batching.py.
