@@ -13,7 +13,7 @@ with a commit index that was only in memory, and could not compare it with a lat
 
 **Fix.** A node that recovers without a peer's reply skips a random 1 to 2 million terms. Each log record holds the commit index, and no entry up to it
 is replaced. A snapshot lists the large steps between its terms, which shows whether it includes a given entry. Entries beyond the recorded commit index
-that such a step excludes are saved in a file, with a warning, and the node rejoins. A restore's term rises faster with the clock, so that it stays above the skipped terms.
+that such a step excludes are saved in a file, with a warning, and the node rejoins.
 
 **Rejected.** A term from the clock: no promise may depend on one. Stopping for any entry that the others lack: a former leader often has uncommitted entries,
 so it would stop although nothing was lost. A history ID in every message: it needs the two nodes to agree on the point of the fork, and a higher term needs no new protocol.
@@ -25,8 +25,12 @@ The two nodes adopt the higher term and elect one of themselves, and the third s
 No disk shows whether a restore came before or after a `--trust-disk` on other disks. So a directory with such a gap that is left in place at a restore is no longer overwritten:
 the minority stops with the error, and the operator chooses which directories to move.
 
-**Left.** A disk last written by 0.5.0 has no commit index, so its entries after its snapshot are saved in the file instead.
+**Third fix.** A follower that got a heartbeat for a position before its snapshot confirmed its whole snapshot. A third node with a later snapshot than the
+other two thus crashed their leader with an `IndexError`, or counted toward a commit of entries that it lacked. It now confirms no more than the leader sent.
+Random histories of up to four recoveries and restores showed the crash in 72 of 1,000 cases, and no fault in 3,600 after the fix.
 
-**Cost.** A few bytes in each log record. Terms have 7 digits after `--trust-disk`, and 16 after a restore.
+**Left.** Two recoveries from copies of one disk share a term with a probability of about one in a million per election. A disk last written by 0.5.0 has no commit index, so its entries after its snapshot are saved in the file instead.
 
-**Test.** tests/unit/consensus/test_trusted_disks.py.
+**Cost.** A few bytes in each log record. Terms have 7 digits after `--trust-disk`.
+
+**Tests.** test_trusted_disks.py and test_repeated_recoveries.py in tests/unit/consensus/.

@@ -144,12 +144,13 @@ class State:
     def accept_append(self, append: Append) -> int | None:
         """Return the index up to which the log now equals the sender's, or None if unknown."""
         log, entries, index = self.log, append.entries, append.previous.log_index
+        # Never beyond `append`: after `--trust-disk` the sender may lack this node's snapshot.
+        match_index = index + len(entries)
         if index < log.base_index:
             # Compacted entries are committed, so they need no comparison.
             entries, index = entries[log.base_index - index :], log.base_index
         elif not log.has_position(append.previous):
             return None
-        match_index = index + len(entries)
         for offset, entry in enumerate(entries):
             if not log.has_position(Position(entry.term, index + offset + 1)):
                 is_term_skipped = entry.term - log.last_position.term >= MIN_TERM_GAP

@@ -237,3 +237,30 @@ def test_last_copy_of_a_recovered_log_is_not_replaced_by_a_restored_snapshot():
         nodes.run_for(10_000)
 
     assert nodes.list_committed(nodes.c) == [b"first", b"later"]
+
+
+@pytest.mark.parametrize("later_count", [1, 30])
+def test_third_node_confirms_nothing_with_a_snapshot_that_the_others_lack(later_count):
+    nodes = Nodes()
+    assert nodes.commit(b"first")
+    compact_logs(nodes, 0, 1, 2)
+    old_image = nodes.disks[nodes.b].image.clone()
+    nodes.kill(nodes.c)
+    nodes.run_for(3000)
+    for _ in range(10):
+        assert nodes.commit(b"lost")
+    compact_logs(nodes, nodes.a)
+    nodes.kill(nodes.a, nodes.b)
+    nodes.disks[nodes.b].image = old_image
+    resume_with_trusted_disks(nodes, nodes.b, nodes.c)
+    for _ in range(later_count):
+        assert nodes.commit(b"later")
+    leader_index = nodes.get_leader_index()
+    leader = nodes.running[leader_index].leader
+    shared_index = nodes.running[leader_index].state.log.list_term_gaps()[0].last_position.log_index
+
+    nodes.start(nodes.a)
+    with pytest.raises(InconsistentLogError):
+        nodes.run_for(5000)
+
+    assert leader.followers[nodes.a].quorum_index <= shared_index
