@@ -45,7 +45,7 @@ longer log with a matching prefix, and the restored node would append that log t
 differs from the one that it was written for. The restored snapshot instead takes its term and index
 from the wall clock, so it is newer than any earlier disk of the cluster. `test_backup.py` leaves one
 node's disk and marker in place, and keeps a worker running that has seen a later version. The price
-is a ten-digit term in `rollex status`.
+is a ten-digit term in `rollex status`. The position now comes [from the peers](bug-092-restore-depends-on-clock.md).
 
 ## What the run on separate machines found
 

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import secrets
 import shutil
-import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -14,11 +13,10 @@ from rollex.cluster.clients import Clients
 from rollex.cluster.config.credentials import load_cell_id
 from rollex.cluster.config.schema import Config
 from rollex.cluster.roles import REPLICA_DIRECTORY_NAME, STORE_DIRECTORY_NAME
-from rollex.consensus.durability import Record, Write
-from rollex.consensus.log import MIN_SKIPPED_TERMS, Snapshot
 from rollex.exchange.backups import begin_restored_run
 from rollex.exchange.machine import Exchange
 from rollex.exchange.state import State
+from rollex.ledger.replica.restored_state import write_pending_snapshot
 from rollex.protocol.blobs import compute_digest
 from rollex.protocol.errors import ConfigError, CorruptDataError, RefusedError, RollexError
 from rollex.storage.blob_batch import Blob
@@ -30,10 +28,8 @@ from rollex.storage.snapshot_files import CHUNK_BYTES
 
 _RUN_ID_BYTES = 16
 _RANDOM_BYTES = 12
-# Over twice as many entries as any cluster commits in a second.
-_INDEXES_PER_SECOND = 1_000_000
-# As many as the two nodes of one `--trust-disk` recovery can skip.
-_TERMS_PER_SECOND = 4 * MIN_SKIPPED_TERMS
+# The epoch skips one to two times this, so that it matches no learner of a lost run.
+_MIN_SKIPPED_EPOCHS = 2**32
 
 
 async def restore_node(
@@ -56,10 +52,9 @@ async def restore_node(
         raise RollexError(f"{directory} exists; move it away to replace it with the backup")
     partial_directory = directory.with_name(f"{directory.name}.partial")
     shutil.rmtree(partial_directory, ignore_errors=True)
-    time_s = int(time.time())
     try:
         with read_backup(path) as (encoded_states, blobs):
-            states = _restore_states(config, encoded_states, run_id, time_s)
+            states = _restore_states(config, encoded_states, run_id)
             adopt_sibling_checkpoints(states[0].root, path)
             exchange = Exchange(states[config.cell_index])
             digests = {*exchange.blobs.pinned, *exchange.blobs.permanent}
@@ -67,7 +62,7 @@ async def restore_node(
             stored_digests = await _write_blobs(partial_directory / STORE_DIRECTORY_NAME, own_blobs)
             if missing := digests - stored_digests:
                 raise CorruptDataError(f"it lacks {len(missing)} blobs")
-        _write_replica(partial_directory, load_cell_id(config), exchange, time_s)
+        _write_replica(partial_directory, load_cell_id(config), exchange)
         partial_directory.rename(directory)
         Disk().sync_directory(directory.parent)
     except OSError as error:
@@ -78,7 +73,7 @@ async def restore_node(
 
 
 def _restore_states(
-    config: Config, encoded_states: list[bytes], run_id: bytes | None, epoch: int
+    config: Config, encoded_states: list[bytes], run_id: bytes | None
 ) -> list[State]:
     cell_count = len(encoded_states)
     if cell_count > len(config.list_cells()):
@@ -91,6 +86,7 @@ def _restore_states(
     if run_id not in (None, checked_run_id):
         raise ConfigError("--run-id is mistyped, or cell 0 was restored from another backup")
     state, *remote_states = (Exchange.decode_snapshot(data).state for data in encoded_states)
+    epoch = state.root.epoch + _MIN_SKIPPED_EPOCHS + secrets.randbelow(_MIN_SKIPPED_EPOCHS)
     # Another cell gets the root's epoch with its first update, and must not be ahead of it.
     begin_restored_run(state, checked_run_id, epoch if run_id is None else 0, remote_states)
     return [state, *remote_states]
@@ -121,21 +117,11 @@ def _take_blobs(blobs: Iterator[Blob]) -> list[Blob]:
     return group
 
 
-def _write_replica(
-    node_directory: Path, cluster_id: bytes, exchange: Exchange, time_s: int
-) -> None:
-    # The term and the index come from the clock, and so exceed those of any earlier disk of this
-    # cluster. A node that kept such a disk installs this snapshot instead of extending its log.
+def _write_replica(node_directory: Path, cluster_id: bytes, exchange: Exchange) -> None:
     data = exchange.encode_snapshot()
     chunks = [data[offset : offset + CHUNK_BYTES] for offset in range(0, len(data), CHUNK_BYTES)]
-    # Raft takes equal positions for equal states. Of several restores in one second, one must win.
-    index = time_s * _INDEXES_PER_SECOND + secrets.randbelow(_INDEXES_PER_SECOND // 2)
-    term = time_s * _TERMS_PER_SECOND
-    snapshot = Snapshot(index, term, exchange.time_ms, len(chunks))
-    record = Record(term, None, snapshot, snapshot.index + 1, [])
     directory, unused_marker = node_directory / REPLICA_DIRECTORY_NAME, node_directory / "marker"
     with contextlib.closing(
         ReplicaStorage(directory, unused_marker, cluster_id, Disk())
     ) as storage:
-        storage.load_state()
-        storage.perform_write(Write(record, chunks, is_disk_current=False))
+        write_pending_snapshot(storage, directory, chunks, exchange.time_ms)

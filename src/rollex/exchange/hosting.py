@@ -3,7 +3,7 @@
 from itertools import islice
 
 from rollex.exchange import disk_limit
-from rollex.exchange.cell import accounts, checkpoints, ticks
+from rollex.exchange.cell import accounts, checkpoints, claims, ticks
 from rollex.exchange.cell.admission import get_blob_limit_bytes
 from rollex.exchange.cell.attempts import check_batch_not_suspected
 from rollex.exchange.cell.audit_retention import list_audit_versions
@@ -25,7 +25,7 @@ from rollex.exchange.root.checkpoints import rotate_checkpoints
 from rollex.exchange.root.evidence import keep_evidence_weights
 from rollex.exchange.root.state import RemoteCell
 from rollex.exchange.state import HOST_CELL_INDEX, ReleasedClaims, State
-from rollex.protocol.batches import CommittedBatch, SealedBatch
+from rollex.protocol.batches import CommittedBatch, SampleCounts, SealedBatch
 from rollex.protocol.blobs import BULK_RECEIPT_LIFETIME_MS
 from rollex.protocol.cells import CELL_TIMEOUT_MS, CellReport, CellUpdate, select_top_counts
 from rollex.protocol.commands import (
@@ -48,6 +48,7 @@ from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
 from rollex.protocol.messages import Credit
 from rollex.protocol.queries import (
+    CountReadySamples,
     GetCellUpdate,
     GetCredit,
     GetRun,
@@ -214,6 +215,13 @@ def report_unreachable_cell(state: State, command: ReportUnreachableCell) -> Non
 def list_unreachable_cells(state: State, _query: ListUnreachableCells) -> list[int]:
     remote_cells = state.root.remote_cells.items()
     return [key for key, cell in remote_cells if state.cell.time_ms < cell.unreachable_until_ms]
+
+
+def count_ready_samples(state: State, query: CountReadySamples) -> SampleCounts:
+    # The host cell is never behind the root, so a later epoch belongs to a run that was lost.
+    if state.cell.cell_index == HOST_CELL_INDEX and query.epoch > state.cell.epoch:
+        learner.check_epoch(state.root, query.epoch)
+    return claims.count_ready_samples(state.cell, query)
 
 
 def list_current_cells(state: State, query: ListCurrentCells) -> list[int]:

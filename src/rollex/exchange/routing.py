@@ -134,7 +134,6 @@ _CELL_HANDLERS: _Handlers[CellState] = {
     queries.GetHistory: lambda state, _query: state.history,
     queries.ReadSamples: archive.read_samples,
     queries.ListFinishedPages: archive.list_finished_pages,
-    queries.CountReadySamples: claims.count_ready_samples,
     queries.GetCompaction: compaction.get_compaction,
     queries.ListBundles: compaction.list_bundles,
     queries.GetBatch: batches.get_batch,
@@ -193,6 +192,7 @@ _HOST_HANDLERS: _Handlers[State] = {
     queries.ListSilentCells: lambda state, _: [
         key for key, cell in state.root.remote_cells.items() if not cell.is_up(state.cell.time_ms)
     ],
+    queries.CountReadySamples: hosting.count_ready_samples,
     queries.ListCurrentCells: hosting.list_current_cells,
     queries.GetRun: hosting.get_run_view,
     queries.GetPosition: lambda state, _: queries.LedgerPosition(

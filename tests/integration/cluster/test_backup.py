@@ -1,7 +1,6 @@
 import asyncio
 import shutil
 import tarfile
-import time
 from unittest import mock
 
 import msgspec
@@ -130,10 +129,9 @@ async def test_restores_on_all_nodes_in_one_second_give_one_run_with_suspended_i
     for name in ["gateway-0", "verifier-0", *names]:
         await cluster.stop_process(name)
     clients = Clients(cluster.ledger, cluster.blobs)
-    with mock.patch.object(restore_module, "time", **{"time.return_value": time.time()}):
-        for index, name in enumerate(names):
-            shutil.rmtree(cluster.get_data_directory(name))
-            await restore_module.restore_node(load_node_config(cluster, index), clients, backup)
+    for index, name in enumerate(names):
+        shutil.rmtree(cluster.get_data_directory(name))
+        await restore_module.restore_node(load_node_config(cluster, index), clients, backup)
     for name in names:
         cluster.start_process(name)
 

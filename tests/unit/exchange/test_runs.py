@@ -30,3 +30,10 @@ def test_ended_run_leaves_only_its_volunteers_and_kept_checkpoints():
         harness.exchange.query(CountReadySamples(harness.epoch, 0, False))
     with pytest.raises(RefusedError, match="already ended"):
         harness.apply(EndRun(bytes(16), None))
+
+
+def test_learner_with_a_later_epoch_than_the_root_is_fenced():
+    """It has outlived a restore or a `--trust-disk` recovery, and must not wait for its epoch."""
+    harness = Harness()
+    with pytest.raises(RefusedError, match="fenced"):
+        harness.exchange.query(CountReadySamples(harness.epoch + 1, 0, False))

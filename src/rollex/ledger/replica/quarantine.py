@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import os
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -41,13 +42,23 @@ async def serve_quarantine_status(
     _logger.critical("node %d has stopped answering: %s", node_index, reason)
     status = NodeStatus(node_index, "diverged", waiting_reason=reason, process_id=os.getpid())
     metrics.export_status(status)
-    handlers: dict[int, Handler] = dict.fromkeys(
-        [*Method, FEED_METHOD],
-        lambda request: request.refuse(RefusedError(Reason.UNAVAILABLE, reason)),
-    )
-    handlers[Method.GET_NODE_STATUS] = lambda request: request.reply(msgspec.msgpack.encode(status))
-    handlers[Method.SUBMIT] = handlers[Method.QUERY] = lambda request: request.reply(NOT_LEADER)
+    handlers = build_status_handlers(lambda: status)
     server = RpcServer(security, handlers, roles_by_method=ROLES_BY_METHOD)
     with contextlib.closing(server):
         await server.listen(address)
         await asyncio.Future()
+
+
+def build_status_handlers(get_status: Callable[[], NodeStatus]) -> dict[int, Handler]:
+    """Return the handlers of a node that answers only status requests."""
+    handlers: dict[int, Handler] = dict.fromkeys(
+        [*Method, FEED_METHOD],
+        lambda request: request.refuse(
+            RefusedError(Reason.UNAVAILABLE, get_status().waiting_reason or "")
+        ),
+    )
+    handlers[Method.GET_NODE_STATUS] = lambda request: request.reply(
+        msgspec.msgpack.encode(get_status())
+    )
+    handlers[Method.SUBMIT] = handlers[Method.QUERY] = lambda request: request.reply(NOT_LEADER)
+    return handlers

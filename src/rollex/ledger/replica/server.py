@@ -34,6 +34,7 @@ from rollex.ledger.replica.core import ReplicaCore
 from rollex.ledger.replica.divergence import DivergenceError
 from rollex.ledger.replica.peers import Peers
 from rollex.ledger.replica.persistence import Persistence
+from rollex.ledger.replica.restored_state import complete_pending_restore, is_restore_pending
 from rollex.ledger.replica.root_barrier import RootBarrier, needs_root_barrier
 from rollex.ledger.replica.snapshots import Snapshots
 from rollex.ledger.replica.status import describe_role, describe_waiting_reason
@@ -101,13 +102,28 @@ async def run_replica(
 ) -> None:
     """Serve until cancelled. `leader_task` runs whenever, and only while, this node leads."""
     disk, directory, security = disk or Disk(), options.directory, options.security
-    storage = ReplicaStorage(directory, options.marker_path, security.cluster_id, disk)
-    with contextlib.closing(storage):
+    open_storage = partial(
+        ReplicaStorage, directory, options.marker_path, security.cluster_id, disk
+    )
+    is_disk_trusted = False
+    if is_restore_pending(directory):
+        # A storage loads its state only once, so the replica opens its own.
+        with contextlib.closing(open_storage()) as storage:
+            is_disk_trusted = await complete_pending_restore(
+                storage,
+                directory,
+                Config(options.node_index, NODE_COUNT),
+                options.listen_address,
+                options.replica_addresses,
+                security,
+            )
+    with contextlib.closing(open_storage()) as storage:
         reason = quarantine.read_quarantine_reason(directory)
         while reason is None:
             try:
                 async with start_applier(options.node_index) as applier:
-                    await _Replica(options, storage, applier, leader_task, root_barrier).run()
+                    replica = _Replica(options, storage, applier, leader_task, root_barrier)
+                    await replica.run(is_disk_trusted)
             except DivergenceError as error:
                 reason = str(error)
                 quarantine.write_quarantine_reason(directory, disk, reason)
@@ -159,7 +175,9 @@ class _Replica:
         self._failure: Exception | None = None
         self._logged_condition = ""
 
-    async def run(self) -> None:
+    async def run(self, is_disk_trusted: bool) -> None:
+        if is_disk_trusted and self._node.recovery is not None:
+            self._node.recovery.trust_disk()
         handlers: dict[int, Handler] = {
             Method.SUBMIT: lambda request: self._handle_call(request, is_query=False),
             Method.QUERY: lambda request: self._handle_call(request, is_query=True),
