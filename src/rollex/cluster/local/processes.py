@@ -30,12 +30,14 @@ from rollex.cluster.local.supervisor import ROLLEX_COMMAND, Process, Supervisor,
 from rollex.cluster.provisioning.directories import create_local_cluster
 from rollex.cluster.provisioning.keys import replace_manifest_key
 from rollex.cluster.roles import build_replica_options, build_store_marker
+from rollex.protocol.blobs import REQUIRED_COPY_COUNT
 from rollex.protocol.errors import ConfigError, RollexError, UnavailableError
 from rollex.protocol.queries import GetStatus
 from rollex.storage.locks import lock_directory
 from rollex.transport.addresses import format_address, parse_address
 
 START_TIMEOUT_S = 120.0
+STORE_POLL_INTERVAL_S = 0.05
 # A process that crashes this often in a row is taken to be unable to run.
 MAX_CONSECUTIVE_CRASHES = 5
 LOG_TAIL_LINE_COUNT = 15
@@ -95,7 +97,7 @@ class LocalCluster:
         await self.stop()
 
     async def start(self) -> None:
-        """Start every process, set `clients`, and wait for a quorum in every cell."""
+        """Start every process, set `clients`, and wait for two replicas and stores in each cell."""
         self._delete_markers()
         self._supervisor.open()
         self.clients = create_clients(self.config)
@@ -104,6 +106,7 @@ class LocalCluster:
             for name in self.processes:
                 self.start_process(name)
             await self.wait_for_quorum()
+            await self._wait_for_stores()
         except BaseException:
             await self.stop()
             raise
@@ -234,6 +237,21 @@ class LocalCluster:
     def read_log(self, name: str) -> str:
         log_path = self.processes[name].log_path
         return log_path.read_text(errors="replace") if log_path and log_path.exists() else ""
+
+    async def _wait_for_stores(self) -> None:
+        """A store registers only after the election. Until two have, `rollex status` fails."""
+        deadline_s = asyncio.get_running_loop().time() + START_TIMEOUT_S
+        for cell in self.clients.cells:
+            while True:
+                nodes = filter(None, await cell.ledger.get_node_statuses())
+                if sum(node.is_store_registered for node in nodes) >= REQUIRED_COPY_COUNT:
+                    break
+                self.check_processes()
+                if asyncio.get_running_loop().time() > deadline_s:
+                    raise UnavailableError(
+                        f"fewer than two blob stores have registered within {START_TIMEOUT_S:g} s"
+                    )
+                await asyncio.sleep(STORE_POLL_INTERVAL_S)
 
     def _read_log_tail(self, process: Process) -> str:
         return "\n".join(self.read_log(process.name).splitlines()[-LOG_TAIL_LINE_COUNT:])
