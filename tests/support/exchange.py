@@ -381,7 +381,8 @@ def check_invariants(state):
     ]
     pins = Counter(s.payload_digest for s in needed if s.payload_digest)
     pins.update(audit.sample.payload_digest for audit in state.audits.values())
-    pins.update(sample.payload_digest for sample in state.suspected_rescores.values())
+    for copies in (state.suspected_rescores, state.ended_rescores):
+        pins.update(sample.payload_digest for sample in copies.values())
     assert set(state.suspected_rescores) <= assigned_rescores.union(state.rescore_queue)
     for digest, count in pins.items():
         assert digest in state.blobs.pinned

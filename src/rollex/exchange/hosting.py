@@ -5,7 +5,7 @@ from itertools import islice
 from rollex.exchange import disk_limit
 from rollex.exchange.cell import accounts, checkpoints, claims, ticks
 from rollex.exchange.cell.admission import get_blob_limit_bytes
-from rollex.exchange.cell.attempts import check_batch_not_suspected
+from rollex.exchange.cell.attempts import list_suspected_batch_ids
 from rollex.exchange.cell.audit_retention import list_audit_versions
 from rollex.exchange.cell.bans import set_evidence_route
 from rollex.exchange.cell.batches import prepare_batch
@@ -94,10 +94,22 @@ def commit_prepared_batch(state: State, command: CommitBatch) -> int:
     if find_batch_index(state.root, command.batch.batch_id) is None:
         cells.check_forwarded_bans(state.root, command)
         _check_ban_counts(state, command)
-        check_batch_not_suspected(state.cell, command.batch.batch_id)
+        _check_suspicions(state, command.batch)
     index = commit_batch(state.root, command.batch)
     update_host_cell(state)
     return index
+
+
+def _check_suspicions(state: State, batch: CommittedBatch) -> None:
+    refused_ids = list_suspected_batch_ids(state.cell)
+    for index in batch.cell_indexes:
+        if (remote := state.root.remote_cells.get(index)) is not None:
+            refused_ids += remote.refused_batch_ids
+    # A batch without parts withdraws the one that was refused.
+    if batch.cell_indexes and batch.batch_id in refused_ids:
+        raise RefusedError(
+            Reason.UNAVAILABLE, f"a worker of {batch.batch_id} was suspected after the prepare"
+        )
 
 
 def _check_ban_counts(state: State, command: CommitBatch) -> None:
@@ -174,6 +186,7 @@ def get_cell_update(state: State, query: GetCellUpdate) -> CellUpdate:
         dict(islice(enumerate(remote.forwarded_bans), remote.report.forwarded_ban_count, None)),
         root.backup_count,
         progress=remote.progress,
+        refused_batch_ids=remote.refused_batch_ids,
     )
     if query.known_revision != root.revision and (view := get_run_view(state, GetRun())):
         update.manifest = view.manifest

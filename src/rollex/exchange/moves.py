@@ -53,7 +53,7 @@ def finish_moves(state: State) -> None:
     stall_ms = max(_STALLED_STEP_FACTOR * cell.step_duration_ms, _MIN_STALLED_STEP_MS)
     is_stalled = cell.time_ms - cell.step.started_at_ms >= stall_ms
     audits = cell.audits.values() if moves and cell.rules_version >= 5 else ()
-    audited_ids = {audit.sample.worker_id for audit in audits}.union(cell.suspicions)
+    audited_ids = {a.sample.worker_id for a in audits if not a.is_detached}.union(cell.suspicions)
     for name in list(islice(moves, _MOVES_PER_TICK)):
         index, account = moves.pop(name), cell.accounts[name]
         suspension = state.root.move_suspensions.get(name)

@@ -3,10 +3,12 @@
 A ban is pending while the root may still commit a prepared sample of its worker. That ends when the
 cell hears the outcome of the batch, or that the root has the ban and so refuses the commit. Until
 then no reply may show the ban, so every commit that the root accepts precedes the catch.
+Likewise, the report of a suspicion returns only once its worker has no prepared sample.
 """
 
 from typing import Any
 
+from rollex.exchange.cell.attempts import list_suspected_batch_ids
 from rollex.exchange.cell.bans import has_prepared_samples
 from rollex.exchange.state import HOST_CELL_INDEX, State
 from rollex.protocol import commands, queries
@@ -23,6 +25,17 @@ _REQUESTS_THAT_SHOW_BANS = (
     queries.ListWorkers,
     queries.ScreenApplicants,
 )
+
+
+def has_pending_suspicion(
+    state: State, request: commands.Command[Any] | queries.Query[Any]
+) -> bool:
+    return (
+        isinstance(request, commands.ReportVerdicts)
+        and state.cell.cell_index != HOST_CELL_INDEX
+        and bool(list_suspected_batch_ids(state.cell))
+        and any(verdict.outcome is commands.Outcome.SUSPECTED for verdict in request.verdicts)
+    )
 
 
 def can_show_pending_ban(state: State, request: commands.Command[Any] | queries.Query[Any]) -> bool:

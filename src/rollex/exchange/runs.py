@@ -2,6 +2,7 @@
 
 from msgspec.structs import astuple
 
+from rollex.exchange.cell.attempts import list_suspected_batch_ids
 from rollex.exchange.cell.audit_retention import list_audit_versions
 from rollex.exchange.cell.checkpoints import describe_disk_use
 from rollex.exchange.cell.runs import end_cell_run
@@ -90,6 +91,7 @@ def follow_series(state: State, update: CellUpdate) -> CellReport:
         report.progress = get_progress(state.cell)
         state.cell.reported_ban_count = max(state.cell.reported_ban_count, update.ban_count)
         report.audit_versions = list_audit_versions(state.cell)
+        report.suspected_batch_ids = list_suspected_batch_ids(state.cell)
     if state.cell.rules_version >= 5 and state.cell.settings.retention.disk_limit_mb:
         report.disk_use = describe_disk_use(state.cell)
     return report

@@ -139,6 +139,8 @@ class CellUpdate(Struct):
     top_token_counts: list[int] = []
     # The highest that the cell has reported.
     progress: CellProgress | None = None
+    # Those of `CellReport.suspected_batch_ids` that the root will never commit.
+    refused_batch_ids: list[BatchId] = []
 
 
 class CellDiskUse(Struct, frozen=True, array_like=True):
@@ -180,6 +182,8 @@ class CellReport(ReleasedCellReport):
     # The versions whose weights the cell's pending audits need.
     audit_versions: list[int] | UnsetType = UNSET
     progress: CellProgress | UnsetType = UNSET
+    # The prepared batches with a sample of a worker whose mismatch awaits confirmation.
+    suspected_batch_ids: list[BatchId] | UnsetType = UNSET
 
 
 def get_worker_cell_index(worker_id: int) -> int:

@@ -11,6 +11,7 @@ from rollex.ledger.client.cells import CellClients
 from rollex.ledger.replica.applier import Applier, Job
 from rollex.protocol import commands, queries
 from rollex.protocol.batches import CommittedBatch
+from rollex.protocol.commands import Outcome
 from rollex.protocol.envelopes import RULES_VERSION, Envelope
 from rollex.protocol.errors import RefusedError
 from tests.support.cluster import build_trainer_state
@@ -38,6 +39,28 @@ async def test_seal_whose_commit_follows_a_ban_is_empty(monkeypatch):
     assert (await learner.seal_batch(claim)).samples == []
     await learner.publish_version(build_trainer_state(1))
     assert harness.get_sample_state(lease).name == "EXCLUDED"
+    await learner.close()
+
+
+async def test_seal_whose_commit_follows_a_suspicion_is_empty(monkeypatch):
+    harness = await create_learner_harness()
+    earlier, suspected = harness.lease_tasks(2)
+    harness.deliver_samples([earlier])
+    harness.volunteer.commit(suspected, weights_hash=harness.state.weights_hashes[0])
+    harness.volunteer.reveal(suspected)
+    remote = CellClients(MemoryLedger(), harness.stores)
+    learner = LearnerClient(harness.settings, harness.ledger, harness.stores, None, [remote])
+    await learner.open_session(None)
+    claim, submit = await learner.claim_samples(1), harness.ledger.submit
+    assert len(claim.samples) == 1
+
+    async def submit_after_suspicion(command, **options):
+        if isinstance(command, commands.CommitBatch) and not harness.state.suspicions:
+            harness.report_verdicts(harness.take_checks().rescores, False, Outcome.SUSPECTED)
+        return await submit(command, **options)
+
+    monkeypatch.setattr(harness.ledger, "submit", submit_after_suspicion)
+    assert (await learner.seal_batch(claim)).samples == []
     await learner.close()
 
 
@@ -102,3 +125,29 @@ def test_ban_of_a_worker_without_a_prepared_sample_is_answered_without_the_root(
     for worker, is_pending in zip(logs.workers, [False, True], strict=True):
         logs.cell.apply(ban := commands.AddBan(worker.worker_id, "test"))
         assert logs.cell.exchange.is_reply_withheld(ban) is is_pending
+
+
+@pytest.mark.parametrize("reconciliation_count", range(3))
+def test_no_commit_has_a_workers_sample_after_the_report_of_its_suspicion(reconciliation_count):
+    logs = TwoLogs()
+    reconcile_cell(logs)
+    [lease] = logs.workers[0].submit_samples(1)
+    logs.cell.take_checks()
+    verdict = commands.Verdict(lease.sample_id, False, Outcome.SUSPECTED)
+    logs.cell.apply(report := commands.ReportVerdicts(1, [verdict]))
+    for _ in range(reconciliation_count):
+        reconcile_cell(logs)
+    assert logs.cell.exchange.is_reply_withheld(report) == (reconciliation_count < 2)
+    if reconciliation_count:
+        with pytest.raises(RefusedError, match="suspected"):
+            commit_part(logs)
+        logs.host.apply(commands.CommitBatch(CommittedBatch(logs.request.batch_id, (), 0)))
+        logs.follow_root()
+        request = logs.cell.create_seal_request(logs.cell.claim_samples()[0])
+        sample_ids = logs.cell.apply(commands.PrepareBatch(request)).sample_ids
+        assert sample_ids == [logs.leases[1].sample_id]
+    else:
+        commit_part(logs)
+        reconcile_cell(logs)
+        assert logs.follow_root() == ["CONSUMED"] * 2
+    assert not logs.cell.exchange.is_reply_withheld(report)

@@ -8,7 +8,6 @@ from rollex.protocol.commands import Outcome
 from rollex.protocol.records import Trust
 from rollex.protocol.settings import VerificationSettings
 from tests.support.exchange import Harness, check_invariants, create_artifact
-from tests.support.known_issues import mark_known_issue
 from tests.unit.exchange.test_cells import TwoCells
 
 
@@ -40,13 +39,24 @@ def test_verdict_after_its_versions_have_expired_has_evidence(harness):
     assert evidence.sample.payload_digest in harness.state.blobs.permanent
 
 
-@mark_known_issue("the retention of an audit is bounded, and a failed verdict always bans")
 def test_verdict_after_the_retention_period_has_evidence(harness):
     audits = harness.take_checks().audits
     harness.advance_time_while_online(3600)
     harness.publish(20)
     harness.report_verdicts(audits, True, Outcome.FAIL)
     assert harness.state.bans[0].evidence.weights_hash
+
+
+def test_hung_audit_holds_no_sample_after_the_retention_period(harness):
+    harness.take_checks()
+    harness.advance_time_while_online(3600)
+    harness.publish(20)
+    harness.add_volunteer(harness.state.workers[0].name, "veteran").submit_samples(1)
+    harness.verify_all()
+    harness.publish()
+    assert harness.state.audits and len(harness.consume()) == 1
+    assert harness.state.workers[0].trust.sample_count == 1
+    check_invariants(harness.state)
 
 
 def test_outage_of_all_verifiers_keeps_the_audit_and_the_trust(harness):

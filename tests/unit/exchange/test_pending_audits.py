@@ -56,6 +56,24 @@ def test_worker_cannot_predict_all_audits_that_replace_a_lost_one():
     assert len(audited_indexes) == 4
 
 
+@pytest.mark.parametrize("is_backup", [False, True])
+@pytest.mark.parametrize(("reputation", "expected_reputation"), [(228, 0), (1000, 772)])
+def test_drawn_audit_that_never_runs_costs_the_credit_at_stake(
+    is_backup, reputation, expected_reputation
+):
+    harness = Harness(verification=VerificationSettings(0.05, 0.05), max_batch_samples=1000)
+    harness.import_account("veteran", 1, reputation)
+    harness.add_volunteer(account="veteran").submit_samples(144)
+    assert len(harness.state.audits) > 1
+    honest_count = min(harness.state.audits) - 1
+    if is_backup:
+        reduce_to_backup(harness.exchange.state)
+    else:
+        harness.apply(commands.EndRun(bytes(16), None))
+    trust = harness.state.workers[0].trust
+    assert trust.reputation + trust.sample_count == expected_reputation + honest_count
+
+
 @mark_known_issue("the end of a run deletes the payloads and weights of pending audits")
 def test_audit_outlives_the_end_of_its_run():
     harness = Harness()

@@ -105,7 +105,8 @@ def test_verdict_after_the_payload_is_deleted_bans_and_does_not_ask_for_the_payl
     harness.add_volunteer().submit_samples(1)
     rescores = harness.take_checks().rescores
     harness.publish(2)
-    harness.advance_time()
+    # The payload stays until the verifier times out.
+    harness.advance_time(6)
     harness.report_verdicts(rescores, False, Outcome.FAIL)
     assert len(harness.state.bans) == 1
     assert harness.state.blobs.permanent == {}

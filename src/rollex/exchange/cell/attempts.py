@@ -12,7 +12,6 @@ from rollex.exchange.cell.audits import advance_worker, hold_suspected_samples
 from rollex.exchange.cell.state import CellState, FailedAttempts, Suspicion
 from rollex.protocol.batches import BatchId
 from rollex.protocol.commands import Outcome, Verdict
-from rollex.protocol.errors import Reason, RefusedError
 
 
 def record_failed_attempt(state: CellState, verifier_id: int, verdict: Verdict) -> bool:
@@ -70,14 +69,13 @@ def reset_unattributable_mismatches(state: CellState) -> None:
                 entry.has_suspicion &= entry.reported_at_ms >= oldest_ms
 
 
-def check_batch_not_suspected(state: CellState, batch_id: BatchId) -> None:
-    """Refuse the commit of a batch if one of its workers was suspected after the prepare."""
-    if state.suspicions and (batch := state.prepared_batches.get(batch_id)) is not None:
-        for sample in state.samples.find_all(batch.sample_ids):
-            if sample.worker_id in state.suspicions:
-                raise RefusedError(
-                    Reason.UNAVAILABLE, f"worker {sample.worker_id} was suspected after the prepare"
-                )
+def list_suspected_batch_ids(state: CellState) -> list[BatchId]:
+    """Return the prepared batches of which a worker was suspected after the prepare."""
+    return [
+        batch_id
+        for batch_id, batch in (state.prepared_batches.items() if state.suspicions else ())
+        if any(s.worker_id in state.suspicions for s in state.samples.find_all(batch.sample_ids))
+    ]
 
 
 def remove_ended_attempts(state: CellState) -> None:

@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 
 from rollex.exchange.cell.assignments import compute_stall_timeout_ms, has_responsive_verifier
-from rollex.exchange.cell.state import Audit, CellState
+from rollex.exchange.cell.state import Audit, CellState, Suspicion
 
 _RETENTION_TO_STALL_RATIO = 5
 # A payload that makes each verifier exit must still expire.
@@ -26,7 +26,17 @@ def retain_stalled_audits(state: CellState) -> None:
 def is_audit_retained(state: CellState, audit: Audit) -> bool:
     if state.rules_version < 5 or audit.assignment_count > MAX_RETAINED_ASSIGNMENTS:
         return False
-    return state.time_ms < audit.retained_until_ms or is_verifier_outage(state)
+    is_recent = state.time_ms < audit.retained_until_ms
+    return is_recent or is_verifier_outage(state) or is_audit_suspected(state, audit)
+
+
+def is_audit_suspected(state: CellState, audit: Audit) -> bool:
+    suspicions = state.suspicions.get(audit.sample.worker_id, ())
+    return Suspicion(audit.sample.sample_id, True) in suspicions
+
+
+def is_audit_running(state: CellState, sample_id: int) -> bool:
+    return any(sample_id in verifier.audit_ids for verifier in state.verifiers.values())
 
 
 def is_verifier_outage(state: CellState) -> bool:

@@ -29,7 +29,12 @@ from rollex.exchange.cell.state import (
     decrement_count,
     increment_count,
 )
-from rollex.exchange.cell.trust import compute_audit_rate, earn_credit, forfeit_credit
+from rollex.exchange.cell.trust import (
+    compute_audit_rate,
+    earn_credit,
+    forfeit_credit,
+    get_credit_before,
+)
 from rollex.exchange.released_rules import audits as released_audits
 from rollex.protocol.records import Account
 from rollex.protocol.samples import Sample
@@ -60,6 +65,8 @@ def start_verification(state: CellState, worker: Worker, sample: Sample) -> None
     draw_audit = released_audits.draw_audit if state.has_released_rules else _draw_audit
     if (kind := draw_audit(state, worker, sample)) is not None:
         start_audit(state, sample, kind)
+        if state.rules_version >= 5:
+            state.audits[sample.sample_id].credit_at_draw = get_credit_before(worker.trust, sample)
     if worker.probation_remaining and not state.has_released_rules:
         # A forger chooses how long scoring takes, but not how long a re-execution takes.
         worker.deferred_rescore_ids.append(sample.sample_id)
@@ -100,6 +107,15 @@ def end_audit(state: CellState, sample_id: int) -> None:
     state.blobs.unpin(audit.sample.payload_digest, state.time_ms, retain=False)
     if audit.accuser is not None:
         decrement_count(state.accusation_counts, audit.accuser)
+
+
+def detach_audit(state: CellState, sample_id: int) -> None:
+    """Like `end_audit` for the worker's samples, but a verdict still finds payload and weights."""
+    audit = state.audits[sample_id]
+    audit.is_detached, worker = True, state.workers[audit.sample.worker_id]
+    for sample_ids in (worker.unverified_ids, worker.deferred_rescore_ids):
+        if sample_id in sample_ids:
+            sample_ids.remove(sample_id)
 
 
 def start_probation(state: CellState, worker: Worker) -> None:

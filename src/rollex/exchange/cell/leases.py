@@ -3,6 +3,7 @@
 from itertools import islice
 
 from rollex.exchange.cell.audits import advance_worker, remove_hold
+from rollex.exchange.cell.ended_rescores import keep_running_rescore
 from rollex.exchange.cell.enrollment_pacing import charge_failed_key
 from rollex.exchange.cell.lifecycle import ABANDONED, ACKNOWLEDGED, EXPIRED, set_sample_state
 from rollex.exchange.cell.losses import attribute_loss, limit_failure_weight
@@ -77,6 +78,7 @@ def discard_sample(
     state: CellState, sample: Sample, target: SampleState, *, is_failure: bool = False
 ) -> None:
     """End an acknowledged sample and reopen its task. A pending audit or suspicion goes on."""
+    keep_running_rescore(state, sample)
     set_sample_state(state, sample, target)
     if sample.sample_id not in state.suspected_rescores:
         state.rescore_queue.pop(sample.sample_id, None)

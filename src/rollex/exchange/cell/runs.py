@@ -8,6 +8,7 @@ from rollex.exchange.cell.batches import (
     resolve_all_batches,
 )
 from rollex.exchange.cell.claims import release_claims
+from rollex.exchange.cell.ended_rescores import release_ended_rescores
 from rollex.exchange.cell.leases import expire_stale_samples
 from rollex.exchange.cell.sessions import end_session, iterate_sessions
 from rollex.exchange.cell.state import CellState, LeaseLoss, Share
@@ -35,6 +36,7 @@ def end_work_in_flight(cell: CellState, committed_ids: Container[BatchId] = ()) 
     cell.min_version = cell.min_context_version = cell.version + 1
     drop_all_checks(cell)
     expire_stale_samples(cell, sys.maxsize)
+    release_ended_rescores(cell, includes_assigned=True)
     cell.min_version = cell.min_context_version = cell.version
     release_covered_batches(cell, sys.maxsize)
 

@@ -22,7 +22,7 @@ from rollex.exchange.cell.shares import (
     record_contention,
 )
 from rollex.exchange.cell.state import AuditKind, CellState, Group, Session
-from rollex.exchange.cell.task_limit import count_backlog, is_on_standby
+from rollex.exchange.cell.task_limit import count_backlog, is_held_by_long_audit, is_on_standby
 from rollex.exchange.cell.tasks import open_group, take_open_task
 from rollex.exchange.cell.throttling import count_allowed_leases, is_reliable
 from rollex.exchange.cell.trust import is_above_floor
@@ -137,7 +137,7 @@ def _record_refusal(state: CellState, session: Session) -> None:
 def _limit_demand(state: CellState, session: Session, count: int) -> tuple[int, WaitReason | None]:
     """Return how many of `count` leases the session may take, and the reason if they are fewer."""
     worker, wait_reason = state.workers[session.worker_id], None
-    if worker.worker_id in state.suspicions:
+    if worker.worker_id in state.suspicions or is_held_by_long_audit(state, worker.worker_id):
         # Its samples would be held, and would fill the task limit.
         return 0, WaitReason.THROTTLED
     is_restricted = state.time_ms < state.contended_until_ms or not can_borrow(state, worker)

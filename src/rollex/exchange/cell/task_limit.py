@@ -37,7 +37,7 @@ def is_task_limit_reached(state: CellState) -> bool:
     An overdue step that lacks samples therefore gets the initial limit, and at least two batches
     if the second can still be trained on in the next step.
     """
-    task_count = state.unfinished_task_count
+    task_count = state.unfinished_task_count - state.long_audit_task_count
     if task_count < compute_task_limit(state):
         return False
     if not (state.task_limit and is_step_overdue(state)):
@@ -50,6 +50,12 @@ def is_task_limit_reached(state: CellState) -> bool:
         return True
     # What one rank has sealed or claimed is of no use to another.
     return state.complete_sample_count >= state.settings.min_batch_samples
+
+
+def is_held_by_long_audit(state: CellState, worker_id: int) -> bool:
+    """Tasks beyond the limit replace the groups that a long audit holds. It would hold them too."""
+    is_held = worker_id in state.long_audit_worker_ids
+    return is_held and state.unfinished_task_count >= compute_task_limit(state)
 
 
 def count_backlog(state: CellState) -> int:

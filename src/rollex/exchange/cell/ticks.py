@@ -7,8 +7,10 @@ from rollex.exchange.cell import (
     audits,
     batches,
     compaction,
+    ended_rescores,
     enrollment_pacing,
     leases,
+    long_audits,
     reclamation,
     sessions,
     shares,
@@ -40,6 +42,8 @@ def apply_tick(state: CellState, command: Tick) -> bool:
     if state.rules_version >= 5:
         assignments.requeue_overdue_checks(state)
         attempts.remove_ended_attempts(state)
+        ended_rescores.release_ended_rescores(state)
+        long_audits.update_long_audits(state)
     admission.update_verification_delay(state)
     has_more_work |= batches.consume_committed_samples(state, limit)
     has_more_work |= batches.release_covered_batches(state, limit)

@@ -9,8 +9,13 @@ later sample of the worker is verified until those checks have ended, and an aud
 pass forfeits all credit.
 """
 
+import math
+import sys
+
 from rollex.exchange.cell.state import CellState, Worker
 from rollex.protocol.records import Trust
+from rollex.protocol.samples import Sample
+from rollex.protocol.settings import VerificationSettings
 
 
 def compute_audit_rate(trust: Trust, scale: int, token_count: int) -> float:
@@ -24,6 +29,31 @@ def compute_audit_rate(trust: Trust, scale: int, token_count: int) -> float:
 def earn_credit(trust: Trust, token_count: int) -> None:
     trust.sample_count += 1
     trust.token_count += token_count
+
+
+def get_credit_before(trust: Trust, sample: Sample) -> Trust:
+    """`sample` is the last one that has earned credit."""
+    return Trust(trust.reputation, trust.sample_count - 1, trust.token_count - sample.token_count)
+
+
+def deduct_credit_at_stake(
+    trust: Trust, credit_at_draw: Trust, token_count: int, settings: VerificationSettings
+) -> None:
+    """Take the least credit that keeps the bound if a drawn forgery's audit never runs.
+
+    That is the credit at which the rate reaches the floor, and all that was earned since the draw.
+    """
+    scale, floor = settings.probation_count, settings.min_audit_rate
+    if scale == 0 or floor == 1:
+        return
+    stake = math.ceil(scale / floor - scale) if floor else sys.maxsize
+    earned = min(
+        stake, credit_at_draw.sample_count, credit_at_draw.token_count // (token_count or 1)
+    )
+    trust.reputation = min(trust.reputation, max(0, credit_at_draw.reputation - (stake - earned)))
+    trust.sample_count = min(trust.sample_count, max(0, credit_at_draw.sample_count - stake))
+    remaining_token_count = max(0, credit_at_draw.token_count - stake * token_count)
+    trust.token_count = min(trust.token_count, remaining_token_count)
 
 
 def forfeit_credit(worker: Worker) -> None:

@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from rollex.exchange.cell.accounts import enroll_worker
 from rollex.exchange.cell.bans import ban_worker
+from rollex.exchange.cell.batches import abort_batch
 from rollex.exchange.cell.checkpoints import is_checkpoint_due
 from rollex.exchange.cell.following import follow_root
 from rollex.exchange.cell.state import CellState
@@ -30,6 +31,9 @@ def apply_update(state: CellState, update: CellUpdate) -> CellReport:
         if state.run is None:
             _assign_id_ranges(state, view.settings.group_size)
         follow_root(state, view)
+    for batch_id in update.refused_batch_ids:
+        if batch_id in state.prepared_batches:
+            abort_batch(state, batch_id)
     state.backup_count = max(state.backup_count, update.backup_count)
     if update.manifest is not None and update.revision > state.manifest_revision:
         state.manifest, state.manifest_revision = update.manifest, update.revision

@@ -26,6 +26,8 @@ from rollex.exchange.cell.attempts import (
 )
 from rollex.exchange.cell.audit_retention import (
     is_audit_retained,
+    is_audit_running,
+    is_audit_suspected,
     is_verifier_outage,
     retain_audits,
     retain_stalled_audits,
@@ -33,6 +35,7 @@ from rollex.exchange.cell.audit_retention import (
 from rollex.exchange.cell.audits import (
     advance_worker,
     count_spare_audits,
+    detach_audit,
     end_audit,
     hold_for_spare_capacity,
     start_audit,
@@ -40,11 +43,12 @@ from rollex.exchange.cell.audits import (
     start_spare_audits,
 )
 from rollex.exchange.cell.bans import ban_worker
+from rollex.exchange.cell.ended_rescores import resume_ended_rescore
 from rollex.exchange.cell.enrollment_pacing import refund_working_key
 from rollex.exchange.cell.leases import discard_sample
 from rollex.exchange.cell.lifecycle import ACKNOWLEDGED, EXPIRED, REJECTED
-from rollex.exchange.cell.state import AuditKind, CellState, Suspicion, Verifier, increment_count
-from rollex.exchange.cell.trust import defer_audit, forfeit_credit
+from rollex.exchange.cell.state import AuditKind, CellState, Verifier, increment_count
+from rollex.exchange.cell.trust import deduct_credit_at_stake, defer_audit, forfeit_credit
 from rollex.protocol.commands import (
     AssignedChecks,
     Checks,
@@ -159,16 +163,20 @@ def drop_audits_below(state: CellState, version: int, *, keeps_trust: bool = Fal
     """Give up the audits of samples older than `version`, except those that are retained."""
     retain_stalled_audits(state)
     for sample_id in [key for key, audit in state.audits.items() if audit.sample.version < version]:
-        if not is_audit_retained(state, state.audits[sample_id]):
-            _drop_audit(state, sample_id, keeps_trust=keeps_trust)
+        audit = state.audits[sample_id]
+        is_running = state.rules_version >= 5 and is_audit_running(state, sample_id)
+        if not (is_audit_retained(state, audit) or (is_running and audit.is_detached)):
+            _drop_audit(state, sample_id, keeps_trust=keeps_trust, keeps_evidence=is_running)
 
 
 def drop_all_checks(state: CellState) -> None:
     """No worker can cause this, and the fastest ones nearly always have an audit pending."""
     for sample_id in list(state.audits):
         _drop_audit(state, sample_id, keeps_trust=True)
-    for sample_id in list(state.suspected_rescores):
+    for sample_id, sample in list(state.suspected_rescores.items()):
         end_suspected_rescore(state, sample_id)
+        forfeit_credit(state.workers[sample.worker_id])
+        start_probation(state, state.workers[sample.worker_id])
 
 
 def _list_queues(state: CellState, is_audit: bool) -> list[dict[int, int]]:
@@ -199,7 +207,10 @@ def _assign_checks(state: CellState, verifier_id: int, is_audit: bool, count: in
         kind = state.audits[sample_id].kind if is_audit else 0
         del _list_queues(state, is_audit)[kind][sample_id]
         if is_audit:
-            state.audits[sample_id].assignment_count += 1
+            audit = state.audits[sample_id]
+            if audit.assignment_count == 0:
+                audit.first_assigned_at_ms = state.time_ms
+            audit.assignment_count += 1
     if is_audit:
         retain_audits(state, (state.audits[key] for key in sample_ids))
     verifier = state.verifiers[verifier_id]
@@ -273,12 +284,16 @@ def _apply_failure(state: CellState, verdict: Verdict, audit_limit: int | None) 
         ban_worker(state, worker, cause, verdict.detail, evidence, audit_limit)
     if not verdict.is_audit:
         end_suspected_rescore(state, verdict.sample_id)
+    elif (audit := state.audits.get(verdict.sample_id)) and audit.is_detached:
+        end_audit(state, verdict.sample_id)
 
 
 def _apply_rescore_verdict(state: CellState, verifier_id: int, verdict: Verdict) -> None:
     sample = state.samples.get(verdict.sample_id)
     is_pass = verdict.outcome is _PASS
     if sample is None or not is_unscored(sample):
+        if verdict.outcome is Outcome.SUSPECTED:
+            resume_ended_rescore(state, verdict.sample_id)
         is_suspected = verdict.sample_id in state.suspected_rescores
         if is_suspected and not is_pass and _can_retry(state, verifier_id, verdict):
             state.rescore_queue[verdict.sample_id] = state.time_ms
@@ -343,19 +358,27 @@ def _can_retry(state: CellState, verifier_id: int, verdict: Verdict) -> bool:
     return verdict.outcome is _ERROR and error_count < MAX_CHECK_ERRORS
 
 
-def _drop_audit(state: CellState, sample_id: int, *, keeps_trust: bool = False) -> None:
+def _drop_audit(
+    state: CellState, sample_id: int, *, keeps_trust: bool = False, keeps_evidence: bool = False
+) -> None:
     """End an inconclusive audit. A forger may have caused that, so it costs the trust."""
     audit = state.audits[sample_id]
     worker = state.workers[audit.sample.worker_id]
-    end_audit(state, sample_id)
+    was_detached, is_suspected = audit.is_detached, is_audit_suspected(state, audit)
+    (detach_audit if keeps_evidence else end_audit)(state, sample_id)
+    if was_detached and not is_suspected:
+        return
     sample = _find_unverified_sample(state, sample_id)
     if sample is not None and state.is_fresh(sample):
         discard_sample(state, sample, REJECTED, is_failure=True)
     elif sample is not None:
         discard_sample(state, sample, EXPIRED)
-    if not keeps_trust or Suspicion(sample_id, True) in state.suspicions.get(worker.worker_id, ()):
+    if is_suspected or not keeps_trust:
         forfeit_credit(worker)
         start_probation(state, worker)
     elif state.rules_version >= 5 and audit.kind is not AuditKind.SPARE:
         defer_audit(worker)
+        if (credit := audit.credit_at_draw) is not None:
+            settings = state.settings.verification
+            deduct_credit_at_stake(worker.trust, credit, audit.sample.token_count, settings)
     advance_worker(state, worker)

@@ -1,9 +1,11 @@
 """The root's side of its exchange with the cells that have logs of their own."""
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from rollex.exchange.root.batches import confirm_batches
 from rollex.exchange.root.state import RemoteCell, RootState
+from rollex.protocol.batches import BatchId
 from rollex.protocol.cells import LOST_VERSIONS_PROBLEM, CellReport
 from rollex.protocol.commands import CommitBatch, ReportCell
 from rollex.protocol.errors import Reason, RefusedError
@@ -39,10 +41,16 @@ def record_report(state: RootState, command: ReportCell, time_ms: int) -> dict[i
         ban_count=max(report.ban_count, known.ban_count),
         batch_ids=[],
         evidence={},
+        suspected_batch_ids=UNSET,
         top_token_counts=report.top_token_counts or known.top_token_counts,
     )
     if report.progress:
         cell.progress = max(report.progress, cell.progress or report.progress)
+    cell.refused_batch_ids = [
+        batch_id
+        for batch_id in dict.fromkeys(cell.refused_batch_ids + (report.suspected_batch_ids or []))
+        if _can_refuse_batch(state, index, batch_id)
+    ]
     cell.ended_batch_ids = []
     cell.gateway_urls, cell.reported_at_ms = command.gateway_urls, time_ms
     return {key: sample for key, sample in report.evidence.items() if key >= known.ban_count}
@@ -83,6 +91,13 @@ def is_cell_current(state: RootState, cell: RemoteCell) -> bool:
     return _has_bans_and_weights(state, cell) and (cell.report.epoch, cell.report.version) == (
         state.epoch,
         state.version,
+    )
+
+
+def _can_refuse_batch(state: RootState, cell_index: int, batch_id: BatchId) -> bool:
+    return (batch_id.epoch, batch_id.step) == (state.epoch, state.version) and not any(
+        batch.batch_id == batch_id and cell_index in batch.cell_indexes
+        for batch in state.batches.get(batch_id.step, ())
     )
 
 

@@ -53,6 +53,8 @@ class RemoteCell(Struct):
     progress: CellProgress | None = None
     # See `ReportUnreachableCell`.
     unreachable_until_ms: int = 0
+    # Of the open step. See `CellUpdate`.
+    refused_batch_ids: list[BatchId] = []
 
     @property
     def next_worker_id(self) -> int:

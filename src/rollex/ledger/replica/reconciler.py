@@ -27,8 +27,9 @@ async def run_reconciler(
             update = await root.query(query, wait_s=wait_s)
             report = await cell.submit(FollowRoot(update))
             await root.submit(ReportCell(report, gateway_urls))
-            # A ban may be pending until the next update confirms it.
-            wait_s = 0 if report.ban_count > update.ban_count else CELL_REPORT_INTERVAL_S
+            # A ban or a suspicion may be pending until the next update confirms it.
+            is_pending = report.ban_count > update.ban_count or report.suspected_batch_ids
+            wait_s = 0 if is_pending else CELL_REPORT_INTERVAL_S
         except RefusedError as error:
             if error.reason is Reason.OTHER_RUN:
                 # This is safe, because updates and reports name their own run.

@@ -1,0 +1,33 @@
+"""Keeps the payload of a sample that ends during its rescore, so that a mismatch can still ban."""
+
+from msgspec.structs import replace
+
+from rollex.exchange.cell.assignments import is_unscored
+from rollex.exchange.cell.state import CellState
+from rollex.protocol.samples import Sample
+
+
+def keep_running_rescore(state: CellState, sample: Sample) -> None:
+    """Call before `sample` ends."""
+    sample_id = sample.sample_id
+    is_pending = is_unscored(sample) and sample_id not in state.suspected_rescores
+    if state.rules_version >= 5 and is_pending and _is_assigned(state, sample_id):
+        state.ended_rescores[sample_id] = replace(sample)
+        state.blobs.pin(sample.payload_digest, sample.payload_size)
+
+
+def resume_ended_rescore(state: CellState, sample_id: int) -> None:
+    """After a first mismatch, make the rescore pending again. It keeps its pin."""
+    if (sample := state.ended_rescores.pop(sample_id, None)) is not None:
+        state.suspected_rescores[sample_id] = sample
+
+
+def release_ended_rescores(state: CellState, *, includes_assigned: bool = False) -> None:
+    for sample_id in list(state.ended_rescores):
+        if includes_assigned or not _is_assigned(state, sample_id):
+            sample = state.ended_rescores.pop(sample_id)
+            state.blobs.unpin(sample.payload_digest, state.time_ms, retain=False)
+
+
+def _is_assigned(state: CellState, sample_id: int) -> bool:
+    return any(sample_id in verifier.rescore_ids for verifier in state.verifiers.values())

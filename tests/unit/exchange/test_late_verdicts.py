@@ -1,0 +1,115 @@
+"""A mismatch is confirmed, and bans with evidence, whatever has ended its sample meanwhile."""
+
+import pytest
+
+from rollex.exchange.backups import reduce_to_backup
+from rollex.protocol.commands import AddBan, EndRun, Outcome, RemoveBan
+from rollex.protocol.limits import SAMPLES_PER_ARCHIVE_PAGE
+from rollex.protocol.records import BanCause, Trust
+from tests.support.exchange import check_invariants
+from tests.unit.exchange.test_faulty_verifiers import FAULTY, HEALTHY, Scenario
+
+# The first verifier to report a mismatch, and the one that confirms it.
+FIRST, SECOND = FAULTY, HEALTHY
+
+
+@pytest.fixture(params=[False, True], ids=["rescore", "audit"])
+def scenario(request):
+    return Scenario(request.param)
+
+
+def end_sample(scenario, event):
+    if event == "expiry":
+        scenario.publish(20)
+    else:
+        scenario.apply(AddBan(0, "unrelated"))
+    if event == "lifted ban":
+        scenario.apply(RemoveBan(0))
+    scenario.advance_while_polling(1)
+    assert scenario.sample_state.is_terminal
+
+
+def check_ban_has_evidence(scenario):
+    ban = scenario.state.bans[scenario.worker.ban_index]
+    assert ban.cause is not BanCause.OPERATOR
+    assert ban.evidence.sample.payload_digest in scenario.state.blobs.permanent
+    scenario.publish(20)
+    scenario.advance_while_polling(1)
+    assert not scenario.state.suspicions and not scenario.state.audits
+    assert scenario.sample.payload_digest not in scenario.state.blobs.pinned
+
+
+@pytest.mark.parametrize("is_reported_first", [False, True])
+@pytest.mark.parametrize("event", ["expiry", "ban", "lifted ban"])
+def test_mismatch_is_confirmed_after_its_sample_has_ended(scenario, event, is_reported_first):
+    if is_reported_first:
+        scenario.report_outcome(FIRST, Outcome.SUSPECTED)
+    end_sample(scenario, event)
+    if not is_reported_first:
+        scenario.report_outcome(FIRST, Outcome.SUSPECTED)
+    assert scenario.take_samples(SECOND) and scenario.is_confirmation
+    scenario.report_outcome(SECOND, Outcome.FAIL)
+    check_ban_has_evidence(scenario)
+
+
+@pytest.mark.parametrize("event", ["expiry", "lifted ban"])
+def test_late_failure_on_the_only_verifier_has_its_payload(scenario, event):
+    scenario.advance_time_while_online(3600)
+    scenario.take_checks(0, 0, FIRST)
+    end_sample(scenario, event)
+    scenario.report_outcome(FIRST, Outcome.FAIL)
+    check_ban_has_evidence(scenario)
+
+
+@pytest.mark.parametrize("outcome", [Outcome.PASS, Outcome.ERROR, None])
+def test_payload_of_an_ended_check_is_released_after_its_verifier(scenario, outcome):
+    scenario.advance_time_while_online(3600)
+    scenario.take_checks(0, 0, FIRST)
+    end_sample(scenario, "expiry")
+    if outcome is not None:
+        scenario.report_outcome(FIRST, outcome)
+    scenario.advance_while_polling(6, [SECOND])
+    scenario.publish()
+    assert not scenario.take_samples(SECOND)
+    assert scenario.sample.payload_digest not in scenario.state.blobs.pinned
+    check_invariants(scenario.state)
+
+
+def test_second_suspicion_of_a_rescore_is_recorded_after_its_page_is_archived():
+    scenario = Scenario(is_audit=False)
+    scenario.report_outcome(FIRST, Outcome.SUSPECTED)
+    other = scenario.add_volunteer()
+    while scenario.state.last_sample_id < SAMPLES_PER_ARCHIVE_PAGE:
+        other.request_grant(64)
+        scenario.publish(10)
+        scenario.advance_while_polling(1)
+        other = scenario.add_volunteer()
+    scenario.archive_pages()
+    assert scenario.state.samples.get(scenario.lease.sample_id) is None
+
+    scenario.report_outcome(SECOND, Outcome.SUSPECTED)
+    assert scenario.state.suspicions
+
+
+def test_suspected_check_stays_while_its_only_verifier_may_not_confirm_it(scenario):
+    scenario.report_outcome(FIRST, Outcome.SUSPECTED)
+    scenario.take_samples(SECOND)
+    scenario.report_outcome(SECOND, Outcome.PASS)
+    scenario.volunteer.submit_samples(1)
+    scenario.advance_while_polling(6, [FIRST])
+    [scenario.sample] = scenario.take_samples(FIRST)
+    scenario.report_outcome(FIRST, Outcome.SUSPECTED)
+    scenario.advance_while_polling(601, [FIRST])
+    scenario.publish(20)
+    scenario.advance_while_polling(10, [FIRST])
+    assert scenario.take_samples(FIRST) and scenario.is_confirmation
+
+
+@pytest.mark.parametrize("is_backup", [False, True])
+def test_end_of_work_does_not_forgive_a_suspected_check(scenario, is_backup):
+    scenario.report_outcome(FIRST, Outcome.SUSPECTED)
+    if is_backup:
+        reduce_to_backup(scenario.exchange.state)
+    else:
+        scenario.apply(EndRun(bytes(16), None))
+    assert scenario.worker.trust == Trust()
