@@ -15,10 +15,14 @@ probation until they pass.
 A forger could predict those audits, so the worker's audit rate then stays at 25% until a secret draw ends that, after 48 samples on
 average. One that forges again at once now gets about 4 samples through, not 19. An audit with a first mismatch forfeits the credit.
 
-**Left.** A forger that stays honest long enough keeps its credit. No later audit can close that gap: once the payload is deleted, the forger's
-record equals that of an honest worker. Forfeiting the credit would close it, but `run new` promises to keep trust, and the fastest honest
-workers nearly always have an audit pending. A restore cannot know of audits that were drawn after its backup at all.
+A forger that stayed honest for that long could still spend its credit twice. Forfeiting all credit would stop that, but `run new` promises to keep trust,
+and the fastest honest workers nearly always have an audit pending. The bound needs less. If a forgery is drawn with probability p, and that costs D samples of
+credit, step 4 of the proof holds when D ≥ c (1 - p) / p, which is at most 228. So a lost audit now takes that much from the credit that the worker had at the draw.
 
-**Cost.** About ten more audits for each worker that had one pending. A moving account can idle for four more versions.
+**Left.** The forger is not banned, and `ban report` does not list its earlier samples. Once the payload is deleted, its record equals that of an honest worker.
+Waiting in `run new` would help only while the verifiers work and the learner is stopped, and then audits end by themselves. A restore cannot know of
+audits that were drawn after its backup at all.
 
-**Test.** `tests/unit/exchange/test_pending_audits.py`.
+**Cost.** About ten more audits for each worker that had one pending, and up to 25 if its credit was below 456 samples. A moving account can idle for four more versions.
+
+**Tests.** `tests/unit/exchange/test_pending_audits.py`, and `test_bound_holds_if_a_forgerys_audit_never_runs` in `test_trust.py`.

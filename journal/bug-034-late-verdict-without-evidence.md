@@ -10,10 +10,13 @@
 **Fix.** An audit stays for 10 minutes after each assignment, or longer if audits are slow. Each cell tells the root the versions of its
 pending audits, and the root keeps their routes. After eight assignments it expires as before, so a payload that crashes verifiers does not stay.
 
-**Left.** A sole verifier's verdict that is later still bans without evidence, since a failed verdict must ban. Near `disk_limit_mb` the
-weights are deleted like other optional files.
+A sole verifier's verdict that was later still had no evidence. So an audit that expires while an online verifier has it is now only *detached*: it costs the worker's credit
+and holds no sample, but keeps its payload and weights until the verifier reports or times out. A rescore [keeps its payload](bug-late-mismatch-is-dropped.md) likewise.
 
-**Cost.** Old weights stay while their audits do. If an audit hangs on the only verifier, its worker's later samples wait for up to
+**Left.** Near `disk_limit_mb` the weights are deleted like other optional files. A verifier that the ledger has timed out holds no check, and its `fail` still bans.
+That lacks evidence for a rescore whose sample has ended, and for an audit that other verifiers gave up or that took eight assignments.
+
+**Cost.** Old weights stay while their audits do, so a hung policy process keeps them until its timeout. If an audit hangs on the only verifier, its worker's later samples wait for up to
 10 minutes, where they waited for the version window and the worker lost its credit.
 
-**Test.** tests/unit/exchange/test_audit_retention.py.
+**Tests.** tests/unit/exchange/test_audit_retention.py and test_late_verdicts.py.

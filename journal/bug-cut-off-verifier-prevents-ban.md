@@ -20,7 +20,7 @@ does not stop admission. A suspected rescore keeps a copy of its sample and pins
 | After both verifiers timed out or restarted, the first one back counted as the only one | It waits 30 s for another, also after `run new` |
 | After such a restart, a faulty verifier could confirm its predecessor's mismatch | That mismatch still holds the worker, but confirms nothing |
 | A verifier in a restart loop was always awaited | One that starts over 30 s after the mismatch is not |
-| A batch that was prepared before a suspicion was committed | Cell 0 refuses the commit. In other cells the prepare decides, since the root does not hear of suspicions |
+| A batch that was prepared before a suspicion was committed | The root [refuses the commit](bug-suspicion-after-prepare.md) |
 | A run's end forgave a suspected audit | It forfeits the credit |
 
 **Cost.** One empty read a second from each verifier to each store. A verifier that reaches its stores but hangs, or lacks cell 0's weights,

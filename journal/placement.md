@@ -34,7 +34,7 @@ Without context, placement first made things worse, and two older rules mattered
 With the running cluster, placement took `reasoning` from 0.805 to 0.866, and the yield of long samples from 0.941 to 0.997.
 Without context it gave nothing: 0.612 against 0.613 and 0.604, the latter two in void runs. There 8% of the tokens were
 lost after their acknowledgement, because re-executing a long sample outlasts its remaining steps. Starting no
-*spare* audit in a sample's last two steps gave 0.647, in one run. The audit floor still applies to such samples.
+*spare* audit in a sample's last two steps gave 0.647, in one run. Forgers could use that, so [0.6.0 drops it](bug-094-optional-checks-evaded.md).
 
 ## Dropped
 

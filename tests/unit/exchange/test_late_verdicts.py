@@ -7,6 +7,7 @@ from rollex.protocol.commands import AddBan, EndRun, Outcome, RemoveBan
 from rollex.protocol.limits import SAMPLES_PER_ARCHIVE_PAGE
 from rollex.protocol.records import BanCause, Trust
 from tests.support.exchange import check_invariants
+from tests.support.known_issues import mark_known_issue
 from tests.unit.exchange.test_faulty_verifiers import FAULTY, HEALTHY, Scenario
 
 # The first verifier to report a mismatch, and the one that confirms it.
@@ -57,6 +58,18 @@ def test_late_failure_on_the_only_verifier_has_its_payload(scenario, event):
     scenario.advance_time_while_online(3600)
     scenario.take_checks(0, 0, FIRST)
     end_sample(scenario, event)
+    scenario.report_outcome(FIRST, Outcome.FAIL)
+    check_ban_has_evidence(scenario)
+
+
+@mark_known_issue(
+    "a verifier that has timed out holds no payload, and a failed verdict always bans"
+)
+def test_overclaim_that_is_reported_after_a_timeout_and_the_expiry_has_its_payload():
+    scenario = Scenario(is_audit=False)
+    scenario.advance_time(6)
+    scenario.publish(20)
+    scenario.advance_time()
     scenario.report_outcome(FIRST, Outcome.FAIL)
     check_ban_has_evidence(scenario)
 

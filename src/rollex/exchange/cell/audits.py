@@ -195,7 +195,8 @@ def hold_for_spare_capacity(state: CellState, worker: Worker, sample: Sample) ->
     has_optional_checks = has_checkers or settings.max_audit_rate > settings.min_audit_rate
     if not has_optional_checks or sample.is_reexecuted or sample.sample_id in state.audits:
         return False
-    if would_expire_in_audit(state, sample):
+    # A forger can choose to be late, so later rules accept that such a sample may expire.
+    if state.rules_version < 5 and would_expire_in_audit(state, sample):
         return False
     state.hold_deadlines[sample.sample_id] = state.time_ms + int(settings.audit_hold_s * 1000)
     state.hold_risks[sample.sample_id] = _estimate_risk(state, worker, sample)
