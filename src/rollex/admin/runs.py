@@ -4,19 +4,24 @@ import asyncio
 import contextlib
 import os
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from rollex.admin.cells import check_cell_count, update_cell
 from rollex.admin.samples import create_file_source
 from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
 from rollex.ledger.client.run_watcher import check_run_id
+from rollex.ledger.client.staging import pin_artifacts
 from rollex.policies import load_policy
 from rollex.protocol.commands import EndRun
 from rollex.protocol.errors import Reason, RefusedError, RollexError, UnavailableError
 from rollex.protocol.queries import GetRun, ListRestartPoints, RestartPoints, RunView
 from rollex.protocol.records import RestartPoint
+from rollex.protocol.run import PluginSpec
 from rollex.storage.disk import Disk
+from rollex.weights.cache.routes import find_cheapest_route
 from rollex.weights.files import fetch_weights
 
 
@@ -56,14 +61,13 @@ async def export_weights(
 ) -> int:
     """Write a safetensors file, or else a model directory. Return the version that it holds."""
     _check_absent(path)
+    # The pin belongs to the current run, whichever one this client has seen.
+    clients.ledger.leave_run()
     view, restart_points = await _fetch_restart_points(clients)
     is_file, policy = path.suffix == ".safetensors", restart_points.policy
     versions = [point.checkpoint.version for point in restart_points.points]
     if view is None and not versions:
         raise RollexError("no learner has created the run yet, and no checkpoint is kept")
-    copy_model_files = None if is_file else getattr(load_policy(policy), "copy_model_files", None)
-    if not is_file and copy_model_files is None:
-        raise RollexError(f"policy {policy.name!r} has no model files; name a .safetensors file")
     if version is None:
         version = view.manifest.version if view else versions[-1]
     is_recent = view and any(each.version == version for each in view.manifest.artifacts)
@@ -71,7 +75,10 @@ async def export_weights(
         manifest = _get_point(restart_points, version, run_id).manifest
     else:
         manifest = view.manifest
-    weights = await fetch_weights(create_file_source(clients), manifest, version)
+    manifest = replace(manifest, artifacts=find_cheapest_route(manifest, version, (), {}))
+    async with pin_artifacts(clients.ledger, manifest.artifacts, ADMIN_TIMEOUT_S):
+        copy_model_files = None if is_file else _load_model_file_copier(policy)
+        weights = await fetch_weights(create_file_source(clients), manifest, version)
     with _create_output(path) as partial_path:
         if copy_model_files is None:
             partial_path.write_bytes(weights.buffer)
@@ -80,6 +87,13 @@ async def export_weights(
             copy_model_files(partial_path)
             (partial_path / "model.safetensors").write_bytes(weights.buffer)
     return version
+
+
+def _load_model_file_copier(policy: PluginSpec) -> Callable[[Path], None]:
+    copier: Callable[[Path], None] | None = getattr(load_policy(policy), "copy_model_files", None)
+    if copier is None:
+        raise RollexError(f"policy {policy.name!r} has no model files; name a .safetensors file")
+    return copier
 
 
 async def _fetch_restart_points(clients: Clients) -> tuple[RunView | None, RestartPoints]:

@@ -19,7 +19,7 @@ from rollex.exchange.cell import (
 )
 from rollex.exchange.cell.state import CellState, get_run
 from rollex.exchange.released_rules import batches as released_batches
-from rollex.exchange.root import backups, cells, evidence, invites, learner
+from rollex.exchange.root import backups, cells, checkpoints, evidence, invites, learner
 from rollex.exchange.root import batches as root_batches
 from rollex.exchange.root.state import RootState
 from rollex.exchange.state import State
@@ -123,7 +123,6 @@ _CELL_HANDLERS: _Handlers[CellState] = {
     commands.TakeChecks: verifiers.take_checks,
     commands.ReportVerdicts: verifiers.report_verdicts,
     commands.ClaimSamples: claims.claim_samples,
-    commands.StageUploads: uploads.stage_uploads,
     commands.EndStaging: uploads.end_staging,
     commands.AddBan: bans.add_ban,
     commands.FenceCommands: lambda _state, _command: None,
@@ -179,6 +178,9 @@ _HOST_HANDLERS: _Handlers[State] = {
     commands.CommitBatch: hosting.commit_prepared_batch,
     commands.PublishVersion: hosting.publish_version,
     commands.AddSnapshot: hosting.add_snapshot,
+    commands.StageUploads: lambda state, command: uploads.stage_uploads(
+        state.cell, command, checkpoints.list_artifact_blobs(state.root, command.artifacts)
+    ),
     commands.AddCheckpoint: hosting.add_checkpoint,
     commands.RecordBackup: hosting.record_backup,
     commands.ImportAccounts: hosting.import_accounts,

@@ -493,12 +493,14 @@ class StageUploads(Command[None]):
     """Pins `uploads`, whose receipts a later command then does not need.
 
     They are unpinned by `EndStaging`, or once `staging_id` is silent for a bulk receipt's lifetime.
+    `artifacts` are pinned likewise, for a reader. It is refused if the root has released one.
     """
 
     role = Role.LEARNER
 
     staging_id: int
     uploads: list[Upload]
+    artifacts: list[Artifact] = []
 
 
 class EndStaging(Command[None]):

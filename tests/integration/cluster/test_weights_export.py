@@ -171,3 +171,32 @@ async def test_commands_use_a_checkpoint_from_before_a_restore_by_0_5_0(tmp_path
         async with connect_learner(cluster.config_path) as client:
             resume = await client.open_session(lambda: build_trainer_state(0))
         assert resume.checkpoint == build_trainer_state(2).checkpoint
+
+
+async def test_slow_export_keeps_its_files_while_training_releases_them(tmp_path, monkeypatch):
+    fetch_weights = runs.fetch_weights
+
+    async def has_snapshot_of_version_0():
+        artifacts = (await cluster.ledger.query(GetRun())).manifest.artifacts
+        return any(artifact.version == 0 for artifact in artifacts)
+
+    async def train_and_fetch(source, manifest, version):
+        async with connect_learner(cluster.config_path) as client:
+            await client.open_session(lambda: build_trainer_state(0))
+            while await has_snapshot_of_version_0():
+                await client.publish_version(build_trainer_state(client.step + 1))
+            # Once the stores have deleted this, they know of every earlier release.
+            checkpoint = (await cluster.ledger.query(ListNeededCheckpoints()))[-1]
+            await client.publish_version(build_trainer_state(client.step + 1))
+        await poll_until(lambda: is_deleted(checkpoint.location.index_digest))
+        return await fetch_weights(source, manifest, version)
+
+    async def is_deleted(digest):
+        return await cluster.clients.blobs.get_blobs([digest], is_bulk=True) == [None]
+
+    async with open_cluster(tmp_path / "run") as cluster:
+        await publish_versions(cluster, 1, checkpoint_version=1)
+        [snapshot, *_] = (await cluster.ledger.query(GetRun())).manifest.artifacts
+        monkeypatch.setattr(runs, "fetch_weights", train_and_fetch)
+        assert await export_version(cluster, 0) == build_trainer_state(0).weights
+        await poll_until(lambda: is_deleted(snapshot.file.index_digest))

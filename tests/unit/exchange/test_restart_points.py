@@ -8,7 +8,8 @@ from rollex.admin.backup_file import open_backup_writer
 from rollex.admin.sibling_backups import adopt_sibling_checkpoints
 from rollex.exchange.backups import begin_restored_run, reduce_to_backup
 from rollex.exchange.machine import Exchange
-from rollex.protocol.commands import EndRun, RecordBackup
+from rollex.protocol.blobs import BULK_RECEIPT_LIFETIME_MS
+from rollex.protocol.commands import EndRun, RecordBackup, StageUploads
 from rollex.protocol.envelopes import RULES_VERSION, Origin
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import ListNeededCheckpoints, ListRestartPoints
@@ -200,3 +201,18 @@ def test_checkpoints_from_before_a_restore_by_0_5_0_last_until_the_next_run():
         assert start is None or start.checkpoint.digest in harness.state.blobs.pinned
     harness.create_next_run(start=points[-1])
     assert harness.root.kept_checkpoints == []
+
+
+def test_staged_weights_of_a_kept_checkpoint_outlast_it_until_the_staging_expires():
+    retention = RetentionSettings(keep_checkpoint_every_versions=10, kept_checkpoint_count=8)
+    harness = CheckpointHarness(retention=retention)
+    harness.publish(80)
+    artifacts = harness.list_points()[0].manifest.artifacts
+    digests = {artifact.file.index_digest for artifact in artifacts}
+    harness.apply(StageUploads(1, [], artifacts))
+    harness.restart_learner(kept_checkpoint_count=1)
+    assert digests <= {*harness.state.blobs.pinned}
+    with pytest.raises(RefusedError, match="version 10 are deleted"):
+        harness.apply(StageUploads(2, [], artifacts))
+    harness.advance_time(BULK_RECEIPT_LIFETIME_MS / 1000 + 1)
+    assert digests.isdisjoint(harness.state.blobs.pinned)

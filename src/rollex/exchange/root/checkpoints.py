@@ -2,8 +2,9 @@
 
 from rollex.exchange.root.artifacts import find_route
 from rollex.exchange.root.state import KeptCheckpoint, RootState
-from rollex.exchange.uploads import StoreState, pin_blobs, unpin_blobs
-from rollex.protocol.manifests import Manifest
+from rollex.exchange.uploads import BlobList, StoreState, pin_blobs, unpin_blobs
+from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.manifests import Artifact, Manifest
 from rollex.protocol.records import RestartPoint
 
 
@@ -19,6 +20,23 @@ def list_run_points(state: RootState) -> list[RestartPoint]:
         return []
     run_id = state.run.description.run_id if state.run else points[-1].manifest.run_id
     return [point for point in points if point.manifest.run_id == run_id]
+
+
+def list_artifact_blobs(state: RootState, artifacts: list[Artifact]) -> BlobList:
+    """Return the blobs of `artifacts`. Those of a kept checkpoint come with all its other blobs."""
+    recent = {pinned.artifact: pinned.blobs for pinned in state.artifacts}
+    blobs: BlobList = []
+    missing = set(artifacts) - recent.keys()
+    for artifact in artifacts:
+        blobs += recent.get(artifact, [])
+    for kept in state.kept_checkpoints:
+        if missing and missing.issubset(kept.point.manifest.artifacts):
+            return blobs + kept.blobs
+    if missing:
+        raise RefusedError(
+            Reason.NOT_FOUND, f"the weights of version {artifacts[-1].version} are deleted"
+        )
+    return blobs
 
 
 def keep_checkpoint(state: RootState, stores: StoreState) -> None:

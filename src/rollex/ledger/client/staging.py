@@ -1,4 +1,4 @@
-"""Keeps the finished parts of an upload in the stores for as long as the rest takes."""
+"""Keeps blobs in the stores during a long transfer: an upload's finished parts, or a download."""
 
 import asyncio
 import contextlib
@@ -14,6 +14,7 @@ from rollex.ledger.client.replicas import LedgerClient
 from rollex.protocol.blobs import BULK_RECEIPT_LIFETIME_MS, Upload
 from rollex.protocol.commands import Command, EndStaging, StageUploads
 from rollex.protocol.errors import Reason, RefusedError, RollexError
+from rollex.protocol.manifests import Artifact
 from rollex.transport.backoff import Backoff
 
 # An upload that is faster than this costs no extra command.
@@ -70,22 +71,42 @@ async def open_uploader(
         uploads, uploader.unstaged_uploads, is_staged = uploader.unstaged_uploads, [], True
         await ledger.submit(StageUploads(staging_id, uploads))
 
-    async def run_staging() -> None:
-        # After a refusal here, the command in the block is refused too.
-        with contextlib.suppress(RollexError):
-            while True:
-                await asyncio.sleep(STAGING_INTERVAL_S)
-                await stage_uploads()
-
     uploader = Uploader(blobs, spare_wait_s, stage_uploads)
-    task = asyncio.create_task(run_staging())
+    task = asyncio.create_task(_renew_staging(stage_uploads))
     try:
         yield uploader
     finally:
         task.cancel()
         if is_staged:
-            with contextlib.suppress(RollexError):
-                await ledger.submit(EndStaging(staging_id), timeout_s=_END_TIMEOUT_S)
+            await _end_staging(ledger, staging_id)
+
+
+@contextlib.asynccontextmanager
+async def pin_artifacts(
+    ledger: LedgerClient, artifacts: list[Artifact], timeout_s: float
+) -> AsyncIterator[None]:
+    """Keep `artifacts` in the stores until the block or the run ends."""
+    staging_id = secrets.randbits(63)
+    await ledger.submit(StageUploads(staging_id, [], artifacts), timeout_s=timeout_s)
+    task = asyncio.create_task(_renew_staging(lambda: ledger.submit(StageUploads(staging_id, []))))
+    try:
+        yield
+    finally:
+        task.cancel()
+        await _end_staging(ledger, staging_id)
+
+
+async def _renew_staging(stage_uploads: Callable[[], Awaitable[None]]) -> None:
+    # After a refusal here, the operation that needs the staging is refused too.
+    with contextlib.suppress(RollexError):
+        while True:
+            await asyncio.sleep(STAGING_INTERVAL_S)
+            await stage_uploads()
+
+
+async def _end_staging(ledger: LedgerClient, staging_id: int) -> None:
+    with contextlib.suppress(RollexError):
+        await ledger.submit(EndStaging(staging_id), timeout_s=_END_TIMEOUT_S)
 
 
 async def submit_with_uploads(
