@@ -9,17 +9,24 @@ and (b) to a backup that was still running at `run new`.
 **Cause.** (a) The list of backups is part of the restored state. (b) `end_run` forgot the started backups, and the
 completion was refused as a command of another run.
 
-**Fix.** (a) A restore reads the other backups in the same directory, and lists their checkpoints for as long as its own
+**Fix.** (a) A restore reads the other backups in the same directory, and a list that each backup on a ledger machine leaves
+beside the node's directory (admin/checkpoint_record.py). It lists their checkpoints for as long as its own
 backup is recent. (b) Started backups outlive the run, and the command repeats its completion as a client of the current one. A backup now also names
 its kept checkpoints, which are the only copies that a ledger knows of once the next run exists.
 
 **Failed attempt.** Accepting a completion from another run's client broke the rule that a command runs only in its own run,
 which the simulator found at seed 120.
 
-**Limit.** No restore can know of a backup that is stored elsewhere. A trainer that deletes a URI only once it has
-seen it leave the list, as docs/training.md says and the examples do, never deletes such a backup's later checkpoint.
+**Open.** A restore on a machine that did not take the later backups, which are also in another directory, omits their checkpoints.
+After the loss of a site no fix is possible: the restore's input is the same whether or not those backups exist, and the result is a finite set of URIs.
+A trainer that starts afresh and deletes a URI only once it has seen it leave the list, as docs/training.md says and the examples do, never deletes them.
+
+**Rejected.** Recording each backup's path in the ledger: an older state knows only older paths, and backups are moved off site. Reading the discarded
+node directory: the operator may move it anywhere, and it is usually restored over because it is damaged.
 
 **Cost.** A restore decodes the state of each backup in that directory. External checkpoints are kept longer.
 
-**Tests.** The three tests with `list_needed_uris` in tests/unit/exchange/test_restart_points.py, and
-`test_backup_that_a_new_run_overtakes_is_recorded_as_complete` in tests/integration/cluster/test_weights_export.py.
+**Tests.** The three tests with `list_needed_uris` in tests/unit/exchange/test_restart_points.py,
+`test_backup_that_a_new_run_overtakes_is_recorded_as_complete` in tests/integration/cluster/test_weights_export.py, and
+`test_a_restore_keeps_the_checkpoints_of_later_backups_elsewhere` in test_backup.py beside it. The open case is expected to fail in
+tests/integration/known_issues/test_restores.py.

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from rollex.admin.backup_file import BackupWriter, lock_backup, open_backup_writer
 from rollex.admin.cells import call_cells, update_cell
+from rollex.admin.checkpoint_record import write_checkpoint_record
 from rollex.admin.replica_copy import ReplicaCopy, SourceChangedError, copy_replica
 from rollex.admin.samples import create_file_source
 from rollex.admin.superseded_backups import (
@@ -72,6 +73,8 @@ async def _attempt_backup(
     remote_states = [_replay_remote_cell(copy, state.root.backup_count) for copy in copies[1:]]
     for index, remote in enumerate(remote_states, start=1):
         reconcile_cell(state, remote, index, cells[index].gateway_urls)
+    # Before the completion, which drops the oldest backup: this one may yet fail.
+    write_checkpoint_record(config, state.root)
     record_backup(state.root, completion)
     reduce_to_backup(state, remote_states)
     await asyncio.to_thread(preserve_superseded_backup, path, previous, state)

@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from rollex.admin.backup_file import read_backup
+from rollex.admin.checkpoint_record import adopt_recorded_checkpoints
 from rollex.admin.sibling_backups import adopt_sibling_checkpoints
 from rollex.cluster.clients import Clients
 from rollex.cluster.config.credentials import load_cell_id
@@ -56,6 +57,7 @@ async def restore_node(
         with read_backup(path) as (encoded_states, blobs):
             states = _restore_states(config, encoded_states, run_id)
             adopt_sibling_checkpoints(states[0].root, path)
+            adopt_recorded_checkpoints(config, states[0].root)
             exchange = Exchange(states[config.cell_index])
             digests = {*exchange.blobs.pinned, *exchange.blobs.permanent}
             own_blobs = (blob for blob in blobs if blob.digest in digests)

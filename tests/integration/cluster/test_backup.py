@@ -180,11 +180,12 @@ async def test_a_node_that_lags_gives_no_backup_without_an_acknowledged_command(
     assert bytes(32) in state.root.invites
 
 
-async def test_the_trainer_learns_which_external_checkpoints_backups_name(cluster, tmp_path):
-    def build_state(version):
-        checkpoint = ExternalCheckpoint(f"uri-{version}", bytes(32))
-        return TrainerState(build_trainer_state(version).weights, checkpoint)
+def build_state(version):
+    checkpoint = ExternalCheckpoint(f"uri-{version}", bytes(32))
+    return TrainerState(build_trainer_state(version).weights, checkpoint)
 
+
+async def test_the_trainer_learns_which_external_checkpoints_backups_name(cluster, tmp_path):
     create = ["backup", "create", tmp_path / "backup", "--index=0", "--config", cluster.directory]
     async with connect_learner(cluster.config_path) as client:
         await client.open_session(lambda: build_state(0))
@@ -282,3 +283,19 @@ async def test_backups_after_a_restore_preserve_newer_ones_that_are_damaged(clus
         await run_rollex("backup", "create", path, *flags)
     preserved_paths = sorted(output_directory.rglob("*superseded-*"))
     assert [read_files(path) for path in preserved_paths] == expected
+
+
+async def test_a_restore_keeps_the_checkpoints_of_later_backups_elsewhere(cluster, tmp_path):
+    flags = ["--index=0", "--config", cluster.directory]
+    paths = [tmp_path / name / "backup.tar" for name in ("older", "newer")]
+    async with connect_learner(cluster.config_path) as client:
+        await client.open_session(lambda: build_state(0))
+        for path in paths:
+            await client.publish_version(build_state(client.step + 1))
+            path.parent.mkdir()
+            await run_rollex("backup", "create", path, *flags)
+    for name in ("gateway-0", "verifier-0"):
+        await cluster.stop_process(name)
+    await restore_cluster(cluster, paths[0])
+    async with connect_learner(cluster.config_path) as client:
+        assert await client.list_needed_checkpoints() == {"uri-1", "uri-2"}

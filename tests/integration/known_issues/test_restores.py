@@ -36,7 +36,7 @@ def test_backup_can_be_taken_between_two_runs():
     assert 1 in harness.root.complete_backups
 
 
-@mark_known_issue("a restore reads only the backups in the directory of its own")
+@mark_known_issue("on a machine that has taken no backup, a restore sees only one directory")
 def test_restore_keeps_the_checkpoint_of_a_later_backup_in_another_directory(tmp_path):
     harness, snapshots = CheckpointHarness(), []
     harness.is_external = True
