@@ -18,9 +18,10 @@ from blake3 import blake3
 SAMPLE_IDS_PER_CELL, WORKER_IDS_PER_CELL = 10**13, 10**8
 LIVE_STATES = {"acknowledged", "verified", "claimed"}
 AUDIT_GRACE_VERSIONS = 4
-# P2d does not bind a cell other than 0 during a fault and for this long after it.
 # After a change of run, processes of the earlier run may exit within this time.
 RUN_CHANGE_EXIT_S = 60.0
+# A suspended move resumes within this time after the fault has healed.
+MOVE_RESUMPTION_S = 5.0
 # A forfeit of credit shows as this many audits above the floor among so many consecutive samples.
 FORFEIT_AUDIT_COUNT, FORFEIT_SAMPLE_COUNT = 16, 60
 
@@ -266,11 +267,23 @@ class History:
         )
 
     def check_moves(self):
-        """A move must end once the account's samples are consumed or stale."""
+        """A move must end once the account's samples are consumed or stale.
+
+        A fault can suspend it, which shows as new leases in cell 0. The count then starts again.
+        """
         max_duration = max(trainer["max_context_lag"] for trainer in self.trainers.values()) + 2
-        starts = {}
+        starts, lease_times = {}, defaultdict(list)
+        for event in self.events["reveal"]:
+            is_local = event["worker_id"] < WORKER_IDS_PER_CELL
+            if is_local and self.is_near_fault(event["leased_at"], MOVE_RESUMPTION_S):
+                lease_times[event["account"]].append(event["leased_at"])
         for status in (event for event in self.events["status"] if event["cell"] == 0):
             version, accounts = status["version"] or 0, status.get("moving_accounts", ())
+            starts = {
+                name: start
+                for name, start in starts.items()
+                if not any(start[1] < at_time < status["time"] for at_time in lease_times[name])
+            }
             starts = {name: starts.get(name, (version, status["time"])) for name in accounts}
             for name, (start_version, start_time) in starts.items():
                 if version - start_version > max_duration and not any(
@@ -278,6 +291,29 @@ class History:
                     for command in self.events["command"]
                 ):
                     self.report_violation("C7", f"{name} moves from {start_version} to {version}")
+
+    def check_completed_moves(self):
+        """After a move has succeeded, only its destination admits the account, until a restore."""
+        restore_times = [event["invoked_at"] for event in self.events["restore"]]
+        welcomes = group_events(self.events["welcome"], "account")
+        for move in (c for c in self.events["command"] if c["action"] == "move" and not c["code"]):
+            end = min((t for t in restore_times if t > move["invoked_at"]), default=math.inf)
+            for event in (e for account in move["arguments"][4:] for e in welcomes[account]):
+                is_elsewhere = (
+                    str(event["worker_id"] // WORKER_IDS_PER_CELL) != move["arguments"][3]
+                )
+                if is_elsewhere and move["time"] < event["invoked_at"] and event["time"] < end:
+                    self.report_violation("C7", f"{event} follows {move['arguments']}")
+
+    def check_ended_runs(self):
+        """No cell acknowledges a sample that is first revealed after `run new` has returned."""
+        for event in self.events["new_run"]:
+            run = self.runs[event["ended_id"]]
+            for sample_id, reveal in run.reveals.items():
+                if reveal["time"] > event["returned_at"]:
+                    self.counts["reveals_of_ended_runs"] += 1
+                    if sample_id in run.acknowledged_at:
+                        self.report_violation("P1a", f"{reveal} is acknowledged after {event}")
 
     def check_processes(self):
         changes = self.events["restore"] + self.events["new_run"]
@@ -957,6 +993,8 @@ def check_history(events):
     history.check_checkpoints()
     history.check_progress()
     history.check_moves()
+    history.check_completed_moves()
+    history.check_ended_runs()
     history.check_processes()
     by_kind = history.events
     history.measurements["recovery_s"] = [e["time"] - e["healed_at"] for e in by_kind["recovery"]]

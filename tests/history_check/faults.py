@@ -9,7 +9,7 @@ import subprocess
 import time
 
 from cluster import CLIENT_SOURCES, ScenarioTimeoutError, parse_name, wait_until
-from proxy import DelayRule
+from proxy import DelayRule, Shaper
 from scenario import OPERATOR, WORKER_IDS_PER_CELL
 
 from rollex import RollexError
@@ -22,6 +22,7 @@ FAULT_WEIGHTS = {
     "block_random_links": 2,
     "remove_quorum": 2,
     "isolate_cell": 3,
+    "slow_down_links": 2,
     "kill_stateless_role": 2,
     "interrupt_trainer": 4,
     "delay_command": 5,
@@ -35,6 +36,8 @@ FAULT_WEIGHTS = {
 # Versions must advance during these faults, so no other fault overlaps with them.
 EXCLUSIVE_FAULTS = {"isolate_verifier_from_stores", "isolate_leader_from_root"}
 FAILOVER_TIMEOUT_S, PROGRESS_TIMEOUT_S = 10, 20
+# Each is (one-way latency in seconds, bytes per second).
+SLOW_LINKS = [(0.05, 10**9), (0.2, 10**9), (0.5, 10**9), (0.02, 30_000), (0.02, 200_000)]
 DELAYED_COMMANDS = {
     "learner": "Claim Seal PrepareBatch CommitBatch ReleaseSamples PublishVersion FinishStep",
     "verifier": "TakeChecks ReportVerdicts fail",
@@ -215,6 +218,20 @@ class FaultInjector:
         if mode != "learner":
             links += cluster.list_links(names, others) + cluster.list_links(others, names)
         await self.block_temporarily(f"partition cell {cell_index} from {mode}", links, 14)
+
+    async def slow_down_links(self):
+        """Add latency or limit bandwidth around a node, a cell or the learner."""
+        cluster, (cell_index, node_index) = self.cluster, await self.choose_node()
+        cell_names = [name for name in cluster.roles if parse_name(name)[1] == cell_index]
+        node_names = list_node_processes(cell_index, node_index)
+        names = random.choice([cell_names, cell_names, node_names, CLIENT_SOURCES[:2]])
+        latency_s, bytes_per_s = random.choice(SLOW_LINKS)
+        description = f"slow_links {names[0]} of {len(names)}: {latency_s} s, {bytes_per_s} B/s"
+        with (
+            self.record_fault(description),
+            Shaper(cluster.list_boundary_links(names), latency_s, bytes_per_s),
+        ):
+            await sleep_randomly(5, 20)
 
     async def remove_quorum(self):
         cell_index = random.randrange(self.cluster.cell_count)

@@ -286,6 +286,20 @@ class MutationBuilder:
         added = [event | {"run_id": key, "sample_ids": [*run.reveals]} for key, run in runs]
         return "lost_trust", [], added
 
+    def plant_false_move(self):
+        welcome = self.events["welcome"][-1]
+        arguments = ["account", "move", "--to", "99", welcome["account"]]
+        fields = {"action": "move", "arguments": arguments, "code": 0, "error": ""}
+        return "C7", [], [self.create_event("command", welcome["invoked_at"] - 1e-6, **fields)]
+
+    def plant_acknowledgement_in_ended_run(self):
+        fields = {
+            "run_id": None,
+            "ended_id": self.run.run_id,
+            "returned_at": self.reveal["time"] - 1,
+        }
+        return "P1a", [], [self.create_event("new_run", self.end_time, **fields)]
+
     def plant_incomplete_backup(self):
         event = next(iter(self.history.events["restore"]))
         backup = event["backup"] | {"invoked_at": event["invoked_at"]}

@@ -3,6 +3,7 @@
 import asyncio
 import struct
 import time
+from collections import deque
 
 from msgspec.msgpack import decode
 
@@ -10,6 +11,7 @@ HOST = "127.0.0.1"
 FRAME_HEADER = struct.Struct("<IBBQ")
 REQUEST_KIND, REPLY_KIND, REFUSAL_KIND, SUBMIT_METHOD = 3, 5, 6, 1
 RECORDED_COMMANDS = {"TakeChecks", "ReportVerdicts", "OpenSession", "CreateRun"}
+SHAPER_INTERVAL_S, MAX_SHAPED_BYTES = 0.01, 256 * 1024
 
 
 class CommandRecorder:
@@ -86,6 +88,8 @@ class ProxyEndpoint(asyncio.Protocol):
         self.recorder = peer.recorder if peer else link.is_recorded and CommandRecorder(link)
         self.transport, self.buffered_chunks = None, []
         self.is_closed = self.is_delayed = False
+        # Each is (due time, data), and precedes `buffered_chunks` in the stream.
+        self.shaped_chunks = deque()
 
     def connection_made(self, transport):
         self.transport = transport
@@ -123,6 +127,11 @@ class ProxyEndpoint(asyncio.Protocol):
     def forward_chunks(self):
         if self.link.block_count or self.is_delayed or self.peer is None:
             return
+        if self.link.shaper and self.buffered_chunks:
+            self.link.shaper.queue_chunk(self, b"".join(self.buffered_chunks))
+            self.buffered_chunks.clear()
+        if self.shaped_chunks:
+            return
         if self.buffered_chunks and not self.peer.transport.is_closing():
             self.peer.transport.write(b"".join(self.buffered_chunks))
         # The server gets time to read delayed requests before the end of the stream.
@@ -150,6 +159,75 @@ class DelayRule:
             endpoint.forward_chunks()
 
 
+class Shaper:
+    """While entered, `links` get `latency_s` each way, and share `bytes_per_s` each way fairly."""
+
+    def __init__(self, links, latency_s=0.0, bytes_per_s=10**9):
+        self.links = [link for link in links if link.shaper is None]
+        self.latency_s, self.bytes_per_s, self.endpoints = latency_s, bytes_per_s, set()
+
+    def __enter__(self):
+        for link in self.links:
+            link.shaper = self
+        self.task = asyncio.create_task(self.run_transfers())
+
+    def __exit__(self, *_):
+        self.task.cancel()
+        for link in self.links:
+            link.shaper = None
+        for endpoint in self.endpoints:
+            endpoint.buffered_chunks[:0] = [data for _, data in endpoint.shaped_chunks]
+            endpoint.shaped_chunks.clear()
+            self.release_endpoint(endpoint)
+
+    def queue_chunk(self, endpoint, data):
+        endpoint.shaped_chunks.append((time.monotonic() + self.latency_s, data))
+        self.endpoints.add(endpoint)
+        is_full = sum(len(chunk) for _, chunk in endpoint.shaped_chunks) > MAX_SHAPED_BYTES
+        if is_full and not endpoint.transport.is_closing():
+            endpoint.transport.pause_reading()
+
+    def release_endpoint(self, endpoint):
+        if not endpoint.transport.is_closing():
+            endpoint.transport.resume_reading()
+        endpoint.forward_chunks()
+
+    def transfer_chunks(self, endpoint, max_bytes, now):
+        """Return the number of bytes that were sent."""
+        chunks, sent_bytes = endpoint.shaped_chunks, 0
+        if endpoint.peer.transport.is_closing():
+            chunks.clear()
+        while chunks and chunks[0][0] <= now and sent_bytes < max_bytes:
+            due_at, data = chunks.popleft()
+            part = data[: max_bytes - sent_bytes]
+            if len(part) < len(data):
+                chunks.appendleft((due_at, data[len(part) :]))
+            endpoint.peer.transport.write(part)
+            sent_bytes += len(part)
+        if not chunks:
+            self.endpoints.discard(endpoint)
+            self.release_endpoint(endpoint)
+        return sent_bytes
+
+    async def run_transfers(self):
+        now = time.monotonic()
+        while True:
+            await asyncio.sleep(SHAPER_INTERVAL_S)
+            previous, now = now, time.monotonic()
+            for is_client_side in (True, False):
+                budget = int(self.bytes_per_s * (now - previous))
+                due = [
+                    endpoint
+                    for endpoint in self.endpoints
+                    if endpoint.is_client_side == is_client_side
+                    and endpoint.shaped_chunks[0][0] <= now
+                    and not (endpoint.link.block_count or endpoint.is_delayed)
+                ]
+                due.sort(key=lambda endpoint: len(endpoint.shaped_chunks[0][1]))
+                for index, endpoint in enumerate(due):
+                    budget -= self.transfer_chunks(endpoint, budget // (len(due) - index), now)
+
+
 class Link:
     """All connections from one process to one server. Each partition adds 1 to `block_count`."""
 
@@ -157,6 +235,7 @@ class Link:
         self.target_port, self.is_recorded = target_port, is_recorded
         self.record_event, self.call_times = record_event, call_times
         self.block_count, self.delay_rules, self.endpoints = 0, [], set()
+        self.shaper = None
 
     def unblock_traffic(self):
         self.block_count -= 1
