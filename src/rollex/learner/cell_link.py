@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import math
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, TypeVar
 
@@ -31,6 +32,8 @@ T = TypeVar("T")
 CALL_TIMEOUT_S = 2.0
 # A slower read suspends a cell, even if its replicas answer, once no more data arrives from it.
 _MIN_READ_BYTES_PER_S = 2e6
+# The event loop's clock may count whole milliseconds.
+_MIN_READ_DURATION_S = 0.001
 _POLL_INTERVAL_S = 0.1
 
 
@@ -48,6 +51,8 @@ class CellLink:
         self.reader = SampleReader(clients.ledger, clients.blobs, problems)
         # As of the cell's last answer, and 0 while it is suspended.
         self.unclaimed = SampleCounts()
+        # The rate of the last read, or an upper bound on that of a read in progress.
+        self.read_bytes_per_s = math.inf
         self._ledger = clients.ledger
         self._blobs = clients.blobs
         self._epoch = epoch
@@ -72,10 +77,13 @@ class CellLink:
         self.unclaimed = claimed.unclaimed if claimed else SampleCounts()
         return claimed.records if claimed else []
 
-    async def read_claimed_samples(self, records: list[SampleRecord]) -> list[TrainingSample]:
-        loop = asyncio.get_running_loop()
-        transfer_s = sum(record.payload_size for record in records) / _MIN_READ_BYTES_PER_S
-        deadline = loop.time() + 2 * CALL_TIMEOUT_S + transfer_s
+    async def read_claimed_samples(
+        self, records: list[SampleRecord], has_faster_cell: Callable[[float], Awaitable[bool]]
+    ) -> list[TrainingSample]:
+        """An overdue read goes on while it makes progress, unless `has_faster_cell(its rate)`."""
+        loop, byte_count = asyncio.get_running_loop(), sum(each.payload_size for each in records)
+        started_at = loop.time()
+        deadline = due_at = started_at + 2 * CALL_TIMEOUT_S + byte_count / _MIN_READ_BYTES_PER_S
         progress_count = self._blobs.read_progress_count
         reading = self._start_task(self.reader.read_claimed_samples(records))
         while not (await asyncio.wait([reading], timeout=CALL_TIMEOUT_S / 4))[0]:
@@ -83,10 +91,16 @@ class CellLink:
             if self._blobs.read_progress_count > progress_count:
                 progress_count = self._blobs.read_progress_count
                 deadline = max(deadline, loop.time() + 2 * CALL_TIMEOUT_S)
-            if not reading.done() and (self._suspension_count or loop.time() > deadline):
+            max_bytes_per_s = byte_count / (loop.time() - started_at)
+            self.read_bytes_per_s = min(self.read_bytes_per_s, max_bytes_per_s)
+            is_too_slow = loop.time() > deadline or (
+                loop.time() > due_at and await has_faster_cell(max_bytes_per_s)
+            )
+            if not reading.done() and (self._suspension_count or is_too_slow):
                 self._release_records(records)
                 self._suspend(reading)
                 return []
+        self.read_bytes_per_s = byte_count / max(loop.time() - started_at, _MIN_READ_DURATION_S)
         if len(samples := reading.result()) < len(records):
             read_ids = {sample.record.sample_id for sample in samples}
             self._lost_ids |= {record.sample_id for record in records} - read_ids

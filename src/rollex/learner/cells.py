@@ -32,6 +32,8 @@ from rollex.protocol.errors import RollexError
 from rollex.protocol.queries import CountReadySamples, ListBatches, ListCurrentCells
 
 _POLL_INTERVAL_S = 0.05
+# Concurrent reads share the learner's own link, so a smaller difference says nothing about a cell.
+_RATE_RATIO = 4
 # A claim visits every cell for one kind of group before it takes the next kind from any.
 _SCOPE_PASSES = {
     ClaimScope.EXPIRING_OR_COMPLETE: [ClaimScope.EXPIRING, ClaimScope.COMPLETE],
@@ -79,7 +81,7 @@ class MultiCellSupply:
 
     async def read_claimed_samples(self, records: list[SampleRecord]) -> list[TrainingSample]:
         parts = self._divide_records(records).items()
-        reads = (link.read_claimed_samples(part) for link, part in parts)
+        reads = (link.read_claimed_samples(part, self._has_faster_cell) for link, part in parts)
         return [*chain(*await asyncio.gather(*reads))]
 
     async def seal_batch(self, request: SealRequest) -> SealedBatch:
@@ -132,6 +134,11 @@ class MultiCellSupply:
 
     async def _list_current_cells(self, wait_s: float = 0) -> list[int]:
         return await self._root.query(ListCurrentCells(self._epoch), wait_s=wait_s)
+
+    async def _has_faster_cell(self, bytes_per_s: float) -> bool:
+        """Whether a cell with ready samples reads much faster, or has not been read yet."""
+        links = [link for link in self._links if link.read_bytes_per_s > _RATE_RATIO * bytes_per_s]
+        return any(await asyncio.gather(*(link.count_ready_samples() for link in links)))
 
     async def _report_unreachable_cell(self, cell_index: int) -> None:
         await self._root.submit(ReportUnreachableCell(self._epoch, cell_index))
