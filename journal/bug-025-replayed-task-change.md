@@ -15,9 +15,10 @@ an earlier learner made the same call in the same step, or both made it in their
 at every start still undid a revision from before its checkpoint.
 The second took any equal call for a repeat. An independent model tester of request histories showed that a restarted trainer which returned to an
 earlier value, steps later, got its predecessor's revision instead (tests/reproductions/rewards/restarted_trainer_revision_is_replaced.py).
+The same tester showed that a startup call was not recorded if it was first made in a replay; now it is.
 
 Skipping the call during a replay was rejected: it would drop a call that a restarted trainer makes for the first time.
 
 **Cost.** During a replay, a trainer cannot revise a value that is already set for the same `from_version`, or a problem's weight.
 
-**Tests.** The first five in tests/integration/learner/test_replayed_calls.py.
+**Tests.** The first six in tests/integration/learner/test_replayed_calls.py.

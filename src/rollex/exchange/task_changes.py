@@ -54,7 +54,7 @@ def change_task(state: State, command: ChangeTask) -> None:
     startup_epoch = (command.epoch or 0) if command.is_startup else 0
     if repeated_call is not None:
         repeated_call.startup_epoch = max(repeated_call.startup_epoch, startup_epoch)
-    elif state.cell.rules_version >= 5 and not command.is_replayed:
+    elif state.cell.rules_version >= 5 and (command.is_startup or not command.is_replayed):
         _record_call(root, TaskChangeCall(root.version, command.epoch, change, startup_epoch))
 
 

@@ -65,6 +65,19 @@ async def test_new_change_of_a_restarted_trainer_takes_effect():
     assert harness.root.task_schedule.changes == (TaskChange(0, 100, temperature=0.8),)
 
 
+async def test_startup_change_that_a_replay_made_first_leaves_a_later_revision():
+    harness = await create_learner_harness()
+    await publish_weights(harness)
+    await harness.restart_learner()
+    await harness.learner.change_task(from_version=10, temperature=0.8)
+    for _ in range(2):
+        await harness.publish_version()
+    harness.apply(ChangeTask(TaskChange(10, temperature=0.5)))
+    await harness.restart_learner()
+    await harness.learner.change_task(from_version=10, temperature=0.8)
+    assert harness.root.task_schedule.changes == (TaskChange(10, temperature=0.5),)
+
+
 async def run_launches(harness, launches):
     """Each launch is a list of steps, and each step a list of temperatures to set in it."""
     for steps in launches:
