@@ -39,6 +39,8 @@ class BanSummary(Struct):
     excluded_count: int
     consumed_count: int
     is_lifted: bool
+    # If set, `version` and the counts are those of that run.
+    is_from_earlier_run: bool
 
 
 class WorkerImpact(Struct):
@@ -83,6 +85,7 @@ def summarize_ban(ban: Ban) -> BanSummary:
         excluded_count=ban.excluded_count,
         consumed_count=ban.consumed_count,
         is_lifted=ban.is_lifted,
+        is_from_earlier_run=ban.is_from_earlier_run,
     )
 
 

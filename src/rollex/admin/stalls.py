@@ -35,8 +35,8 @@ def _find_cause(status: Status) -> str:
     causes = [
         (
             step.available_count >= step.needed_count,
-            f"the learner has {step.available_count} verified samples and does not publish; "
-            "it is down or busy",
+            f"the learner has {step.available_count} verified samples, including any that it has "
+            "trained on in this step, and does not publish; it is down or busy",
         ),
         (
             step.admission_block is WaitReason.DISK_FULL,

@@ -47,6 +47,8 @@ class CellStatus(Struct):
             return "this rollex.toml does not list it; use the one that `rollex cell add` wrote"
         if self.run is None:
             return "fewer than two ledger replicas form a quorum"
+        if _lacks_majority(self.nodes):
+            return "fewer than two ledger replicas answer"
         nodes = [node for node in self.nodes if node is not None and not node.is_store_silent]
         if 2 * len(nodes) <= len(self.nodes):
             return "fewer than two blob stores answer"
@@ -176,6 +178,9 @@ async def get_cell_status(ledger: LedgerClient) -> CellStatus:
         return status, view
 
     (run, view), nodes = await asyncio.gather(get_run_status(), ledger.get_node_statuses())
+    # The query waits longer than the nodes' statuses do, so an outage may have ended in between.
+    if run is not None and _lacks_majority(nodes):
+        nodes = await ledger.get_node_statuses()
     cell = CellStatus(run, nodes, _describe_refusals(ledger))
     if run is not None and view is not None:
         cell.weight_shortfall_mbit_s = compute_shortfall_mbit_s(view.manifest, run.version_spread)
@@ -196,6 +201,10 @@ async def trust_disks(ledger: LedgerClient) -> CellStatus:
     """Return the nodes' answers to `LedgerClient.trust_disks`, without the run's status."""
     nodes = await ledger.trust_disks()
     return CellStatus(None, nodes, _describe_refusals(ledger))
+
+
+def _lacks_majority(nodes: list[NodeStatus | None]) -> bool:
+    return 2 * nodes.count(None) >= len(nodes)
 
 
 def _describe_refusals(ledger: LedgerClient) -> dict[int, str]:

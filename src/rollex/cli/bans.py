@@ -150,7 +150,7 @@ def _print_bans(bans: "list[Ban]", is_json: bool) -> None:
             (
                 s.worker_id,
                 s.account,
-                s.version,
+                f"{s.version} (earlier run)" if s.is_from_earlier_run else s.version,
                 s.cause,
                 s.evidence_sample_id,
                 s.excluded_count,

@@ -22,6 +22,7 @@ class BanIndex:
     def __init__(self, cells: Sequence[CellClients]) -> None:
         self._cells = cells
         self._run_id = ""
+        self.is_read = False
         self._entries: list[_Entry] = []
         self._origins_ms: dict[int, int] = {}
         self._summaries: defaultdict[int, list[BanSummary]] = defaultdict(list)
@@ -36,15 +37,21 @@ class BanIndex:
         if (run_id := statuses[0].run_id) != self._run_id:
             # A restore from a backup removes bans.
             self._run_id, self._entries, self._summaries = run_id, [], defaultdict(list)
+            self.is_read = False
         for index in statuses:
             await self._add_new_bans(index)
-        self._entries.sort(reverse=True)
+        self.is_read = True
         entries = self._entries[offset : offset + limit]
         for index in statuses:
             if ban_indexes := [entry.ban_index for entry in entries if entry.cell_index == index]:
                 start, count = min(ban_indexes), len(ban_indexes)
                 bans = await self._cells[index].ledger.query(ListBans(start, count))
                 self._summaries[index][start : start + len(bans)] = map(summarize_ban, bans)
+        return self.get_bans(offset, limit)
+
+    def get_bans(self, offset: int, limit: int) -> tuple[list[BanSummary], int]:
+        """Like `read_bans`, with every cell as last read."""
+        entries = self._entries[offset : offset + limit]
         return [self._summaries[e.cell_index][e.ban_index] for e in entries], len(self._entries)
 
     async def _add_new_bans(self, cell_index: int) -> None:
@@ -57,3 +64,4 @@ class BanIndex:
             for index, ban in enumerate(bans, len(summaries)):
                 self._entries.append(_Entry(origin_ms + ban.time_ms, cell_index, index))
             summaries += map(summarize_ban, bans)
+            self._entries.sort(reverse=True)

@@ -23,13 +23,14 @@ from rollex.protocol.cells import SAMPLE_IDS_PER_CELL
 from rollex.protocol.errors import RollexError
 from rollex.protocol.history import HistoryPoint
 from rollex.protocol.merging import merge_histories, merge_statuses, merge_steps
-from rollex.protocol.queries import GetHistory, ListSteps, Status
+from rollex.protocol.queries import GetHistory, GetPosition, ListSteps, Status
 from rollex.protocol.records import Account, StepSummary
 from rollex.protocol.samples import SampleState
 
 POLL_INTERVAL_S = 2.0
 DOCUMENT_LIFETIME_S = 1.0
 READ_TIMEOUT_S = 3.0
+_SAMPLE_READ_TIMEOUT_S = 60.0
 SHOWN_SAMPLE_COUNT = 8
 MAX_SHOWN_TEXT_LENGTH = 400
 _SAMPLE_SEARCH_RADIUS = 256
@@ -63,7 +64,10 @@ class _CellReading(msgspec.Struct):
 
 
 class Monitor:
-    """A cell without a quorum counts as it was last read. Without cell 0, no document changes."""
+    """A cell without a quorum counts as it was last read. Without cell 0, no document changes.
+
+    Documents are refreshed without visitors too, so the last read directly precedes an outage.
+    """
 
     def __init__(self, clients: Clients) -> None:
         self.status = ClusterStatus([])
@@ -82,13 +86,21 @@ class Monitor:
         self._steps: list[StepSummary] = []
         self._history: list[HistoryPoint] = []
         self._sections: dict[str, Any] = {"run": None, "samples": None}
-        self._refreshed_at_s = time.monotonic()
+        self._backlog_peaks = timeline.BacklogPeaks()
+        self._sample_refresh: asyncio.Task[None] | None = None
+        # When `status`, and the status in `_sections`, were read.
+        self._polled_at_s = self._refreshed_at_s = time.monotonic()
+        self._has_refresh_failed = False
 
     async def run(self) -> None:
+        has_new_status = asyncio.Event()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._follow_accounts())
+            tasks.create_task(self._follow_documents(has_new_status))
             while True:
                 self.status = await get_cluster_status(self._clients)
+                self._polled_at_s = time.monotonic()
+                has_new_status.set()
                 await asyncio.sleep(POLL_INTERVAL_S)
 
     def describe_state(self) -> str:
@@ -99,6 +111,8 @@ class Monitor:
         root = status.cells[0]
         if root.run is None or root.quorum_problem:
             return "no quorum"
+        if self._has_refresh_failed:
+            return "out of date"
         if root.run.version is None:
             return "waiting for version 0"
         if status.stall_cause:
@@ -120,28 +134,47 @@ class Monitor:
                 self._leaderboard = await asyncio.to_thread(build_leaderboard, accounts_by_cell)
             await asyncio.sleep(POLL_INTERVAL_S)
 
-    def _create_ban_page(self, page_index: int) -> CachedDocument:
-        return CachedDocument(partial(self._refresh_ban_page, page_index, _create_unread_page()))
+    async def _follow_documents(self, has_new_status: asyncio.Event) -> None:
+        while await has_new_status.wait():
+            has_new_status.clear()
+            try:
+                await asyncio.gather(self.overview.get_body(), self.get_ban_page(0).get_body())
+            except Exception:
+                # For example, the run has ended between two queries. A request would get a 500.
+                _logger.exception("the dashboard could not refresh its documents")
 
-    async def _refresh_ban_page(self, page_index: int, page: dict[str, Any]) -> object:
+    def _create_ban_page(self, page_index: int) -> CachedDocument:
+        return CachedDocument(partial(self._refresh_ban_page, page_index))
+
+    async def _refresh_ban_page(self, page_index: int) -> object:
         """Page 0 has the newest bans."""
+        offset, page = page_index * PAGE_SIZE, _create_unread_page()
         if 0 in (runs := self.status.runs_by_cell):
             with contextlib.suppress(RollexError, TimeoutError):
                 async with asyncio.timeout(READ_TIMEOUT_S), self._ban_read_lock:
-                    bans, count = await self._bans.read_bans(
-                        runs, page_index * PAGE_SIZE, PAGE_SIZE
-                    )
-                    page.update(rows=bans, row_count=count)
+                    await self._bans.read_bans(runs, offset, PAGE_SIZE)
                     await asyncio.sleep(_MIN_BAN_READ_INTERVAL_S)
+        if self._bans.is_read:
+            page["rows"], page["row_count"] = self._bans.get_bans(offset, PAGE_SIZE)
         return page
 
     async def _build_overview(self) -> object:
         if 0 in (runs := self.status.runs_by_cell):
+            deadline_s = time.monotonic() + READ_TIMEOUT_S
             try:
                 async with asyncio.timeout(READ_TIMEOUT_S):
-                    await self._refresh_sections(runs)
+                    await self._refresh_sections(runs, self._polled_at_s)
             except (RollexError, TimeoutError) as error:
+                self._has_refresh_failed = True
                 _logger.warning("the dashboard shows earlier data: %r", error)
+            else:
+                self._has_refresh_failed = False
+                # A slow read of samples continues in the background, and delays no figure.
+                if self._sample_refresh is None or self._sample_refresh.done():
+                    self._sample_refresh = asyncio.create_task(self._refresh_samples())
+                    await asyncio.wait(
+                        [self._sample_refresh], timeout=deadline_s - time.monotonic()
+                    )
         return {
             "state": self.describe_state(),
             "stall_cause": self.status.stall_cause if self.status.nodes else None,
@@ -151,10 +184,16 @@ class Monitor:
             **self._sections,
         }
 
-    async def _refresh_sections(self, runs: dict[int, Status]) -> None:
+    async def _refresh_sections(self, runs: dict[int, Status], polled_at_s: float) -> None:
+        # An outage may have begun since `runs` were read.
+        await self._clients.cells[0].ledger.query(GetPosition())
         if (run_id := runs[0].run_id) != self._run_id:
             self._run_id, self._reporter, self._readings, self._versions = run_id, None, {}, []
             self._sections = {"run": None, "samples": None}
+            self._backlog_peaks = timeline.BacklogPeaks()
+            if self._sample_refresh is not None:
+                self._sample_refresh.cancel()
+                self._sample_refresh = None
         for index, cell_status in runs.items():
             await self._read_cell(index, cell_status)
         readings, sections = self._readings.values(), self._sections
@@ -162,6 +201,7 @@ class Monitor:
         if status.version is None:
             sections["samples"] = []
             return
+        self._backlog_peaks.add_reading(status)
         if (versions := [reading.status.version for reading in readings]) != self._versions:
             self._history = merge_histories([reading.history for reading in readings])
             self._steps = merge_steps([reading.steps for reading in readings])
@@ -169,16 +209,25 @@ class Monitor:
             sections["learning"] = timeline.build_learning_series(self._history, self._steps)
             sections["held_out"] = timeline.build_held_out_series(self._history)
         sections["supply"] = timeline.summarize_supply(status, self._steps)
-        sections["fleet"] = timeline.build_fleet_series(self._history, status)
-        self._refreshed_at_s = time.monotonic()
+        history = self._backlog_peaks.apply_to_history(self._history)
+        sections["fleet"] = timeline.build_fleet_series(history, status)
+        self._refreshed_at_s = polled_at_s
+
+    async def _refresh_samples(self) -> None:
+        runs = self.status.runs_by_cell
         indexes = [index for index in runs if self.status.cells[index].can_read_samples]
-        if 0 in indexes:
-            count, samples = math.ceil(SHOWN_SAMPLE_COUNT / len(indexes)), []
-            for index in indexes:
-                samples += await self._read_recent_samples(
-                    self._clients.cells[index], runs[index], count
-                )
-            sections["samples"] = samples
+        if 0 not in indexes or runs[0].version is None or runs[0].run_id != self._run_id:
+            return
+        count, samples = math.ceil(SHOWN_SAMPLE_COUNT / len(indexes)), []
+        try:
+            async with asyncio.timeout(_SAMPLE_READ_TIMEOUT_S):
+                for index in indexes:
+                    cell = self._clients.cells[index]
+                    samples += await self._read_recent_samples(cell, runs[index], count)
+        except (RollexError, TimeoutError) as error:
+            _logger.warning("the dashboard shows earlier samples: %r", error)
+        else:
+            self._sections["samples"] = samples
 
     async def _read_cell(self, index: int, status: Status) -> None:
         ledger, reading = self._clients.cells[index].ledger, self._readings.get(index)

@@ -9,13 +9,16 @@ from playwright.async_api import async_playwright, expect
 
 from rollex.admin.health import find_health_problem
 from rollex.cluster.config.schema import load_config
+from rollex.cluster.local.processes import LocalCluster
 from rollex.cluster.monitoring import load_admin_token
 from rollex.protocol.commands import AddBan, CreateInvite, Intake
 from rollex.protocol.operations import AttachSession
 from tests.support.cluster import (
     BATCH_SAMPLE_COUNT,
+    SYNTHETIC_RUN,
     find_worker_id,
     open_cluster,
+    run_rollex,
     run_rollex_json,
     start_worker,
     train_steps,
@@ -49,6 +52,29 @@ async def start_dashboard(cluster, public="leaderboard"):
 
     await poll_until(is_serving)
     return url
+
+
+async def wait_for_metric(cluster, line):
+    """Return the dashboard's metrics once they have `line`. Reading them refreshes no document."""
+    url = f"http://127.0.0.1:{cluster.admin_ports['dashboard']}/metrics"
+    headers = {"Authorization": f"Bearer {load_admin_token(cluster.config)}"}
+
+    async def read_metrics():
+        async with aiohttp.request("GET", url, headers=headers) as response:
+            return line in (text := await response.text()) and text
+
+    return await poll_until(read_metrics)
+
+
+async def wait_for_polls(cluster, poll_count):
+    """Add a ban for each poll of the dashboard, which shows it. Earlier workers must be banned."""
+    await cluster.ledger.submit(CreateInvite(bytes(32), "open"))
+    for index in range(poll_count):
+        attach = AttachSession(bytes([index]) * 32, index + 1, bytes(32), "probe", 1, [])
+        await cluster.ledger.submit(Intake([attach]))
+        count = (await wait_for_status(cluster, bool)).enrolled_worker_count
+        await cluster.ledger.submit(AddBan(count - 1, "probe"))
+        await wait_for_metric(cluster, f"rollex_cluster_banned_workers {count}.0")
 
 
 @pytest.fixture
@@ -148,6 +174,75 @@ async def test_public_page_admits_a_missing_quorum_and_unread_data(page, cluster
         await expect(page.locator(table)).to_contain_text("Unknown")
 
 
+async def test_page_opened_in_an_outage_has_the_figures_from_just_before_it(page, cluster):
+    await start_worker(cluster, "laptop", "ana")
+    await train_steps(cluster.config_path, 1)
+    url = await start_dashboard(cluster, "everything")
+    await page.goto(url)
+    await expect(page.locator("#supply")).to_contain_text("version 1,")
+    await page.goto("about:blank")
+    await train_steps(cluster.config_path, 2)
+    await cluster.ledger.submit(AddBan(await find_worker_id(cluster, "ana"), "planted"))
+    await wait_for_polls(cluster, 4)
+
+    for name in ("ledger-0", "ledger-1"):
+        cluster.signal_process(name, signal.SIGSTOP)
+    try:
+        await wait_for_metric(cluster, "rollex_cluster_has_quorum 0")
+        await page.goto(url)
+        await expect(page.locator("#notice")).to_contain_text(re.compile(r"no quorum.*\d+ s old"))
+        await expect(page.locator("#supply")).to_contain_text("version 3,")
+        await expect(page.locator("#bans")).to_contain_text("planted")
+    finally:
+        for name in ("ledger-0", "ledger-1"):
+            cluster.signal_process(name, signal.SIGCONT)
+
+
+async def test_visitor_with_a_wrong_token_sees_an_outage(page, cluster):
+    await page.goto(f"{await start_dashboard(cluster)}#token=wrong")
+    for name in ("store-0", "store-1"):
+        await cluster.stop_process(name, signal.SIGKILL)
+    await expect(page.locator("#notice")).to_contain_text("no quorum")
+    await expect(page.locator("#connection")).to_have_text("wrong admin token")
+
+
+async def test_page_reports_a_hung_dashboard_before_its_request_times_out(page, cluster):
+    await train_steps(cluster.config_path, 0)
+    # Without this timeout, only the page's own timer can report the hang.
+    await page.add_init_script("AbortSignal.timeout = () => new AbortController().signal")
+    await page.goto(await start_dashboard(cluster))
+    await expect(page.locator("#leaderboard")).to_have_text("No account has credit yet.")
+    await page.route("**/api/*", lambda _route: None)
+    await expect(page.locator("#connection")).to_have_text("disconnected")
+
+
+async def test_empty_sample_list_does_not_deny_trained_samples(page, cluster):
+    async def remove_samples(route):
+        await route.fulfill(json=await (await route.fetch()).json() | {"samples": []})
+
+    await start_worker(cluster, "laptop", "ana")
+    await train_steps(cluster.config_path, 1)
+    await page.route("**/api/overview", remove_samples)
+    await page.goto(await start_dashboard(cluster, "everything"))
+    await expect(page.locator("#samples")).to_contain_text("The latest samples include none")
+    await page.unroute_all(behavior="ignoreErrors")
+
+
+async def test_ban_of_an_earlier_run_is_marked(page, tmp_path):
+    async with LocalCluster(tmp_path, overrides=SYNTHETIC_RUN, is_restarted=True) as cluster:
+        await start_worker(cluster, "laptop", "ana")
+        await train_steps(cluster.config_path, 1)
+        await cluster.ledger.submit(AddBan(await find_worker_id(cluster, "ana"), "planted"))
+        await page.goto(await start_dashboard(cluster, "everything"))
+        version = page.locator("#bans td[data-heading='At version']")
+        await expect(version).to_have_text("1")
+        await run_rollex("run", "new", "--yes", "--config", cluster.directory)
+        await train_steps(cluster.config_path, 0)
+        await expect(version).to_have_text("1 (earlier run)")
+        listing = await run_rollex("ban", "list", "--config", cluster.directory)
+        assert "1 (earlier run)" in listing.stdout
+
+
 async def test_lists_are_paged_searchable_and_fit_a_phone(page, cluster):
     await train_steps(cluster.config_path, 0)
     await cluster.ledger.submit(CreateInvite(bytes(32), "open"))
@@ -210,16 +305,6 @@ async def test_the_admin_port_has_the_metrics_of_the_whole_cluster(cluster):
     assert not await find_health_problem(
         cluster.config, "127.0.0.1", cluster.admin_ports["dashboard"]
     )
-    headers = {"Authorization": f"Bearer {load_admin_token(cluster.config)}"}
-    async with aiohttp.ClientSession(headers=headers) as http:
-
-        async def read_metrics():
-            response = await http.get(
-                f"http://127.0.0.1:{cluster.admin_ports['dashboard']}/metrics"
-            )
-            text = await response.text()
-            return "rollex_cluster_has_quorum 1" in text and text
-
-        text = await poll_until(read_metrics)
+    text = await wait_for_metric(cluster, "rollex_cluster_has_quorum 1")
     assert "rollex_cluster_version 1.0" in text
     assert f'rollex_cluster_samples{{state="consumed"}} {BATCH_SAMPLE_COUNT}.0' in text

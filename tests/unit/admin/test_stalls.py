@@ -1,12 +1,15 @@
 """The cause that `status` and `health` give when training stops."""
 
+from unittest.mock import AsyncMock
+
 from rollex.admin.stalls import explain_stall
-from rollex.admin.status import CellStatus, ClusterStatus
+from rollex.admin.status import CellStatus, ClusterStatus, get_cell_status
 from rollex.exchange.machine import Exchange
 from rollex.ledger.client.replica_protocol import NodeStatus
 from rollex.protocol.queries import GetStatus
 from rollex.protocol.settings import RetentionSettings
 from tests.support.exchange import Harness
+from tests.support.volunteers import MemoryLedger
 
 
 def create_node_status(is_store_registered=True):
@@ -42,6 +45,15 @@ def test_unregistered_stores_are_no_quorum():
     status = ClusterStatus([CellStatus(run, [registered, unregistered, unregistered])])
     assert not status.has_quorum
     assert "have registered" in status.stall_cause
+
+
+async def test_replicas_that_resume_during_a_poll_are_no_outage_of_stores():
+    ledger, node = MemoryLedger(), create_node_status()
+    ledger.get_refusals = dict
+    ledger.get_node_statuses = AsyncMock(side_effect=[[None, None, node], [node] * 3])
+    assert (await get_cell_status(ledger)).quorum_problem is None
+    ledger.get_node_statuses = AsyncMock(return_value=[None, None, node])
+    assert "replicas" in (await get_cell_status(ledger)).quorum_problem
 
 
 def test_cause_follows_a_sample_along_its_path():

@@ -44,3 +44,15 @@ def test_wait_for_an_acknowledgement_does_not_count_as_generation():
     harness.consume()
     *_, now = timeline.build_fleet_series(*map(harness.exchange.query, (GetHistory(), GetStatus())))
     assert now["shares"]["trained"] == pytest.approx(0.25)
+
+
+def test_backlog_of_a_stall_stays_in_the_history():
+    harness, peaks = Harness(), timeline.BacklogPeaks()
+    harness.publish(2)
+    harness.add_volunteer().submit_samples(2)
+    peaks.add_reading(harness.exchange.query(GetStatus()))
+    harness.verify_all()
+    for version_count in (1, 1500):
+        harness.publish(version_count)
+        history = peaks.apply_to_history(harness.exchange.query(GetHistory()))
+        assert [point.rescore_backlog for point in history if point.rescore_backlog] == [2]

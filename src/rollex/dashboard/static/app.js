@@ -6,6 +6,8 @@ import { PagedTable, renderTable } from "./tables.js";
 
 const POLL_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 10000;
+// The server waits up to 3 s for the ledger.
+const SLOW_REQUEST_MS = 4000;
 const STATE_CLASSES = { live: "good", connecting: "waiting", "waiting for version 0": "waiting", "sign in": "" };
 const TIME_UNITS = [["d", 86400], ["h", 3600], ["min", 60], ["s", 1]];
 const MAX_SPREAD_BARS = 6;
@@ -35,10 +37,11 @@ const sum = (values) => values.reduce((total, value) => total + value, 0);
 // Returns null if the document needs a token that the visitor has not given.
 async function fetchDocument(path) {
   const token = sessionStorage.getItem("token");
+  const timer = setTimeout(showState, SLOW_REQUEST_MS, "disconnected");
   const response = await fetch(path, {
     headers: token ? { Authorization: `Bearer ${encodeURIComponent(token)}` } : {},
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-  });
+  }).finally(() => clearTimeout(timer));
   if (response.status === 401) return null;
   if (!response.ok) throw new Error(`${path} answered ${response.status}`);
   return response.json();
@@ -48,7 +51,6 @@ async function refreshPage() {
   let accounts, overview;
   try {
     [accounts, overview] = await Promise.all([leaderboard.refresh(), fetchDocument("api/overview")]);
-    if (overview !== null) await bans.refresh();
   } catch {
     showState("disconnected");
     return;
@@ -56,15 +58,26 @@ async function refreshPage() {
   document.body.classList.toggle("authorized", overview !== null);
   getElement("sign-in").hidden = overview !== null;
   getElement("leaderboard-section").hidden = accounts === null;
-  if (overview !== null) renderOverview(overview);
-  else showState(sessionStorage.getItem("token") ? "wrong admin token" : (accounts?.state ?? "sign in"));
+  if (overview === null) {
+    showState(accounts?.state ?? "sign in");
+    if (sessionStorage.getItem("token")) showBadge("wrong admin token");
+    return;
+  }
+  renderOverview(overview);
+  await bans.refresh().catch(() => showState("disconnected"));
 }
 
-function showState(state, stallCause, cellProblems = {}) {
+function showBadge(state) {
   Object.assign(getElement("connection"), { className: `badge ${STATE_CLASSES[state] ?? "bad"}`, textContent: state });
+}
+
+function showState(state, stallCause, cellProblems = {}, dataAge = null) {
+  showBadge(state);
+  const ageNotice = dataAge === null ? "The figures below may be out of date." : `The figures below are ${formatDuration(dataAge)} old.`;
   const notices = {
     disconnected: "The dashboard does not answer. The figures below are out of date.",
-    "no quorum": "The ledger has no quorum, so no sample is accepted. The figures below may be out of date.",
+    "no quorum": `The ledger has no quorum, so no sample is accepted. ${ageNotice}`,
+    "out of date": `The dashboard cannot read the ledger. ${ageNotice}`,
     degraded: "Training continues without some cells, which count below as they were last read.",
     stalled: "Training has stalled.",
   };
@@ -74,9 +87,9 @@ function showState(state, stallCause, cellProblems = {}) {
 }
 
 function renderOverview({ state, stall_cause, cell_problems, data_age_s, nodes, run, supply, learning, held_out, fleet, samples }) {
-  showState(state, stall_cause, cell_problems);
+  showState(state, stall_cause, cell_problems, supply === undefined ? null : data_age_s);
   renderNodes(nodes);
-  renderSamples(samples);
+  renderSamples(samples, run);
   document.body.classList.toggle("has-run", supply !== undefined);
   if (supply === undefined) return;
   renderSupply(run, supply, data_age_s);
@@ -176,8 +189,9 @@ function renderSpread(run) {
   drawBars(getElement("spread-chart"), bars, "blue", { minTopY: 2, minStepY: 1, formatY: formatCompact });
 }
 
-function renderSamples(samples) {
-  renderTable(getElement("samples"), samples, "No sample has been trained on yet.", [
+function renderSamples(samples, run) {
+  const emptyText = run?.sample_counts.consumed ? "The latest samples include none that was trained on." : "No sample has been trained on yet.";
+  renderTable(getElement("samples"), samples, emptyText, [
     ["Sample", "number", (sample) => sample.sample_id],
     ["Worker", "label", (sample) => sample.worker_name],
     ["Prompt", "code", (sample) => sample.prompt],
@@ -209,7 +223,7 @@ const bans = new PagedTable(getElement("bans"), {
     ["Account", "label", (ban) => ban.account],
     ["Cause", "label", (ban) => ban.cause.replace("_", " ") + (ban.is_lifted ? " (lifted)" : "")],
     ["Evidence", "", (ban) => (ban.evidence_sample_id ? `sample ${ban.evidence_sample_id}: ` : "") + ban.detail],
-    ["At version", "number", (ban) => ban.version],
+    ["At version", "number", (ban) => ban.version + (ban.is_from_earlier_run ? " (earlier run)" : "")],
     ["Excluded", "number", (ban) => formatCount(ban.excluded_count)],
     ["Trained on before", "number", (ban) => formatCount(ban.consumed_count)],
   ],
@@ -237,6 +251,11 @@ getElement("sign-in").addEventListener("submit", (event) => {
   refreshPage();
 });
 getElement("search").addEventListener("input", () => leaderboard.showPage(0));
+// A hidden page does not poll.
+document.addEventListener("visibilitychange", () => {
+  if (document.hidden) showState("connecting");
+  else refreshPage();
+});
 addEventListener("hashchange", takeTokenFromLink);
 takeTokenFromLink();
 pollForever();

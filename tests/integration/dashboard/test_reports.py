@@ -12,11 +12,9 @@ from rollex.ledger.client.replica_protocol import NodeStatus
 from rollex.protocol.commands import AddBan
 from rollex.protocol.queries import GetStatus
 from tests.support.checkpoints import CheckpointHarness
-from tests.support.known_issues import mark_known_issue
 from tests.support.volunteers import open_memory_cluster
 
 
-@mark_known_issue("the state comes from the last poll, whatever became of this refresh")
 async def test_overview_whose_refresh_has_timed_out_is_not_live(monkeypatch):
     monkeypatch.setattr(monitor, "READ_TIMEOUT_S", 0.1)
     async with open_memory_cluster() as cluster:
@@ -33,7 +31,6 @@ async def test_overview_whose_refresh_has_timed_out_is_not_live(monkeypatch):
         assert json.loads(await dashboard.overview.get_body())["state"] != "live"
 
 
-@mark_known_issue("`summarize_ban` drops `is_from_earlier_run`")
 def test_summary_shows_that_a_ban_is_from_an_earlier_run():
     harness = CheckpointHarness()
     harness.publish(3)
