@@ -25,6 +25,7 @@ from rollex.exchange.backups import reconcile_cell, reduce_to_backup
 from rollex.exchange.cell.state import get_run
 from rollex.exchange.machine import Exchange
 from rollex.exchange.root.backups import record_backup
+from rollex.exchange.root.cells import check_no_cell_is_ahead
 from rollex.exchange.state import State
 from rollex.ledger.client.cells import CellClients
 from rollex.ledger.client.samples import read_deletable_blobs
@@ -73,6 +74,8 @@ async def _attempt_backup(
     remote_states = [_replay_remote_cell(copy, state.root.backup_count) for copy in copies[1:]]
     for index, remote in enumerate(remote_states, start=1):
         reconcile_cell(state, remote, index, cells[index].gateway_urls)
+    # Its restore would continue the run with samples of the lost steps recorded as consumed.
+    check_no_cell_is_ahead(state.root)
     # Before the completion, which drops the oldest backup: this one may yet fail.
     write_checkpoint_record(config, state.root)
     record_backup(state.root, completion)

@@ -1,6 +1,7 @@
 """Write consumed samples, with their provenance, as JSONL or Parquet."""
 
 import contextlib
+import logging
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -13,14 +14,17 @@ from rollex.admin.cells import call_cells, wait_for_version
 from rollex.admin.history import find_pages, read_page
 from rollex.admin.listing import get_run_view, list_workers
 from rollex.admin.samples import SampleReport, SampleReporter
-from rollex.cluster.clients import Clients
+from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
 from rollex.ledger.client.cells import CellClients
 from rollex.protocol.errors import RollexError
+from rollex.protocol.queries import ListCellsAhead
 from rollex.storage.atomic_files import write_atomically
 
 EXPORT_FORMAT = 1
 
 _WriteReports = Callable[[list[SampleReport]], None]
+
+_logger = logging.getLogger(__name__)
 
 
 @dataclass
@@ -39,6 +43,12 @@ async def export_samples(clients: Clients, path: Path, steps: range) -> ExportCo
     workers = {worker.worker_id: worker for worker in await list_workers(clients, None)}
     version = min(steps.stop, (await get_run_view(clients.ledger)).manifest.version)
     await call_cells(clients, lambda cell: wait_for_version(cell, version))
+    ahead_indexes = await clients.ledger.query(ListCellsAhead(), timeout_s=ADMIN_TIMEOUT_S)
+    if ahead_indexes and version < steps.stop:
+        _logger.warning(
+            "cell 0 has lost the steps from %d on, so only other cells' parts of them are exported",
+            version,
+        )
     counts = ExportCounts()
 
     async def export_cell(cell: CellClients, write_reports: _WriteReports) -> None:

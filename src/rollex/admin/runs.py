@@ -152,7 +152,9 @@ async def _end_run_in_cell(clients: Clients, cell_index: int) -> bool:
     except RefusedError as error:
         # With this reason, the cell's own leader was faster.
         if error.reason is not Reason.OTHER_RUN:
-            raise
+            raise RollexError(
+                f"the run has ended, but cell {cell_index} cannot join the next one: {error.detail}"
+            ) from error
     except UnavailableError:
         return False
     return True

@@ -1,0 +1,74 @@
+"""The procedure of docs/cells.md for a cell 0 that has lost versions which cell 1 has."""
+
+import json
+import shutil
+
+from rollex import connect_learner
+from rollex.cluster.config.schema import LEDGER_NODE_COUNT
+from rollex.cluster.local.processes import LocalCluster
+from rollex.protocol.cells import get_sample_cell_index
+from rollex.protocol.queries import ListCellsAhead
+from tests.integration.cluster.test_cell_operations import wait_for_cell
+from tests.support.cluster import (
+    SYNTHETIC_RUN,
+    build_trainer_state,
+    run_rollex,
+    start_worker,
+    train_steps,
+)
+from tests.support.scenario import poll_until
+
+
+async def copy_root_disks(cluster, directory, *, is_rollback):
+    names = [f"ledger-{index}" for index in range(LEDGER_NODE_COUNT)]
+    for name in names:
+        await cluster.stop_process(name)
+    for name in names:
+        paths = [cluster.get_data_directory(name), directory / name]
+        if is_rollback:
+            shutil.rmtree(paths[0])
+            paths.reverse()
+        shutil.copytree(*paths)
+        cluster.start_process(name)
+    await cluster.wait_for_quorum()
+
+
+async def test_backup_is_refused_export_warns_and_a_new_run_continues(tmp_path):
+    options = {"cell_count": 2, "overrides": SYNTHETIC_RUN, "is_restarted": True}
+    async with LocalCluster(tmp_path / "cluster", **options) as cluster:
+        flags, export_path = ["--config", cluster.directory], tmp_path / "samples.jsonl"
+        await train_steps(cluster.config_path, 0)
+        await wait_for_cell(cluster, 1, lambda status: status.cell_count == 2)
+        for index, account in enumerate(["ana", "bob"]):
+            await start_worker(cluster, "laptop", account)
+            await wait_for_cell(cluster, index, lambda status: status.online_worker_count)
+        samples = await train_steps(cluster.config_path, 2)
+        await copy_root_disks(cluster, tmp_path, is_rollback=False)
+        lost_samples = await train_steps(cluster.config_path, 3)
+        await wait_for_cell(cluster, 1, lambda status: status.version == 5)
+        await copy_root_disks(cluster, tmp_path, is_rollback=True)
+        await poll_until(lambda: cluster.ledger.query(ListCellsAhead()))
+
+        backup = ["backup", "create", tmp_path / "backup.tar", "--index=0", *flags]
+        assert "run new --from-version" in (await run_rollex(*backup, exit_code=2)).stderr
+        assert "steps from 2 on" in (await run_rollex("export", export_path, *flags)).stderr
+        samples += [each for each in lost_samples if get_sample_cell_index(each.record.sample_id)]
+        rows = map(json.loads, export_path.read_text().splitlines())
+        assert {row["sample_id"] for row in rows} == {each.record.sample_id for each in samples}
+
+        await run_rollex("run", "new", "--yes", "--from-version=2", *flags)
+        async with connect_learner(cluster.config_path) as client:
+            resume = await client.open_session(lambda: build_trainer_state(0))
+            assert resume.checkpoint == build_trainer_state(2).checkpoint
+            cell_indexes = set()
+
+            async def train_and_check_cells():
+                async for batch in client.stream_batches():
+                    cell_indexes.update(
+                        get_sample_cell_index(each.record.sample_id) for each in batch.samples
+                    )
+                await client.publish_version(build_trainer_state(client.step + 1))
+                return len(cell_indexes) == 2
+
+            await poll_until(train_and_check_cells)
+        await run_rollex(*backup)
