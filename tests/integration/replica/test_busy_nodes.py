@@ -6,6 +6,7 @@ import contextlib
 import msgspec
 import pytest
 
+from rollex.cluster.local.ports import PortReservations
 from rollex.ledger.client.replica_protocol import Method, NodeStatus
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.transport.server import RpcServer
@@ -29,3 +30,20 @@ async def test_recover_waits_for_a_busy_node(dropped_count):
         async with contextlib.AsyncExitStack() as stack:
             stack.push_async_callback(client.close)
             assert await client.trust_disks() == [NodeStatus(0, "recovering")]
+
+
+async def test_recover_waits_for_a_node_that_does_not_listen_yet():
+    status = NodeStatus(0, "recovering")
+    handlers = {Method.TRUST_DISK: lambda request: request.reply(msgspec.msgpack.encode(status))}
+    with (
+        contextlib.closing(PortReservations()) as ports,
+        contextlib.closing(RpcServer(SECURITY, handlers)) as server,
+    ):
+        address = f"127.0.0.1:{ports.reserve_port()}"
+        async with contextlib.AsyncExitStack() as stack:
+            client = LedgerClient([address], SECURITY)
+            stack.push_async_callback(client.close)
+            recovery = asyncio.create_task(client.trust_disks())
+            await asyncio.wait([recovery], timeout=1)
+            await server.listen(address)
+            assert await recovery == [status]

@@ -44,6 +44,8 @@ STATUS_TIMEOUT_S = 1.0
 # An attempt on a silent node ends after SILENCE_TIMEOUT_S already.
 TRUST_DISK_TIMEOUT_S = 5.0
 MAX_TRUST_DISK_ATTEMPTS = 15
+# A node that is still starting refuses the connection at once.
+TRUST_DISK_RETRY_INTERVAL_S = 1.0
 SILENCE_TIMEOUT_S = 2.0
 INITIAL_POLL_INTERVAL_S = 0.01
 MAX_POLL_INTERVAL_S = 0.1
@@ -120,7 +122,10 @@ class LedgerClient:
         If one of their disks is old, this loses what only the unreachable node still holds.
         """
         statuses: list[NodeStatus | None] = [None] * len(self._nodes)
+        next_attempt_at = time.monotonic()
         for _ in range(MAX_TRUST_DISK_ATTEMPTS):
+            await asyncio.sleep(next_attempt_at - time.monotonic())
+            next_attempt_at = time.monotonic() + TRUST_DISK_RETRY_INTERVAL_S
             replies = await self._call_every_node(Method.TRUST_DISK, TRUST_DISK_TIMEOUT_S)
             statuses = [new or old for new, old in zip(replies, statuses, strict=True)]
             if 2 * statuses.count(None) < len(statuses):
