@@ -7,6 +7,7 @@ that the disk failed to read, but the batch may hold later ones.
 """
 
 import asyncio
+import math
 import time
 from collections.abc import AsyncIterator, Callable, Container, Sequence
 from enum import IntEnum
@@ -51,6 +52,8 @@ class _Call(msgspec.Struct):
     method: int
     byte_count: int
     on_reply: ReplyCallback
+    # By then the store had answered a later call, and so had received this one.
+    received_at: float = math.inf
 
 
 class StoreConnection:
@@ -65,6 +68,8 @@ class StoreConnection:
         # Unlike `_mean_latency_s`, it omits probes, whose latency does not depend on bandwidth.
         self.mean_read_latency_s = 0.0
         self._last_call_at = 0.0
+        # The latest `started_at` of any call that was answered.
+        self._answered_start_at = 0.0
         # One timer for all calls, which is set while there are any.
         self._expiry_timer: asyncio.TimerHandle | None = None
 
@@ -152,6 +157,7 @@ class StoreConnection:
         if error := future.exception():
             self._end_call(future, cast(RollexError, error))
         else:
+            self._answered_start_at = max(self._answered_start_at, started_at)
             latency_s = time.monotonic() - started_at
             self._mean_latency_s += LATENCY_SMOOTHING * (latency_s - self._mean_latency_s)
             if len(future.result()) > _EMPTY_REPLY_BYTES:
@@ -173,11 +179,15 @@ class StoreConnection:
         now, activity = time.monotonic(), self._client.activity
         delay_s = MIN_REPLY_TIMEOUT_S
         for future, call in list(self._calls.items()):
+            if self._answered_start_at > call.started_at:
+                call.received_at = min(call.received_at, now)
+            # Replies to calls that began this late show that the link does not delay this one.
+            is_hung = self._answered_start_at > call.received_at + call.timeout_s
             progress_at = max(call.started_at, activity.progress_at)
-            if (remaining_s := progress_at + call.timeout_s - now) > 0:
+            if not is_hung and (remaining_s := progress_at + call.timeout_s - now) > 0:
                 delay_s = min(delay_s, remaining_s)
             # Without a pong the put may still be queued, and a retry would queue a second copy.
-            elif call.method != StoreMethod.PUT or activity.pong_at > progress_at:
+            elif is_hung or call.method != StoreMethod.PUT or activity.pong_at > progress_at:
                 detail = f"no reply within {call.timeout_s:.1f} s"
                 self._end_call(future, UnavailableError(f"{self._client.address}: {detail}"))
         self._expiry_timer = None
