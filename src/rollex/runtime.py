@@ -2,9 +2,10 @@
 
 import asyncio
 import contextlib
+import logging
 import signal
 import sys
-from collections.abc import Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, TypeVar
 
 T = TypeVar("T")
@@ -12,6 +13,9 @@ T = TypeVar("T")
 MAX_OPEN_FILES = 2**20
 # macOS reports no hard limit but refuses more than this.
 _FALLBACK_OPEN_FILES = 10_240
+TASK_RESTART_DELAY_S = 1.0
+
+_logger = logging.getLogger(__name__)
 
 
 def run_event_loop(main: Coroutine[Any, Any, T]) -> T:
@@ -29,6 +33,16 @@ def run_event_loop(main: Coroutine[Any, Any, T]) -> T:
                 resource.setrlimit(resource.RLIMIT_NOFILE, (limit, hard_limit))
                 break
     return uvloop.run(main)
+
+
+async def run_with_restarts(run: Callable[[], Awaitable[None]], name: str) -> None:
+    """Call `run` until it returns, and log each exception. For a task that nothing awaits."""
+    while True:
+        try:
+            return await run()
+        except Exception:
+            _logger.exception("%s failed, and restarts in %g s", name, TASK_RESTART_DELAY_S)
+        await asyncio.sleep(TASK_RESTART_DELAY_S)
 
 
 async def run_until_signal(main: Coroutine[Any, Any, T]) -> T | None:

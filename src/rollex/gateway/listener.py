@@ -11,7 +11,7 @@ import logging
 import select
 import socket
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
 from ssl import SSLContext
 
@@ -21,6 +21,7 @@ from rollex.gateway import metrics
 from rollex.gateway.fair_queue import FairQueue, compute_source
 from rollex.gateway.tls import TlsConnection
 from rollex.protocol.errors import RollexError
+from rollex.runtime import run_with_restarts
 from rollex.transport.http import LISTEN_BACKLOG, open_app_runner
 
 logger = logging.getLogger(__name__)
@@ -87,8 +88,11 @@ class ConnectionQueue:
         self._silent: dict[socket.socket, asyncio.TimerHandle] = {}
         self._queue: FairQueue[socket.socket] = FairQueue()
         self._has_queued = asyncio.Event()
-        coroutines = [self._start_handshakes(), *map(self._accept_connections, listeners)]
-        self._tasks = set(map(asyncio.create_task, coroutines))
+        loops: list[Callable[[], Awaitable[None]]] = [
+            self._start_handshakes,
+            *(partial(self._accept_connections, listener) for listener in listeners),
+        ]
+        self._tasks = {asyncio.create_task(run_with_restarts(run, "the listener")) for run in loops}
 
     async def close(self) -> None:
         for task in self._tasks:

@@ -223,8 +223,9 @@ class RpcServer:
             connection.transport.abort()
 
     def _drop_retired_connections(self) -> None:
-        for connection in [c for c in self.connections if c.has_retired_secret]:
-            connection.transport.abort()
+        # Set first, so that an exception does not end the checks.
         self._secret_timer = asyncio.get_running_loop().call_later(
             SECRET_CHECK_INTERVAL_S, self._drop_retired_connections
         )
+        for connection in [c for c in self.connections if c.has_retired_secret]:
+            connection.transport.abort()

@@ -25,7 +25,7 @@ from rollex.protocol.errors import ConfigError
 from rollex.protocol.invites import InviteCode
 from rollex.protocol.manifests import Weights
 from rollex.protocol.records import RunDescription
-from rollex.runtime import run_event_loop
+from rollex.runtime import run_event_loop, run_with_restarts
 from rollex.transport.backoff import Backoff
 from rollex.weights.cache.memory import read_memory_limit
 from rollex.weights.cache.storage import DiskStorage
@@ -153,6 +153,11 @@ def run_volunteer(
         run_event_loop(volunteer.run())
 
 
+def _stop_worker_after_failure(worker: Worker, task: asyncio.Task[None]) -> None:
+    if not task.cancelled() and task.exception() is not None:
+        worker.stop()
+
+
 class _Volunteer:
     def __init__(
         self,
@@ -234,10 +239,15 @@ class _Volunteer:
         )
         coroutines = (
             self._apply_pauses(worker, tracker, pause_executor),
-            publish_status(self._directory, tracker.get_status),
-            show_status(self._console, tracker.get_status),
+            run_with_restarts(
+                partial(publish_status, self._directory, tracker.get_status), "the status file"
+            ),
+            run_with_restarts(
+                partial(show_status, self._console, tracker.get_status), "the status display"
+            ),
         )
         memory_task = asyncio.create_task(self._enforce_memory_limit(worker))
+        memory_task.add_done_callback(partial(_stop_worker_after_failure, worker))
         tasks = [memory_task, *map(asyncio.create_task, coroutines)]
         try:
             await worker.run()
@@ -259,7 +269,10 @@ class _Volunteer:
     ) -> None:
         loop = asyncio.get_running_loop()
         while True:
-            reason = await loop.run_in_executor(executor, self._pause_policy.find_pause_reason)
+            try:
+                reason = await loop.run_in_executor(executor, self._pause_policy.find_pause_reason)
+            except Exception as error:
+                reason = f"the check of the owner's limits failed: {error!r}"
             tracker.set_pause_reason(reason)
             worker.set_paused(reason is not None)
             await asyncio.sleep(PAUSE_POLL_INTERVAL_S)
@@ -273,7 +286,6 @@ class _Volunteer:
                 gc.collect()
                 used_mb = await asyncio.to_thread(measure_memory_bytes) // 10**6
             if used_mb > limit_mb:
-                worker.stop()
                 raise _MemoryLimitError(f"{used_mb} MB in use exceed --max-memory-mb {limit_mb}")
 
     def _reduce_memory(self, error: _MemoryLimitError) -> None:

@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from rollex.cluster.exit_codes import ExitCode
+from rollex.runtime import run_with_restarts
 
 ROLLEX_COMMAND = (sys.executable, "-P", "-m", "rollex")
 POLL_INTERVAL_S = 0.05
@@ -73,7 +74,9 @@ class Supervisor:
             bufsize=0,
             start_new_session=True,
         )
-        self._monitor = asyncio.create_task(self._monitor_processes())
+        self._monitor = asyncio.create_task(
+            run_with_restarts(self._monitor_processes, "the process monitor")
+        )
 
     async def close(self) -> None:
         try:

@@ -11,6 +11,7 @@ from rollex.protocol.blobs import compute_digest
 from rollex.protocol.errors import Reason, RefusedError, UnavailableError
 from rollex.protocol.manifests import Manifest
 from rollex.protocol.swarm import SwarmNotice, SwarmRequest
+from rollex.runtime import run_with_restarts
 from rollex.weights.cache.download import Download
 from rollex.weights.format.index import FileIndex, decode_index
 from rollex.weights.swarm.downloader import Downloader
@@ -79,10 +80,8 @@ class SwarmSource:
             return
         try:
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self._uploader.run())
-                while await self._has_new_gateway.wait():
-                    self._has_new_gateway.clear()
-                    await self._join_mesh()
+                tasks.create_task(run_with_restarts(self._uploader.run, "the upload to peers"))
+                await run_with_restarts(self._join_each_mesh, "joining the mesh")
         finally:
             self.disconnect()
             self._links.close_links()
@@ -165,6 +164,11 @@ class SwarmSource:
             self._downloader.set_transfer(None)
             self._transfer = None
             await transfer.close()
+
+    async def _join_each_mesh(self) -> None:
+        while await self._has_new_gateway.wait():
+            self._has_new_gateway.clear()
+            await self._join_mesh()
 
     async def _join_mesh(self) -> None:
         if (gateway := self._gateway) is None:

@@ -11,6 +11,7 @@ from prometheus_client import Histogram
 from rollex.protocol import swarm
 from rollex.protocol.errors import RollexError
 from rollex.protocol.manifests import Artifact, Manifest
+from rollex.runtime import run_with_restarts
 from rollex.weights.cache.chunks import ChunkCache
 from rollex.weights.format.index import encode_index
 from rollex.weights.swarm.grants import GrantQueue, Root
@@ -43,7 +44,7 @@ class Tracker:
         self._catalog = Catalog()
         self.grants = GrantQueue(roots, self._catalog)
         self._mesh = Mesh()
-        self._mesh_task = asyncio.create_task(self._mesh.run())
+        self._mesh_task = asyncio.create_task(run_with_restarts(self._mesh.run, "the mesh repair"))
         # Each with the task that admits it to the mesh, once it has offered to join.
         self._members: dict[Member, asyncio.Task[None] | None] = {}
         self._version = -1
