@@ -22,7 +22,6 @@ from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
 from rollex.cluster.config.credentials import load_cell_id
 from rollex.cluster.config.schema import Config
 from rollex.exchange.backups import reconcile_cell, reduce_to_backup
-from rollex.exchange.cell.state import get_run
 from rollex.exchange.machine import Exchange
 from rollex.exchange.root.backups import record_backup
 from rollex.exchange.root.cells import check_no_cell_is_ahead
@@ -137,8 +136,7 @@ def _replay_root(copy: ReplicaCopy, backup_id: int) -> State:
     is_too_late = backup_id in root.started_backups and bool(root.remote_cells)
     copy.replay_log(lambda _command: backup_id in copy.exchange.state.root.started_backups)
     root = copy.exchange.state.root
-    checkpoint = root.started_backups.get(backup_id)
-    if is_too_late or checkpoint is None or checkpoint != root.checkpoint:
+    if is_too_late or (backup_id, root.checkpoint) not in root.started_backups.items():
         raise SourceChangedError("the copied log lacks the entry that started the backup")
     return copy.exchange.state
 
@@ -178,7 +176,9 @@ def _group_digests(sizes: dict[bytes, int]) -> Iterator[list[bytes]]:
 
 async def _list_public_digests(clients: Clients, state: State) -> set[bytes]:
     """Return the blobs that workers download: the weights and the public problems."""
-    run, digests = get_run(state.cell), set[bytes]()
+    digests = set[bytes]()
+    if (run := state.cell.run) is None:
+        return digests
     for file in (run.description.problems, *(added.prompts for added in run.list_additions())):
         index = await create_file_source(clients).fetch_index(file.index_digest)
         digests.update([file.index_digest], index.list_digests(range(index.chunk_count)))

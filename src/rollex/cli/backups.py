@@ -70,7 +70,7 @@ def restore_backup(
     if len(states) > 1:
         print(
             f"This restores only cell 0 of {len(states)}. On one ledger node of each other cell, "
-            f"restore the same backup with --run-id={states[0].cell.run_id.hex()}"
+            f"restore the same backup with --run-id={states[0].cell.run_series.first_run_id.hex()}"
         )
     print(
         f"Restored {_describe_states(states)}. Start all three ledger nodes, then the other roles."
@@ -85,9 +85,13 @@ def restore_backup(
 def _describe_states(states: "list[State]") -> str:
     account_count = len({name for state in states for name in state.cell.accounts})
     ban_count = sum(len(state.cell.bans) for state in states)
-    return f"version {states[0].cell.version}, {account_count} accounts, {ban_count} bans"
+    position = f"version {states[0].cell.version}" if states[0].cell.run else "no run"
+    return f"{position}, {account_count} accounts, {ban_count} bans"
 
 
 def _print_external_checkpoint(state: "State") -> None:
-    if state.root.checkpoint is not None and isinstance(uri := state.root.checkpoint.location, str):
+    checkpoint = state.root.checkpoint
+    if checkpoint is None and state.root.kept_checkpoints:
+        checkpoint = (state.root.start_point or state.root.kept_checkpoints[-1].point).checkpoint
+    if checkpoint is not None and isinstance(uri := checkpoint.location, str):
         print(f"The trainer's checkpoint is not in the backup. Keep it: {format_cell(uri)}")

@@ -30,8 +30,7 @@ def reduce_to_backup(state: State, remote_states: Sequence[State] = ()) -> None:
     What remains changes slowly enough to be copied while the cluster runs.
     """
     cell, root = state.cell, state.root
-    root.get_run()
-    root.min_version = root.min_context_version = root.version
+    root.min_version = root.min_context_version = max(0, root.version)
     routes = (*find_checkpoint_route(root), *find_route(root, root.version))
     retain_artifacts(root, cell, {pinned.artifact for pinned in routes})
     for each in (state, *remote_states):
@@ -44,33 +43,35 @@ def begin_restored_run(
     """Continue under `run_id`, with every learner below `epoch` fenced.
 
     The lost cluster may have gone on to later versions and sample IDs, which are now given out
-    again with other content. Under the old run ID, workers would rightly refuse that.
+    again with other content. Under the old run ID, workers would rightly refuse that. Between two
+    runs, `run_id` identifies only the series.
     """
     root = state.root
-    run, _ = root.get_run()
     for invite in root.invites.values():
         invite.is_suspended = not invite.is_revoked
     for each in (state, *remote_states):
-        _detach_from_run(each)
+        _detach_from_run(each, RunSeries() if root.run else RunSeries(run_id, ended_count=1))
+    root.epoch = max(root.epoch + 1, epoch)
+    if (run := root.run) is None:
+        return
     for kept in root.kept_checkpoints:
         if (manifest := kept.point.manifest).run_id == run.description.run_id:
             kept.point = replace(kept.point, manifest=replace(manifest, run_id=run_id))
     root.run = replace(run, description=replace(run.description, run_id=run_id))
     # Workers have seen the lost run's draws, such as the audits, for the IDs that now repeat.
     root.secret = blake3(b"restore/" + run_id, key=root.secret).digest()
-    root.epoch = max(root.epoch + 1, epoch)
     update_host_cell(state)
     for index, remote in enumerate(remote_states, start=1):
         remote.cell.run, remote.cell.manifest_revision = root.run, 0
         _update_remote_cell(state, remote, index)
 
 
-def _detach_from_run(state: State) -> None:
+def _detach_from_run(state: State, ended_runs: RunSeries) -> None:
     cell = state.cell
     for ban in cell.bans:
         if ban.evidence is not None and ban.evidence.earlier_run_id is None:
             ban.evidence.earlier_run_id = cell.run_id
-    state.clients, cell.ended_runs = ClientTable(), RunSeries()
+    state.clients, cell.ended_runs = ClientTable(), ended_runs
     # A store that has outlived the lost run must not give valid receipts.
     for node_index, incarnation in cell.blobs.incarnations.items():
         cell.blobs.register_store(node_index, incarnation + 1)

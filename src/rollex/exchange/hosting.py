@@ -198,6 +198,9 @@ def get_cell_update(state: State, query: GetCellUpdate) -> CellUpdate:
 
 def record_backup(state: State, command: RecordBackup) -> None:
     cell = state.cell
+    # A ledger that has had no run may have lost its disks, and must not replace a real backup.
+    if cell.rules_version < 5 or not (command.is_complete or cell.run_series.ended_count):
+        state.root.get_run()
     backups.record_backup(state.root, command, cell.rules_version)
     if cell.rules_version >= 5 and not command.is_complete:
         cell.backup_deadline_ms = cell.time_ms + BULK_RECEIPT_LIFETIME_MS

@@ -1,6 +1,5 @@
 """What a backup cannot hold, and what a restored cluster has forgotten."""
 
-import contextlib
 
 from rollex.admin.backup_file import open_backup_writer
 from rollex.admin.sibling_backups import adopt_sibling_checkpoints
@@ -24,16 +23,6 @@ def test_machine_whose_invite_is_newer_than_the_backup_may_retry():
     except RefusedError as error:
         reason = error.reason
     assert reason is Reason.UNAVAILABLE
-
-
-@mark_known_issue("a backup needs a run")
-def test_backup_can_be_taken_between_two_runs():
-    harness = CheckpointHarness()
-    harness.publish(3)
-    harness.end_run()
-    with contextlib.suppress(RefusedError):
-        record_backup(harness, 1)
-    assert 1 in harness.root.complete_backups
 
 
 @mark_known_issue("on a machine that has taken no backup, a restore sees only one directory")

@@ -216,3 +216,15 @@ def test_staged_weights_of_a_kept_checkpoint_outlast_it_until_the_staging_expire
         harness.apply(StageUploads(2, [], artifacts))
     harness.advance_time(BULK_RECEIPT_LIFETIME_MS / 1000 + 1)
     assert digests.isdisjoint(harness.state.blobs.pinned)
+
+
+def test_backup_can_be_taken_between_two_runs_but_not_before_the_first():
+    harness = CheckpointHarness()
+    harness.is_external = True
+    harness.publish(3)
+    harness.end_run()
+    record_backup(harness, 1)
+    harness.create_next_run()
+    assert list_needed_uris(harness) == {"checkpoint 0-3", "checkpoint 1-0"}
+    with pytest.raises(RefusedError, match="no learner has created the run"):
+        Exchange().apply(RecordBackup(1, 24, is_complete=False), 0)

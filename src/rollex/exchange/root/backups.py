@@ -16,14 +16,11 @@ _MAX_STARTED_BACKUP_COUNT = 8
 def record_backup(
     state: RootState, command: RecordBackup, rules_version: int = RULES_VERSION
 ) -> None:
-    # A backup may complete after its run has ended.
-    if rules_version < 5 or not command.is_complete:
-        state.get_run()
     started, complete = state.started_backups, state.complete_backups
     if command.is_complete and command.backup_id in started:
         complete[command.backup_id] = started.pop(command.backup_id)
         state.complete_backups = dict([*complete.items()][-command.kept_count :])
-    elif not command.is_complete and state.checkpoint is not None:
+    elif not command.is_complete:
         state.backup_count += 1
         started[command.backup_id] = state.checkpoint
         state.started_backups = dict([*started.items()][-_MAX_STARTED_BACKUP_COUNT:])

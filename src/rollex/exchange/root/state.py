@@ -133,9 +133,9 @@ class RootState(Struct):
     checkpoint_blobs: BlobList = []
     kept_checkpoints: list[KeptCheckpoint] = []
     backup_count: int = 0
-    # The checkpoints that backups name, by backup ID, oldest first.
-    started_backups: dict[int, Checkpoint] = {}
-    complete_backups: dict[int, Checkpoint] = {}
+    # The checkpoints that backups name, by backup ID, oldest first. None between two runs.
+    started_backups: dict[int, Checkpoint | None] = {}
+    complete_backups: dict[int, Checkpoint | None] = {}
     # Artifacts that reproduce bans, by index digest, and those bans' routes, oldest first.
     evidence_artifacts: dict[bytes, PinnedArtifact] = {}
     evidence_routes: list[EvidenceRoute] = []
