@@ -62,6 +62,7 @@ def end_run(state: State, command: EndRun) -> None:
         state.root = RootState(
             revision=root.revision,
             invites=root.invites,
+            is_restored=root.is_restored,
             remote_cells=root.remote_cells,
             cell_indexes_by_key=root.cell_indexes_by_key,
             cell_indexes_by_account=root.cell_indexes_by_account,

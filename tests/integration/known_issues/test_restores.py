@@ -1,28 +1,11 @@
 """What a backup cannot hold, and what a restored cluster has forgotten."""
 
-
 from rollex.admin.backup_file import open_backup_writer
 from rollex.admin.sibling_backups import adopt_sibling_checkpoints
 from rollex.exchange.machine import Exchange
-from rollex.protocol.errors import Reason, RefusedError
 from tests.support.checkpoints import CheckpointHarness
 from tests.support.known_issues import mark_known_issue
 from tests.unit.exchange.test_restart_points import list_needed_uris, record_backup, restore_state
-
-
-@mark_known_issue("an unknown invite is refused with a reason that ends the worker")
-def test_machine_whose_invite_is_newer_than_the_backup_may_retry():
-    harness, reason = CheckpointHarness(), None
-    snapshot = harness.exchange.encode_snapshot()
-    harness.import_account("lab", 1)
-    volunteer = harness.add_volunteer(account="lab")
-    harness.exchange = Exchange.decode_snapshot(snapshot)
-    restore_state(harness)
-    try:
-        volunteer.attach([])
-    except RefusedError as error:
-        reason = error.reason
-    assert reason is Reason.UNAVAILABLE
 
 
 @mark_known_issue("on a machine that has taken no backup, a restore sees only one directory")

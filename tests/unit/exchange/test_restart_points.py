@@ -228,3 +228,22 @@ def test_backup_can_be_taken_between_two_runs_but_not_before_the_first():
     assert list_needed_uris(harness) == {"checkpoint 0-3", "checkpoint 1-0"}
     with pytest.raises(RefusedError, match="no learner has created the run"):
         Exchange().apply(RecordBackup(1, 24, is_complete=False), 0)
+
+
+def test_machine_whose_invite_is_newer_than_the_backup_waits_until_it_is_imported_again():
+    harness = CheckpointHarness()
+    snapshot = harness.exchange.encode_snapshot()
+    harness.import_account("lab", 1)
+    volunteer = harness.add_volunteer(account="lab")
+    harness.exchange = Exchange.decode_snapshot(snapshot)
+    with pytest.raises(RefusedError, match=Reason.INVALID_INVITE):
+        volunteer.attach([])
+    restore_state(harness)
+    for _ in range(2):
+        with pytest.raises(RefusedError, match=Reason.UNAVAILABLE):
+            volunteer.attach([])
+        harness.end_run()
+        harness.create_next_run()
+    harness.import_account("lab", 1)
+    volunteer.attach([])
+    assert len(harness.state.accounts["lab"].worker_ids) == 1

@@ -43,6 +43,12 @@ def import_invites(state: RootState, command: ImportAccounts) -> None:
 
 def get_usable_invite(state: RootState, invite_id: bytes, rules_version: int) -> Invite:
     invite = state.invites.get(invite_id)
+    if invite is None and state.is_restored:
+        raise RefusedError(
+            Reason.UNAVAILABLE,
+            "the cluster was restored from a backup without this invite; if this lasts, ask the "
+            "operator for a new one",
+        )
     if invite is None:
         raise RefusedError(Reason.INVALID_INVITE, "this cluster did not issue the invite")
     if invite.is_revoked:

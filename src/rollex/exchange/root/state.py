@@ -153,6 +153,8 @@ class RootState(Struct):
     audit_versions: list[int] = []
     # By account, for those of `moves` that have been suspended.
     move_suspensions: dict[str, MoveSuspension] = {}
+    # If so, the ledger may have issued invites of which it has no record.
+    is_restored: bool = False
 
     def is_account_stopped(self, name: str) -> bool:
         suspension = self.move_suspensions.get(name)
