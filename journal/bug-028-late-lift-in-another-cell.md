@@ -11,10 +11,18 @@ changed nothing for a worker that was still banned.
 **Fix.** Before each conditional command, the command line sends `FenceCommands` to every other cell (admin/fencing.py). A forwarded ban also
 fences its cell, so `ban add` of an old ID holds even if the operator cannot reach that cell.
 
-**Rejected.** Failing a command while any other cell is unreachable: one cell's outage would then prevent every ban. Such a cell is named on
-stderr instead, and a late command can still take effect there.
+A cell that the next command cannot reach gets no fence. So each command also carries its timeout, as a term and a value of that term's leader's
+monotonic clock, and the leader drops one that arrives later. The client derives the value from a status reply, so it is never late, and only the clocks' rates matter.
+
+**Rejected.** Failing a command while any other cell is unreachable: one cell's outage would then prevent every ban. Passing the fence through the
+root: the cell would have to read the root before each command, and so could not ban by hand while it is cut off.
+
+**No fix is possible** for a command that the leader accepted in time and could not commit, short of that refusal. The entry may be on a majority of disks, so it cannot be
+withdrawn, and it commits when the quorum returns. The next command therefore still names a cell that it cannot reach. An interrupted command can also
+arrive there during the rest of its 10 s.
 
 **Cost.** One more command in each other cell, and 5 s once in a process if a cell is down.
 
-**Tests.** `test_command_in_one_cell_cancels_a_late_one_in_another` in tests/integration/promises/test_late_commands.py;
+**Tests.** `test_command_in_one_cell_cancels_a_late_one_in_another` and `test_command_that_arrives_after_its_timeout_has_no_effect` in
+ tests/integration/promises/test_late_commands.py;
 tests/unit/exchange/test_late_lift_in_cell.py.

@@ -16,7 +16,7 @@ from rollex.cluster.local.processes import LocalCluster
 from rollex.cluster.trainer import connect_learner
 from rollex.ledger.client.replica_protocol import Method
 from rollex.protocol.commands import AddBan, ImportAccounts, ImportedAccount, OpenSession, RemoveBan
-from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.errors import Reason, RefusedError, UnavailableError
 from rollex.protocol.queries import ListAccounts, ListBans
 from rollex.transport.client import RpcClient
 from tests.integration.cluster.test_cell_operations import wait_for_cell
@@ -95,6 +95,25 @@ async def test_command_in_one_cell_cancels_a_late_one_in_another(tmp_path):
         assert await deliver_import(late_import, 1) == []
         # Without a later command, the same request takes effect.
         assert await deliver_import(await stall_command(cluster, command, 1), 1) == ["late"]
+
+
+async def test_command_that_arrives_after_its_timeout_has_no_effect(cluster):
+    """No later command cancels it, as in a cell that the next command cannot reach."""
+    command, requests = ImportAccounts([ImportedAccount("late", 1, 0, bytes(32))]), []
+    start_call = RpcClient.start_call
+
+    def stall_call(client, method, *parts):
+        if method != Method.SUBMIT:
+            return start_call(client, method, *parts)
+        requests.append(parts)
+        return asyncio.Future()
+
+    with mock.patch.object(RpcClient, "start_call", stall_call):
+        while not requests:
+            with pytest.raises(UnavailableError):
+                await cluster.ledger.submit(command, timeout_s=1)
+    await deliver_request(cluster, requests[-1])
+    assert await cluster.ledger.query(ListAccounts()) == []
 
 
 async def test_late_import_does_not_undo_a_newer_one(cluster):

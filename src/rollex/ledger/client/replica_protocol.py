@@ -13,9 +13,14 @@ MAX_REQUEST_BYTES = 16 * 2**20
 MAX_WAIT_MS = 500
 FILE_CHUNK_BYTES = 2**20
 
-# Precedes the command or query: the time to wait in ms, and whether to run it after that time
-# even if it is not ready.
-REQUEST_HEADER = struct.Struct("<H?")
+# Precedes the command or query: the time to wait in ms, and flags.
+REQUEST_HEADER = struct.Struct("<HB")
+# Run it after the time to wait even if it is not ready.
+FINAL_FLAG = 1
+# The header is followed by a term, and by the `uptime_s` of that term's leader at which the client
+# times out. A request that arrives in another term, or later, gets NOT_LEADER and has no effect.
+DEADLINE_FLAG = 2
+REQUEST_DEADLINE = struct.Struct("<Qd")
 
 
 class Method(IntEnum):

@@ -12,10 +12,13 @@ import msgspec
 
 from rollex.ledger.client.origins import CallSequencer
 from rollex.ledger.client.replica_protocol import (
+    DEADLINE_FLAG,
     DONE,
+    FINAL_FLAG,
     MAX_WAIT_MS,
     NOT_LEADER,
     NOT_READY,
+    REQUEST_DEADLINE,
     REQUEST_HEADER,
     FileRead,
     Method,
@@ -75,19 +78,25 @@ class LedgerClient:
         self._search: asyncio.Task[RefusedError | None] | None = None
         self._latencies_s: dict[type, float] = {}
         self._node_conditions = dict.fromkeys(addresses, "no reply")
+        # By node, its term, and a lower bound of its `uptime_s` minus `time.monotonic()`.
+        self._node_clocks: dict[RpcClient, tuple[int, float]] = {}
 
     async def submit(
         self, command: Command[R], *, wait_s: float = 0, timeout_s: float | None = None
     ) -> R:
         """Commit and apply `command`, once however often it is sent, and return its result."""
         sequencer, wait_until = self._sequencer, time.monotonic() + wait_s
+        # The next command may not reach this cell, and then cannot cancel a late copy.
+        deadline = time.monotonic() + timeout_s if timeout_s and command.is_conditional else None
         async with self._limit_duration(command, timeout_s):
             while True:
                 if sequencer.needs_position(command):
                     await self.query(GetPosition())
                 try:
                     with sequencer.open_call(command) as envelope:
-                        return await self._call(Method.SUBMIT, command, envelope, wait_until)
+                        return await self._call(
+                            Method.SUBMIT, command, envelope, wait_until, deadline
+                        )
                 except RefusedError as refusal:
                     if not sequencer.prepare_new_call(command, refusal):
                         raise
@@ -163,7 +172,12 @@ class LedgerClient:
             ) from None
 
     async def _call(
-        self, method: Method, request: Command[R] | Query[R], message: object, wait_until: float
+        self,
+        method: Method,
+        request: Command[R] | Query[R],
+        message: object,
+        wait_until: float,
+        deadline: float | None = None,
     ) -> R:
         body = msgspec.msgpack.encode(message)
         backoff = Backoff(INITIAL_POLL_INTERVAL_S, MAX_POLL_INTERVAL_S)
@@ -171,7 +185,13 @@ class LedgerClient:
             leader = self._leader or await self._find_leader()
             remaining_ms = max(0.0, (wait_until - time.monotonic()) * 1000)
             wait_ms = int(min(remaining_ms, MAX_WAIT_MS))
-            header = REQUEST_HEADER.pack(wait_ms, remaining_ms <= MAX_WAIT_MS)
+            flags = FINAL_FLAG if remaining_ms <= MAX_WAIT_MS else 0
+            if deadline is None:
+                header = REQUEST_HEADER.pack(wait_ms, flags)
+            else:
+                term, clock_offset_s = self._node_clocks[leader]
+                header = REQUEST_HEADER.pack(wait_ms, flags | DEADLINE_FLAG)
+                header += REQUEST_DEADLINE.pack(term, deadline + clock_offset_s)
             send = functools.partial(leader.start_call, method, header, body)
             try:
                 reply = await self._resend_until_reply(send, type(request), wait_ms / 1000)
@@ -285,4 +305,5 @@ class LedgerClient:
             return None
         status: NodeStatus = decode_message(_get_decoder(NodeStatus), reply)
         self._node_conditions[node.address] = status.waiting_reason or status.role
+        self._node_clocks[node] = status.term, status.uptime_s - time.monotonic()
         return status

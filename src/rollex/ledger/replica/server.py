@@ -19,8 +19,12 @@ from rollex.consensus.config import Config
 from rollex.consensus.leader import Leader
 from rollex.ledger.blob_feed import FEED_METHOD, FeedRequest
 from rollex.ledger.client.replica_protocol import (
+    DEADLINE_FLAG,
+    FINAL_FLAG,
     MAX_REQUEST_BYTES,
     MAX_WAIT_MS,
+    NOT_LEADER,
+    REQUEST_DEADLINE,
     REQUEST_HEADER,
     Method,
     NodeStatus,
@@ -225,19 +229,27 @@ class _Replica:
         if len(request.body) > MAX_REQUEST_BYTES:
             detail = f"request has {len(request.body)} bytes; the limit is {MAX_REQUEST_BYTES}"
             raise RefusedError(Reason.OVERSIZED, detail)
+        offset = REQUEST_HEADER.size
         try:
-            wait_ms, is_final = REQUEST_HEADER.unpack_from(request.body)
+            wait_ms, flags = REQUEST_HEADER.unpack_from(request.body)
+            if flags & DEADLINE_FLAG:
+                term, deadline_s = REQUEST_DEADLINE.unpack_from(request.body, offset)
+                offset += REQUEST_DEADLINE.size
+                uptime_s = time.monotonic() - self._started_at
+                if term != self._node.state.term or uptime_s > deadline_s:
+                    request.reply(NOT_LEADER)
+                    return
         except struct.error as error:
             raise RefusedError(Reason.MALFORMED, f"request header: {error}") from error
         # Decoding here keeps a malformed command out of the log.
-        body = bytes(request.body[REQUEST_HEADER.size :])
+        body = bytes(request.body[offset:])
         message = (decode_query if is_query else decode_submitted_command)(body)
         role, load_signer = request.connection.role, self._options.load_signer
         check_access(role, message)
         responder: Responder = request
         if role in LIMITED_ROLES and isinstance(message, GetRun):
             responder = RoleViewResponder(request, role, load_signer)
-        wait_ms = min(wait_ms, MAX_WAIT_MS)
+        wait_ms, is_final = min(wait_ms, MAX_WAIT_MS), bool(flags & FINAL_FLAG)
         call = Call(responder, is_query, body, wait_ms, is_final, count_reveals(message))
         if self._root_barrier and self._node.leader and needs_root_barrier(call, message):
             self._root_barrier.add_call(call)
