@@ -25,7 +25,7 @@ A dead node sends nothing, so the election, silence and read timeouts end as bef
 
 **Rejected.** The kernel's send queue as the measure of progress: a proxy's buffer hides the slow link.
 
-**Cost.** A step now waits for a cell whose payloads arrive slowly; it used to go on without that cell. A client's first read may still go to all three stores.
+**Cost.** A step waits for a cell whose payloads arrive slowly, [unless another is faster](bug-slow-cell-stalls-training.md). A client's first read may still go to all three stores.
 For a few reads after a store was slow, a hedge to it can wait up to 0.5 s.
 
 **Tests.** tests/integration/store/test_slow_links.py, replica/test_slow_snapshots.py and learner/test_slow_reads.py. The last two replace tests whose mocks
