@@ -34,3 +34,37 @@ def test_session_beyond_the_limit_replaces_only_a_silent_one():
     harness.advance_time(HEARTBEAT_INTERVAL_S)
     live.append(harness.add_volunteer("clone"))
     assert harness.state.sessions.keys() == {clone.session_id for clone in live}
+
+
+def create_throttled_volunteer():
+    """Return a volunteer with 16 slots whose throttle has left it one lease, and its record."""
+    harness = Harness(max_batch_samples=1000)
+    volunteer = harness.add_volunteer(slot_count=16)
+    worker, harness.state.step_duration_ms = harness.state.workers[volunteer.worker_id], 100
+    for _ in range(4):
+        for lease in volunteer.request_grant(64).leases:
+            volunteer.release(lease)
+        harness.advance_time((worker.throttled_until_ms - harness.time_ms) / 1000 + 0.01)
+    assert worker.throttle_level == 4
+    return volunteer, worker
+
+
+def test_throttled_worker_regains_its_slots_within_a_few_rounds_of_deliveries():
+    volunteer, _ = create_throttled_volunteer()
+    for _ in range(15):
+        for lease in (leases := volunteer.request_grant(16).leases):
+            volunteer.submit(lease)
+    assert len(leases) == 16
+
+
+@pytest.mark.parametrize(("delivery_count", "expected_level"), [(2, 5), (3, 4), (12, 4)])
+def test_next_pause_raises_the_throttle_only_above_a_quarter_of_lost_leases(
+    delivery_count, expected_level
+):
+    volunteer, worker = create_throttled_volunteer()
+    volunteer.submit_samples(delivery_count)
+    leases = volunteer.request_grant(16).leases
+    assert len(leases) == max(1, delivery_count // 3)
+    for lease in leases:
+        volunteer.release(lease)
+    assert worker.throttle_level == expected_level

@@ -9,6 +9,8 @@ from rollex.exchange.cell.state import CellState, Session, Worker
 # Losing every lease at once, as in a sleep, stays below this; withholding failures exceeds it.
 _THROTTLE_LOSS_RATE = 0.25
 _RELIABLE_LOSS_RATE = 0.1
+# The same rate as a ratio.
+_DELIVERIES_PER_LOSS = 3
 # When this share of all leases times out, the cause is on the operator's side.
 _OUTAGE_LOSS_RATE = 0.12
 _MIN_FLEET_WINDOW = 256
@@ -30,7 +32,9 @@ def record_delivery(state: CellState, worker: Worker) -> None:
     state.fleet_loss_rate -= state.fleet_loss_rate / get_fleet_window(state)
     worker.loss_rate -= worker.loss_weight * worker.loss_rate
     if worker.throttle_level and is_reliable(worker):
-        worker.throttle_level = 0
+        worker.throttle_level = worker.throttle_credit = 0
+    elif worker.throttle_level and state.rules_version >= 5:
+        worker.throttle_credit += 1
 
 
 def record_fleet_timeout(state: CellState) -> None:
@@ -40,7 +44,11 @@ def record_fleet_timeout(state: CellState) -> None:
 
 def record_loss(state: CellState, worker: Worker) -> None:
     worker.loss_rate += worker.loss_weight * (1 - worker.loss_rate)
-    if worker.loss_rate > _THROTTLE_LOSS_RATE and not _is_paused(state, worker):
+    if worker.throttle_credit >= _DELIVERIES_PER_LOSS:
+        # `loss_rate` falls slowly under the lower limit, so it still reflects earlier losses.
+        worker.throttle_credit -= _DELIVERIES_PER_LOSS
+    elif worker.loss_rate > _THROTTLE_LOSS_RATE and not _is_paused(state, worker):
+        worker.throttle_credit = 0
         pause_ms = min(state.step_duration_ms << worker.throttle_level, _MAX_PAUSE_MS)
         worker.throttled_until_ms = state.time_ms + pause_ms
         worker.throttle_level = min(worker.throttle_level + 1, _MAX_THROTTLE_LEVEL)
@@ -59,7 +67,10 @@ def count_allowed_leases(state: CellState, worker: Worker, session: Session) -> 
     if _is_paused(state, worker):
         return 0
     if worker.throttle_level:
-        limit = max(1, min(session.slot_count, _MAX_AVERAGED_SLOTS) >> worker.throttle_level)
+        slot_count = min(session.slot_count, _MAX_AVERAGED_SLOTS)
+        # Losing all of these would keep it within the rate that is not throttled.
+        earned_count = worker.throttle_credit // _DELIVERIES_PER_LOSS // len(worker.session_ids)
+        limit = max(1, slot_count >> worker.throttle_level, min(earned_count, slot_count))
     else:
         # Per slot: one generating, one prefetched and one being submitted.
         limit = 3 * session.slot_count + 8
