@@ -1,0 +1,42 @@
+"""Searches for a log entry that raises: `python -m tests.random_commands --seeds 1000`.
+
+Such an entry crashes every replica, again at each restart. Unlike the simulator's actors, a history
+sends any valid command in any state, to one to three cells. Pages and commits are small, so that
+archiving and incremental consumption overlap with everything else.
+"""
+
+import argparse
+import sys
+import traceback
+
+from rollex.protocol import limits
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="python -m tests.random_commands", description=__doc__)
+    parser.add_argument("--seeds", type=int, default=1000, help="number of seeds")
+    parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--actions", type=int, default=4000, help="length of each history")
+    arguments = parser.parse_args()
+    # Other modules copy this constant when they are imported.
+    limits.SAMPLES_PER_ARCHIVE_PAGE = 16
+    from rollex.exchange.cell import batches
+    from tests.random_commands.history import History
+    from tests.random_commands.replicas import accepted_counts
+
+    batches.SAMPLES_PER_COMMIT = 2
+    failure_count = 0
+    for seed in range(arguments.first_seed, arguments.first_seed + arguments.seeds):
+        try:
+            History(seed, arguments.actions).run_actions()
+        except Exception:
+            failure_count += 1
+            print(f"Seed {seed} failed.\n{traceback.format_exc(limit=-6)}", flush=True)
+    for name, count in sorted(accepted_counts.items()):
+        print(f"{name:<30}{count:>12,}")
+    print(f"{arguments.seeds:,} seeds, {failure_count:,} failed")
+    return 1 if failure_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
