@@ -12,9 +12,8 @@ By reading, a root that overtakes the cell would take samples of lost weights as
 gives one of its versions another weights hash, which covers a root that overtook it while it was away. Each message names the remedy,
 `rollex run new --from-version`, whose epoch now exceeds every cell's reported one.
 
-A later run of that remedy on real processes found three more faults. `backup create` succeeded, so the timer would replace a good backup with one whose cells
-disagreed; it now refuses. `export` gave the lost steps with only cell 1's samples; it now says so. If cell 0 alone was restored, `run new` ended the run and then
-printed only cell 1's refusal; the error now says that the run has ended. docs/cells.md lists what each way on loses.
+A later run of that remedy on real processes found two more faults. `backup create` succeeded, so the timer would replace a good backup with one whose cells
+disagreed; it now refuses. `export` gave the lost steps with only cell 1's samples; it now says so. docs/cells.md lists what each way on loses.
 
 **Rejected.** Resuming the same run. The cell cannot undo its steps, because it has deleted their payloads, and workers have seen the lost versions.
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import os
 import tempfile
 from collections.abc import Callable, Iterator
@@ -23,6 +24,8 @@ from rollex.protocol.run import PluginSpec
 from rollex.storage.disk import Disk
 from rollex.weights.cache.routes import find_cheapest_route
 from rollex.weights.files import fetch_weights
+
+_logger = logging.getLogger(__name__)
 
 
 async def list_restart_points(clients: Clients) -> dict[int, RestartPoint]:
@@ -147,14 +150,13 @@ def _create_output(path: Path) -> Iterator[Path]:
 
 
 async def _end_run_in_cell(clients: Clients, cell_index: int) -> bool:
+    """Return whether the cell answers. The run has ended, so its refusal fails nothing."""
     try:
         await update_cell(clients, cell_index)
     except RefusedError as error:
         # With this reason, the cell's own leader was faster.
         if error.reason is not Reason.OTHER_RUN:
-            raise RollexError(
-                f"the run has ended, but cell {cell_index} cannot join the next one: {error.detail}"
-            ) from error
+            _logger.warning("cell %d cannot join the next run: %s", cell_index, error.detail)
     except UnavailableError:
         return False
     return True

@@ -1,4 +1,4 @@
-"""The procedure of docs/cells.md for a cell 0 that has lost versions which cell 1 has."""
+"""Admin commands after one of two cells has lost data. See docs/cells.md."""
 
 import json
 import shutil
@@ -7,7 +7,7 @@ from rollex import connect_learner
 from rollex.cluster.config.schema import LEDGER_NODE_COUNT
 from rollex.cluster.local.processes import LocalCluster
 from rollex.protocol.cells import get_sample_cell_index
-from rollex.protocol.queries import ListCellsAhead
+from rollex.protocol.queries import GetCellUpdate, ListCellsAhead
 from tests.integration.cluster.test_cell_operations import wait_for_cell
 from tests.support.cluster import (
     SYNTHETIC_RUN,
@@ -72,3 +72,26 @@ async def test_backup_is_refused_export_warns_and_a_new_run_continues(tmp_path):
 
             await poll_until(train_and_check_cells)
         await run_rollex(*backup)
+
+
+async def test_run_new_succeeds_and_names_a_cell_that_has_lost_its_data(tmp_path):
+    async with LocalCluster(tmp_path / "cluster", cell_count=2, overrides=SYNTHETIC_RUN) as cluster:
+        await train_steps(cluster.config_path, 0)
+        await wait_for_cell(cluster, 1, lambda status: status.version == 0)
+
+        async def has_reported_progress():
+            progress = (await cluster.ledger.query(GetCellUpdate(1))).progress
+            return progress is not None and progress[1] == 0
+
+        await poll_until(has_reported_progress)
+        names = [f"ledger-{LEDGER_NODE_COUNT + index}" for index in range(LEDGER_NODE_COUNT)]
+        for name in names:
+            await cluster.stop_process(name)
+        for name in names:
+            shutil.rmtree(cluster.get_data_directory(name))
+            cluster.start_process(name)
+        await wait_for_cell(cluster, 1, lambda status: status.version is None)
+
+        result = await run_rollex("run", "new", "--yes", "--config", cluster.directory)
+        assert "The run has ended" in result.stdout
+        assert "cell 1 has lost its data" in result.stderr
