@@ -14,6 +14,9 @@ class Config:
     election_timeout_ms: int = 1000
     # The unit of the random delay before a campaign when it is known that there is no leader.
     campaign_delay_ms: int = 40
+    # A vote and its request may each wait for two writes. An election gets their time too.
+    election_write_count: int = 4
+    max_write_latency_ms: int = 5000
     # A leader steps down when it has not heard from a quorum for this long.
     quorum_timeout_ms: int = 1500
     # A snapshot chunk, recovery probe or fetch is sent again after this long.

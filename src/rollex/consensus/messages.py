@@ -30,6 +30,8 @@ class VoteReply(_Message, frozen=True):
     request_term: int
     is_pre_vote: bool
     is_granted: bool
+    # The sender's `State.write_latency_ms`, by which a vote that follows this pre-vote is delayed.
+    write_latency_ms: int = 0
 
 
 class Append(_Message, frozen=True):

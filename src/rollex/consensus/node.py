@@ -215,10 +215,12 @@ class Node:
             request.term,
             request.is_pre_vote,
             is_granted,
+            state.write_latency_ms,
         )
         if is_granted and not request.is_pre_vote:
             state.set_term(state.term, voted_for=request.sender)
             self._clear_role()
+            self._extend_election(voter_latency_ms=0)
             state.send_when_durable(request.sender, reply)
             return
         state.send(request.sender, reply)
@@ -241,6 +243,7 @@ class Node:
             return
         if campaign.is_pre_vote:
             self._start_campaign(is_pre_vote=False)
+            self._extend_election(reply.write_latency_ms)
         else:
             self.campaign, self.leader = None, Leader(state)
 
@@ -283,6 +286,12 @@ class Node:
     def _schedule_campaign(self) -> None:
         timeout_ms = self.state.config.election_timeout_ms
         self._campaign_at_ms = self.state.now_ms + int(timeout_ms * (1 + self._random.random() / 2))
+
+    def _extend_election(self, voter_latency_ms: int) -> None:
+        """Otherwise, on slow disks, each campaign would begin before the last one's votes."""
+        config, latency_ms = self.state.config, max(self.state.write_latency_ms, voter_latency_ms)
+        latency_ms = min(latency_ms, config.max_write_latency_ms)
+        self._campaign_at_ms += config.election_write_count * latency_ms
 
     def _schedule_early_campaign(self) -> None:
         delay_ms = self.state.config.campaign_delay_ms

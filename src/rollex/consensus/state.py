@@ -39,6 +39,9 @@ class State:
         self._written_index = self.log.last_index
         self._needs_write = True
         self.is_writing = False
+        # The shorter of the last two writes, so that one write that hung does not count.
+        self.write_latency_ms = 0
+        self._write_started_at_ms = self._last_write_duration_ms = 0
         # What `durable_index` becomes when the current write is confirmed.
         self._pending_durable_index = 0
         self._messages_after_current_write: list[tuple[int, Message]] = []
@@ -87,10 +90,14 @@ class State:
         self._messages_after_next_write = []
         self._unwritten_chunks = None
         self._needs_write, self.is_writing = False, True
+        self._write_started_at_ms = self.now_ms
         return write
 
     def confirm_write(self) -> None:
         self.is_writing = False
+        duration_ms = self.now_ms - self._write_started_at_ms
+        self.write_latency_ms = min(duration_ms, self._last_write_duration_ms)
+        self._last_write_duration_ms = duration_ms
         self.durable_index = self._pending_durable_index
         self.outbox += self._messages_after_current_write
 
