@@ -2,6 +2,9 @@
 
 import asyncio
 import io
+import socket
+import subprocess
+import sys
 from http import HTTPStatus
 
 import pytest
@@ -17,6 +20,7 @@ from rollex.protocol.errors import RollexError
 from rollex.protocol.run import PluginSpec, SamplingParameters
 from rollex.worker import volunteer
 from rollex.worker.settings import Settings
+from tests.support.scenario import WAIT_TIMEOUT_S
 from tests.support.volunteers import cancel_task, create_inline_runner, open_memory_cluster
 from tests.support.waiting import wait_until
 
@@ -75,3 +79,30 @@ async def test_worker_retries_after_a_hub_outage(load_error, tmp_path, monkeypat
             assert environments == [description.environment] * 3
         finally:
             await cancel_task(task)
+
+
+@pytest.mark.parametrize("is_cached", [True, False])
+async def test_hub_that_never_answers_is_an_outage(is_cached, tmp_path, monkeypatch):
+    pytest.importorskip("transformers")
+    repository, commit = tmp_path / "hub" / "models--example--model", "a" * 40
+    if is_cached:
+        (repository / "snapshots" / commit).mkdir(parents=True)
+        (repository / "refs").mkdir()
+        (repository / "refs" / "main").write_text(commit)
+    script = (
+        "from rollex.policies.huggingface import model_files\n"
+        "model_files._HUB_TIMEOUT_S = model_files._HUB_TIMEOUT_WITH_CACHE_S = 0.2\n"
+        "print(model_files._download_files('example/model', None))"
+    )
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        monkeypatch.setenv("HF_ENDPOINT", f"http://127.0.0.1:{listener.getsockname()[1]}")
+        monkeypatch.setenv("HF_HUB_CACHE", str(repository.parent))
+        monkeypatch.delenv("HF_HUB_OFFLINE", raising=False)
+        result = await asyncio.to_thread(
+            subprocess.run,
+            [sys.executable, "-c", script],
+            capture_output=True,
+            text=True,
+            timeout=2 * WAIT_TIMEOUT_S,
+        )
+    assert commit in result.stdout if is_cached else "UnavailableError" in result.stderr

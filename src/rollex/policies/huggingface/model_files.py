@@ -4,9 +4,11 @@ The operator names the repository and a volunteer's machine reads it, so nothing
 code: only built-in architectures load, and keys that name kernels or classes are dropped.
 """
 
+import contextlib
 import json
 import os
 import sys
+from functools import partial
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any
@@ -14,7 +16,7 @@ from typing import Any
 import torch
 import transformers
 from blake3 import blake3
-from huggingface_hub import snapshot_download
+from huggingface_hub import HfApi, snapshot_download
 from huggingface_hub.errors import HfHubHTTPError, HFValidationError, OfflineModeIsEnabled
 from huggingface_hub.utils import disable_progress_bars
 from tokenizers import Tokenizer
@@ -39,6 +41,9 @@ _PERMANENT_STATUSES = (
     HTTPStatus.NOT_FOUND,
     HTTPStatus.GONE,
 )
+# How long the Hub may take to answer, with cached files to use instead, and without.
+_HUB_TIMEOUT_WITH_CACHE_S = 10.0
+_HUB_TIMEOUT_S = 60.0
 _FLOAT_TAG = "__float__"
 # An architecture without position embeddings may have neither key, and then has no limit.
 _CONTEXT_LENGTH_KEYS = ("max_position_embeddings", "max_seq_len")
@@ -140,14 +145,33 @@ def _read_files(model: str, revision: str | None) -> dict[str, str]:
 
 def _download_files(model: str, revision: str | None) -> Path:
     """Return the snapshot's directory. Raise `UnavailableError` if a retry may succeed."""
+    download = partial(snapshot_download, model, revision=revision, allow_patterns=[*_FILE_NAMES])
+    cached_path = None
+    with contextlib.suppress(OSError):
+        cached_path = download(local_files_only=True)
     try:
-        with disable_progress_bars():
-            return Path(snapshot_download(model, revision=revision, allow_patterns=[*_FILE_NAMES]))
+        timeout_s = _HUB_TIMEOUT_WITH_CACHE_S if cached_path else _HUB_TIMEOUT_S
+        if (outage := _find_hub_outage(model, revision, timeout_s)) is None:
+            with disable_progress_bars():
+                return Path(download())
+        if cached_path is None:
+            raise outage
+        return Path(cached_path)
     # The client also raises its HTTP library's errors, whose base class differs between releases.
     except Exception as error:
         if _is_permanent_error(error):
             raise
         raise UnavailableError(f"cannot load model {model!r} from the Hub: {error}") from error
+
+
+def _find_hub_outage(model: str, revision: str | None, timeout_s: float) -> Exception | None:
+    """Make the first request of `snapshot_download`, which gives it no timeout."""
+    try:
+        HfApi().model_info(model, revision=revision, timeout=timeout_s)
+    except Exception as error:
+        # `snapshot_download` decides whether the cache may replace a refused request.
+        return None if _is_permanent_error(error) else error
+    return None
 
 
 def _is_permanent_error(error: BaseException) -> bool:
