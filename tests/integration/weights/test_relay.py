@@ -25,6 +25,7 @@ from rollex.weights.swarm.relay import RelayOptions, RelayService
 from rollex.weights.swarm.server import SENT_BYTES
 from rollex.weights.swarm.tokens import create_token
 from rollex.weights.swarm.transport import HttpTransport
+from tests.support.known_issues import mark_known_issue
 from tests.support.namespaces import skip_without_namespaces
 from tests.support.weights import LOOPBACK, VersionChain, fetch_status, open_swarm, serve_routes
 
@@ -142,6 +143,43 @@ async def test_relay_serves_its_cached_copy_only_with_a_valid_token(
                 for token in (valid, "", create_token(bytes(32), 0, digest), banned, foreign, valid)
             ]
     assert statuses == [200, 403, 403, 403, 403, 200]
+
+
+@pytest.mark.parametrize("is_relayed", [False, True])
+async def test_ban_ends_a_stream_in_progress(
+    chain: VersionChain, is_relayed: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def send_first_bytes(_pacer, write, data, _priority) -> None:
+        await write(data)
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr("rollex.weights.swarm.relay.ACCESS_LIFETIME_S", 0)
+    monkeypatch.setattr("rollex.weights.swarm.server.STREAM_TIMEOUT_S", 10**4)
+    monkeypatch.setattr("rollex.weights.swarm.pacing.Pacer.send_bytes", send_first_bytes)
+    digest = chain.artifacts[0].file.index_digest
+    index = await chain.source.fetch_index(digest)
+    path = f"{PATH_PREFIX}/{digest.hex()}/chunks/0-{index.chunk_count}"
+    async with open_swarm(chain, WeightServiceOptions()) as swarm, serve_relay(swarm.url) as url:
+        headers = {"Authorization": f"Bearer {swarm.service.create_token(1)}"}
+        url = url if is_relayed else swarm.url
+        async with aiohttp.request("GET", url + path, headers=headers) as response:
+            await response.content.readany()
+            swarm.service.banned_worker_ids.add(1)
+            with pytest.raises(aiohttp.ClientPayloadError):
+                await asyncio.wait_for(response.read(), 20)
+
+
+@mark_known_issue("a relay relies on its upstream's answer for `ACCESS_LIFETIME_S`")
+async def test_relay_refuses_a_worker_as_soon_as_it_is_banned(
+    chain: VersionChain, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("rollex.weights.swarm.relay.ACCESS_LIFETIME_S", 10**4)
+    digest = chain.artifacts[0].file.index_digest
+    async with open_swarm(chain, WeightServiceOptions()) as swarm, serve_relay(swarm.url) as url:
+        token = swarm.service.create_token(1)
+        await fetch_status(url, digest, token)
+        swarm.service.banned_worker_ids.add(1)
+        assert await fetch_status(url, digest, token) == 403
 
 
 async def test_admin_port_reports_metrics_and_whether_any_upstream_answers(

@@ -25,6 +25,8 @@ MAX_STREAMS_PER_PROCESS = 16_384
 STREAM_TIMEOUT_S = 30.0
 # How long a relay may rely on the answer that a token is valid.
 ACCESS_LIFETIME_S = 10
+# A stream that lasts this long has its token checked again, since a ban may have come.
+TOKEN_CHECK_INTERVAL_S = 1.0
 # An access check with this query parameter gets it back as its body if the run lists the file.
 LISTED_PARAMETER = "listed"
 # With `Vary`, a cache that does not check tokens shares nothing.
@@ -82,7 +84,7 @@ class ChunkServer:
 
     async def _authorize_request(self, request: web.Request) -> tuple[int, bytes]:
         """Return the worker ID and the index digest of a request whose token is valid."""
-        token = request.headers.get("Authorization", "").removeprefix("Bearer ")
+        token = _get_token(request)
         index_digest = bytes.fromhex(request.match_info["digest"])
         try:
             worker_id = parse_worker_id(token)
@@ -130,6 +132,7 @@ class ChunkServer:
         response.content_length = index.count_bytes(chunks)
         loop = asyncio.get_running_loop()
         stream = self._source.stream_chunks(index_digest, index, chunks, priority)
+        watcher = asyncio.create_task(self._abort_when_refused(request, index_digest))
         try:
             async with asyncio.timeout(2 * STREAM_TIMEOUT_S) as timeout, aclosing(stream):
 
@@ -148,4 +151,22 @@ class ChunkServer:
             logger.debug("stream of %s ended early: %r", request.path, error)
             if request.transport is not None:
                 request.transport.abort()
+        finally:
+            watcher.cancel()
         return response
+
+    async def _abort_when_refused(self, request: web.Request, index_digest: bytes) -> None:
+        while True:
+            await asyncio.sleep(TOKEN_CHECK_INTERVAL_S)
+            try:
+                await self._check_token(_get_token(request), index_digest)
+            except RefusedError:
+                break
+            except RollexError as error:
+                logger.debug("stream of %s continues without a check: %r", request.path, error)
+        if request.transport is not None:
+            request.transport.abort()
+
+
+def _get_token(request: web.Request) -> str:
+    return request.headers.get("Authorization", "").removeprefix("Bearer ")
