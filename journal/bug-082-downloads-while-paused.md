@@ -33,6 +33,7 @@ the outbox's share is at least 2% of the cap: 400 MB instead of 64 MB by default
 
 **Cost.** A small cap limits the running samples: at `max_tokens` 32,768, 1,000 MB allow 190.
 
-**Left.** A worker learns of a raised `max_tokens` from its leases, so the first grant after that change can exceed the share.
+**A raised `max_tokens`.** A worker learns of it from its leases, so the first grant after that change exceeded the share. A lease now starts only if
+its own largest payload fits beside those of the running ones. The rest wait in the queue, where they may expire; returning them would throttle the worker.
 
 **Test** of both caps: `tests/integration/worker/test_worker_limits.py`.

@@ -95,6 +95,10 @@ class Scheduler:
         # Clear while no lease is missing and no sample is unacknowledged.
         self.needs_gateway = asyncio.Event()
 
+    @property
+    def _max_payload_bytes(self) -> int:
+        return _BYTES_PER_TOKEN * self._max_tokens + _PAYLOAD_OVERHEAD_BYTES
+
     def list_sample_ids(self) -> list[int]:
         return [assignment.lease.sample_id for assignment in self._slots.list_assignments()]
 
@@ -200,7 +204,7 @@ class Scheduler:
         if lease.has_changed_rewards:
             problem = Problem(problem.prompt)
         job = Job(lease.sample_id, lease.task_id, problem, lease.seed, lease.sampling)
-        self._slots.queued[lease.sample_id] = Assignment(lease, job)
+        self._slots.queued[lease.sample_id] = Assignment(lease, job, self._max_payload_bytes)
 
     def _end_leases(self, sample_ids: Iterable[int], cause: LeaseEnd) -> None:
         for assignment in self._slots.stop_leases(sample_ids):
@@ -219,7 +223,9 @@ class Scheduler:
             self._pending_update.cancel()
             self._pending_update = None
         now = time.monotonic()
-        self._slots.start_batches()
+        # A grant may answer a demand that assumed a lower `max_tokens`.
+        free_bytes = self._options.max_outbox_bytes - self._submitter.outbox_bytes
+        self._slots.start_batches(free_bytes, is_outbox_empty=not self._submitter.entries)
         idle_reason = self._find_idle_reason(now)
         count = 0 if idle_reason else self._count_missing_leases(now)
         is_withdrawal = idle_reason in _WITHDRAWAL_REASONS
@@ -274,7 +280,7 @@ class Scheduler:
     def _count_outbox_capacity(self) -> int:
         """Return how many more payloads of `_max_tokens` fit. An empty outbox takes any one."""
         free_bytes = self._options.max_outbox_bytes - self._submitter.outbox_bytes
-        count = free_bytes // (_BYTES_PER_TOKEN * self._max_tokens + _PAYLOAD_OVERHEAD_BYTES)
+        count = free_bytes // self._max_payload_bytes
         return count if self._submitter.entries else max(1, count)
 
     def _schedule_update(self, due_at: float, now: float) -> None:

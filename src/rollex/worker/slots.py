@@ -16,6 +16,7 @@ from rollex.protocol.samples import Lease
 class Assignment:
     lease: Lease
     job: Job
+    max_payload_bytes: int
 
 
 @dataclass(slots=True, eq=False)
@@ -48,6 +49,8 @@ class Slots:
         self._task_group = task_group
         self.queued: dict[int, Assignment] = {}
         self._running: dict[int, _Batch] = {}
+        # The sum of `max_payload_bytes` of the running assignments.
+        self._reserved_bytes = 0
         # Oldest first.
         self._tasks: dict[_Batch, asyncio.Task[None]] = {}
 
@@ -66,11 +69,21 @@ class Slots:
     def iterate_start_times(self) -> Iterator[float]:
         return (batch.started_at for batch in self._tasks)
 
-    def start_batches(self) -> None:
-        """Spread the queue over the free slots, oldest leases first."""
+    def start_batches(self, free_bytes: int, *, is_outbox_empty: bool) -> None:
+        """Spread the queue over the free slots, oldest leases first.
+
+        The running leases' payloads must fit in `free_bytes`, but an empty outbox takes any one.
+        """
         while self.queued and (free_slot_count := self.free_slot_count):
             size = min(self._runner.batch_size, math.ceil(len(self.queued) / free_slot_count))
-            assignments = dict(islice(self.queued.items(), size))
+            assignments = {}
+            for sample_id, assignment in islice(self.queued.items(), size):
+                reserved_bytes = self._reserved_bytes + assignment.max_payload_bytes
+                if reserved_bytes > free_bytes and (self._reserved_bytes or not is_outbox_empty):
+                    break
+                assignments[sample_id], self._reserved_bytes = assignment, reserved_bytes
+            if not assignments:
+                return
             batch = _Batch(assignments, time.monotonic())
             for sample_id in assignments:
                 del self.queued[sample_id]
@@ -85,6 +98,7 @@ class Slots:
                 stopped.append(self.queued.pop(sample_id))
             elif batch := self._running.pop(sample_id, None):
                 stopped.append(batch.assignments.pop(sample_id))
+                self._reserved_bytes -= stopped[-1].max_payload_bytes
                 if not batch.assignments:
                     self._tasks.pop(batch).cancel()
         return stopped
@@ -99,4 +113,5 @@ class Slots:
             for assignment, output in zip(started, outputs, strict=True)
             if self._running.pop(assignment.lease.sample_id, None)
         ]
+        self._reserved_bytes -= sum(assignment.max_payload_bytes for assignment, _ in results)
         self._listener.handle_batch_end(results, time.monotonic() - batch.started_at)

@@ -5,8 +5,10 @@ from functools import partial
 
 import pytest
 from aiohttp import web
+from msgspec.structs import replace
 
 from rollex.protocol.messages import SESSION_PATH, Committed, Grant, Reveal
+from rollex.protocol.run import SamplingParameters
 from rollex.worker.core import Worker
 from rollex.worker.events import IdleReason
 from rollex.worker.link import WebSocketLink
@@ -77,3 +79,28 @@ async def test_outbox_exceeds_its_cap_only_with_a_single_sample(max_bytes):
         assert sum(sizes) <= max(max_bytes, *sizes)
         volunteer.link.filter_received = lambda message: message
         await volunteer.wait_for_acknowledged(len(sizes) + 1)
+
+
+async def test_grant_with_a_raised_max_tokens_starts_only_what_the_outbox_can_hold():
+    sampling = SamplingParameters(max_tokens=65_536)
+
+    def raise_max_tokens(message):
+        if not isinstance(message, Grant):
+            return message
+        return replace(
+            message, leases=[replace(each, sampling=sampling) for each in message.leases]
+        )
+
+    async with open_memory_cluster() as cluster:
+        # It holds 16 payloads of the run's `max_tokens`, and two of the raised one.
+        volunteer = cluster.add_volunteer(slot_count=16, max_outbox_bytes=1_200_000)
+        volunteer.link.filter_received = raise_max_tokens
+        await volunteer.wait_until(
+            lambda: len(volunteer.events["lease_granted"]) > 2 and volunteer.runner.running_ids
+        )
+        await volunteer.wait_until(lambda: len(volunteer.runner.running_ids) > 1)
+        assert len(volunteer.runner.running_ids) == 2
+        lease_count = len(volunteer.events["lease_granted"])
+        volunteer.permit_batches(1000)
+        await volunteer.wait_for_acknowledged(lease_count)
+        assert not volunteer.events["lease_ended"]

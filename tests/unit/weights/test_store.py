@@ -13,7 +13,7 @@ from rollex.protocol.errors import CorruptDataError, RefusedError, UnavailableEr
 from rollex.protocol.manifests import Weights
 from rollex.weights.cache import sources, version_log
 from rollex.weights.cache.download import DiskDownload
-from rollex.weights.cache.downloads import CacheFullError
+from rollex.weights.cache.downloads import CacheFullError, DownloadCache
 from rollex.weights.cache.memory import copy_to_shared_buffer, open_shared_buffer
 from rollex.weights.cache.routes import find_cheapest_route
 from rollex.weights.cache.sources import BlobSource
@@ -321,3 +321,27 @@ async def test_disk_that_fills_during_a_download_is_freed_for_the_retry(
     if is_restarted:
         store = await open_store(chain, DiskStorage(tmp_path))
     await read_version(store, chain, 1)
+
+
+async def test_cache_is_kept_if_deleting_it_would_not_make_room(
+    chain: VersionChain, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cache = DownloadCache(chain.source, DiskStorage(tmp_path), None)
+    snapshot, delta = chain.artifacts[:2]
+    await cache.download_file(delta.file.index_digest)
+    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=0))
+    await cache.download_file(snapshot.file.index_digest)
+    assert cache.get_download(delta.file.index_digest)
+
+
+async def test_file_whose_space_is_freed_late_is_the_only_one_deleted(
+    chain: VersionChain, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    store = await open_store(chain, DiskStorage(tmp_path), retained_download_count=20)
+    for version in range(3):
+        await read_version(store, chain, version)
+    # As while a peer reads each deleted file.
+    [size] = [each.file.size for each in chain.artifacts if each.base_version == 2]
+    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=size - 1))
+    await read_version(store, chain, 3)
+    assert list_versions(tmp_path) == [0]

@@ -1,7 +1,10 @@
 """A cache directory, which its owner may delete at any time and may keep other files in."""
 
+import contextlib
 import re
 from pathlib import Path
+
+_BLOCK_BYTES = 512
 
 
 class CacheDirectory:
@@ -23,6 +26,17 @@ class CacheDirectory:
             for path in self._path.glob("*")
             if (match := name_pattern.fullmatch(path.name))
         ]
+
+    def count_used_bytes(self) -> int:
+        """Return the disk space of this program's files, without holes and repeated links."""
+        sizes = {}
+        for path in self._path.glob("rollex-*"):
+            with contextlib.suppress(FileNotFoundError):
+                status = path.stat()
+                # Windows has no `st_blocks`, and leaves no holes.
+                allocated_bytes = getattr(status, "st_blocks", status.st_size) * _BLOCK_BYTES
+                sizes[status.st_ino] = min(status.st_size, allocated_bytes)
+        return sum(sizes.values())
 
     def delete_file(self, path: Path) -> None:
         """Windows refuses while any process maps the file, so each deletion retries the others."""

@@ -63,16 +63,23 @@ class DownloadCache:
         self._storage.delete_download(index_digest)
 
     async def _free_disk_space(self, byte_count: int, kept_digest: bytes) -> None:
-        """Delete files other than `kept_digest` until the disk has `byte_count` bytes free."""
-        if (log := self._storage.log) is None:
+        """Delete files other than `kept_digest` until the disk has `byte_count` bytes free.
+
+        Nothing is deleted if that cannot be reached.
+        """
+        if (log := self._storage.log) is None or log.count_free_disk_bytes() >= byte_count:
             return
-        if log.count_free_disk_bytes() < byte_count:
-            # A pending snapshot replaces older files, and must not be deleted before it exists.
-            await log.wait_for_writes()
+        # A pending snapshot replaces older files, and must not be deleted before it exists.
+        await log.wait_for_writes()
+        # The space of a file is free only once no peer reads it, and on some file systems later.
+        target_bytes = log.count_used_disk_bytes() + log.count_free_disk_bytes() - byte_count
+        kept_bytes = self._sizes.get(kept_digest, byte_count) - byte_count
+        if target_bytes < kept_bytes:
+            return
         evictable_digests = [digest for digest in self._sizes if digest != kept_digest]
-        while evictable_digests and log.count_free_disk_bytes() < byte_count:
+        while evictable_digests and log.count_used_disk_bytes() > target_bytes:
             self.delete_download(evictable_digests.pop(0))
-        while log.count_bytes() and log.count_free_disk_bytes() < byte_count:
+        while log.count_bytes() and log.count_used_disk_bytes() > target_bytes:
             log.delete_newest_file()
 
     def _evict_bytes(self, byte_count: int) -> None:

@@ -52,6 +52,10 @@ class VersionLog:
     def count_free_disk_bytes(self) -> int:
         return shutil.disk_usage(self._directory.create_path("")).free
 
+    def count_used_disk_bytes(self) -> int:
+        """Including the downloads in the log's directory."""
+        return self._directory.count_used_bytes()
+
     def load_weights(self) -> Weights | None:
         """Rebuild the newest intact version, and delete the files that do not lead to it."""
         files = sorted(
