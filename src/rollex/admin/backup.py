@@ -102,7 +102,11 @@ async def _record_completion(clients: Clients, completion: RecordBackup) -> None
 async def copy_to_backup(clients: Clients, states: list[State], path: Path) -> None:
     public_digests = await _list_public_digests(clients, states[0])
     listed_digests: set[bytes] = set()
-    with open_backup_writer(path, *(Exchange(s).encode_snapshot() for s in states)) as writer:
+    needed_digests = set[bytes]().union(
+        *map(_list_pinned_blobs, states), *map(_list_permanent_blobs, states)
+    )
+    snapshots = (Exchange(state).encode_snapshot() for state in states)
+    with open_backup_writer(path, *snapshots, needed_digests=needed_digests) as writer:
         # Checkpoints and batches are deleted soonest, and permanent blobs last.
         for list_blobs in (_list_pinned_blobs, _list_permanent_blobs):
             for cell, state in zip(clients.cells, states, strict=True):

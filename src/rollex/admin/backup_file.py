@@ -6,13 +6,14 @@ a new name and lists its blobs, so a copy that deletes last holds a whole backup
 """
 
 import contextlib
+import errno
 import io
 import logging
 import os
 import re
 import shutil
 import tarfile
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 from itertools import islice
 from pathlib import Path
 from typing import Protocol
@@ -101,8 +102,13 @@ def lock_backup(path: Path) -> contextlib.AbstractContextManager[None]:
 
 
 @contextlib.contextmanager
-def open_backup_writer(path: Path, *states: bytes) -> Iterator[BackupWriter]:
-    """The previous backup in the file or directory `path` stays whole until the block succeeds."""
+def open_backup_writer(
+    path: Path, *states: bytes, needed_digests: Container[bytes] = ()
+) -> Iterator[BackupWriter]:
+    """The previous backup in the file or directory `path` stays whole until the block succeeds.
+
+    Of the blobs that an interrupted update has left, only `needed_digests` can be reused.
+    """
     if not path.is_dir():
         with _create_archive(path) as archive:
             yield ArchiveWriter(archive, *states)
@@ -113,10 +119,18 @@ def open_backup_writer(path: Path, *states: bytes) -> Iterator[BackupWriter]:
     try:
         for visibility in _BLOB_FLAGS:
             Disk().create_directory(path / visibility)
+        _delete_unlisted_files(path, needed_digests)
         writer = _DirectoryWriter(path)
         yield writer
         _replace_archives(path, states, writer.blob_names)
-    except OSError as error:
+    except (OSError, RollexError) as error:
+        cause = error if isinstance(error, OSError) else error.__cause__
+        if isinstance(cause, OSError) and cause.errno in (errno.ENOSPC, errno.EDQUOT):
+            # The file system may also be a ledger node's.
+            with contextlib.suppress(OSError):
+                _delete_unlisted_files(path, ())
+        if isinstance(error, RollexError):
+            raise
         raise RollexError(f"cannot write {path}: {error}") from error
 
 
@@ -206,12 +220,29 @@ def _replace_archives(directory: Path, states: Sequence[bytes], blob_names: set[
     name = f"state-{sequence_number:08d}-{compute_digest(states[0]).hex()[:16]}.tar"
     with _create_archive(directory / name) as archive:
         ArchiveWriter(archive, *states, blob_names=sorted(blob_names))
-    obsolete_paths = [path for _, path in earlier_archives]
-    obsolete_paths += [directory / n for n in _list_member_names(directory) if n not in blob_names]
-    for pattern in _TEMPORARY_FILE_PATTERNS:
-        obsolete_paths += directory.glob(pattern)
-    for path in obsolete_paths:
+    for _, path in earlier_archives:
         path.unlink()
+    _delete_unlisted_files(directory, ())
+
+
+def _delete_unlisted_files(directory: Path, spared_digests: Container[bytes]) -> None:
+    """Delete temporary files, and the blobs that no archive can need."""
+    for pattern in _TEMPORARY_FILE_PATTERNS:
+        for path in list(directory.glob(pattern)):
+            path.unlink()
+    unlisted_names = set(_list_member_names(directory))
+    for _, path in _list_archives(directory):
+        try:
+            with _open_archive(path) as members:
+                blob_names = _read_states(members)[0].blob_names
+        except (OSError, RollexError, *_FORMAT_ERRORS):
+            return
+        if blob_names is None:
+            return
+        unlisted_names.difference_update(blob_names)
+    for name in unlisted_names:
+        if bytes.fromhex(name.partition("/")[2]) not in spared_digests:
+            (directory / name).unlink()
 
 
 def _read_newest_complete_archive(directory: Path) -> tuple[_Header, list[bytes]]:

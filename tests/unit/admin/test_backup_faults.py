@@ -1,7 +1,9 @@
 """Damaged files, interrupted copies and overlapping writers of backups and exports."""
 
+import errno
 import shutil
 import tarfile
+from pathlib import Path
 
 import pytest
 
@@ -98,6 +100,47 @@ def test_a_first_backup_that_was_killed_between_its_subdirectories_is_repeated(d
     (directory / "public").mkdir()
     write_backup(directory, *FIRST)
     assert read_contents(directory) == FIRST
+
+
+def interrupt_backup(directory, blobs, error):
+    with open_backup_writer(directory, b"interrupted") as writer:
+        for data in blobs:
+            writer.add_blob(compute_digest(data), data, is_public=False)
+        raise error
+
+
+def test_an_update_first_deletes_what_an_interrupted_one_has_left_and_it_does_not_need(directory):
+    write_backup(directory, *FIRST)
+    expected = sorted([*list_files(directory), get_blob_path(Path(), b"needed")])
+    with pytest.raises(KeyboardInterrupt):
+        interrupt_backup(directory, [b"needed", b"old checkpoint"], KeyboardInterrupt())
+    get_blob_path(directory, b"partial").with_suffix(".tmp").touch()
+    with open_backup_writer(directory, b"second", needed_digests={compute_digest(b"needed")}):
+        assert list_files(directory) == expected
+        assert read_contents(directory) == FIRST
+
+
+def test_an_update_that_fills_the_disk_deletes_its_files(directory):
+    write_backup(directory, *FIRST)
+    expected = list_files(directory)
+    with pytest.raises(RollexError, match="no space"):
+        interrupt_backup(directory, SECOND[1], OSError(errno.ENOSPC, "no space"))
+    assert (list_files(directory), read_contents(directory)) == (expected, FIRST)
+
+
+@pytest.mark.parametrize("is_archive_damaged", [False, True])
+def test_a_failed_update_keeps_every_blob_of_an_archive_without_a_list(
+    directory, is_archive_damaged
+):
+    write_backup(directory, *FIRST)
+    [archive_path] = directory.glob("state-*.tar")
+    with tarfile.open(archive_path, "w") as archive:
+        if not is_archive_damaged:
+            ArchiveWriter(archive, FIRST[0])
+    expected = list_files(directory)
+    with pytest.raises(RollexError, match="no space"):
+        interrupt_backup(directory, [], OSError(errno.ENOSPC, "no space"))
+    assert list_files(directory) == expected
 
 
 def test_a_second_writer_of_a_backup_file_is_refused(tmp_path):
