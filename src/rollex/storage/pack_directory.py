@@ -23,6 +23,8 @@ SPARE_LIFETIME_S = 60.0
 # Space that packs leave to the Raft log, which must be able to commit deletions on a full disk.
 MAX_RESERVED_BYTES = 512 * 2**20
 MAX_RESERVED_SHARE = 0.04
+# Garbage in a queue's open pack cannot be freed, so the open packs must not fill a small disk.
+MAX_PACK_SHARE = 1 / 32
 
 _logger = logging.getLogger(__name__)
 
@@ -53,6 +55,7 @@ class PackDirectory:
         pack_paths = find_pack_paths(path)
         self._sequence_numbers = itertools.count(pack_paths[-1][0] + 1 if pack_paths else 0)
         try:
+            self.max_pack_bytes = int(MAX_PACK_SHARE * disk.get_space(path)[0])
             for _, pack_path in pack_paths:
                 self._load_pack(Pack(disk, pack_path))
             disk.sync_directory(path)

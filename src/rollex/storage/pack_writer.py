@@ -127,6 +127,10 @@ class PackWriter:
                 if self._next_pack is not None:
                     self._next_pack.cancel()
 
+    @property
+    def _pack_bytes(self) -> int:
+        return min(PACK_BYTES, self._directory.max_pack_bytes)
+
     async def _write_pack(self, thread: CallThread) -> None:
         pack = await self._take_next_pack()
         try:
@@ -138,7 +142,7 @@ class PackWriter:
 
     def _commit_groups(self, pack: Pack, loop: asyncio.AbstractEventLoop) -> None:
         """Run on the queue's thread until `pack` is full. No commit waits for the event loop."""
-        while pack.end_offset < max(PACK_BYTES, MIN_FILL_SHARE * pack.file_bytes):
+        while pack.end_offset < max(self._pack_bytes, MIN_FILL_SHARE * pack.file_bytes):
             if (group := self._take_group()) is None:
                 return
             end_offset = pack.end_offset + sum(write.byte_count for write in group)
@@ -193,7 +197,7 @@ class PackWriter:
         if (
             self._prepares_packs
             and self._next_pack is None
-            and pack.end_offset >= PREPARATION_START_SHARE * PACK_BYTES
+            and pack.end_offset >= PREPARATION_START_SHARE * self._pack_bytes
         ):
             self._next_pack = asyncio.create_task(self._prepare_pack())
 
@@ -210,7 +214,7 @@ class PackWriter:
         with contextlib.suppress(OSError):
             space = await self._directory.measure_space()
             # The current pack may still grow too. Near the reserve, a pack is opened when needed.
-            if space.count_usable_bytes(self._reserve_share) >= 2 * PACK_BYTES:
+            if space.count_usable_bytes(self._reserve_share) >= 2 * self._pack_bytes:
                 return await self._directory.open_pack(self._reserve_share)
         return None
 

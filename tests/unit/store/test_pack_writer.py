@@ -137,6 +137,31 @@ async def test_full_disk_takes_writes_again_once_a_pack_is_spare(
     assert await queue.write_blob(b"accepted") is None
 
 
+async def test_garbage_of_an_idle_queue_does_not_fill_a_small_disk(tmp_path, monkeypatch):
+    def get_space(_disk, path):
+        total_bytes = 128 * BLOCK_BYTES
+        return total_bytes, total_bytes - sum(file.stat().st_size for file in path.iterdir())
+
+    monkeypatch.setattr(FaultyDisk, "get_space", get_space)
+    queue = WriteQueue(tmp_path)
+    other_writer = PackWriter(queue.directory, "bulk", reserve_share=0)
+    tasks = [asyncio.create_task(each.run_commits()) for each in (queue.writer, other_writer)]
+    try:
+        for index in range(110):
+            error = asyncio.Future()
+            other_writer.queue_blobs([hash_blob(b"garbage %d" % index)], error.set_result)
+            assert await error is None
+        queue.directory.remove_blobs(list(queue.directory.index))
+        await queue.directory.release_packs()
+        for index in range(64):
+            assert await queue.write_blob(bytes([index])) is None
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+        queue.directory.close()
+
+
 async def test_no_record_is_lost_when_packs_are_needed_early(
     queue: WriteQueue, tmp_path: Path
 ) -> None:

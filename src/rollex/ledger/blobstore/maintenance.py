@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import random
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
@@ -102,7 +103,8 @@ class Maintenance:
             space = await retry_disk_call(self._directory.measure_space, "measure the free space")
             budget_bytes = self._compute_budget(space)
             await self._directory.release_packs(-space.count_usable_bytes(SPARE_RESERVE_SHARE))
-            pack = select_pack_to_compact(list(self._directory.packs), budget_bytes)
+            packs, max_pack_bytes = list(self._directory.packs), self._directory.max_pack_bytes
+            pack = select_pack_to_compact(packs, budget_bytes, max_pack_bytes)
             if pack is None or not await self._compact_pack(pack):
                 await asyncio.sleep(COMPACTION_CHECK_INTERVAL_S)
 
@@ -209,7 +211,9 @@ async def retry_disk_call(call: Callable[[], Awaitable[T]], description: str) ->
             await backoff.sleep()
 
 
-def select_pack_to_compact(packs: Sequence[Pack], budget_bytes: float | None) -> Pack | None:
+def select_pack_to_compact(
+    packs: Sequence[Pack], budget_bytes: float | None, max_pack_bytes: float = math.inf
+) -> Pack | None:
     """Return the idle pack with the most garbage per copied byte, if there is too much garbage."""
     idle_packs = [pack for pack in packs if pack.user_count == 0 and pack.indexed_count > 0]
     live_bytes = sum(pack.count_needed_bytes() for pack in idle_packs)
@@ -220,6 +224,6 @@ def select_pack_to_compact(packs: Sequence[Pack], budget_bytes: float | None) ->
         unused_bytes = budget_bytes - sum(pack.file_bytes for pack in packs)
         min_bytes, max_bytes = (ratio * live_bytes for ratio in GARBAGE_RATIO_RANGE)
         allowed_bytes = min(max(garbage_bytes + unused_bytes, min_bytes), max_bytes)
-    if garbage_bytes <= max(MIN_GARBAGE_BYTES, allowed_bytes):
+    if garbage_bytes <= max(min(MIN_GARBAGE_BYTES, max_pack_bytes), allowed_bytes):
         return None
     return min(idle_packs, key=lambda pack: pack.count_needed_bytes() / pack.file_bytes)
