@@ -101,6 +101,8 @@ class CommittedBatch(Struct, frozen=True, array_like=True):
     sample_count: int
     # Of the session that sealed it.
     rank_count: int = 1
+    # If a session with another rank count has published the step, its `compute_share_unit`.
+    share_unit: int = 0
 
 
 class StoredBatch(Struct):
@@ -119,9 +121,16 @@ class StepPhase(IntEnum):
 
 def compute_rank_share(sample_count: int, settings: RunSettings, rank: int, rank_count: int) -> int:
     """Return the part of `sample_count` that `rank` gets when the ranks take groups in turn."""
-    # They take single samples if a step may have too few groups for all of them.
+    return _divide_samples(sample_count, compute_share_unit(settings, rank_count), rank, rank_count)
+
+
+def compute_share_unit(settings: RunSettings, rank_count: int) -> int:
+    """Ranks take single samples if a step may have too few groups for all of them."""
     has_enough_groups = settings.min_batch_samples >= settings.group_size * rank_count
-    unit = settings.group_size if has_enough_groups else 1
+    return settings.group_size if has_enough_groups else 1
+
+
+def _divide_samples(sample_count: int, unit: int, rank: int, rank_count: int) -> int:
     round_count, remainder = divmod(sample_count, unit * rank_count)
     return round_count * unit + min(unit, max(0, remainder - rank * unit))
 
@@ -139,7 +148,10 @@ def assign_batches(
         default=0,
     )
     total = sum(batch.sample_count for batch in batches[:foreign_stop])
-    free_counts = [compute_rank_share(total, settings, i, rank_count) for i in range(rank + 1)]
+    # A replay must divide a step as its publisher did, although `settings` may have changed.
+    unit = max((batch.share_unit for batch in batches), default=0)
+    unit = unit or compute_share_unit(settings, rank_count)
+    free_counts = [_divide_samples(total, unit, i, rank_count) for i in range(rank + 1)]
     for batch in batches[:foreign_stop]:
         if batch.rank_count == rank_count and batch.batch_id.rank <= rank:
             free_counts[batch.batch_id.rank] -= batch.sample_count

@@ -3,6 +3,7 @@
 import itertools
 
 import pytest
+from msgspec.structs import replace
 
 from rollex.exchange.root.artifacts import find_route
 from rollex.exchange.root.checkpoints import list_run_points
@@ -12,7 +13,12 @@ from rollex.protocol.queries import GetStatus
 from rollex.protocol.task_changes import TaskChange, quantize_weight
 from rollex.weights.cache.sources import BlobSource
 from rollex.weights.files import fetch_weights
-from tests.integration.learner.test_ranks import collect_records, create_harness
+from tests.integration.learner.test_ranks import (
+    collect_records,
+    collect_shares,
+    create_harness,
+    publish_version,
+)
 from tests.support.cluster import build_trainer_state
 from tests.support.exchange import check_invariants
 from tests.support.learners import create_learner_harness
@@ -166,4 +172,17 @@ async def test_step_keeps_its_size_when_the_rank_count_changes_back(rank_counts)
     records = [*itertools.chain(*launches[0])]
     assert len(records) == len(set(records)) == 32
     assert set(sealed) <= set(records)
+    assert launches[1] == launches[0]
+
+
+@pytest.mark.parametrize("minimums", [(16, 8), (8, 16)])
+async def test_replay_divides_a_step_as_its_publisher_did(minimums):
+    harness = await create_harness(16)
+    await collect_records(harness.learner)
+    launches = []
+    for minimum in minimums:
+        harness.settings = replace(harness.settings, min_batch_samples=minimum)
+        ranks = await harness.start_ranks(3)
+        launches.append(await collect_shares(ranks))
+        await publish_version(ranks, has_checkpoint=False)
     assert launches[1] == launches[0]
