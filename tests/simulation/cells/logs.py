@@ -103,7 +103,7 @@ class _LogClient(LedgerClient):
         self._send_reply = partial(world.send, log.index, address, _set_result)
         self._role = role
 
-    async def _call(self, _method, request, message, wait_until):
+    async def _call(self, _method, request, message, wait_until, _deadline=None):
         check_access(self._role, request)
         reply = asyncio.get_running_loop().create_future()
         try:
