@@ -92,6 +92,7 @@ class FaultyEnvironment(SyntheticEnvironment):
             time.sleep(delay_s)
         if draw_fault("score_error_rate"):
             raise RuntimeError("injected scorer error")
-        if draw_fault("zero_score_rate"):
+        suffix = read_fault_value("zero_score_prompt_suffix")
+        if draw_fault("zero_score_rate") or (suffix and problem.prompt.endswith(suffix)):
             return Score(0.0)
         return super().score_completion(problem, completion)
