@@ -25,5 +25,7 @@ async def pace_workers(workers: Sequence[T], step_duration_s: float) -> AsyncIte
     interval_s = min(INTERVAL_PER_WORKER_S, max_interval_s)
     for count, worker in enumerate(workers, start=1):
         yield worker
-        if count % _WORKERS_PER_BURST == 0:
-            await asyncio.sleep(started_at + count * interval_s - time.monotonic())
+        delay_s = started_at + count * interval_s - time.monotonic()
+        # Even a sleep of 0 takes an iteration of the event loop, which an overload makes long.
+        if count % _WORKERS_PER_BURST == 0 and delay_s > 0:
+            await asyncio.sleep(delay_s)

@@ -27,3 +27,18 @@ async def test_short_steps_shorten_the_announcement(
 
     assert workers == list(range(WORKER_COUNT))
     assert clock.now == pytest.approx(expected_spread_s)
+
+
+async def test_slow_event_loop_does_not_lengthen_the_announcement(monkeypatch):
+    clock = SimpleNamespace(now=0.0)
+
+    async def run_slow_iteration(delay_s):
+        clock.now += max(delay_s, 0.5)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "monotonic", lambda: clock.now)
+        patch.setattr(asyncio, "sleep", run_slow_iteration)
+        workers = [worker async for worker in pace_workers(range(WORKER_COUNT), 30)]
+
+    assert workers == list(range(WORKER_COUNT))
+    assert clock.now <= 3.5
