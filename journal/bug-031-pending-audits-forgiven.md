@@ -23,6 +23,6 @@ credit, step 4 of the proof holds when D ≥ c (1 - p) / p, which is at most 228
 Waiting in `run new` would help only while the verifiers work and the learner is stopped, and then audits end by themselves. A restore cannot know of
 audits that were drawn after its backup at all.
 
-**Cost.** About ten more audits for each worker that had one pending, and up to 25 if its credit was below 456 samples. A moving account can idle for four more versions.
+**Cost.** About ten more audits for each worker that had one pending, and up to 25 if its credit was below 456 samples. A moving account can idle for four more versions, and `account move` waits while cell 0 has no verifier.
 
 **Tests.** `tests/unit/exchange/test_pending_audits.py`, and `test_bound_holds_if_a_forgerys_audit_never_runs` in `test_trust.py`.
