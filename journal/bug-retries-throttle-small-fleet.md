@@ -19,7 +19,9 @@ In the state machine, with groups of 4 and a quarter of the problems faulty, abo
 
 - An account's failures count once for each group. Those of the only worker, or of an account that supplies three quarters of the samples, do not count
   until 256 groups have failed in a row. Any failure still counts once another sample wins its task.
-- The only online worker does not wait, and a failure that uses up a whole attempt does not restart the wait of a group that is already reopened.
+- The only online worker does not wait after a reported failure. A first attempt also skipped the wait after a timeout, so a reconnected worker generated the
+  task that it was about to reveal again (`test_workers_outlast_maintenance_and_error_pages`).
+- In any fleet, a failure that uses up a whole attempt does not restart the wait of a group that is already reopened.
 - An account leaves to others only the tasks that it has failed itself.
 
 Runs of 12 steps in the state machine that had a step of 100 s or more, of 20:

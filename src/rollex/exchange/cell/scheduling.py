@@ -223,7 +223,8 @@ def _is_suitable(state: CellState, session: Session, group: Group, is_placed: bo
     if waited_ms >= _MAX_MATCHING_WAIT_MS or waited_ms >= state.step_duration_ms:
         return True
     if group.avoided_worker_id is not None:
-        if state.rules_version >= 5 and state.online_worker_count == 1:
+        # Not after a timeout: the worker may still reveal the lost lease's sample.
+        if state.rules_version >= 5 and state.online_worker_count == 1 and group.reported_failures:
             return True
         if group.avoided_worker_id == session.worker_id or not is_reliable(
             state.workers[session.worker_id]
