@@ -7,6 +7,7 @@ import math
 import socket
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping, Sequence
+from typing import cast
 
 import msgspec
 
@@ -88,6 +89,9 @@ class ServerConnection(Connection):
             yield
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        # With TLS this runs after the handshake, during which the server may have been closed.
+        if self._server.is_closed:
+            cast(asyncio.Transport, transport).abort()
         super().connection_made(transport)
         self._server.connections.add(self)
 
@@ -192,6 +196,7 @@ class RpcServer:
         self.on_disconnect = on_disconnect
         self.on_progress = on_progress
         self.connections: set[ServerConnection] = set()
+        self.is_closed = False
         self._listener: asyncio.Server | None = None
         self._secret_timer: asyncio.TimerHandle | None = None
 
@@ -215,6 +220,7 @@ class RpcServer:
 
     def close(self) -> None:
         """Stop listening and drop every connection."""
+        self.is_closed = True
         if self._listener is not None:
             self._listener.close()
         if self._secret_timer is not None:

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import msgspec
 import pytest
+import uvloop
 
 from rollex.cluster.config.credentials import Credential
 from rollex.cluster.provisioning.certificates import generate_authority, issue_certificate
@@ -230,3 +231,23 @@ async def test_client_drops_a_server_that_has_only_a_retired_secret():
         await wait_until(lambda: not client.is_connected, timeout_s=30)
         with pytest.raises(RefusedError, match=Reason.UNAUTHENTICATED):
             await client.call(0, b"private")
+
+
+@pytest.mark.parametrize("run_coroutine", [asyncio.run, uvloop.run])
+def test_closed_server_drops_a_connection_that_was_in_its_tls_handshake(tmp_path, run_coroutine):
+    security = create_tls_security(tmp_path / "keys")
+
+    async def complete_handshake_after_close() -> None:
+        server = RpcServer(security, {0: echo_request})
+        address = await server.listen("127.0.0.1:0")
+        reader, writer = await asyncio.open_connection(*parse_address(address))
+        # Connections are accepted in order, so after this call the first one is accepted too.
+        with contextlib.closing(RpcClient(address, security)) as client:
+            await client.call(0)
+        server.close()
+        with contextlib.closing(writer), contextlib.suppress(ConnectionError):
+            await writer.start_tls(security.client_context, server_hostname="127.0.0.1")
+            assert await reader.read(1) == b""
+        await wait_until(lambda: not server.connections)
+
+    run_coroutine(complete_handshake_after_close())
