@@ -1,0 +1,20 @@
+# A recovering node can vote before it has copied its blobs
+
+**Found by** a model that compared the documents. Two pages said that a node copies its blobs before it votes. That holds only while the other two commit without it.
+
+**Why it stays.** A store learns what to fetch from the committed log, after it has registered in that log. When two nodes recover at once, as after a power loss
+or in a new cluster, nothing commits until one of them votes. With one recovering node and one that has died, the wait would last until the dead one returns.
+
+**Why nothing acknowledged is lost.**
+
+- The vote concerns only the log, which the node has in full by then.
+- A store deletes only what the committed log has released, and a blob counts as absent only if all three stores say so.
+- Each later write needs two fsynced copies, under incarnations that the log has on record.
+- A blob that has one copy left has that one whether or not the node votes. The vote lets the repair begin.
+- The node's status and `rollex health ledger` fail until the repair is done, so an operator who waits for them removes no last copy.
+
+**Rejected.** Waiting in every case. After a power loss that is a deadlock. With a dead peer it stops the ledger for blobs that perhaps only that peer has, and adds no copy.
+
+**Not fixed.** The two pages now state the condition, and the README lists it as a known issue.
+
+**Tests.** tests/integration/cluster/test_vote_before_repair.py shows that the last copy survives. known_issues/test_early_vote.py is expected to fail.
