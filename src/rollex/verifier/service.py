@@ -129,6 +129,8 @@ class _Verifier:
         self._slots = VerifierSlots(runner.slot_count)
         self._prefix_budget = PrefixBudget(stored.problems, secrets.SystemRandom())
         self._spare_audit_ids: set[int] = set()
+        # Each gets the result of the next `TakeChecks` that is submitted.
+        self._poll_futures: list[asyncio.Future[AssignedChecks]] = []
         # Checks taken and not finished, keyed by `is_audit`.
         self._open_counts = {False: 0, True: 0}
         self._verdicts = Batcher(
@@ -163,7 +165,11 @@ class _Verifier:
             # While checks are open, the counts in the command soon become too low.
             wait_s = _BUSY_POLL_S if any(self._open_counts.values()) else _IDLE_POLL_S
             next_take_at = time.monotonic() + _COMMAND_INTERVAL_S
+            futures, self._poll_futures = self._poll_futures, []
             checks = await self._ledger.submit(command, wait_s=wait_s)
+            for future in futures:
+                if not future.cancelled():
+                    future.set_result(checks)
             await self._stored.fetch_missing(
                 s.problem_index for s in (*checks.rescores, *checks.audits)
             )
@@ -221,6 +227,7 @@ class _Verifier:
         except RollexError as error:
             is_audit = version is not None
             verdicts = [create_verdict(s, is_audit, Outcome.ERROR, str(error)) for s in samples]
+        verdicts = await self._recheck_sole_failures(checks, version is not None, verdicts)
         prefix_audits = []
         for (sample, payload), verdict in zip(items, verdicts, strict=True):
             is_eligible = version is None and verdict.outcome is Outcome.PASS
@@ -231,6 +238,17 @@ class _Verifier:
                 self._finish_check(verdict)
         if prefix_audits:
             await asyncio.gather(*prefix_audits)
+
+    async def _recheck_sole_failures(
+        self, checks: AssignedChecks, is_audit: bool, verdicts: list[Verdict]
+    ) -> list[Verdict]:
+        """Make failures suspicions if another verifier has become available since `checks`."""
+        if not (_is_sole_verifier(checks, is_audit) and _find_failed_sample(verdicts)):
+            return verdicts
+        self._poll_futures.append(future := asyncio.get_running_loop().create_future())
+        if _is_sole_verifier(await future, is_audit):
+            return verdicts
+        return [create_suspicion(v) if v.outcome is Outcome.FAIL else v for v in verdicts]
 
     async def _audit_prefix(
         self, sample: Sample, payload: bytes, token_count: int, rescore: Verdict
@@ -265,6 +283,11 @@ class _Verifier:
                 )
             await self._self_test.check_scorer(samples, payloads, verdicts)
             if checks.is_sole_scorer and (failed := _find_failed_sample(verdicts)):
+                # The worker's samples are held during the controls and the next poll.
+                for verdict in verdicts:
+                    is_first = verdict.sample_id not in checks.confirming_rescore_ids
+                    if verdict.outcome is Outcome.FAIL and is_first:
+                        self._add_verdict(create_suspicion(verdict))
                 await self._controls.check_scorer(failed)
         # `rescore_samples` has repeated each overclaim, so a sole verifier has confirmed it.
         for index, verdict in enumerate(verdicts):
@@ -350,6 +373,10 @@ class _Verifier:
         tally = collections.Counter((verdict.is_audit, verdict.outcome) for verdict in verdicts)
         for (is_audit, outcome), verdict_count in tally.items():
             _VERDICTS.labels("audit" if is_audit else "rescore", outcome.value).inc(verdict_count)
+
+
+def _is_sole_verifier(checks: AssignedChecks, is_audit: bool) -> bool:
+    return checks.is_sole_auditor if is_audit else checks.is_sole_scorer
 
 
 def _find_failed_sample(verdicts: list[Verdict]) -> Sample | None:

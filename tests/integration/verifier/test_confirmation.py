@@ -13,6 +13,7 @@ from rollex.execution.process import FingerprintChangedError
 from rollex.policies.interface import Agreement, Comparison
 from rollex.protocol.samples import SampleState
 from rollex.protocol.settings import VerificationSettings
+from rollex.verifier.controls import Controls
 from rollex.verifier.service import VerifierOptions, run_verifier
 from rollex.verifier.verdicts import MachineFaultError
 from tests.support.known_issues import mark_known_issue
@@ -83,6 +84,49 @@ async def test_lasting_fault_beside_a_healthy_verifier_costs_no_sample(check, re
                 await volunteer.submit_samples()
                 await wait_until(lambda: not state.state_counts[SampleState.ACKNOWLEDGED])
         assert state.state_counts[SampleState.VERIFIED] == len(volunteer.acknowledged_ids)
+
+
+@pytest.mark.parametrize("method_name", ["verify_payloads", "score_payloads"])
+async def test_check_from_a_time_alone_bans_nobody_once_another_verifier_is_back(
+    monkeypatch, method_name
+):
+    has_started, may_finish = asyncio.Event(), asyncio.Event()
+
+    async def return_wrong_results(_runner, *arguments):
+        has_started.set()
+        await may_finish.wait()
+        return [MISMATCH if method_name == "verify_payloads" else Score(-1.0)] * len(arguments[-1])
+
+    monkeypatch.setattr(ScriptedRunner, method_name, return_wrong_results)
+    async with open_memory_cluster(verification=ALL_AUDITS) as cluster:
+        state = cluster.state
+        await cluster.add_volunteer().submit_samples()
+        async with run_scripted_verifier(cluster):
+            await wait_until(has_started.is_set)
+            cluster.start_verifier()
+            await wait_until(lambda: len(state.verifiers) == 2)
+            may_finish.set()
+            await wait_until(lambda: count_decided_samples(state))
+        assert not state.bans
+        assert state.state_counts[SampleState.VERIFIED] == 1
+
+
+@pytest.mark.parametrize(("check", "result"), [("audits", MISMATCH), ("scores", Score(-1.0))])
+async def test_only_verifier_holds_the_workers_samples_until_it_can_ban(monkeypatch, check, result):
+    may_finish = asyncio.Event()
+    for method_name in ("check_policy", "check_scorer"):
+        monkeypatch.setattr(Controls, method_name, lambda *_: may_finish.wait())
+    async with open_memory_cluster(verification=ALL_AUDITS) as cluster:
+        results, state, volunteer = [], cluster.state, cluster.add_volunteer()
+        async with run_scripted_verifier(cluster, **{check: results}):
+            await volunteer.submit_samples()
+            await wait_until(lambda: state.state_counts[SampleState.VERIFIED])
+            results += [result] * 1000
+            await volunteer.submit_samples()
+            await wait_until(lambda: state.suspicions)
+            assert not state.state_counts[SampleState.VERIFIED]
+            may_finish.set()
+            await wait_until(lambda: state.bans)
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
