@@ -1,8 +1,8 @@
 """A learner of several cells whose link to one of them is slower than 2 MB/s."""
 
 import contextlib
+import math
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -15,22 +15,32 @@ from tests.support.volunteers import open_memory_cluster
 from tests.unit.learner.test_group_comparison import create_sample
 
 LINK_BYTES_PER_S = 125_000
+PAYLOAD_SIZE = 10**6
 
 
-@pytest.mark.parametrize(
-    ("is_stalled", "other_ready_count", "other_bytes_per_s", "is_discarded"),
-    [
-        (False, 0, 10**8, False),
-        (False, 1, LINK_BYTES_PER_S, False),
-        (False, 1, 10**8, True),
-        (True, 0, 10**8, True),
-    ],
-)
-async def test_read_at_1_mbit_s_is_discarded_only_if_it_stalls_or_another_cell_is_faster(
-    tmp_path, is_stalled, other_ready_count, other_bytes_per_s, is_discarded
+class OtherCellLink:
+    """Its rate is `rate_ratio` times that of `slow_link`, however busy this machine is."""
+
+    def __init__(self, slow_link, ready_count, rate_ratio):
+        self._slow_link, self._ready_count, self._rate_ratio = slow_link, ready_count, rate_ratio
+
+    @property
+    def read_bytes_per_s(self):
+        return self._rate_ratio * self._slow_link.read_bytes_per_s
+
+    async def count_ready_samples(self):
+        return self._ready_count
+
+    def close(self):
+        pass
+
+
+async def read_from_slow_cell(
+    tmp_path, other_ready_count, rate_ratio, payload_size, *, is_stalled=False, recorded_size=None
 ):
+    """Return the number of samples read, and the rate that the learner measured for their cell."""
     sample = create_sample(1)
-    sample.record = replace(sample.record, payload_size=10**6)
+    sample.record = replace(sample.record, payload_size=recorded_size or payload_size)
 
     async def read_payload(_records):
         await blobs.get_blobs(digests)
@@ -41,7 +51,7 @@ async def test_read_at_1_mbit_s_is_discarded_only_if_it_stalls_or_another_cell_i
         await stores.start()
         stack.push_async_callback(stores.stop)
         stack.push_async_callback(link.aclose)
-        digests = await store_everywhere(stores, create_blobs(1, sample.record.payload_size))
+        digests = await store_everywhere(stores, create_blobs(1, payload_size))
         if is_stalled:
             # The other two stores keep answering that they lack the blob.
             digests = [bytes(32)]
@@ -52,11 +62,37 @@ async def test_read_at_1_mbit_s_is_discarded_only_if_it_stalls_or_another_cell_i
         clients = SimpleNamespace(ledger=cluster.ledger, blobs=blobs)
         supply = MultiCellSupply([clients] * 2, None, cluster.ledger.exchange.state.root.epoch, 0)
         stack.callback(supply.close)
-        slow_link, other_link = supply._links
+        slow_link = supply._links[0]
         slow_link.reader.read_claimed_samples = read_payload
-        other_link.count_ready_samples = AsyncMock(return_value=other_ready_count)
-        other_link.read_bytes_per_s = other_bytes_per_s
+        supply._links[1] = OtherCellLink(slow_link, other_ready_count, rate_ratio)
 
         samples = await supply.read_claimed_samples([sample.record])
 
-    assert len(samples) == (0 if is_discarded else 1)
+    return len(samples), slow_link.read_bytes_per_s
+
+
+@pytest.mark.parametrize(
+    ("is_stalled", "other_ready_count", "rate_ratio", "is_discarded"),
+    [
+        (False, 0, math.inf, False),
+        (False, 1, 3.9, False),
+        (False, 1, 4.1, True),
+        (True, 0, math.inf, True),
+    ],
+)
+async def test_read_at_1_mbit_s_is_discarded_only_if_it_stalls_or_another_cell_is_faster(
+    tmp_path, is_stalled, other_ready_count, rate_ratio, is_discarded
+):
+    sample_count, bytes_per_s = await read_from_slow_cell(
+        tmp_path, other_ready_count, rate_ratio, PAYLOAD_SIZE, is_stalled=is_stalled
+    )
+    assert sample_count == (0 if is_discarded else 1)
+    # A discarded read has taken over 4 s, and so gives only an upper bound.
+    assert bytes_per_s <= (PAYLOAD_SIZE / 4 if is_discarded else 1.01 * LINK_BYTES_PER_S)
+
+
+async def test_read_that_is_not_overdue_continues_beside_a_faster_cell(tmp_path):
+    sample_count, _ = await read_from_slow_cell(
+        tmp_path, 1, math.inf, LINK_BYTES_PER_S, recorded_size=10**9
+    )
+    assert sample_count == 1

@@ -20,3 +20,4 @@ def test_command_moves_the_directory_of_any_node_at_every_restore(tmp_path):
         script = command.replace(HOST_DATA_DIRECTORY, ".")
         subprocess.run(["sh", "-c", script], cwd=config.data_directory, check=True)
         assert not directory.exists()
+    assert len(list(config.data_directory.glob("*/ledger-*/replica"))) == 4
