@@ -6,7 +6,7 @@ An independent model tester found these in the commit history. Checks had been r
 |---|---|---|
 | P5a ignored partitions | A fault records the links that it cuts | `tests/unit/checker/test_predicates.py` |
 | That fix resolved `peers` again after the cut, so a new leader changed the recorded links | They are resolved once | `tests/unit/checker/test_recorded_partitions.py` |
-| A later ban justified `excluded` | A recorded cause of the ban must not follow the read | `tests/unit/checker/test_predicates.py` |
+| A later ban justified `excluded` | A record that causes or shows the ban must not follow the read | `tests/unit/checker/test_predicates.py` |
 | The simulated all-reduce had a timeout, which hid a hung rank | The timeout is removed | `python -m tests.simulation --cells` |
 | P2d exempted other cells near any ledger fault | The exemption is deleted with [bug 89](bug-089-cut-off-cell-acknowledges-stale-samples.md) | `tests/integration/promises/test_cells.py` |
 | The move test repeated a cancelled move and ignored the exit code | Its earlier form is restored, which passes since [bug 95](bug-095-slow-step-cancels-move.md) | `tests/integration/cluster/test_account_moves.py` |
@@ -15,6 +15,5 @@ An independent model tester found these in the commit history. Checks had been r
 
 Still open:
 
-- If a history shows a ban but none of its causes, the checker accepts `excluded` at any time.
 - `exhaustion` keeps batches of 4,200 and 512 releases per connection. One run with the earlier 2,800 and 4,096, on three
   shared cores, was void: its scheduling delay was 1,221 ms. It needs about ten cores.

@@ -226,6 +226,10 @@ VIOLATIONS: dict[str, Mutation] = {
         OperatorBan(200, 201, 0, is_lifted=False),
         Ban(202, 203, 0),
     ),
+    "P1a excluded before a ban of unrecorded cause": lambda r: add_records(
+        remove_records(change_record(r, "read4", state="excluded"), "catch", "ban"),
+        Ban(202, 203, 1),
+    ),
     "P5b acknowledged in an outage and lost": lambda r: add_records(
         lose_sample(r), Fault(52, 60, "pause", "ledger:all", [0, 1, 2])
     ),
@@ -240,6 +244,12 @@ ALLOWED: dict[str, Mutation] = {
     "acknowledgement lost": lambda r: change_record(r, "reveal2", result=TIMEOUT),
     "forgery never drawn": forge_sample,
     "stale retry": lambda r: add_records(r, Reveal(60, 61, 0, 3, 0, b"payload 3", False, OK)),
+    "excluded after a ban of unrecorded cause": lambda r: add_records(
+        remove_records(change_record(r, "read4", state="excluded"), "catch", "ban"), Ban(80, 81, 1)
+    ),
+    "excluded after a verdict, and shown later": lambda r: add_records(
+        remove_records(change_record(r, "read4", state="excluded"), "ban"), Ban(202, 203, 1)
+    ),
     "ban overlaps seal": lambda r: add_records(forge_sample(r), Ban(39, 40.5, 2)),
     "ban follows a move": lambda r: add_records(
         change_record(r, "ban", is_banned=False), Move(90, 91, 1, 7), Ban(90, 91, 7)

@@ -6,7 +6,6 @@ from functools import cached_property
 from rollex.bench.checker.bans import find_catches
 from rollex.bench.checker.index import OPEN_STATES, HistoryIndex, RunningMaximum, Violation
 from rollex.bench.history.records import (
-    Ban,
     Fault,
     Judgement,
     Lease,
@@ -120,10 +119,7 @@ class _ReadJudge:
         return "so it is lost"
 
     def _can_ban_precede(self, worker: int, read: Read) -> bool:
-        """A `Ban` may show a ban at any later time, so it counts only if no cause is recorded."""
         catches = self._catches.get(worker, [])
-        if catches and all(isinstance(catch, Ban) for catch in catches):
-            return True
         return not all(self._index.is_before(read, catch) for catch in catches)
 
     @cached_property
