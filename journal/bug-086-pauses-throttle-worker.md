@@ -26,4 +26,6 @@ showed a gap of 123 s in one run. The ledger cannot tell a pause from a withhold
 150 s after 17 pauses the worker delivered 369 samples, against 272 to 442 without it, and after 30 pauses 57 against 73. Other kinds of loss probably still
 raise the level. A one-slot withholder dropped 26 samples in 100 steps instead of 9, so it was undone. The gap of 145 s recurred in none of four runs without it.
 
+**Rejected.** Keeping the leases through a short pause. A pause is promised to return them, and their tasks would wait for a machine that may not resume.
+
 **Test.** `tests/integration/worker/test_owner_warnings.py`. `tests/unit/exchange/test_pauses_and_clones.py` tests the recovery, and its test of the doubling is expected to fail.

@@ -23,6 +23,7 @@ box followed by a heading that is only a formula, such as `#### x = 2`. A headin
 With its solution's last line below a box and `#### Final Answer`, 198 of 200 GSM8K answers score 1; all 200 solutions do as published.
 The published MATH solutions were not available to run.
 
-**Still open.** Free prose after a box, such as "she really makes 19", is not read. It has an expected failure.
+**Still open.** Free prose after a box, such as "she really makes 19", is not read. It has an expected failure. Dropping the box whenever the last number after it
+is new fixes that case, but gives 0 to a correct answer with a remark such as "Without the last egg, the answer is 16". Only the meaning of the words separates the two.
 
 **Tests.** `test_a_contradicted_box_does_not_score` and `test_a_label_has_no_hedge` in `tests/unit/environments/test_math_layouts.py`.

@@ -7,11 +7,13 @@ A row was also loaded if its own solution timed out.
 
 **Fix.** The tests' process reports its round trips on a descriptor that the program lacks, and each extends the timeout by 0.25 ms, up to 50 s in all.
 A row is skipped, with its line and the reason, if its solution times out or it needs over 250,000 round trips. Without a solution,
-they are counted in the source.
+they are counted in the source, which shows only loops over a constant `range`. Tests with a loop also run in the sandbox against placeholders that count
+their calls. That run ignores assertions, and ends where a result, an exception or a change of an argument could decide what follows.
 
 **Cost.** A slow program can use the part of the allowance that the round trips leave, and one that keeps a test calling ends after up to 50 s.
-A learner that gets almost no processor time can skip a good row.
+A learner that gets almost no processor time can skip a good row. A row with a loop and no solution takes one sandbox run to load.
 
-**Still open.** Without a solution, nothing shows how often a `while` loop or a loop over data runs. Such a row loads, and times out if its calls need over 50 s.
+**Still open.** Without a solution, nothing shows how often a loop such as `while i < 10**7: i = f(i)` runs: once for one task, and ten million times for another.
+Such a row loads, and times out if its calls need over 50 s. A stored run also keeps the rows of an earlier release, since leases and samples refer to problems by index.
 
-**Tests.** `test_round_trips_extend_the_timeout` and the three after it in `tests/unit/environments/test_python_boundary.py`. The open case is an expected failure there.
+**Tests.** `test_round_trips_extend_the_timeout` and those after it in `tests/unit/environments/test_python_boundary.py`. Both open cases are expected failures there.

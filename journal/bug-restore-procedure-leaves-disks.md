@@ -8,4 +8,5 @@
 
 **Fix.** It moves `ledger-*` to a new directory each time.
 
-**Test.** tests/unit/cluster/test_restore_procedure.py runs the documented command.
+**Test.** tests/unit/cluster/test_restore_procedure.py runs the documented command, and
+tests/reproductions/operator/restore_keeps_disks_of_fourth_cell.py restores four cells with it.

@@ -3,6 +3,7 @@
 import ast
 import builtins
 import functools
+import inspect
 import keyword
 import re
 import sys
@@ -10,6 +11,7 @@ from collections.abc import Sequence
 
 import msgspec
 
+from rollex.environments import python_call_probe
 from rollex.environments.interface import Score, ScoreStatus
 from rollex.environments.problem_files import (
     Row,
@@ -21,7 +23,7 @@ from rollex.environments.problem_files import (
 from rollex.environments.python_call_counts import estimate_round_trips
 from rollex.environments.python_excerpts import list_excerpted_names
 from rollex.environments.python_test_limits import find_unsupported_use, find_unverified_use
-from rollex.environments.sandbox import MAX_ROUND_TRIP_COUNT, Sandbox, SandboxLimits
+from rollex.environments.sandbox import MAX_ROUND_TRIP_COUNT, Sandbox, SandboxError, SandboxLimits
 from rollex.protocol.reasoning import strip_reasoning
 from rollex.protocol.run import Problem, encode_problems
 
@@ -130,7 +132,19 @@ class PythonEnvironment:
                 f"the tests need {count:,} round trips to the program's process; "
                 f"the limit is {MAX_ROUND_TRIP_COUNT:,}"
             )
+        if not has_solution and python_call_probe.has_loop(tests) and self._probe_calls(reference):
+            return f"the tests need over {MAX_ROUND_TRIP_COUNT:,} round trips to the program"
         return None
+
+    def _probe_calls(self, reference: _Reference) -> bool:
+        """Return whether the tests exceed `MAX_ROUND_TRIP_COUNT` with every correct program."""
+        arguments = reference.tests, reference.names, MAX_ROUND_TRIP_COUNT
+        source = f"{inspect.getsource(python_call_probe)}\nassert exceeds_round_trips{arguments!r}"
+        try:
+            return bool(self._sandbox.run_tests("", source, []).value)
+        except SandboxError:
+            # Tests that crash without a program may still accept a correct one.
+            return False
 
     def _can_import(self, statement: str) -> bool:
         """A timeout proves nothing, since this machine may be busy."""

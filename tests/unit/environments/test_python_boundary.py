@@ -3,7 +3,7 @@
 import pytest
 
 from rollex.environments.interface import Score, ScoreStatus
-from rollex.environments.python_problems import PythonEnvironment
+from rollex.environments.python_problems import PythonEnvironment, _parse_row
 from rollex.environments.sandbox import Sandbox, SandboxLimits
 from rollex.environments.sandbox_sets import create_frozenset
 from tests.support.known_issues import mark_known_issue
@@ -279,6 +279,21 @@ def test_a_program_cannot_report_round_trips(sandbox):
         ("stack = Stack()\nfor i in range(200_000): stack.push(i)", 0),
         ("assert f([abs(i) for i in range(10**6)])", 1),
         ("for i in f(10**6): assert i", 1),
+        ("i = 0\nwhile i < 10**6:\n assert f(i) is not None\n i += 1", 0),
+        ("items = [3] * 10**6\nfor i, x in enumerate(items):\n y = f(x)\n assert abs(y) < i", 0),
+        ("assert all(f(p) == p[0] for p in itertools.permutations(range(9)))", 0),
+        ("stack = Stack()\nfor x in 'ab' * 70_000: stack.push(x)", 0),
+        ("for x in 'a' * 250_000: assert f(x)", 1),
+        ("text = f()\nfor x in 'a' * 10**6: assert text.count(x)", 1),
+        ("stack = Stack()\nwhile not stack.is_empty(): stack.pop()", 1),
+        ("items = [1, 2]\nwhile items: f(items)", 1),
+        ("items = [1, 2]\nwhile len(items) > 0: f(items)", 1),
+        ("node = Node()\nwhile node is not None: node = node.next", 1),
+        ("node = Node()\nwhile node != None: node = node.next", 1),
+        ("xs = [1]\nfor x in xs:\n if (y := f(x)) is not None: xs.append(y)", 1),
+        ("xs = [1]\nfor i in itertools.count():\n f(xs)\n if not xs: break", 1),
+        ("try:\n for i in itertools.count(): f(i)\nexcept IndexError: pass", 1),
+        ("assert any(not f(i) for i in itertools.count())", 1),
         pytest.param(
             "i = 0\nwhile i < 10**7: i = f(i)",
             0,
@@ -288,6 +303,16 @@ def test_a_program_cannot_report_round_trips(sandbox):
 )
 def test_a_row_with_too_many_calls_is_skipped(tmp_path, tests, expected_count):
     assert count_loaded_rows(tmp_path, {"text": "Do.", "test_list": [tests]}) == expected_count
+
+
+@mark_known_issue("a run keeps its problems, and an earlier release accepted this row")
+def test_every_stored_problem_accepts_a_correct_program(tmp_path):
+    tests = "import io\nstream = io.StringIO()\nsys.stdout = stream\nf()\nassert stream.getvalue()"
+    row = {"text": "Print.", "test_list": [tests]}
+    environment = PythonEnvironment(write_rows(tmp_path / "code.jsonl", [MBPP_ROW, row]))
+    solutions = MBPP_ROW["code"], "def f(): print(1)"
+    problems = environment.reload_problems([_parse_row(MBPP_ROW), _parse_row(row)])
+    assert all(score.value for score in map(environment.score_completion, problems, solutions))
 
 
 def test_a_solution_shows_the_number_of_calls(tmp_path, monkeypatch, caplog):
