@@ -10,7 +10,7 @@ import pytest
 from rollex.admin import backup
 from rollex.environments.stored import StoredProblems
 from rollex.ledger.client.replica_protocol import NodeStatus
-from rollex.ledger.client.samples import fetch_page, read_deletable_blobs
+from rollex.ledger.client.samples import fetch_page, read_deletable_blobs, read_retained_blobs
 from rollex.protocol.errors import Reason, RefusedError, UnavailableError
 from rollex.protocol.manifests import StoredFile
 from rollex.weights.cache.sources import BlobSource
@@ -37,6 +37,19 @@ async def test_blob_is_not_taken_for_deleted_while_a_second_store_is_repaired(cl
     ledger = create_ledger(HEALTHY, NodeStatus(1, "follower", waiting_reason="repair"), None)
     with pytest.raises(UnavailableError):
         await read_deletable_blobs(ledger, cluster.client, [os.urandom(32)], timeout_s=1)
+
+
+@pytest.mark.parametrize(
+    "read_blobs", [read_retained_blobs, partial(read_deletable_blobs, timeout_s=6)]
+)
+async def test_read_succeeds_if_a_stopped_store_is_reported_only_after_it_began(
+    cluster, monkeypatch, read_blobs
+):
+    monkeypatch.setattr("rollex.ledger.client.samples._RETAINED_READ_TIMEOUT_S", 3)
+    digests = cluster.pin_upload(await cluster.client.put_blobs([b"stored"]))
+    statuses = [[HEALTHY] * 3, [HEALTHY, HEALTHY, None]]
+    ledger = Mock(get_node_statuses=AsyncMock(side_effect=statuses))
+    assert await read_blobs(ledger, cluster.client, [*digests, bytes(32)]) == [b"stored", None]
 
 
 async def test_reduced_page_is_read_under_its_new_digest(cluster, monkeypatch):

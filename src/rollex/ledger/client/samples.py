@@ -2,7 +2,8 @@
 
 import asyncio
 import contextlib
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
 
 from rollex.ledger.client.blobs import STALLED_READ_INTERVAL_S, BlobClient, read_while_needed
 from rollex.ledger.client.replicas import LedgerClient
@@ -89,8 +90,10 @@ async def read_retained_payloads(
 async def read_retained_blobs(
     ledger: LedgerClient, blobs: BlobClient, digests: list[bytes], *, is_bulk: bool = False
 ) -> list[bytes | None]:
-    blobs = await _exclude_unready_store(ledger, blobs)
-    return await blobs.get_blobs(digests, is_bulk=is_bulk, timeout_s=_RETAINED_READ_TIMEOUT_S)
+    async def read_blobs(client: BlobClient) -> list[bytes | None]:
+        return await client.get_blobs(digests, is_bulk=is_bulk, timeout_s=_RETAINED_READ_TIMEOUT_S)
+
+    return await _read_from_ready_stores(ledger, blobs, read_blobs)
 
 
 async def read_deletable_blobs(
@@ -111,8 +114,8 @@ async def read_deletable_blobs(
     first_timeout_s = min(timeout_s / 2, _ALL_STORES_TIMEOUT_S)
     with contextlib.suppress(UnavailableError):
         return await read_blobs(blobs, first_timeout_s)
-    return await read_blobs(
-        await _exclude_unready_store(ledger, blobs), timeout_s - first_timeout_s
+    return await _read_from_ready_stores(
+        ledger, blobs, partial(read_blobs, timeout_s=timeout_s - first_timeout_s)
     )
 
 
@@ -135,8 +138,27 @@ async def fetch_page(
     return await fetch_page(ledger, blobs, page_index, entry)
 
 
-async def _exclude_unready_store(ledger: LedgerClient, blobs: BlobClient) -> BlobClient:
-    """A live blob is on two stores, so one that two repaired stores lack is deleted."""
+async def _read_from_ready_stores(
+    ledger: LedgerClient,
+    blobs: BlobClient,
+    read_blobs: Callable[[BlobClient], Awaitable[list[bytes | None]]],
+) -> list[bytes | None]:
+    """A live blob is on two stores, so one that two repaired stores lack is deleted.
+
+    A node reports that its store has stopped only seconds later, so a read that times out is
+    repeated if the statuses then name another store.
+    """
+    index, tried_indexes = await _find_sole_unready_store(ledger), set()
+    while True:
+        tried_indexes.add(index)
+        try:
+            return await read_blobs(blobs if index is None else blobs.exclude_store(index))
+        except UnavailableError:
+            if (index := await _find_sole_unready_store(ledger)) in tried_indexes:
+                raise
+
+
+async def _find_sole_unready_store(ledger: LedgerClient) -> int | None:
     nodes = await ledger.get_node_statuses()
     unready_indexes = [i for i, node in enumerate(nodes) if not node or node.waiting_reason]
-    return blobs.exclude_store(unready_indexes[0]) if len(unready_indexes) == 1 else blobs
+    return unready_indexes[0] if len(unready_indexes) == 1 else None
