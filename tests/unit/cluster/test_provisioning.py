@@ -4,6 +4,7 @@ import ssl
 import stat
 
 import pytest
+from msgspec.structs import replace
 
 from rollex.cluster.config.credentials import (
     load_public_context,
@@ -15,6 +16,7 @@ from rollex.cluster.invites import InviteEncoder
 from rollex.cluster.provisioning.certificates import generate_authority, issue_certificate
 from rollex.cluster.provisioning.directories import (
     Topology,
+    add_cell,
     create_distributed_cluster,
     create_local_cluster,
     replace_ledger_host,
@@ -201,12 +203,33 @@ def test_edits_of_a_host_file_survive_every_provisioning_command(tmp_path):
     path, host_path = tmp_path / "rollex.toml", tmp_path / "hosts/a/rollex.toml"
     update_config_file(host_path, {"run.max_lag": 1})
     update_config_file(path, {"gateway.urls": ["https://a:7443"]})
-    write_host_directory(path, "a", [Role.LEARNER], None)
+    write_host_directory(path, "a", [Role.LEARNER, Role.GATEWAY], None)
     replace_ledger_host(path, 0, "a", None)
     replace_ledger_host(path, 1, "new", None)
     config = load_config(host_path)
     assert (config.run.max_lag, config.ledger.node_index) == (1, 0)
     assert config.list_cells() == load_config(path).list_cells()
+
+
+def test_edited_gateway_urls_of_a_host_survive_every_provisioning_command(tmp_path):
+    create_distributed_cluster(tmp_path, Topology(HOSTS), {})
+    path, urls = tmp_path / "rollex.toml", ["https://front:7443", "https://public.example"]
+    update_config_file(tmp_path / "hosts/front/rollex.toml", {"gateway.urls": urls})
+    add_cell(path, Topology({Role.LEDGER: ["d", "e", "f"], Role.GATEWAY: ["g"]}), [], None)
+    edited_cell = replace(load_config(path).list_cells()[1], gateway_urls=["https://g.example"])
+    update_config_file(tmp_path / "hosts/d/rollex.toml", {"cells": [edited_cell]})
+    replace_ledger_host(path, 0, "d", None, cell_index=1)
+    replace_ledger_host(path, 1, "new", None, cell_index=1)
+    replace_ledger_host(path, 1, "other", None)
+    write_host_directory(path, "front", [Role.GATEWAY, Role.DASHBOARD], None)
+    first, second = load_config(path).list_cells()
+    expected_by_host = {
+        "front": [replace(first, gateway_urls=urls), second],
+        "d": [first, replace(second, gateway_urls=edited_cell.gateway_urls)],
+        "trainer": [first, second],
+    }
+    for host, expected in expected_by_host.items():
+        assert load_config(tmp_path / "hosts" / host).list_cells() == expected
 
 
 @pytest.mark.parametrize(

@@ -329,8 +329,21 @@ def _change_cell(
     for host, roles in roles_by_host.items():
         _write_host(config_path, host, roles, certificate_directory, overrides)
     for directory in list_host_directories(config_path):
-        update_config_file(directory / CONFIG_FILE_NAME, values)
+        _update_host_file(directory / CONFIG_FILE_NAME, cells, len(config.list_cells()), {})
     update_config_file(config_path, values)
+
+
+def _update_host_file(
+    path: Path, cells: Sequence[CellConfig], kept_url_cell_count: int, values: Mapping[str, Any]
+) -> None:
+    """Set `values` and `cells`, except the gateway URLs of the first `kept_url_cell_count` cells.
+
+    The operator edits those URLs in each host's file.
+    """
+    new_cells = list(cells)
+    for index, cell in enumerate(load_config(path).list_cells()[:kept_url_cell_count]):
+        new_cells[index] = replace(cells[index], gateway_urls=cell.gateway_urls)
+    update_config_file(path, {**values, **encode_cells(new_cells)})
 
 
 def _choose_host_cell(config_path: Path, config: Config, host: str, cell_index: int | None) -> int:
@@ -359,6 +372,8 @@ def _write_host(
     output_directory = host_directory / "credentials"
     if certificate_directory is not None:
         check_supplied_certificates(config.credentials_directory, certificate_directory, [host])
+    previous_config = load_config(config_path)
+    added_roles = set(roles).difference(find_host_roles(previous_config, host_directory))
     roles = find_host_roles(config, host_directory, roles)
     host_path = host_directory / CONFIG_FILE_NAME
     values = {**overrides, "credentials_directory": output_directory.name}
@@ -372,8 +387,10 @@ def _write_host(
     if host in (ledger_hosts := _list_ledger_hosts(config.get_own_cell())):
         values["ledger.node_index"] = ledger_hosts.index(host)
     if host_path.exists():
-        # The host's other keys may have been edited.
-        update_config_file(host_path, encode_cells(config.list_cells()) | values)
+        # Only these roles use gateway URLs, so those of any other host may be outdated.
+        is_url_user_new = not added_roles.isdisjoint((Role.GATEWAY, Role.LEDGER))
+        kept_url_cell_count = 0 if is_url_user_new else len(previous_config.list_cells())
+        _update_host_file(host_path, config.list_cells(), kept_url_cell_count, values)
     else:
         write_config_file(host_path, read_config_text(config_path), values)
     return host_directory
