@@ -25,4 +25,4 @@ arrive there during the rest of its 10 s.
 
 **Tests.** `test_command_in_one_cell_cancels_a_late_one_in_another` and `test_command_that_arrives_after_its_timeout_has_no_effect` in
  tests/integration/promises/test_late_commands.py;
-tests/unit/exchange/test_late_lift_in_cell.py.
+tests/unit/exchange/test_late_lift_in_cell.py. The open case is expected to fail in tests/integration/known_issues/test_late_commands.py.
