@@ -33,6 +33,7 @@ from rollex.protocol.envelopes import Envelope, LogCommand
 from rollex.protocol.errors import ConfigError, Reason, RefusedError
 from rollex.protocol.queries import GetPosition
 
+DEFAULT_KEPT_BACKUP_COUNT = 24
 MAX_ATTEMPTS = 5
 MAX_READ_BYTES = 32 * 2**20
 READ_TIMEOUT_S = 120.0
@@ -41,11 +42,12 @@ _logger = logging.getLogger(__name__)
 
 
 async def write_backup(
-    config: Config, clients: Clients, path: Path, kept_count: int
+    config: Config, clients: Clients, path: Path, kept_count: int | None
 ) -> list[State]:
     """Write each cell's state and the blobs that it needs to `path`, and return the states.
 
-    They include every command that was acknowledged before the call.
+    They include every command that was acknowledged before the call. A `kept_count` of None
+    stands for that of the previous backup, and at least DEFAULT_KEPT_BACKUP_COUNT.
     """
     # Name a cell that is down before any work is done.
     await call_cells(clients, lambda c: c.ledger.query(GetPosition(), timeout_s=ADMIN_TIMEOUT_S))
@@ -60,10 +62,9 @@ async def write_backup(
 
 
 async def _attempt_backup(
-    config: Config, clients: Clients, path: Path, kept_count: int, previous: ArchiveSummaries
+    config: Config, clients: Clients, path: Path, kept_count: int | None, previous: ArchiveSummaries
 ) -> list[State]:
-    start = RecordBackup(secrets.randbits(63), kept_count, is_complete=False)
-    completion = replace(start, is_complete=True)
+    start = RecordBackup(secrets.randbits(63), DEFAULT_KEPT_BACKUP_COUNT, is_complete=False)
     await clients.ledger.submit(start, timeout_s=ADMIN_TIMEOUT_S)
     cells = config.list_cells()
     copies = await asyncio.gather(*(_copy_cell(config, clients, i) for i in range(len(cells))))
@@ -77,6 +78,8 @@ async def _attempt_backup(
     check_no_cell_is_ahead(state.root)
     # Before the completion, which drops the oldest backup: this one may yet fail.
     write_checkpoint_record(config, state.root)
+    kept_count = kept_count or max(start.kept_count, state.root.kept_backup_count)
+    completion = replace(start, kept_count=kept_count, is_complete=True)
     record_backup(state.root, completion)
     reduce_to_backup(state, remote_states)
     await asyncio.to_thread(preserve_superseded_backup, path, previous, state)

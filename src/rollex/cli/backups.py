@@ -24,13 +24,14 @@ def create_backup(
         Path, typer.Argument(help="The file to write, or an existing directory to update.")
     ],
     keep_checkpoints: Annotated[
-        int,
+        int | None,
         typer.Option(
             min=1,
             max=MAX_KEPT_BACKUP_COUNT,
-            help="Recent backups whose external checkpoints the trainer keeps.",
+            help="Recent backups whose external checkpoints the trainer keeps. "
+            "Default: as for the previous backup, and at least 24.",
         ),
-    ] = 24,
+    ] = None,
     index: IndexOption = None,
     config_path: ConfigOption = None,
 ) -> None:
@@ -43,7 +44,7 @@ def create_backup(
     )
     size = "" if file.is_dir() else f" ({file.stat().st_size / 1e6:.1f} MB)"
     print(f"Wrote {file}{size}: {_describe_states(states)}.")
-    _print_external_checkpoint(states[0])
+    _print_external_checkpoints(states[0])
 
 
 def restore_backup(
@@ -75,7 +76,7 @@ def restore_backup(
     print(
         f"Restored {_describe_states(states)}. Start all three ledger nodes, then the other roles."
     )
-    _print_external_checkpoint(states[0])
+    _print_external_checkpoints(states[0])
     print(
         "No new machine can enroll yet. Repeat the bans and revocations that followed the backup, "
         "then run `rollex invite resume --all`."
@@ -89,9 +90,11 @@ def _describe_states(states: "list[State]") -> str:
     return f"{position}, {account_count} accounts, {ban_count} bans"
 
 
-def _print_external_checkpoint(state: "State") -> None:
-    checkpoint = state.root.checkpoint
-    if checkpoint is None and state.root.kept_checkpoints:
-        checkpoint = (state.root.start_point or state.root.kept_checkpoints[-1].point).checkpoint
-    if checkpoint is not None and isinstance(uri := checkpoint.location, str):
-        print(f"The trainer's checkpoint is not in the backup. Keep it: {format_cell(uri)}")
+def _print_external_checkpoints(state: "State") -> None:
+    kept_checkpoints = [kept.point.checkpoint for kept in state.root.kept_checkpoints]
+    for checkpoint in dict.fromkeys((state.root.checkpoint, *reversed(kept_checkpoints))):
+        if checkpoint is not None and isinstance(uri := checkpoint.location, str):
+            print(
+                f"The trainer's checkpoint of version {checkpoint.version} is not in the backup. "
+                f"Keep it: {format_cell(uri)}"
+            )

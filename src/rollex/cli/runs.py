@@ -12,7 +12,7 @@ _RunIdOption = Annotated[
     typer.Option(
         parser=bytes.fromhex,
         metavar="ID",
-        help="The run that has the version, if 0.5.0 has restored it under a new ID.",
+        help="The run that has the version, if the error without this option names one.",
     ),
 ]
 

@@ -33,9 +33,15 @@ def list_restart_points(state: State, _query: ListRestartPoints) -> RestartPoint
 
 
 def _list_unattributed_points(state: State) -> list[RestartPoint]:
-    """The first run of a series has checkpoints with other run IDs only if it was restored."""
+    """The first run of a series has checkpoints with other run IDs only if it was restored.
+
+    A later run has them until it publishes version 1, if it started from an external checkpoint.
+    """
+    if not (run_points := checkpoints.list_run_points(state.root)):
+        return []
     is_first_run = state.cell.run_series.ended_count == (0 if state.root.run else 1)
-    if not is_first_run or not (run_points := checkpoints.list_run_points(state.root)):
+    checkpoint = run_points[-1].checkpoint
+    if not (is_first_run or (checkpoint.version == 0 and isinstance(checkpoint.location, str))):
         return []
     return [point for point in checkpoints.list_all_points(state.root) if point not in run_points]
 
@@ -74,6 +80,7 @@ def end_run(state: State, command: EndRun) -> None:
             started_backups=root.started_backups if rules_version >= 5 else {},
             complete_backups=root.complete_backups,
             backup_checkpoints=root.backup_checkpoints,
+            kept_backup_count=root.kept_backup_count,
             ended_learner_tokens=list_ended_tokens(root) if rules_version >= 5 else [],
         )
     state.root.start_point = command.start

@@ -215,8 +215,8 @@ class RestartPoints(Struct):
     policy: PluginSpec
     # The version of the run's last checkpoint, if 0.5.0 has deleted its weights.
     lost_version: int | None
-    # In a restored run, those with another run ID. Each is an earlier run's, or this run's from
-    # before a restore by 0.5.0, which did not relabel them.
+    # In a restored run, or one that has only an external version 0, those with another run ID.
+    # Each is an earlier run's, or this run's from before a restore by 0.5.0, which kept their ID.
     unattributed_points: list[RestartPoint] = []
 
 

@@ -1,4 +1,5 @@
 import asyncio
+import re
 import shutil
 import tarfile
 from unittest import mock
@@ -195,6 +196,35 @@ async def test_the_trainer_learns_which_external_checkpoints_backups_name(cluste
         assert await client.list_needed_checkpoints() == {"uri-0", "uri-2"}
         await run_rollex(*create, "--keep-checkpoints=1")
         assert await client.list_needed_checkpoints() == {"uri-2"}
+
+
+async def test_a_backup_without_keep_checkpoints_does_not_lower_the_count(
+    cluster, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(backup_module, "DEFAULT_KEPT_BACKUP_COUNT", 2, raising=False)
+    config = load_node_config(cluster, 0)
+    async with connect_learner(cluster.config_path) as client:
+        await client.open_session(lambda: build_state(0))
+        for version, kept_count, oldest_version in (
+            *[(1, 3, 1), (2, None, 1), (3, None, 1), (4, None, 2)],
+            *[(5, 1, 5), (6, None, 5), (7, None, 6)],
+        ):
+            await client.publish_version(build_state(version))
+            await backup_module.write_backup(config, cluster.clients, tmp_path / "tar", kept_count)
+            expected = {f"uri-{each}" for each in range(oldest_version, version + 1)}
+            assert await client.list_needed_checkpoints() == expected
+
+
+async def test_a_backup_prints_the_uri_of_every_kept_checkpoint(tmp_path):
+    overrides = {"run.retention.keep_checkpoint_every_versions": 2}
+    async with open_cluster(tmp_path / "run", **overrides) as cluster:
+        async with connect_learner(cluster.config_path) as client:
+            await client.open_session(lambda: build_state(0))
+            for version in range(1, 6):
+                await client.publish_version(build_state(version))
+        flags = ["--index=0", "--config", cluster.directory]
+        output = (await run_rollex("backup", "create", tmp_path / "backup.tar", *flags)).stdout
+        assert re.findall("Keep it: (.*)", output) == ["uri-5", "uri-4", "uri-2"]
 
 
 async def test_a_second_backup_is_refused_once_the_first_has_copied_the_state(cluster, tmp_path):

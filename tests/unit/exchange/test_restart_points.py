@@ -247,3 +247,47 @@ def test_machine_whose_invite_is_newer_than_the_backup_waits_until_it_is_importe
     harness.import_account("lab", 1)
     volunteer.attach([])
     assert len(harness.state.accounts["lab"].worker_ids) == 1
+
+
+@pytest.mark.parametrize("is_complete", [True, False])
+def test_kept_checkpoints_of_a_backup_by_0_5_0_are_needed_after_the_upgrade(is_complete):
+    retention = RetentionSettings(keep_checkpoint_every_versions=10, kept_checkpoint_count=2)
+    harness = CheckpointHarness(rules_version=4, retention=retention)
+    harness.is_external = True
+    harness.publish(25)
+    harness.apply(RecordBackup(1, 24, is_complete=False))
+    if is_complete:
+        harness.apply(RecordBackup(1, 24, is_complete=True))
+    harness.rules_version = RULES_VERSION
+    harness.publish(15)
+    assert list_needed_uris(harness) == {f"checkpoint 0-{v}" for v in (10, 20, 25, 30, 40)}
+    harness.apply(RecordBackup(1, 24, is_complete=True))
+    record_backup(harness, 2, kept_count=1)
+    assert list_needed_uris(harness) == {"checkpoint 0-30", "checkpoint 0-40"}
+
+
+def test_kept_backup_count_survives_the_upgrade_and_the_end_of_a_run():
+    harness = CheckpointHarness(rules_version=4)
+    for backup_id in range(30):
+        record_backup(harness, backup_id, kept_count=100)
+    assert harness.root.kept_backup_count == 0
+    harness.rules_version = RULES_VERSION
+    harness.publish()
+    assert harness.root.kept_backup_count == 30
+    record_backup(harness, 30, kept_count=100)
+    harness.end_run()
+    assert harness.root.kept_backup_count == 100
+
+
+def test_start_from_an_external_checkpoint_keeps_the_others_until_version_1():
+    harness = CheckpointHarness(retention=RetentionSettings(keep_checkpoint_every_versions=10))
+    harness.is_external = True
+    harness.publish(25)
+    points = harness.list_points()
+    for start in points:
+        harness.end_run(start)
+        harness.create_next_run(start=start)
+        other_points = harness.exchange.query(ListRestartPoints()).unattributed_points
+        assert other_points[:3] == points
+    harness.publish()
+    assert list_needed_uris(harness) == {"checkpoint 3-1"}

@@ -20,18 +20,29 @@ def record_backup(
     if command.is_complete and command.backup_id in started:
         complete[command.backup_id] = started.pop(command.backup_id)
         state.complete_backups = dict([*complete.items()][-command.kept_count :])
+        if rules_version >= 5:
+            state.kept_backup_count = command.kept_count
     elif not command.is_complete:
         state.backup_count += 1
         started[command.backup_id] = state.checkpoint
         state.started_backups = dict([*started.items()][-_MAX_STARTED_BACKUP_COUNT:])
         if rules_version >= 5:
-            kept = (kept.point.checkpoint for kept in state.kept_checkpoints)
-            _add_backup_checkpoints(state, command.backup_id, kept)
+            _add_backup_checkpoints(state, command.backup_id, _list_kept_checkpoints(state))
     state.backup_checkpoints = {
         backup_id: checkpoints
         for backup_id, checkpoints in state.backup_checkpoints.items()
         if backup_id in state.started_backups or backup_id in state.complete_backups
     }
+
+
+def upgrade_backup_records(state: RootState) -> None:
+    """Add what 0.5.0 did not record: the kept checkpoints of its backups, and `kept_count`.
+
+    Each of those checkpoints is still kept, or 0.5.0 has let the trainer delete it.
+    """
+    state.kept_backup_count = len(state.complete_backups)
+    for backup_id in (*[*state.complete_backups][-1:], *state.started_backups):
+        _add_backup_checkpoints(state, backup_id, _list_kept_checkpoints(state))
 
 
 def adopt_checkpoints(state: RootState, checkpoints: Iterable[Checkpoint]) -> None:
@@ -45,9 +56,12 @@ def adopt_checkpoints(state: RootState, checkpoints: Iterable[Checkpoint]) -> No
 
 def list_needed_checkpoints(state: RootState, _query: ListNeededCheckpoints) -> list[Checkpoint]:
     named = (*state.complete_backups.values(), *state.started_backups.values(), state.checkpoint)
-    kept = (kept.point.checkpoint for kept in state.kept_checkpoints)
     others = chain.from_iterable(state.backup_checkpoints.values())
-    return list(dict.fromkeys(filter(None, (*others, *kept, *named))))
+    return list(dict.fromkeys(filter(None, (*others, *_list_kept_checkpoints(state), *named))))
+
+
+def _list_kept_checkpoints(state: RootState) -> list[Checkpoint]:
+    return [kept.point.checkpoint for kept in state.kept_checkpoints]
 
 
 def _add_backup_checkpoints(

@@ -60,8 +60,15 @@ def rotate_checkpoints(state: RootState, stores: StoreState, limit_bytes: float)
 
 def release_excess_checkpoints(state: RootState, stores: StoreState, limit_bytes: float) -> None:
     kept, limit_count = state.kept_checkpoints, state.settings.retention.kept_checkpoint_count
+    if state.version == 0 and has_external_start(state):
+        limit_count = len(kept)
     while len(kept) > limit_count or _count_bytes(kept) > limit_bytes:
         unpin_blobs(stores, kept.pop(0).blobs)
+
+
+def has_external_start(state: RootState) -> bool:
+    """If so, the file may be missing. Earlier runs' checkpoints then stay until version 1."""
+    return state.start_point is not None and isinstance(state.start_point.checkpoint.location, str)
 
 
 def release_earlier_runs(state: RootState, stores: StoreState) -> None:

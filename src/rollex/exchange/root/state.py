@@ -155,6 +155,8 @@ class RootState(Struct):
     move_suspensions: dict[str, MoveSuspension] = {}
     # If so, the ledger may have issued invites of which it has no record.
     is_restored: bool = False
+    # The `kept_count` of the latest complete backup.
+    kept_backup_count: int = 0
 
     def is_account_stopped(self, name: str) -> bool:
         suspension = self.move_suspensions.get(name)
