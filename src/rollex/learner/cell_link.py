@@ -27,6 +27,8 @@ from rollex.protocol.queries import CountReadySamples, GetBatch, GetStatus
 logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
+# It gets an upper bound on a read's bytes per second, and the seconds since its start.
+RateComparison = Callable[[float, float], Awaitable[bool]]
 
 # Longer than an election.
 CALL_TIMEOUT_S = 2.0
@@ -53,6 +55,8 @@ class CellLink:
         self.unclaimed = SampleCounts()
         # The rate of the last read, or an upper bound on that of a read in progress.
         self.read_bytes_per_s = math.inf
+        # The samples of the reads in progress, and those of all finished reads.
+        self.pending_count = self.delivered_count = 0
         self._ledger = clients.ledger
         self._blobs = clients.blobs
         self._epoch = epoch
@@ -78,32 +82,15 @@ class CellLink:
         return claimed.records if claimed else []
 
     async def read_claimed_samples(
-        self, records: list[SampleRecord], has_faster_cell: Callable[[float], Awaitable[bool]]
+        self, records: list[SampleRecord], are_others_faster: RateComparison
     ) -> list[TrainingSample]:
-        """An overdue read goes on while it makes progress, unless `has_faster_cell(its rate)`."""
-        loop, byte_count = asyncio.get_running_loop(), sum(each.payload_size for each in records)
-        started_at = loop.time()
-        deadline = due_at = started_at + 2 * CALL_TIMEOUT_S + byte_count / _MIN_READ_BYTES_PER_S
-        progress_count = self._blobs.read_progress_count
-        reading = self._start_task(self.reader.read_claimed_samples(records))
-        while not (await asyncio.wait([reading], timeout=CALL_TIMEOUT_S / 4))[0]:
-            await self.count_ready_samples()
-            if self._blobs.read_progress_count > progress_count:
-                progress_count = self._blobs.read_progress_count
-                deadline = max(deadline, loop.time() + 2 * CALL_TIMEOUT_S)
-            max_bytes_per_s = byte_count / (loop.time() - started_at)
-            self.read_bytes_per_s = min(self.read_bytes_per_s, max_bytes_per_s)
-            is_too_slow = loop.time() > deadline or (
-                loop.time() > due_at and await has_faster_cell(max_bytes_per_s)
-            )
-            if not reading.done() and (self._suspension_count or is_too_slow):
-                self._release_records(records)
-                self._suspend(reading)
-                return []
-        self.read_bytes_per_s = byte_count / max(loop.time() - started_at, _MIN_READ_DURATION_S)
-        if len(samples := reading.result()) < len(records):
-            read_ids = {sample.record.sample_id for sample in samples}
-            self._lost_ids |= {record.sample_id for record in records} - read_ids
+        """An overdue read goes on while it makes progress, unless `are_others_faster`."""
+        self.pending_count += len(records)
+        try:
+            samples = await self._read_samples(records, are_others_faster)
+        finally:
+            self.pending_count -= len(records)
+        self.delivered_count += len(samples)
         return samples
 
     async def prepare_batch(self, request: SealRequest) -> PreparedPart | None:
@@ -141,6 +128,35 @@ class CellLink:
     def close(self) -> None:
         for task in self._tasks:
             task.cancel()
+
+    async def _read_samples(
+        self, records: list[SampleRecord], are_others_faster: RateComparison
+    ) -> list[TrainingSample]:
+        loop, byte_count = asyncio.get_running_loop(), sum(each.payload_size for each in records)
+        started_at = loop.time()
+        deadline = due_at = started_at + 2 * CALL_TIMEOUT_S + byte_count / _MIN_READ_BYTES_PER_S
+        progress_count = self._blobs.read_progress_count
+        reading = self._start_task(self.reader.read_claimed_samples(records))
+        while not (await asyncio.wait([reading], timeout=CALL_TIMEOUT_S / 4))[0]:
+            await self.count_ready_samples()
+            if self._blobs.read_progress_count > progress_count:
+                progress_count = self._blobs.read_progress_count
+                deadline = max(deadline, loop.time() + 2 * CALL_TIMEOUT_S)
+            elapsed_s = loop.time() - started_at
+            max_bytes_per_s = byte_count / elapsed_s
+            self.read_bytes_per_s = min(self.read_bytes_per_s, max_bytes_per_s)
+            is_too_slow = loop.time() > deadline or (
+                loop.time() > due_at and await are_others_faster(max_bytes_per_s, elapsed_s)
+            )
+            if not reading.done() and (self._suspension_count or is_too_slow):
+                self._release_records(records)
+                self._suspend(reading)
+                return []
+        self.read_bytes_per_s = byte_count / max(loop.time() - started_at, _MIN_READ_DURATION_S)
+        if len(samples := reading.result()) < len(records):
+            read_ids = {sample.record.sample_id for sample in samples}
+            self._lost_ids |= {record.sample_id for record in records} - read_ids
+        return samples
 
     async def _call(
         self,

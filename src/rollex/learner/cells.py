@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from rollex.environments.stored import StoredProblems
 from rollex.learner.batches import TrainingSample
-from rollex.learner.cell_link import CALL_TIMEOUT_S, CellLink
+from rollex.learner.cell_link import CALL_TIMEOUT_S, CellLink, RateComparison
 from rollex.learner.supply import ReplayedSamples
 from rollex.ledger.client.cells import CellClients
 from rollex.protocol.batches import (
@@ -81,7 +81,10 @@ class MultiCellSupply:
 
     async def read_claimed_samples(self, records: list[SampleRecord]) -> list[TrainingSample]:
         parts = self._divide_records(records).items()
-        reads = (link.read_claimed_samples(part, self._has_faster_cell) for link, part in parts)
+        reads = (
+            link.read_claimed_samples(part, self._create_rate_comparison(link))
+            for link, part in parts
+        )
         return [*chain(*await asyncio.gather(*reads))]
 
     async def seal_batch(self, request: SealRequest) -> SealedBatch:
@@ -135,10 +138,29 @@ class MultiCellSupply:
     async def _list_current_cells(self, wait_s: float = 0) -> list[int]:
         return await self._root.query(ListCurrentCells(self._epoch), wait_s=wait_s)
 
-    async def _has_faster_cell(self, bytes_per_s: float) -> bool:
-        """Whether a cell with ready samples reads much faster, or has not been read yet."""
-        links = [link for link in self._links if link.read_bytes_per_s > _RATE_RATIO * bytes_per_s]
-        return any(await asyncio.gather(*(link.count_ready_samples() for link in links)))
+    def _create_rate_comparison(self, own_link: CellLink) -> RateComparison:
+        """Compare a read that starts now with the cells that read much faster, or have not yet.
+
+        They are faster only if they supply more samples per second than `own_link` can deliver.
+        """
+        start_counts = {link: link.delivered_count for link in self._links}
+        other_samples_per_s = 0.0
+
+        def count_new_samples(link: CellLink) -> int:
+            return link.delivered_count - start_counts[link]
+
+        async def are_others_faster(bytes_per_s: float, elapsed_s: float) -> bool:
+            nonlocal other_samples_per_s
+            min_bytes_per_s = _RATE_RATIO * bytes_per_s
+            links = [link for link in self._links if link.read_bytes_per_s > min_bytes_per_s]
+            ready_counts = await asyncio.gather(*(link.count_ready_samples() for link in links))
+            other_count = sum(ready_counts) + sum(map(count_new_samples, links))
+            # A cell's supply stops at its admission limit while the step waits for this read.
+            other_samples_per_s = max(other_samples_per_s, other_count / elapsed_s)
+            own_count = own_link.pending_count + count_new_samples(own_link)
+            return other_samples_per_s >= own_count / elapsed_s
+
+        return are_others_faster
 
     async def _report_unreachable_cell(self, cell_index: int) -> None:
         await self._root.submit(ReportUnreachableCell(self._epoch, cell_index))

@@ -21,6 +21,8 @@ PAYLOAD_SIZE = 10**6
 class OtherCellLink:
     """Its rate is `rate_ratio` times that of `slow_link`, however busy this machine is."""
 
+    delivered_count = 0
+
     def __init__(self, slow_link, ready_count, rate_ratio):
         self._slow_link, self._ready_count, self._rate_ratio = slow_link, ready_count, rate_ratio
 
