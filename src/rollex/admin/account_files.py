@@ -107,6 +107,7 @@ def _read_jsonl(text: str) -> _NumberedRecords:
 def _read_csv(text: str) -> _NumberedRecords:
     lines = io.StringIO(text, newline=None).readlines()
     header_end, delimiter, columns = _find_header(lines)
+    _check_title_lines(lines[: header_end - 1], delimiter, columns)
     reader = csv.reader(lines[header_end:], delimiter=delimiter, skipinitialspace=True, strict=True)
     # That of the row's first line, since a quoted cell may span several.
     line_number = header_end + 1
@@ -119,6 +120,17 @@ def _read_csv(text: str) -> _NumberedRecords:
             line_number = header_end + 1 + reader.line_num
     except csv.Error as error:
         raise _RowError(line_number, f"not valid CSV; check its quotes: {error}") from error
+
+
+def _check_title_lines(lines: list[str], delimiter: str, columns: list[str]) -> None:
+    """Refuse a row that a sort has moved above the header, which would be skipped as a title."""
+    for line_number, line in enumerate(lines, 1):
+        with contextlib.suppress(csv.Error, KeyError, ValueError):
+            cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
+            record = dict(zip(columns, cells, strict=False))
+            for column in ("machines", "reputation"):
+                _parse_count(column, record[column])
+            raise _RowError(line_number, "this row is above the header; move the header to the top")
 
 
 def _find_header(lines: list[str]) -> tuple[int, str, list[str]]:

@@ -42,6 +42,7 @@ def test_files_as_people_save_them_read_the_same(tmp_path, text):
         ("a,1,2\n", ":1: no line is a header"),
         (HEADER, ":1: the file has no accounts"),
         (HEADER + "a,1,2\n\nb,1.5,2\n", ":4: machines '1.5' is not a whole number"),
+        ("Registry,2027,\n42lab,2,300\n" + HEADER + "b,1,2\n", ":2: this row is above the header"),
         (HEADER + "a,-1,2\n", ":2: machines '-1'"),
         (HEADER + "a,1,NaN\n", ":2: reputation 'NaN'"),
         (HEADER + "a,1,2.000\n", ":2: reputation '2.000' is ambiguous"),
