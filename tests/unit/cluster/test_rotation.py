@@ -157,6 +157,18 @@ def test_a_process_keeps_its_secrets_while_their_file_is_incomplete(tmp_path, mo
     assert security.list_secrets(Role.OPERATOR) == secrets
 
 
+def test_a_prepared_root_can_be_activated_with_the_maximum_count_of_secrets(tmp_path):
+    config, path = create_local_cluster(tmp_path), tmp_path / "rollex.toml"
+    for _ in range(MAX_SECRET_COUNT - 1):
+        rotate_credentials(path, None)
+    prepare_root(path, None)
+    previous_secrets = load_security(config).list_secrets(Role.OPERATOR)
+    rotate_credentials(path, None)
+    assert load_security(config).list_secrets(Role.OPERATOR)[1:] == previous_secrets[:-1]
+    retire_credentials(path)
+    assert len(load_security(config).list_secrets(Role.OPERATOR)) == 1
+
+
 def supply_certificates(directory):
     certificates.generate_authority(directory)
     for host in "abc":

@@ -71,6 +71,9 @@ def add_cluster_secret(directory: Path) -> None:
     # Only the operator's directory has this file.
     read_credential(directory, Credential.INVITE_KEY)
     current = read_secrets(directory, Credential.CLUSTER_SECRET)
+    if has_prepared_root(directory):
+        # It prevents a retirement. Hosts must have it by now, and so have the newer secrets too.
+        current = current[: MAX_SECRET_COUNT - 1]
     if len(current) >= MAX_SECRET_COUNT:
         raise ConfigError(
             f"{len(current)} secrets are in use; run `rollex credentials retire` first"
