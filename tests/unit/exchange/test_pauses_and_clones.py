@@ -68,3 +68,17 @@ def test_next_pause_raises_the_throttle_only_above_a_quarter_of_lost_leases(
     for lease in leases:
         volunteer.release(lease)
     assert worker.throttle_level == expected_level
+
+
+def test_throttled_worker_cannot_save_deliveries_for_many_losses():
+    volunteer, worker = create_throttled_volunteer()
+    for _ in range(100):
+        for _ in range(6):
+            volunteer.submit(volunteer.take_lease())
+        volunteer.release(volunteer.take_lease())
+    assert worker.throttle_level
+    released_count = 0
+    while leases := volunteer.request_grant(1).leases:
+        volunteer.release(leases[0])
+        released_count += 1
+    assert released_count <= 32
