@@ -306,3 +306,19 @@ def test_limit_that_is_too_small_for_another_cell_is_refused():
     fleet.commit_step()
     with pytest.raises(RefusedError, match="cell 1 needs at least 3 MB"):
         fleet.host.publish()
+
+
+@pytest.mark.parametrize("held_count", [1, STEP_SAMPLE_COUNT])
+def test_held_leases_do_not_block_a_step_at_the_disk_limit(held_count):
+    harness, volunteer = create_limited_run(max_batch_samples=100)
+    train_steps(harness, volunteer, 2)
+    harness.apply(commands.StageUploads(1, [create_upload("upload", BLOB_LIMIT_BYTES)]))
+    holder = harness.add_volunteer()
+    assert len(holder.request_grant(held_count).leases) == held_count
+    assert deliver_samples(harness, volunteer) == STEP_SAMPLE_COUNT - held_count
+
+    harness.advance_time(5)
+
+    assert deliver_samples(harness, volunteer) == held_count
+    assert len(harness.consume()) == STEP_SAMPLE_COUNT
+    check_invariants(harness.state)

@@ -140,6 +140,7 @@ def _is_step_short_of_tasks(state: CellState) -> bool:
     if (deficit := state.step_deficit) is None:
         return False
     unusable_count = state.state_counts[CLAIMED] if deficit.has_filled_rank else 0
+    unusable_count += state.long_audit_task_count
     return state.unfinished_task_count - unusable_count < deficit.sample_count
 
 

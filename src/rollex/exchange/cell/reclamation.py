@@ -6,6 +6,7 @@ not told to stop, and still wins if it reveals first.
 
 from itertools import islice
 
+from rollex.exchange.cell.admission import count_free_bytes
 from rollex.exchange.cell.leases import lose_lease
 from rollex.exchange.cell.shares import is_borrowing, restrict_borrower
 from rollex.exchange.cell.state import CellState, LeaseLoss, Session, Worker
@@ -63,11 +64,11 @@ def reclaim_leases(
 
 
 def _is_blocking_step(state: CellState, sample: Sample, requester: Worker) -> bool:
-    """At `max_lag = 0` no spare task is admitted, so a step that lacks samples needs each one."""
+    """No spare task is admitted at `max_lag = 0` or the disk limit, so the step needs each one."""
     blocking_ms = max(_BLOCKING_FACTOR * state.mean_lease_ms, _MIN_BLOCKING_MS)
     return (
         state.rules_version >= 5
-        and state.settings.max_lag == 0
+        and (state.settings.max_lag == 0 or count_free_bytes(state) <= 0)
         and state.time_ms - sample.leased_at_ms >= blocking_ms
         and sample.repeated_sample_id is None
         and sample.worker_id != requester.worker_id

@@ -118,8 +118,13 @@ def _lease_tasks(
         # A slow machine leaves a long problem to others, until enough of them are waiting.
         if _is_suitable(state, session, group) or len(state.open_group_ids) > _MAX_SKIPPED_GROUPS:
             count -= _lease_from(state, session, version, group, count, leases)
-    if count and find_admission_block(state) is WaitReason.LEARNER_BUSY:
-        _record_refusal(state, session)
+    block = find_admission_block(state) if count else None
+    is_disk_full = block is WaitReason.DISK_FULL and state.rules_version >= 5
+    if is_disk_full or block is WaitReason.LEARNER_BUSY:
+        if is_disk_full:
+            record_contention(state, state.workers[session.worker_id])
+        else:
+            _record_refusal(state, session)
         ready_count = (
             state.complete_sample_count if state.has_released_rules else count_backlog(state)
         )
