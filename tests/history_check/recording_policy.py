@@ -92,6 +92,8 @@ class FaultyEnvironment(SyntheticEnvironment):
             time.sleep(delay_s)
         if draw_fault("score_error_rate"):
             raise RuntimeError("injected scorer error")
+        if draw_fault("full_score_rate"):
+            return Score(1.0)
         suffix = read_fault_value("zero_score_prompt_suffix")
         if draw_fault("zero_score_rate") or (suffix and problem.prompt.endswith(suffix)):
             return Score(0.0)
