@@ -63,7 +63,7 @@ PROFILES = {
 }
 
 WORKER_OPTIONS = {"faulty_problems": {"faulty_problem_interval": 8}}
-RUN_CHANGES = "restore", "new_run", "from_version", "end_then_from_version"
+RUN_CHANGES = "restore", "new_run", "from_version", "end_then_from_version", "add_cell"
 # A checkpoint this many versions old precedes both snapshots of the weights that the ledger keeps.
 OLD_CHECKPOINT_AGE = 34
 
@@ -99,6 +99,10 @@ def choose_lag_overrides():
 async def change_run(scenario, fleet, injector, kind):
     async with fleet.operator_lock:
         await scenario.read_all_records()
+        if kind == "add_cell":
+            await scenario.add_cell()
+            await injector.copy_disks()
+            return
         if kind == "restore":
             while not scenario.backups:
                 await scenario.create_backup()
@@ -143,6 +147,7 @@ async def record_history(arguments, directory):
     trainer_options |= arguments.trainer_options
     base_port = int(os.environ.get("PORT_BASE", 10000))
     scenario = Scenario(directory, base_port, arguments.cells, run_settings, trainer_options)
+    scenario.cluster.set_cell_count(arguments.cells - arguments.run_changes.count("add_cell"))
     if arguments.profile == "changing_lag":
         scenario.choose_overrides = choose_lag_overrides
     async with scenario:
@@ -162,7 +167,7 @@ async def record_history(arguments, directory):
         scenario.start_trainer()
         await asyncio.sleep(4)
         tasks = [scenario.start_task(fleet.maintain_workers())]
-        for cell_index in range(arguments.cells):
+        for cell_index in range(len(scenario.cells)):
             scenario.start_task(scenario.observe_cell(cell_index))
         await scenario.wait_for_versions(4)
         await injector.copy_disks()
@@ -181,6 +186,8 @@ async def record_history(arguments, directory):
                 if change:
                     with injector.record_fault(change):
                         await change_run(scenario, fleet, injector, change)
+                    if change == "add_cell":
+                        scenario.start_task(scenario.observe_cell(len(scenario.cells) - 1))
                     await scenario.wait_for_versions(3)
             await scenario.wait_for_versions(10)
             async with fleet.operator_lock:

@@ -8,9 +8,9 @@ of docs/guarantees.md or by the IDs of the promise list.
 import json
 import math
 import struct
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
-from itertools import accumulate
+from itertools import accumulate, pairwise
 
 import msgspec
 from blake3 import blake3
@@ -20,10 +20,15 @@ LIVE_STATES = {"acknowledged", "verified", "claimed"}
 AUDIT_GRACE_VERSIONS = 4
 # After a change of run, processes of the earlier run may exit within this time.
 RUN_CHANGE_EXIT_S = 60.0
-# A suspended move resumes within this time after the fault has healed.
+# A move is suspended after this long without a report of its destination, or without a version.
+CELL_TIMEOUT_S, MIN_STALLED_STEP_S = 4.0, 30.0
+# A suspended move resumes within this time after its cause has ended.
 MOVE_RESUMPTION_S = 5.0
+MAX_SUSPENSION_COUNT = 3
 # A forfeit of credit shows as this many audits above the floor among so many consecutive samples.
 FORFEIT_AUDIT_COUNT, FORFEIT_SAMPLE_COUNT = 16, 60
+# After an audit that never ran, its worker has this audit rate for a secret number of samples.
+RAISED_AUDIT_RATE = 0.25
 
 
 def encode_weights(chain):
@@ -64,14 +69,38 @@ def summarize_values(values):
     return [len(values), *(round(values[int(share * (len(values) - 1))], 2) for share in shares)]
 
 
+def list_silences(calls, timeout_s):
+    """Return the intervals in which none of `calls` may have taken effect for `timeout_s`."""
+    calls = sorted(calls, key=lambda call: call["time"])
+    starts = accumulate((call["invoked_at"] + timeout_s for call in calls), max, initial=-math.inf)
+    intervals = zip(starts, [*(call["time"] for call in calls), math.inf], strict=True)
+    return [(start, end) for start, end in intervals if start < end]
+
+
+def merge_intervals(intervals):
+    merged = []
+    for start, end in sorted(intervals):
+        if merged and start <= merged[-1][1]:
+            merged[-1][1] = max(merged[-1][1], end)
+        else:
+            merged.append([start, end])
+    return merged
+
+
+def find_overlap(intervals, start, end):
+    """Return the index of the first of `intervals` that overlaps (`start`, `end`), or None."""
+    return next((i for i, each in enumerate(intervals) if each[0] < end and start < each[1]), None)
+
+
 class VersionWindow:
-    """The running maximum of (minimum last version, minimum first version) over time."""
+    """The running maximum of (minimum last version, minimum first version, version) over time."""
 
     def __init__(self, points):
-        points = sorted(points)
+        self.points = points = sorted(points)
         self.times = [point[0] for point in points]
         self.min_last_versions = list(accumulate((p[1] for p in points), max, initial=0))
         self.min_first_versions = list(accumulate((p[2] for p in points), max, initial=0))
+        self.versions = list(accumulate((p[3] for p in points), max, initial=0))
 
     def is_stale(self, reveal, at_time, margin=0):
         index, segments = bisect_left(self.times, at_time), reveal["segments"]
@@ -266,31 +295,68 @@ class History:
             for account in command["arguments"][4:]
         )
 
-    def check_moves(self):
-        """A move must end once the account's samples are consumed or stale.
+    def list_possible_suspensions(self, cell_index):
+        """Return the intervals in which docs/cells.md lets a move to `cell_index` be suspended."""
+        reports = [event for event in self.events["cell_report"] if event["cell"] == cell_index]
+        publications = [e for e in self.events["publish_returned"] if not e["is_replay"]]
+        intervals = list_silences(reports, CELL_TIMEOUT_S)
+        intervals += list_silences(publications, MIN_STALLED_STEP_S)
+        changes = self.events["restore"] + self.events["new_run"]
+        intervals += [(event["invoked_at"], event["time"]) for event in changes]
+        return merge_intervals((start, end + MOVE_RESUMPTION_S) for start, end in intervals)
 
-        A fault can suspend it, which shows as new leases in cell 0. The count then starts again.
-        """
+    def check_moves(self):
+        """Divide each account's reads as moving into moves. A new command begins a new move."""
+        statuses = [event for event in self.events["status"] if event["cell"] == 0]
+        commands = [each for each in self.events["command"] if each["action"] == "move"]
+        for account in {name for status in statuses for name in status["moving_accounts"]}:
+            own_commands = [each for each in commands if account in each["arguments"][4:]]
+            moves = []
+            for previous, status in pairwise([None, *statuses]):
+                if account not in status["moving_accounts"]:
+                    continue
+                earlier = [each for each in own_commands if each["invoked_at"] < status["time"]]
+                is_continued = previous and account in previous["moving_accounts"]
+                # A repeated command may have taken effect at any time during its process's life.
+                if not is_continued or any(c["time"] > previous["invoked_at"] for c in earlier[1:]):
+                    moves.append(({int(each["arguments"][3]) for each in earlier}, []))
+                moves[-1][1].append(status)
+            for cell_indexes, reads in moves:
+                self.check_move(account, cell_indexes, reads)
+
+    def check_move(self, account, cell_indexes, reads):
+        """Cell 0 admits the account only during a suspension, and otherwise the move must end."""
+        suspensions = merge_intervals(
+            each for index in cell_indexes for each in self.list_possible_suspensions(index)
+        )
+        start, end = reads[0]["time"], reads[-1]["invoked_at"]
+        used_indexes, admission_times = set(), []
+        self.counts["moves_in_progress"] += 1
+        for event in self.events["welcome"] + self.events["reveal"]:
+            if event["account"] != account or event["worker_id"] >= WORKER_IDS_PER_CELL:
+                continue
+            if "leased_at" in event:
+                if find_overlap(suspensions, event["leased_at"], event["leased_at"]) is not None:
+                    admission_times.append(event["leased_at"])
+            elif start < event["invoked_at"] and event["time"] < end:
+                index = find_overlap(suspensions, event["invoked_at"], event["time"])
+                used_indexes.add(index)
+                if index is None:
+                    self.report_violation("C7", f"{event} during a move that is not suspended")
+        self.counts["move_suspensions"] += len(used_indexes)
+        if len(used_indexes - {None}) > MAX_SUSPENSION_COUNT:
+            self.report_violation(
+                "C7", f"the move of {account} is suspended {len(used_indexes)} times"
+            )
         max_duration = max(trainer["max_context_lag"] for trainer in self.trainers.values()) + 2
-        starts, lease_times = {}, defaultdict(list)
-        for event in self.events["reveal"]:
-            is_local = event["worker_id"] < WORKER_IDS_PER_CELL
-            if is_local and self.is_near_fault(event["leased_at"], MOVE_RESUMPTION_S):
-                lease_times[event["account"]].append(event["leased_at"])
-        for status in (event for event in self.events["status"] if event["cell"] == 0):
-            version, accounts = status["version"] or 0, status.get("moving_accounts", ())
-            starts = {
-                name: start
-                for name, start in starts.items()
-                if not any(start[1] < at_time < status["time"] for at_time in lease_times[name])
-            }
-            starts = {name: starts.get(name, (version, status["time"])) for name in accounts}
-            for name, (start_version, start_time) in starts.items():
-                if version - start_version > max_duration and not any(
-                    name in command["arguments"] and command["invoked_at"] > start_time
-                    for command in self.events["command"]
-                ):
-                    self.report_violation("C7", f"{name} moves from {start_version} to {version}")
+        first = reads[0]
+        for read in reads:
+            if any(first["time"] < at_time < read["time"] for at_time in admission_times):
+                first = read
+            versions = first["version"] or 0, read["version"] or 0
+            is_suspended = find_overlap(suspensions, read["invoked_at"], read["time"]) is not None
+            if versions[1] - versions[0] > max_duration and not is_suspended:
+                self.report_violation("C7", f"{account} moves from {versions[0]} to {versions[1]}")
 
     def check_completed_moves(self):
         """After a move has succeeded, only its destination admits the account, until a restore."""
@@ -361,6 +427,7 @@ class Run:
         for event in self.events["report_invoked"]:
             for sample_id, *verdict in event["verdicts"]:
                 self.verdicts[sample_id].append((event["time"], *verdict))
+        self.commits = group_events(self.events["commit_returned"], "step", "index")
         secrets = [bytes.fromhex(event["secret"]) for event in self.events["run_secret"]]
         self.secret = next(iter(secrets), None)
         self.certain_window = self.build_window("publish_returned", "time")
@@ -373,7 +440,7 @@ class Run:
             trainer = self.history.trainers[event["token"]]
             version = event.get("latest_version", event["version"])
             lags = trainer["max_lag"], trainer["max_context_lag"]
-            points.append((event[time_key], version - lags[0], version - lags[1]))
+            points.append((event[time_key], version - lags[0], version - lags[1], version))
         return VersionWindow(points)
 
     def find_reveal(self, sample_id, digest):
@@ -650,6 +717,27 @@ class Run:
                     if self.find_verdict_time(key, True) > returned_at:
                         self.report_violation("V10", f"no audit of {later} after {sample_id}")
 
+    def count_owed_audits(self):
+        """By worker name, the drawn audits that the end of an earlier run may have left pending."""
+        if not (self.restore or self.creation):
+            return Counter()
+        run = self.parent or self.history.runs[self.creation["ended_id"]]
+        event = self.restore["backup"] if self.restore else self.creation
+        floor = self.history.settings.get("verification.min_audit_rate", 0.05)
+        counts = run.count_owed_audits()
+        min_draws = dict.fromkeys(counts, RAISED_AUDIT_RATE)
+        for sample_id, reveal in run.reveals.items():
+            counts[reveal["name"]] += (
+                reveal["time"] < event["returned_at"]
+                and run.draw_uniform(sample_id) < min_draws.get(reveal["name"], floor)
+                # A report takes effect some time after its invocation.
+                and run.find_verdict_time(sample_id, True) > event["invoked_at"] - 1
+                and not run.certain_window.is_stale(
+                    reveal, event["invoked_at"], AUDIT_GRACE_VERSIONS
+                )
+            )
+        return +counts
+
     def check_kept_trust(self):
         """An honest worker with a high reputation stays at the floor, if its account has no ban."""
         history, extra_ids = self.history, set()
@@ -659,6 +747,7 @@ class Run:
         extra_ids -= {key for event in self.events["seal_invoked"] for key in event["withheld_ids"]}
         floor = history.settings.get("verification.min_audit_rate", 0.05)
         min_reputation = history.settings["verification.probation_count"] / floor
+        owed_counts = self.count_owed_audits()
         forger_names = {e["name"] for e in history.events["reveal"] if e["forgery_kind"]}
         for (name, account), reveals in group_events(
             self.events["reveal"], "name", "account"
@@ -668,13 +757,14 @@ class Run:
             causes = [t for n in history.names_by_account[account] for t in history.ban_causes[n]]
             end = min(causes, default=math.inf) - 30
             self.counts["trusted_workers"] += reveals[0]["time"] < end
+            min_draw = RAISED_AUDIT_RATE if owed_counts[name] else floor
             indexes = [
                 index
                 for index, reveal in enumerate(reveals)
                 if reveal["sample_id"] in extra_ids
                 and reveal["time"] < end
-                and self.draw_uniform(reveal["sample_id"]) >= floor
-            ]
+                and self.draw_uniform(reveal["sample_id"]) >= min_draw
+            ][owed_counts[name] :]
             for first, last in zip(indexes, indexes[FORFEIT_AUDIT_COUNT - 1 :], strict=False):
                 if last - first < FORFEIT_SAMPLE_COUNT:
                     detail = f"{name} is audited like a newcomer from {reveals[first]}"
@@ -724,7 +814,9 @@ class Run:
                     continue
                 self.records[sample_id], read_times[sample_id] = record, read["time"]
                 if record["state"] in LIVE_STATES:
-                    self.check_freshness(reveal, read["invoked_at"], "reads as waiting")
+                    self.check_freshness(
+                        reveal, read["invoked_at"], read["time"], "reads as waiting"
+                    )
                     self.check_exclusion(reveal, read)
                 elif run is self:
                     self.counts[f"state_{record['state']}"] += 1
@@ -732,17 +824,61 @@ class Run:
                         detail = f"honest {reveal} is rejected: {self.verdicts[sample_id]}"
                         self.report_violation("honest_rejection", detail)
 
+    def find_commit_time(self, batch, reveal):
+        """Outside cell 0, a read may precede the cell's knowledge of a commit in the root."""
+        is_remote = reveal["sample_id"] >= SAMPLE_IDS_PER_CELL
+        commits = self.commits[batch["step"], batch["index"]] if is_remote else ()
+        return min((event["time"] for event in commits), default=math.inf)
+
     def check_exclusion(self, reveal, read):
         """A sample that `read` shows as unconsumed after its worker's ban is never trained on."""
         seal = self.seals.get(reveal["sample_id"])
         if seal and seal[0]["time"] > read["time"]:
             name, leased_at = reveal["name"], reveal["leased_at"]
-            if catch := self.history.find_binding_catch(name, read["invoked_at"], leased_at):
+            catch = self.history.find_binding_catch(name, read["invoked_at"], leased_at)
+            if catch and catch["time"] < self.find_commit_time(seal[0], reveal):
                 detail = f"sample {reveal['sample_id']} is sealed at {seal[0]['time']}"
                 self.report_violation("B8", f"{detail}, but was unconsumed after {catch}")
 
-    def check_freshness(self, reveal, at_time, description):
-        if self.certain_window.is_stale(reveal, at_time):
+    def list_max_lags(self, start, end):
+        """Return the `max_lag` of each trainer whose session may be open between the times."""
+        sessions, max_lags = self.events["session"], []
+        own_sessions = {session["token"]: session for session in sessions}
+        known_tokens = {session["token"] for session in self.history.events["session"]}
+        for token, trainer in self.history.trainers.items():
+            if own := own_sessions.get(token):
+                opened_at = own["invoked_at"]
+                successors = [each for each in sessions if each["epoch"] > own["epoch"]]
+            elif token not in known_tokens:
+                opened_at = trainer["time"]
+                successors = [each for each in sessions if each["invoked_at"] > opened_at]
+            else:
+                continue
+            if opened_at < end and all(each["time"] > start for each in successors):
+                max_lags.append(trainer["max_lag"])
+        return max_lags
+
+    def may_be_readmitted(self, reveal, at_time, returned_at):
+        """A raised `max_lag` admits a sample that was stale by it alone, if it is revealed later.
+
+        An acknowledged sample that has been stale stays so.
+        """
+        window, segments = self.certain_window, reveal["segments"]
+        index = bisect_left(window.times, at_time)
+        if segments[0][0] < window.min_first_versions[index]:
+            return False
+        stale_at = max(point[0] for point in window.points[:index] if segments[-1][0] < point[1])
+        start = max(stale_at, reveal["time"])
+        end = min(returned_at, self.acknowledged_at.get(reveal["sample_id"], math.inf))
+        min_lag = window.versions[bisect_right(window.times, start)] - segments[-1][0]
+        return start < end and any(lag >= min_lag for lag in self.list_max_lags(start, end))
+
+    def check_freshness(self, reveal, at_time, returned_at, description):
+        if not self.certain_window.is_stale(reveal, at_time):
+            return
+        if self.may_be_readmitted(reveal, at_time, returned_at):
+            self.counts["readmitted_by_raised_lag"] += 1
+        else:
             self.report_violation("P2d", f"stale {reveal} {description} at {at_time}")
 
     def check_acknowledgements(self):
@@ -752,7 +888,7 @@ class Run:
             self.counts["stale_reveals"] += self.certain_window.is_stale(reveal, reveal["time"])
             acknowledged_at = self.acknowledged_at.get(sample_id, math.inf)
             if acknowledged_at < math.inf:
-                self.check_freshness(reveal, reveal["time"], "is acknowledged")
+                self.check_freshness(reveal, reveal["time"], acknowledged_at, "is acknowledged")
             for outage in self.history.events["outage"]:
                 is_in_cell = outage["cell"] == sample_id // SAMPLE_IDS_PER_CELL
                 if is_in_cell and outage["started_at"] < reveal["time"] < outage["time"]:

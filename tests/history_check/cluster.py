@@ -66,7 +66,9 @@ class Cluster:
                 target_role, target_cell_index, _ = parse_name(target)
                 is_used = source in CLIENT_SOURCES or target_cell_index in (0, cell_index)
                 if is_used and source != target:
-                    is_recorded = role in ("verifier", "learner") and target_role == "replica"
+                    is_reconciler = role == "replica" and cell_index != target_cell_index
+                    is_client = role in ("verifier", "learner") or is_reconciler
+                    is_recorded = is_client and target_role == "replica"
                     self.proxy_ports[source, target] = next(ports)
                     self.links[source, target] = Link(
                         self.ports[target], is_recorded, record_event, call_times
@@ -83,6 +85,23 @@ class Cluster:
     @property
     def rollex_path(self):
         return self.python_path.with_name("rollex")
+
+    def set_cell_count(self, cell_count):
+        """Use only the first `cell_count` of the cells for which ports are reserved."""
+        self.cell_count = cell_count
+        self.servers = self.list_names("replica") + self.list_names("store")
+        self.roles = self.servers + self.list_names("gateway") + self.list_names("verifier")
+        self.sources = self.roles + CLIENT_SOURCES
+
+    def add_cell(self):
+        """Write the configurations as `rollex cell add` does, and start the new cell's roles."""
+        self.set_cell_count(self.cell_count + 1)
+        for source in [*self.sources, OBSERVER]:
+            self.write_config(source)
+        self.start_roles(*self.list_cell_roles(self.cell_count - 1))
+
+    def list_cell_roles(self, cell_index):
+        return [name for name in self.roles if parse_name(name)[1] == cell_index]
 
     def list_names(self, role, cell_index=None):
         cell_indexes = range(self.cell_count) if cell_index is None else [cell_index]

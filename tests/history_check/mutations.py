@@ -113,6 +113,12 @@ class MutationBuilder:
     def plant_stale_acknowledgement(self):
         return "P2d", *self.replace_event(self.reveal, segments=[[-20, 32]])
 
+    def plant_stale_last_segment(self):
+        """Only `max_lag` makes the sample stale, and no trainer's is large enough to admit it."""
+        trainers = self.history.events["trainer"]
+        added = [trainer | {"max_context_lag": 10**6} for trainer in trainers]
+        return "P2d", [*trainers, self.reveal], [*added, self.reveal | {"segments": [[-20, 32]]}]
+
     def plant_older_announcement(self):
         event, version = self.events["announcement"][-1], 1
         fields = {"version": version, "weights_hash": self.run.weights_hashes[version]}
@@ -291,6 +297,44 @@ class MutationBuilder:
         arguments = ["account", "move", "--to", "99", welcome["account"]]
         fields = {"action": "move", "arguments": arguments, "code": 0, "error": ""}
         return "C7", [], [self.create_event("command", welcome["invoked_at"] - 1e-6, **fields)]
+
+    def add_move(self, version_step, admission_count, outage_count=0):
+        """Add a move of 100 s beside an unrelated fault, with a read and a report each second.
+
+        The destination is silent for 6 s before each of the first `outage_count` admissions.
+        """
+        account, start = self.reveal["account"], self.end_time
+        arguments = ["account", "move", "--to", "1", account]
+        added = [
+            self.create_command("move", start - 1, "", arguments=arguments, code=-9),
+            self.create_event("fault", start + 100, description="", names=(), started_at=start),
+        ]
+        publication = self.events["publish_returned"][-1] | {"is_replay": False}
+        for offset in range(-40, 100):
+            times = {"time": start + offset, "invoked_at": start + offset}
+            added.append(publication | times)
+            if not (0 <= offset < 20 * outage_count and 5 <= offset % 20 <= 10):
+                added.append(self.create_event("cell_report", start + offset, cell=1))
+            if offset >= 0:
+                fields = {"cell": 0, "version": offset * version_step, "moving_accounts": [account]}
+                added.append(self.create_event("status", start + offset, **fields))
+        for index in range(admission_count):
+            fields = {"account": account, "worker_id": self.reveal["worker_id"]}
+            added.append(self.create_event("welcome", start + 20 * index + 10, **fields))
+        return [], added
+
+    def plant_endless_move(self):
+        removed, added = self.add_move(1, 0)
+        # A later command for the account does not excuse it.
+        arguments = ["account", "move", "--to", "1", self.reveal["account"]]
+        later = self.create_command("move", self.end_time + 200, "", arguments=arguments, code=1)
+        return "C7", removed, [*added, later]
+
+    def plant_admission_during_move(self):
+        return "C7", *self.add_move(0, 1)
+
+    def plant_fourth_suspension(self):
+        return "C7", *self.add_move(0, 4, outage_count=4)
 
     def plant_acknowledgement_in_ended_run(self):
         fields = {

@@ -11,6 +11,7 @@ HOST = "127.0.0.1"
 FRAME_HEADER = struct.Struct("<IBBQ")
 REQUEST_KIND, REPLY_KIND, REFUSAL_KIND, SUBMIT_METHOD = 3, 5, 6, 1
 RECORDED_COMMANDS = {"TakeChecks", "ReportVerdicts", "OpenSession", "CreateRun"}
+RECORDED_COMMANDS |= {"CommitBatch", "ReportCell"}
 SHAPER_INTERVAL_S, MAX_SHAPED_BYTES = 0.01, 256 * 1024
 
 
@@ -60,6 +61,11 @@ class CommandRecorder:
         record_event, run_id = self.link.record_event, origin[0].hex()
         if command[0] == "OpenSession":
             record_event("session_run", run_id=run_id, token=command[1])
+        elif command[0] == "CommitBatch":
+            record_event("commit_returned", run_id=run_id, step=command[1][0][1], index=result)
+        elif command[0] == "ReportCell":
+            invoked_at = self.link.call_times[origin[1], origin[2]]
+            record_event("cell_report", cell=command[1]["cell_index"], invoked_at=invoked_at)
         elif command[0] == "TakeChecks" and result["audits"]:
             sample_ids = [sample[0] for sample in result["audits"]]
             fields = {"sample_ids": sample_ids, "spare_count": result.get("spare_count", 0)}

@@ -267,7 +267,7 @@ class Scenario:
             await asyncio.sleep(1.0)
             with contextlib.suppress(RollexError, TimeoutError):
                 async with asyncio.timeout(5):
-                    status = await self.read_status(cell_index)
+                    invoked_at, status = time.monotonic(), await self.read_status(cell_index)
                     wait_reasons = Counter(
                         str(worker.wait_reason)
                         for worker in self.workers
@@ -276,6 +276,7 @@ class Scenario:
                     self.record_event(
                         "status",
                         cell=cell_index,
+                        invoked_at=invoked_at,
                         version=status.version,
                         counts=status.sample_counts,
                         backlogs=[status.rescore_backlog, status.audit_backlog],
@@ -410,6 +411,17 @@ class Scenario:
         await self.export_kept_checkpoints(backup["kept_versions"])
         self.start_trainer()
         await cluster.run_command("invite", "resume", "--all")
+
+    async def add_cell(self):
+        """Earlier backups lack the cell, so they are not restored any more."""
+        self.cluster.add_cell()
+        config = load_config(self.cluster.get_config_path(OBSERVER))
+        self.cells = (await self.resources.enter_async_context(open_clients(config))).cells
+        self.backups.clear()
+        await self.wait_for_repair()
+        await asyncio.sleep(random.uniform(0, 5))
+        # The supervisor starts one with the new configuration.
+        await self.cluster.kill_processes(*self.list_trainers())
 
     async def start_new_run(self, *flags, is_ended_first=False):
         """Return whether the run ended. With `is_ended_first`, a plain `run new` comes first."""
