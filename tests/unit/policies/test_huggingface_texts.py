@@ -92,3 +92,22 @@ def test_a_continued_line_keeps_its_indentation(tmp_path, prompt, expected):
     options = {"model": str(tmp_path), "use_chat_template": False}
     policy = load_policy(PluginSpec("huggingface", options))
     assert score_tokens(policy, prompt, [3, 4, 0]) == expected
+
+
+@pytest.mark.parametrize(
+    ("is_special", "stop_token", "expected"),
+    [
+        (False, "<|im_end|>", ("b", "b", False)),
+        (True, "<|im_end|>", ("b", "b", True)),
+        (False, "</think>", ("b </think>", "", True)),
+    ],
+)
+def test_a_stop_token_is_not_scored(tmp_path, is_special, stop_token, expected):
+    create_policy(tmp_path, vocab_size=23)
+    tokenizer = tokenizers.Tokenizer.from_file(str(tmp_path / "tokenizer.json"))
+    tokenizer.add_tokens([tokenizers.AddedToken(stop_token, special=is_special)])
+    tokenizer.save(str(tmp_path / "tokenizer.json"))
+    token_ids = list(map(tokenizer.token_to_id, ("b", stop_token)))
+    (tmp_path / "generation_config.json").write_text(f'{{"eos_token_id": {token_ids[1]}}}')
+    policy = load_policy(PluginSpec("huggingface", {"model": str(tmp_path)}))
+    assert score_tokens(policy, "a", token_ids) == expected

@@ -11,6 +11,7 @@ import safetensors.torch
 import torch
 import transformers
 from blake3 import blake3
+from msgspec.structs import replace
 
 from rollex.policies.huggingface.decoder import HuggingFaceDecoder
 from rollex.policies.huggingface.model_files import ModelFiles
@@ -29,7 +30,7 @@ from rollex.policies.tolerant import (
 )
 from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import Generation
-from rollex.protocol.reasoning import find_open_delimiter, strip_reasoning
+from rollex.protocol.reasoning import find_open_delimiter, is_delimiter_token, strip_reasoning
 
 # The context with which a completion's first token is decoded.
 _PROMPT_END_TOKEN_COUNT = 40
@@ -126,6 +127,7 @@ class HuggingFacePolicy:
         return strip_reasoning(self._decode_with_delimiters(generation))
 
     def decode_continuation(self, prompt: str, generation: Generation) -> tuple[str, str]:
+        generation = self._remove_stop_token(generation)
         end_ids = self.encode_prompt(prompt)[-_PROMPT_END_TOKEN_COUNT:]
         prompt_end, indentation = self._decode_text(end_ids), ""
         # SentencePiece drops the first space of a text, which after a line break is indentation.
@@ -171,6 +173,15 @@ class HuggingFacePolicy:
         # The fingerprint does not cover decoding, which decides where a stop string ends it.
         is_forged = is_forged and not request.sampling.stop
         return Comparison(Agreement.MISMATCH if is_forged else Agreement.DOUBTFUL, detail)
+
+    def _remove_stop_token(self, generation: Generation) -> Generation:
+        """A tokenizer need not mark it as special. One that delimits reasoning stays."""
+        last_ids = generation.token_ids[-1:].tolist()
+        if self.files.stop_ids.isdisjoint(last_ids) or is_delimiter_token(
+            self._decode_text(last_ids)
+        ):
+            return generation
+        return replace(generation, token_ids=generation.token_ids[:-1])
 
     def _decode_with_delimiters(self, generation: Generation) -> str:
         is_text = ~np.isin(generation.token_ids, list(self.files.control_ids))
