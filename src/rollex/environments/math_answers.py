@@ -6,7 +6,7 @@ from decimal import Decimal
 from fractions import Fraction
 
 from rollex.environments.math_boxes import BOX, MAX_ANSWER_LENGTH, read_last_boxes
-from rollex.environments.math_notation import is_answer_label, parse_answer
+from rollex.environments.math_notation import LONG_DECIMAL, is_answer_label, parse_answer
 from rollex.environments.math_prose import (
     DIGITS,
     STATED_ANSWER,
@@ -16,7 +16,7 @@ from rollex.environments.math_prose import (
     list_numbers,
     states_other_number,
 )
-from rollex.environments.math_units import has_quantity
+from rollex.environments.math_units import has_quantity, list_measures
 from rollex.environments.problem_files import UnsolvableRowError
 
 _QUOTED_MARKER = re.compile(r"""["'`\u2018\u201c]#### ?[.,]?["'`\u2019\u201d](?! *\$?-?\d)""")
@@ -77,7 +77,8 @@ def normalize_reference(value: object) -> str:
     if isinstance(value, int | float | Decimal) and not isinstance(value, bool):
         if not Decimal(value).is_finite():
             raise ValueError(f"the answer is {value}; expected a finite number")
-        return str(Fraction(str(value)))
+        decimal = format(Decimal(str(value)), "f")
+        return decimal if LONG_DECIMAL.fullmatch(decimal) else str(Fraction(decimal))
     if not isinstance(value, str):
         raise ValueError(f"the answer is {value!r:.60}; expected text or a number")
     text = extract_answer(value)
@@ -93,7 +94,9 @@ def normalize_reference(value: object) -> str:
     if _DECIMAL_COMMA_NUMBER.fullmatch(answer.value):
         raise ValueError(f"the answer {text!r} is ambiguous; write numbers as in 1234.5")
     is_plain_number = answer.number is not None and answer.value == answer.text
-    return str(answer.number) if is_plain_number else " ".join(text.split())
+    if not is_plain_number or list_measures(text):
+        return " ".join(text.split())
+    return answer.value if LONG_DECIMAL.fullmatch(answer.value) else str(answer.number)
 
 
 def _read_labeled_answer(body: str) -> str:

@@ -7,6 +7,7 @@ from fractions import Fraction
 
 from rollex.environments.interface import Score, ScoreStatus
 from rollex.environments.math_notation import (
+    LONG_DECIMAL,
     PERCENT,
     Answer,
     list_reference_words,
@@ -17,8 +18,9 @@ from rollex.environments.math_prompts import (
     is_proportion_requested,
     is_tuple_requested,
     split_labeled_choice,
+    split_labeled_reference,
 )
-from rollex.environments.math_units import has_qualifier
+from rollex.environments.math_units import has_conflicting_measures, has_qualifier
 
 _MATH_VERIFY_TIMEOUT_S = 5
 # The parser equates anagrams, adds adjacent numbers, ignores a base, divides a time of day, and
@@ -44,6 +46,8 @@ _ASSIGNMENT = re.compile(
 _ALTERNATIVE_SEPARATOR = re.compile(r",? or |, |\\text\{ ?or ?\}")
 _LETTERS = re.compile(r"[a-zA-Z]{2,}")
 _GROUPED_DIGITS = re.compile(r"(?<![\w.^,])[1-9]\d{0,2}(?:,\d{3})+(?!\d|,\d)")
+_TRIGONOMETRIC_FUNCTION = re.compile(r"(?<![a-z])(?:sin|cos|tan|cot|sec|csc)(?![a-z]| ?\^\{-1)")
+_DEGREES = re.compile(r"(?<![\d.^])(\d+(?:\.\d+)?) ?\^\\circ")
 _TEX_ARGUMENT = r"(?:\{([^{}]*)\}|(\w|\\[a-z]+\b(?!\{)))"
 _REWRITES = [
     (re.compile(pattern), replacement)
@@ -60,6 +64,18 @@ _REWRITES = [
         (r"²", "^{2}"),
         (r"³", "^{3}"),
         (r"(?<=\^)(\d) (?=\d)", r"\1 \\cdot "),
+        (r"\\langle|⟨", "("),
+        (r"\\rangle|⟩", ")"),
+        # SymPy takes the complex principal root.
+        (r"\\sqrt\[(\d*[13579])\]\{ ?- ?([\d.]+) ?\}", r"(-\\sqrt[\1]{\2})"),
+        # The parser drops the transposition of anything but a matrix, and every prime.
+        (r"(?<=[a-zA-Z\d])\^(?:T|\\top\b|\{ ?(?:T|\\top) ?\})", "^{(T)}"),
+        (r"\^\\prime|\^\{ ?\\prime ?\}|\u2032", "'"),
+        (r"\^\{ ?\\prime ?\\prime ?\}|\u2033", "''"),
+        (
+            r"(?<![\\_a-z])([a-zA-Z])('+)",
+            lambda match: match[1] + "_{" + r"\prime" * len(match[2]) + "}",
+        ),
     )
 ]
 
@@ -68,6 +84,16 @@ def compare_answers(
     reference: str, answer: str, *, use_math_verify: bool, problem_text: str = ""
 ) -> Score:
     """A unit counts only if both sides have one."""
+    is_reproducible = True
+    for form in (*split_labeled_reference(reference, problem_text), reference):
+        score = _compare_forms(form, answer, use_math_verify, problem_text)
+        is_reproducible = is_reproducible and score.is_reproducible
+        if score.value or score.status is not ScoreStatus.SCORED:
+            break
+    return Score(score.value, score.status, is_reproducible)
+
+
+def _compare_forms(reference: str, answer: str, use_math_verify: bool, problem_text: str) -> Score:
     context = f"{problem_text}\n{list_reference_words(reference)}"
     if is_tuple_requested(problem_text) and _is_bare_list(reference):
         reference = f"({reference})"
@@ -107,10 +133,13 @@ def _compare_texts(reference: str, answer: str, context: str, use_math_verify: b
     expected, actual = parse_answer(reference, context), parse_answer(answer, context)
     if expected.unit and actual.unit and expected.unit != actual.unit:
         return Score(0.0)
+    if has_conflicting_measures(reference, answer):
+        return Score(0.0)
     actual = _resolve_percentage(expected, actual, context)
     if _is_same_answer(expected, actual) or _is_same_choice(reference, expected, actual):
         return Score(1.0)
-    if not use_math_verify or (expected.number is not None and actual.number is not None):
+    are_numbers = expected.number is not None and actual.number is not None
+    if not use_math_verify or (are_numbers and not _may_be_rounded(expected, actual)):
         return Score(0.0)
     assignment = _ASSIGNMENT.match(actual.value)
     if assignment and "=" not in expected.value and not has_qualifier(assignment["phrase"] or ""):
@@ -125,6 +154,13 @@ def _compare_texts(reference: str, answer: str, context: str, use_math_verify: b
         if (score := _compare_expressions(expected_text, actual_text, context)).value:
             break
     return score
+
+
+def _may_be_rounded(*numbers: Answer) -> bool:
+    """Whether one of two plain numbers is a long decimal, and the other a fraction."""
+    return any(LONG_DECIMAL.fullmatch(each.value) for each in numbers) and any(
+        "/" in each.value for each in numbers
+    )
 
 
 def _resolve_percentage(expected: Answer, actual: Answer, context: str) -> Answer:
@@ -212,6 +248,8 @@ def _rewrite_as_latex(text: str) -> str:
     text = _GROUPED_DIGITS.sub(join_digit_groups, text)
     for pattern, replacement in _REWRITES:
         text = pattern.sub(replacement, text)
+    if _TRIGONOMETRIC_FUNCTION.search(text):
+        text = _DEGREES.sub(r"(\\frac{\1\\pi}{180})", text)
     return text
 
 

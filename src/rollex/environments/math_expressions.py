@@ -51,6 +51,8 @@ _REWRITES = [
 _DIFFERENTIAL = re.compile(r"(?<![a-zA-Z\\])([a-zA-Z]?)d ?(?=[a-zA-Z]\b)")
 _IMAGINARY_UNIT = re.compile(r"(?<![a-zA-Z\\_])(?<!_\{)i(?![a-zA-Z_]| ?=)")
 _BOUND_VARIABLE = re.compile(r"\\(?:int|sum|prod)|\\frac\{d[^{}]*\}\{d")
+_CONJUNCTION = re.compile(r"(?<![\\a-zA-Z])(?:and|or)(?![a-zA-Z])")
+_INEQUALITY_SIGN = re.compile(r"[<>≤≥≠]|\\(?:[lgn]eq?|[lg]t|[lg]eqslant)(?![a-z])")
 _DECIMAL = re.compile(r"\d*\.\d+")
 _EVALUATION_ERROR = (sympy.nan, sympy.zoo)
 # A request, and then a formula or the plain text up to the next word.
@@ -106,18 +108,76 @@ def _limit_cpu_time(timeout_s: float) -> Iterator[None]:
 
 def _compare_terms(references: Sequence[str], answers: Sequence[str], problem_text: str) -> bool:
     texts = [_normalize_expression(text) for text in (*references, *answers)]
-    if texts[: len(references)] == texts[len(references) :] and all(texts):
+    # Normalization replaces each conjunction by a comma.
+    conjunctions = [_CONJUNCTION.findall(text) for text in (*references, *answers)]
+    is_same_text = texts[: len(references)] == texts[len(references) :] and all(texts)
+    has_other_logic = conjunctions[0] and conjunctions[-1] and conjunctions[0] != conjunctions[-1]
+    if is_same_text and not (has_other_logic and _INEQUALITY_SIGN.search(texts[0])):
         return True
     is_real = not should_treat_as_complex(" ".join(texts))
-    terms = [_parse_expression(text, is_real) for text in texts]
+    terms = [_parse_expression(_expand_signs(text), is_real) for text in texts]
+    terms = list(map(_join_inequalities, terms, conjunctions))
     expected, actual = terms[: len(references)], terms[len(references) :]
     comparison = _Comparison(_DECIMAL.findall(" ".join(texts)), problem_text, is_real)
     if len(expected) == 1:
+        if _is_set_against_pair(texts, terms) or _is_set_against_pair(texts[::-1], terms[::-1]):
+            return False
         return comparison.is_equal(expected[0], actual[0])
     expected_sum, actual_sum = (sympy.Add(*map(abs, side)) for side in (expected, actual))
     return comparison.is_same_sequence(
         [term / expected_sum for term in expected], [term / actual_sum for term in actual]
     )
+
+
+def _expand_signs(text: str) -> str:
+    r"""Give each item with one `\pm` twice. The parser does so only outside brackets."""
+    if r"\pm" not in text:
+        return text
+    if text.startswith(r"\{") and text.endswith(r"\}") and text.count(r"\{") == 1:
+        return rf"\{{{_expand_signs(text[2:-2])}\}}"
+    items, depth = [""], 0
+    for character in text:
+        depth += (character in "([{") - (character in ")]}")
+        if character == "," and not depth:
+            items.append("")
+        else:
+            items[-1] += character
+    for index, item in enumerate(items):
+        before, sign, after = item.partition(r"\pm")
+        is_nested = sum(map(before.count, "([{")) > sum(map(before.count, ")]}"))
+        if sign and is_nested and not re.search(r"\\(?:pm|mp)", after):
+            items[index] = f"{before}+{after},{before}-{after}"
+    return ",".join(items)
+
+
+def _join_inequalities(term: Any, conjunctions: Sequence[str]) -> Any:
+    """Make one condition of a list of relations in one variable.
+
+    A comma means "and" if all can hold, and otherwise "or". A contradiction stays a list.
+    """
+    if not isinstance(term, sympy.FiniteSet) or len(term.free_symbols) != 1:
+        return term
+    items = term.args
+    if not all(map(_is_relation, items)) or all(map(_is_equation, items)):
+        return term
+    try:
+        is_satisfiable = not sympy.Intersection(*(item.as_set() for item in items)).is_empty
+    except (NotImplementedError, TypeError, ValueError):
+        return term
+    if "or" in conjunctions or not (conjunctions or is_satisfiable):
+        return sympy.Or(*items)
+    return sympy.And(*items) if is_satisfiable else term
+
+
+def _is_set_against_pair(texts: Sequence[str], terms: Sequence[Any]) -> bool:
+    """Whether the first term is a set of two values, and the second a pair or an open interval."""
+    if not isinstance(terms[0], sympy.FiniteSet):
+        return False
+    if re.search(r"\\in(?![a-z])", texts[1]) and _is_equation(terms[1]):
+        return isinstance(_list_sides(terms[1])[-1], sympy.Interval)
+    names = [str(_list_sides(item)[0]) for item in terms[0].args if _is_equation(item)]
+    is_set = texts[0].startswith(r"\{") or len(set(names)) == 1 < len(names)
+    return is_set and isinstance(terms[1], sympy.Interval | sympy.Tuple)
 
 
 def _normalize_expression(text: str) -> str:
@@ -259,14 +319,24 @@ class _Comparison:
 
     def _is_same_inequality(self, expected: Any, actual: Any) -> bool:
         if isinstance(actual, sympy.Set):
-            return self._is_same_collection(unwrap_fcs(expected).as_set(), actual)
+            return self._is_same_solution_set(unwrap_fcs(expected).as_set(), actual)
         if not _is_relation(actual) or expected.free_symbols != actual.free_symbols:
             return False
-        if _match_items(_list_relations(expected), _list_relations(actual), _is_same_relation):
+        is_alternative = any(isinstance(side, sympy.Or) for side in (expected, actual))
+        if not is_alternative and _match_items(
+            _list_relations(expected), _list_relations(actual), _is_same_relation
+        ):
             return True
-        return len(expected.free_symbols) == 1 and self._is_same_collection(
+        return len(expected.free_symbols) == 1 and self._is_same_solution_set(
             expected.as_set(), actual.as_set()
         )
+
+    def _is_same_solution_set(self, expected: Any, actual: Any) -> bool:
+        """The open interval of an inequality is no pair."""
+        sides = expected, actual
+        has_interval = any(isinstance(side, sympy.Interval) for side in sides)
+        has_list = any(isinstance(side, sympy.FiniteSet) for side in sides)
+        return not (has_interval and has_list) and self._is_same_collection(expected, actual)
 
     def _is_same_collection(self, expected: Any, actual: Any) -> bool:
         if isinstance(expected, sympy.Interval) and isinstance(actual, sympy.Interval):
@@ -347,7 +417,9 @@ def _list_relations(expression: Any) -> Sequence[Any]:
 
 
 def _is_relation(expression: Any) -> bool:
-    return all(isinstance(each, Relational) for each in _list_relations(expression))
+    if isinstance(expression, sympy.And | sympy.Or):
+        return all(map(_is_relation, expression.args))
+    return isinstance(expression, Relational)
 
 
 def _is_equation(expression: Any) -> bool:

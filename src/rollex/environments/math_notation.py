@@ -18,6 +18,8 @@ from rollex.environments.math_units import (
 )
 
 PERCENT = r"\%"
+# It has enough places to be a rounded value.
+LONG_DECIMAL = re.compile(r"-?\d*\.\d{5,}[1-9]0*")
 
 _TEXT_COMMAND = re.compile(
     r"\\(?:text(?:bf|it|rm|normal)?|mathrm|mathbf|boldsymbol|mbox)\s*\{([^{}]*)\}"
@@ -186,7 +188,8 @@ def _parse_number(text: str) -> Fraction | None:
 def _has_unit(quantity: re.Match[str], source: str, problem_text: str) -> bool:
     phrase, number = quantity["unit"].strip(), _parse_number(quantity["value"])
     if not phrase:
-        return bool(quantity["percent"])
+        is_list = re.search(r"\\% ?(?:,|and|or)", quantity["value"])
+        return bool(quantity["percent"] and not is_list)
     if phrase in _PHYSICAL_UNIT.findall(source):
         return True
     if _is_product(quantity["value"], phrase, source, problem_text):

@@ -8,6 +8,7 @@ _LABELED_VALUE = re.compile(r"\(? ?(?P<label>[A-Z]) ?[).:] ?(?P<value>.+)")
 _CHOICE_LABEL = re.compile(
     r"(?:\\[a-z]+ ?\{ ?\(?|(?<![^\s$])\(|^)([A-Z])(?:[).:][ \\]*\}|\)|[.:] )", re.MULTILINE
 )
+_STYLED_LABEL = re.compile(r"\\(?:text|math)[a-z]* ?\{ ?\([A-E]\)")
 _PROPORTION = re.compile(r"(?i)\b(?:probability|chance|fraction|proportion|ratio|decimal)\b")
 # After a number, a percent sign belongs to the problem's data.
 _PERCENT_REQUEST = re.compile(r"(?i)(?<![\d\\])(?<!\d )(?:\bper ?cent|\\?%)")
@@ -29,6 +30,15 @@ def split_labeled_choice(answer: str, problem_text: str) -> list[str]:
     value = parse_answer(choice.rstrip(" ,;")).text
     is_listed = len(choices) > 1 and value == match["value"]
     return [f"({match['label']})", value] if is_listed else []
+
+
+def split_labeled_reference(reference: str, problem_text: str) -> list[str]:
+    r"""A label such as `\textbf{(C)}` needs no list of choices, which a row may lack."""
+    match = _LABELED_VALUE.fullmatch(parse_answer(reference).text)
+    if match and _STYLED_LABEL.match(reference) and re.match(r"[^,^_]", match["value"]):
+        is_list = re.search(r"\([A-E]\)", match["value"])
+        return [] if is_list else [f"({match['label']})", match["value"]]
+    return split_labeled_choice(reference, problem_text)
 
 
 def is_proportion_requested(problem_text: str) -> bool:

@@ -71,6 +71,23 @@ _HEDGING_ADVERB = re.compile(r"(?!family|jelly|lily)\w{2,}ly|ish")
 _CJK_UNIT = re.compile(
     r"(?:(?![〇一二三四五六七八九十百千万萬亿億兆半打负負或])[\u3001-\ud7a3]){1,3}"
 )
+_DEGREE_SIGN = r"(?:°|\^\{?\\circ\}?)"
+_SCALE_PREFIX = rf"(?:{_DEGREE_SIGN}|degrees?)(?:[ {{]|\\[,; ]|\\(?:text|mathrm))*"
+# By dimension, the units that a symbol can name. A lone `$` opens no formula.
+_MEASURES = {
+    "currency": (
+        r"\\\$|^[^$]*\$[^$]*$|\b(?i:dollars?|usd)\b",
+        r"¢|\b(?i:cents?)\b",
+        r"€|\b(?i:euros?)\b",
+        "£",
+    ),
+    "angle": (rf"{_DEGREE_SIGN}|\b(?i:degrees?)\b", r"\b(?i:rad(?:ians?)?)\b"),
+    "temperature": (
+        rf"{_SCALE_PREFIX}C\b|\b(?i:celsius)\b",
+        rf"{_SCALE_PREFIX}F\b|\b(?i:fahrenheit)\b",
+        r"\b(?i:kelvins?)\b",
+    ),
+}
 
 
 class UnitContext(NamedTuple):
@@ -109,6 +126,20 @@ def is_unit(phrase: str, context: UnitContext) -> bool:
     if words[0] in _FUNCTION_WORDS - {"sq", "cu"} and words[1:] and words[:2] != ["in", "per"]:
         return words[0] in ("of", "per") and any(_is_noun(word, context) for word in words[1:])
     return any(_is_noun(word, context) for word in words)
+
+
+def list_measures(text: str) -> dict[str, set[str]]:
+    """Return by dimension the patterns of the currencies, angles and temperatures in `text`."""
+    return {
+        dimension: found
+        for dimension, patterns in _MEASURES.items()
+        if (found := {pattern for pattern in patterns if re.search(pattern, text)})
+    }
+
+
+def has_conflicting_measures(reference: str, answer: str) -> bool:
+    expected, actual = list_measures(reference), list_measures(answer)
+    return any(expected[key].isdisjoint(actual[key]) for key in expected.keys() & actual.keys())
 
 
 def has_qualifier(phrase: str) -> bool:

@@ -188,3 +188,16 @@ def test_a_requested_sum_needs_only_its_value():
 )
 def test_the_prompt_resolves_an_ambiguous_notation(expected, reference, answer, prompt):
     check_rewards(expected, reference, format_boxes(answer), prompt)
+
+
+@pytest.mark.parametrize("prompt", [CHOICES, TEX_CHOICES])
+@pytest.mark.parametrize("reference", [r"\textbf{(C)}\ 12", "(C) 12", r"\mathrm{(C) \ } 12"])
+def test_a_reference_with_a_label_accepts_either_part(prompt, reference):
+    check_rewards(1, reference, format_boxes(reference, "(C) 12", "12", "C"), prompt)
+    check_rewards(0, reference, format_boxes("(B) 9", "(B) 12", "(C) 9", "9", "B"), prompt)
+
+
+def test_a_float_reference_may_be_rounded():
+    check_rewards(1, 1 / 3, format_boxes(r"\frac{1}{3}", "1/3", "0.3333333333333333"))
+    check_rewards(1, 1e-7, format_boxes("10^{-7}", "1e-7", "0.0000001"))
+    check_rewards(0, 1 / 3, format_boxes("0.33", r"\frac{1}{4}"))

@@ -159,6 +159,61 @@ ABC != abc
 \frac{4}{33} == 0.\dot{1}\dot{2}
 \begin{pmatrix} -1/3 \\ 2/3 \end{pmatrix} == \begin{pmatrix} -\frac13 \\ \frac23 \end{pmatrix}
 \begin{pmatrix} -1/3 \\ 2/3 \end{pmatrix} != \begin{pmatrix} 2/3 \\ -1/3 \end{pmatrix} | 1
+0.3333333333333333 == \frac{1}{3} | 1/3 | 0.3333333333333333
+0.142857 == \frac{1}{7} | 1/7 | 0.1428570
+0.142857 != 0.142858 | 0.14285714 | \frac{1}{6} | 14286/100000
+1.41421356 == \sqrt{2}
+0.33333 != \frac{1}{3} | 1/3
+7/3 == 2.333333 | 2.3333333333
+7/3 != 2.33333 | 2.333334
+2.5 != 2.500001 | 2.5000001
+-1,3 != -1<x<3 | x \in (-1,3) | x>-1 \text{ and } x<3
+-1,3 == x=-1 \text{ or } x=3 | \{3,-1\} | x \in \{-1,3\}
+-1<x<3 != \{-1, 3\} | -1,3 | x=-1 \text{ or } x=3 | x>-1 \text{ or } x<3
+-1<x<3 == x>-1 \text{ and } x<3 | x<3, x>-1 | (-1,3) | x \in (-1,3)
+(-1,3) != x=-1 \text{ or } x=3 | \{-1,3\}
+(-1,3) == x=-1, y=3 | -1<x<3 | x>-1 \text{ and } x<3 | x \in (-1,3)
+\{-1,3\} != (-1,3) | (3,-1)
+(-\infty,-1)\cup(3,\infty) == x<-1 \text{ or } x>3 | x>3, x<-1 | x \in (-\infty,-1)\cup(3,\infty)
+(-\infty,-1)\cup(3,\infty) != x<-1 \text{ and } x>3 | x \le -1 \text{ or } x>3 | x<-1
+x<-1 \text{ or } x>3 == (-\infty,-1)\cup(3,\infty) | 3<x \text{ or } x<-1 | x<-1, x>3
+x<-1 \text{ or } x>3 != x<-1 \text{ and } x>3 | y<-1 \text{ or } y>3 | -1<x<3 | -1,3 | x>3
+1<x<2 \text{ or } x=5 == (1,2)\cup\{5\} | x=5 \text{ or } 1<x<2
+x \ne 1 \text{ and } x \ne 2 == x \ne 2, x \ne 1
+x>0, y>0 == y>0 \text{ and } x>0
+1 \text{ and } 2 == 1, 2 | 1 \text{ or } 2
+\$5 == 5 | 5 \text{ dollars} | $5 | \$5.00 | $5$ | \$5 \text{ per day}
+\$5 != 5 \text{ cents} | €5 | 5 \text{ euros}
+5 \text{ cents} != \$5
+20^\circ\text{C} == 20 | 20°C | 20^{\circ} \mathrm{C} | 20 \text{ degrees Celsius} | 20^\circ
+20^\circ\text{C} != 20^\circ\text{F} | 20°F | 20 \text{ degrees Fahrenheit} | 20 \text{ kelvin}
+5^\circ == 5 | 5 \text{ degrees} | 5°
+5^\circ != 5 \text{ radians}
+\frac{\sqrt{3}}{2} == \cos 30^\circ | \sin(60^{\circ}) | 2\sin 30^\circ \cos 30^\circ
+\tan 20^\circ == \tan\frac{\pi}{9} | \tan(20°) | \cot 70^\circ
+\tan 20^\circ != \tan 20
+30^\circ == x = 30^\circ
+\sin(x)>0, x<3 == x<3, \sin(x)>0
+f(x)>0, f(x)<1 == f(x)<1 \text{ and } f(x)>0
+f'(x) != f(x) | f''(x)
+f'(x) == f^{\prime}(x)
+2x == f'(x) = 2x | y' = 2x
+A^T != A
+A^T == A^{T} | A^\top
+2^T != 2
+\frac{-1\pm\sqrt{5}}{2} == \frac{-1+\sqrt{5}}{2}, \frac{-1-\sqrt{5}}{2} | x=\frac{-1\pm\sqrt5}{2}
+\frac{-1\pm\sqrt{5}}{2} == -\frac12 \pm \frac{\sqrt5}{2} | \{\frac{-1\pm\sqrt{5}}{2}\}
+\frac{-1\pm\sqrt{5}}{2} != \frac{-1+\sqrt{5}}{2} | \frac{1\pm\sqrt{5}}{2}
+(\pm 1, 0) == (1,0), (-1,0)
+-\sqrt[3]{2} == \sqrt[3]{-2}
+\sqrt[3]{2} != \sqrt[3]{-2}
+10\%,20\% == 20\%, 10\% | 10\% \text{ and } 20\% | 0.1, 0.2
+10\%,20\% != 10\%, 30\% | 20\%
+\langle 1,2,3 \rangle == (1,2,3) | \left\langle 1, 2, 3 \right\rangle
+\langle 1,2,3 \rangle != (3,2,1)
+\textbf{(C)}\ 12 == 12 | C | (C) 12 | \text{(C)} | 12.0
+\textbf{(C)}\ 12 != 11 | B | (B) 12 | (C) 11 | 12 \text{ or } 11
+\text{(A), (C)} != A | (C)
 """
 
 

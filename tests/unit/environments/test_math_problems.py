@@ -66,7 +66,6 @@ def test_a_file_loads_the_same_however_it_was_saved(tmp_path, data):
         " 1,250 ",
         "1\u202f250",
         "1'250.00",
-        "$1,250",
         "١٢٥٠",
         r"\boxed{1{,}250}",
     ],
@@ -74,6 +73,15 @@ def test_a_file_loads_the_same_however_it_was_saved(tmp_path, data):
 def test_an_answer_loads_the_same_however_it_was_written(tmp_path, answer):
     data = json.dumps(ROWS[0] | {"answer": answer}).encode()
     assert load_bytes(tmp_path, data) == load_bytes(tmp_path, LINES[0].encode())
+
+
+def test_a_reference_keeps_its_currency(tmp_path):
+    path = tmp_path / "problems.jsonl"
+    path.write_text(json.dumps(ROWS[0] | {"answer": "$1,250"}))
+    [problem] = (environment := MathEnvironment(str(path))).load_problems()
+    answers = ("1250", "$1,250", "1250 dollars", "1250 cents", "1, 250", "250")
+    rewards = [environment.score_completion(problem, f"#### {each}").value for each in answers]
+    assert rewards == [1, 1, 1, 0, 0, 0]
 
 
 @pytest.mark.parametrize(
