@@ -327,9 +327,11 @@ class _Comparison:
             _list_relations(expected), _list_relations(actual), _is_same_relation
         ):
             return True
-        return len(expected.free_symbols) == 1 and self._is_same_solution_set(
-            expected.as_set(), actual.as_set()
-        )
+        # SymPy cannot solve a periodic inequality, which may match another item of a list.
+        with contextlib.suppress(NotImplementedError):
+            if len(expected.free_symbols) == 1:
+                return self._is_same_solution_set(expected.as_set(), actual.as_set())
+        return False
 
     def _is_same_solution_set(self, expected: Any, actual: Any) -> bool:
         """The open interval of an inequality is no pair."""
