@@ -16,9 +16,17 @@ at every start still undid a revision from before its checkpoint.
 The second took any equal call for a repeat. An independent model tester of request histories showed that a restarted trainer which returned to an
 earlier value, steps later, got its predecessor's revision instead (tests/reproductions/rewards/restarted_trainer_revision_is_replaced.py).
 The same tester showed that a startup call was not recorded if it was first made in a replay; now it is.
+A third tester, of the clients, found three more startup calls that undid later changes (tests/reproductions/rewards/restart_repeats_startup_change.py):
+
+| Call | Cause | Fix |
+|---|---|---|
+| `change_task` without `from_version` | The default differs in each launch, so the calls were unequal | A repeat takes the `from_version` of its first launch |
+| `set_problem_weights` | Only a replay was protected | The root keeps, for each problem, the weights that were set at startup |
+| Any, after 256 steps that each scheduled a change | The startup call was evicted | Calls that no restart needs are evicted first |
 
 Skipping the call during a replay was rejected: it would drop a call that a restarted trainer makes for the first time.
 
 **Cost.** During a replay, a trainer cannot revise a value that is already set for the same `from_version`, or a problem's weight.
+A call that only happens to equal the previous launch's first one has no effect. The root keeps one more record for each problem whose weight is set at startup.
 
-**Tests.** The first six in tests/integration/learner/test_replayed_calls.py.
+**Tests.** The first nine in tests/integration/learner/test_replayed_calls.py.

@@ -508,14 +508,18 @@ class History:
         choices = [
             c.ChangeTask(change),
             c.ChangeTask(
-                change, self.epoch, *[self.is_upgraded and self.draw_bool(0.3) for _ in range(2)]
+                change, self.epoch, *[self.is_upgraded and self.draw_bool(0.3) for _ in range(3)]
             ),
             *[
-                c.ChangeTask(x.change, self.epoch, self.draw_bool(0.3), self.draw_bool(0.5))
+                c.ChangeTask(
+                    x.change, self.epoch, self.draw_bool(0.3), self.draw_bool(0.5), x.is_immediate
+                )
                 for x in self.root.step_changes[-1:]
             ],
             c.AddProblemSet(added_set, run.problem_count, [self.create_upload("problems")]),
-            c.SetProblemWeights(self.epoch, weights, self.is_upgraded and self.draw_bool(0.3)),
+            c.SetProblemWeights(
+                self.epoch, weights, *[self.is_upgraded and self.draw_bool(0.3) for _ in range(2)]
+            ),
         ]
         self.submit_command(0, rng.choice(choices))
 

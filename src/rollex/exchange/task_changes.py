@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from rollex.exchange.hosting import update_host_cell
 from rollex.exchange.root.learner import check_epoch
-from rollex.exchange.root.state import RootState, TaskChangeCall
+from rollex.exchange.root.state import RootState, StartupWeights, TaskChangeCall
 from rollex.exchange.state import State
 from rollex.exchange.uploads import check_uploads, pin_uploads
 from rollex.protocol.commands import AddProblemSet, ChangeTask, SetProblemWeights
@@ -24,6 +24,7 @@ from rollex.protocol.task_changes import (
 )
 
 _MAX_CHANGE_COUNT = 256
+_MAX_STARTUP_CALLS_PER_PROBLEM = 16
 # Each update of a cell has a copy of their descriptions.
 _MAX_SET_COUNT = 128
 # Each sample's record has a copy.
@@ -33,9 +34,12 @@ _INITIAL_SET_NAME = "initial"
 
 
 def change_task(state: State, command: ChangeTask) -> None:
-    root, change = state.root, command.change
+    root = state.root
     if command.epoch is not None:
         check_epoch(root, command.epoch)
+    if command.is_startup and command.is_immediate:
+        command = replace(command, change=_find_original_change(root, command))
+    change = command.change
     _check_change(root, change)
     schedule = root.task_schedule.changes
     repeated_call, later_changes = _find_repeated_call(root, command)
@@ -55,7 +59,10 @@ def change_task(state: State, command: ChangeTask) -> None:
     if repeated_call is not None:
         repeated_call.startup_epoch = max(repeated_call.startup_epoch, startup_epoch)
     elif state.cell.rules_version >= 5 and (command.is_startup or not command.is_replayed):
-        _record_call(root, TaskChangeCall(root.version, command.epoch, change, startup_epoch))
+        call = TaskChangeCall(
+            root.version, command.epoch, change, startup_epoch, command.is_immediate
+        )
+        _record_call(root, call)
 
 
 def add_problem_set(state: State, command: AddProblemSet) -> None:
@@ -90,12 +97,14 @@ def set_problem_weights(state: State, command: SetProblemWeights) -> None:
         raise RefusedError(
             Reason.NOT_FOUND, f"problem index is {last_index}; expected below {run.problem_count}"
         )
-    weights = {
-        index: quantize_weight(weight)
-        for index, weight in command.weights.items()
-        if not (command.is_replayed and index in root.problem_weights)
-    }
+    weights = {index: quantize_weight(weight) for index, weight in command.weights.items()}
+    records, is_repeated = (
+        _match_startup_weights(root, command.epoch, weights) if command.is_startup else ({}, False)
+    )
+    if command.is_replayed or is_repeated:
+        weights = {index: weights[index] for index in weights if index not in root.problem_weights}
     _check_drawable(state, _resolve_schedule(root, root.task_schedule.changes), weights)
+    root.startup_weights.update(records)
     for index, weight in weights.items():
         root.weight_sequence += 1
         root.problem_weights.pop(index, None)
@@ -137,16 +146,53 @@ def _check_environment_sizes(root: RootState, specs: list[PluginSpec]) -> None:
             )
 
 
+def _match_startup_weights(
+    root: RootState, epoch: int, weights: dict[int, int]
+) -> tuple[dict[int, StartupWeights], bool]:
+    """Return the records after a startup call, and whether an earlier learner made that call."""
+    records, is_repeated = {}, True
+    for index, weight in weights.items():
+        record = root.startup_weights.get(index, StartupWeights())
+        count, sequence = record.call_count if record.epoch == epoch else 0, record.weights
+        if sequence[count : count + 1] != (weight,):
+            sequence = (*sequence[:count], weight)[:_MAX_STARTUP_CALLS_PER_PROBLEM]
+            is_repeated = False
+        records[index] = StartupWeights(sequence, epoch, count + 1)
+    return records, is_repeated
+
+
 def _record_call(root: RootState, new_call: TaskChangeCall) -> None:
-    """At the limit, drop first a learner's call for its own step, which only a replay repeats."""
+    """At the limit, keep the open step's calls, and startup calls with their revisions."""
     calls = root.step_changes = [*root.step_changes, new_call]
     if len(calls) > _MAX_CHANGE_COUNT:
-        indexes = (
-            index
-            for index, call in enumerate(calls)
-            if call.epoch is not None and call.change.from_version == call.step < root.version
-        )
-        del calls[next(indexes, 0)]
+        startup_versions = {call.change.from_version for call in calls if call.startup_epoch}
+
+        def rank_call(call: TaskChangeCall) -> int:
+            if call.startup_epoch or call.step == root.version:
+                return 2
+            if call.change.from_version in startup_versions:
+                return 2 if call.epoch is None else 1
+            return 0
+
+        ranks = list(map(rank_call, calls))
+        del calls[ranks.index(min(ranks))]
+
+
+def _find_original_change(root: RootState, command: ChangeTask) -> TaskChange:
+    """Return the change of an immediate startup call with the `from_version` of its first launch.
+
+    The call is new if a learner in between started with other values.
+    """
+    values, other_startup_epoch = command.change.get_values(), 1
+    for call in reversed(root.step_changes):
+        if not call.is_immediate:
+            continue
+        call_values = call.change.get_values()
+        if call_values == values and call.startup_epoch >= other_startup_epoch:
+            return call.change
+        if _omit_overridden(values, call_values) != values:
+            other_startup_epoch = max(other_startup_epoch, call.startup_epoch)
+    return command.change
 
 
 def _find_repeated_call(

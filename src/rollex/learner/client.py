@@ -61,7 +61,13 @@ from rollex.ledger.client.cells import CellClients
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.protocol.batches import BatchId, StepPhase
 from rollex.protocol.cells import CELL_TIMEOUT_MS
-from rollex.protocol.commands import ChangeTask, ClaimScope, FinishStep, SealRequest
+from rollex.protocol.commands import (
+    ChangeTask,
+    ClaimScope,
+    FinishStep,
+    SealRequest,
+    SetProblemWeights,
+)
 from rollex.protocol.errors import ConfigError, Reason, RefusedError
 from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
 from rollex.protocol.queries import (
@@ -330,8 +336,9 @@ class LearnerClient(LoopOwner):
         async with self._abort_when_fenced():
             view, values = await fetch_run(self._ledger), {"from_version": self.step, **values}
             change = await build_task_change(values, view, self._stored)
-        is_startup = self.step == self._first_step
-        await self._ledger.submit(ChangeTask(change, self.epoch, self.is_replaying, is_startup))
+        is_startup, is_immediate = self.step == self._first_step, change.from_version == self.step
+        command = ChangeTask(change, self.epoch, self.is_replaying, is_startup, is_immediate)
+        await self._ledger.submit(command)
 
     @run_on_own_loop
     async def add_problem_set(self, set_name: str, /, **values: object) -> None:
@@ -349,9 +356,10 @@ class LearnerClient(LoopOwner):
         """Set, by problem index, how often new groups get a problem. The default is 1."""
         async with self._abort_when_fenced():
             await self._stored.fetch_missing(weights)
-        await submit_problem_weights(
-            self._ledger, self.epoch, weights, len(self.problems), self.is_replaying
+        command = SetProblemWeights(
+            self.epoch, {}, self.is_replaying, self.step == self._first_step
         )
+        await submit_problem_weights(self._ledger, command, weights, len(self.problems))
         await self._supply.wait_for_cells()
 
     @run_on_own_loop

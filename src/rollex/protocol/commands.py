@@ -455,6 +455,7 @@ class ChangeTask(Command[None]):
 
     If `is_replayed`, the values that the schedule has for `change.from_version` take precedence.
     `is_startup` marks a call in the first step of a session, which each restart may repeat.
+    `is_immediate` is true if `change.from_version` is the learner's step, which differs per launch.
     """
 
     role = Role.LEARNER
@@ -463,6 +464,7 @@ class ChangeTask(Command[None]):
     epoch: int | None = None
     is_replayed: bool = False
     is_startup: bool = False
+    is_immediate: bool = False
 
 
 class AddProblemSet(Command[None]):
@@ -479,7 +481,7 @@ class AddProblemSet(Command[None]):
 class SetProblemWeights(Command[None]):
     """`weights` is keyed by problem index. A problem's weight is 1 until it is set.
 
-    If `is_replayed`, a weight that is already set stays.
+    If `is_replayed`, a weight that is already set stays. `is_startup` is as in `ChangeTask`.
     """
 
     role = Role.LEARNER
@@ -487,6 +489,7 @@ class SetProblemWeights(Command[None]):
     epoch: int
     weights: Annotated[dict[Natural, Weight], _BatchLimit]
     is_replayed: bool = False
+    is_startup: bool = False
 
 
 class StageUploads(Command[None]):

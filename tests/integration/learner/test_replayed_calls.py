@@ -112,6 +112,72 @@ async def test_only_a_repeated_startup_call_keeps_earlier_revisions(launches, ex
     assert harness.root.task_schedule.changes == (TaskChange(10, temperature=expected),)
 
 
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+@pytest.mark.parametrize("step_count", [1, 300])
+async def test_startup_change_without_a_version_leaves_a_later_change(step_count, has_checkpoint):
+    harness = await create_learner_harness()
+    await harness.learner.change_task(temperature=0.8)
+    await harness.publish_version()
+    harness.apply(ChangeTask(TaskChange(1, temperature=0.5)))
+    for _ in range(2):
+        for _ in range(step_count):
+            await harness.learner.change_task(from_version=harness.learner.step + 1, max_tokens=99)
+            await harness.publish_version()
+        if not has_checkpoint:
+            await publish_weights(harness)
+        await harness.restart_learner()
+        await harness.learner.change_task(temperature=0.8)
+        assert (await harness.ledger.query(GetStatus())).task.sampling.temperature == 0.5
+
+
+async def test_startup_change_outlasts_a_pending_change_in_every_step():
+    harness = await create_learner_harness()
+    await harness.learner.change_task(from_version=400, temperature=0.8)
+    await harness.publish_version()
+    harness.apply(ChangeTask(TaskChange(400, temperature=0.5)))
+    for step in range(1, 300):
+        await harness.learner.change_task(from_version=step + 1, max_tokens=step)
+        await harness.publish_version()
+    await harness.restart_learner()
+    await harness.learner.change_task(from_version=400, temperature=0.8)
+    assert harness.root.task_schedule.changes[-1] == TaskChange(400, temperature=0.5)
+
+
+@pytest.mark.parametrize("is_weight", [False, True])
+@pytest.mark.parametrize(
+    ("launches", "expected"),
+    [
+        ([[[4], [2]], [[4]]], 2),
+        ([[[4], [2]], [[4]], [[4]]], 2),
+        ([[[4], [2]], [[]], [[4]]], 2),
+        ([[[4, 3], [2]], [[4, 3]], [[4, 3]]], 2),
+        ([[[4, 3], [2]], [[4]], [[4, 3]]], 2),
+        ([[[4], [2]], [[4, 3]]], 3),
+        ([[[4], [2]], [[3]]], 3),
+        ([[[4], [2]], [[], [4]]], 4),
+        ([[[], [4], [2]], [[4]]], 4),
+        ([[[4]], [[3]], [[4]]], 4),
+        ([[[4]], [[3]], [[4]], [[3]]], 3),
+        ([[[4, 3, 4]]], 4),
+    ],
+)
+async def test_only_a_repeated_startup_call_leaves_later_values(launches, expected, is_weight):
+    harness = await create_learner_harness()
+    for steps in launches:
+        await harness.restart_learner()
+        for values in steps:
+            for value in values:
+                if is_weight:
+                    await harness.learner.set_problem_weights({3: value, 4: 2})
+                else:
+                    await harness.learner.change_task(max_tokens=value)
+            await harness.publish_version()
+    if is_weight:
+        assert harness.state.problem_weights.get_weight(3) == quantize_weight(expected)
+    else:
+        assert harness.root.task_schedule.changes[-1].max_tokens == expected
+
+
 async def test_replayed_problem_weight_does_not_undo_a_later_one():
     harness = await create_learner_harness()
     for weight in (2, 0):

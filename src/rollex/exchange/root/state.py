@@ -82,6 +82,16 @@ class TaskChangeCall(Struct):
     change: TaskChange
     # The latest epoch whose learner made this call in its first step; 0 if none did.
     startup_epoch: int
+    is_immediate: bool = False
+
+
+class StartupWeights(Struct, frozen=True, array_like=True):
+    """The weights that learners give one problem in their first step, in order."""
+
+    weights: tuple[int, ...] = ()
+    # The last such learner, and how many of `weights` it has set.
+    epoch: int = 0
+    call_count: int = 0
 
 
 class RootState(Struct):
@@ -157,6 +167,8 @@ class RootState(Struct):
     is_restored: bool = False
     # The `kept_count` of the latest complete backup.
     kept_backup_count: int = 0
+    # By problem index.
+    startup_weights: dict[int, StartupWeights] = {}
 
     def is_account_stopped(self, name: str) -> bool:
         suspension = self.move_suspensions.get(name)
