@@ -4,10 +4,17 @@
 
 **How it showed.** A trainer committed a 40 MB checkpoint every 3 s. All five attempts of `backup create` ended with "no store holds blob".
 
-**Cause.** A backup pins nothing, and relied on the receipt that keeps a file for 300 s from its upload. Releasing a file now revoked that receipt.
+**Cause.** A backup pinned nothing, and relied on the receipt that keeps a file for 300 s from its upload. Releasing a file now revoked that receipt.
 
-**Fix.** No receipt is revoked in the 300 s after a backup starts.
+**A failed fix.** No receipt was revoked in the 300 s after a backup started. Two more independent model testers broke that:
 
-**Cost.** In that time, superseded checkpoints take space outside `disk_limit_mb`, as they always did in 0.5.0.
+- It spared every file that was released in that time, so one backup of 2 s brought back bug 54: 686 MB under a limit of 300.
+- It did not cover the payloads of sealed batches. With `payload_limit_mb = 0`, a backup of 19 s still failed five times.
 
-**Test.** tests/unit/exchange/test_files_during_backup.py.
+**Fix.** The entry that starts a backup pins the root's files in a staging, which the command renews and ends. While the staging exists, every cell keeps the batches
+from the backup's checkpoint to its step. Pinning each payload instead would take one unbounded entry.
+
+**Cost.** What a backup reads counts against `disk_limit_mb` until it ends, or for 300 s after its process is killed.
+
+**Tests.** tests/unit/exchange/test_files_during_backup.py, and in tests/reproductions/: operator/backup_fails_while_training.py,
+operator/backup_fails_without_retained_payloads.py and cells/finished_backup_suspends_disk_limit.py.

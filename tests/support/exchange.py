@@ -372,7 +372,7 @@ def check_invariants(state):
         is_blocked = queue[0] in blockers or sample.worker_id in state.suspicions
         assert is_blocked or state.samples[queue[0]].reward is None
 
-    batches = [*state.covered_batches, *state.batches.values()]
+    batches = [*state.covered_batches, *state.backup_batches.values(), *state.batches.values()]
     needed = live + [
         state.samples[key]
         for batch in batches

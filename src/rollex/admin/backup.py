@@ -28,6 +28,7 @@ from rollex.exchange.root.cells import check_no_cell_is_ahead
 from rollex.exchange.state import State
 from rollex.ledger.client.cells import CellClients
 from rollex.ledger.client.samples import read_deletable_blobs
+from rollex.ledger.client.staging import keep_staging
 from rollex.protocol.commands import FollowRoot, RecordBackup
 from rollex.protocol.envelopes import Envelope, LogCommand
 from rollex.protocol.errors import ConfigError, Reason, RefusedError
@@ -66,6 +67,18 @@ async def _attempt_backup(
 ) -> list[State]:
     start = RecordBackup(secrets.randbits(63), DEFAULT_KEPT_BACKUP_COUNT, is_complete=False)
     await clients.ledger.submit(start, timeout_s=ADMIN_TIMEOUT_S)
+    async with keep_staging(clients.ledger, start.backup_id):
+        return await _complete_backup(config, clients, path, kept_count, previous, start)
+
+
+async def _complete_backup(
+    config: Config,
+    clients: Clients,
+    path: Path,
+    kept_count: int | None,
+    previous: ArchiveSummaries,
+    start: RecordBackup,
+) -> list[State]:
     cells = config.list_cells()
     copies = await asyncio.gather(*(_copy_cell(config, clients, i) for i in range(len(cells))))
     state = _replay_root(copies[0], start.backup_id)

@@ -26,8 +26,13 @@ from rollex.exchange.root.evidence import keep_evidence_weights
 from rollex.exchange.root.state import RemoteCell
 from rollex.exchange.state import HOST_CELL_INDEX, ReleasedClaims, State
 from rollex.protocol.batches import CommittedBatch, SampleCounts, SealedBatch
-from rollex.protocol.blobs import BULK_RECEIPT_LIFETIME_MS
-from rollex.protocol.cells import CELL_TIMEOUT_MS, CellReport, CellUpdate, select_top_counts
+from rollex.protocol.cells import (
+    CELL_TIMEOUT_MS,
+    CellReport,
+    CellUpdate,
+    RootView,
+    select_top_counts,
+)
 from rollex.protocol.commands import (
     AddCheckpoint,
     AddSnapshot,
@@ -165,7 +170,7 @@ def _release_excess_files(state: State) -> None:
 
 def update_host_cell(state: State) -> None:
     """Do at once what `GetCellUpdate`, `FollowRoot` and `ReportCell` do for another cell."""
-    view = versions.get_root_view(state.root, HOST_CELL_INDEX, state.cell.problem_weights.sequence)
+    view = _get_root_view(state, HOST_CELL_INDEX, state.cell.problem_weights.sequence)
     follow_root(state.cell, view)
     confirm_batches(state.root, HOST_CELL_INDEX, view.committed_batch_ids)
 
@@ -177,7 +182,7 @@ def get_cell_update(state: State, query: GetCellUpdate) -> CellUpdate:
         index,
         state.cell.run_series,
         remote.ended_batch_ids,
-        versions.get_root_view(root, index, remote.report.weight_sequence) if root.run else None,
+        _get_root_view(state, index, remote.report.weight_sequence) if root.run else None,
         root.revision,
         None,
         remote.report.worker_count,
@@ -203,7 +208,7 @@ def record_backup(state: State, command: RecordBackup) -> None:
         state.root.get_run()
     backups.record_backup(state.root, command, cell.rules_version)
     if cell.rules_version >= 5 and not command.is_complete:
-        cell.backup_deadline_ms = cell.time_ms + BULK_RECEIPT_LIFETIME_MS
+        backups.pin_backup_files(state.root, cell, command.backup_id)
 
 
 def report_cell(state: State, command: ReportCell) -> None:
@@ -288,3 +293,9 @@ def get_run_view(state: State, _query: GetRun) -> RunView | None:
         gateway_key,
         largest_max_tokens=cell.task_schedule.largest_max_tokens,
     )
+
+
+def _get_root_view(state: State, cell_index: int, weight_sequence: int) -> RootView:
+    view = versions.get_root_view(state.root, cell_index, weight_sequence)
+    view.backup_step_ranges = [s.step_range for s in state.cell.stagings.values() if s.step_range]
+    return view

@@ -74,6 +74,8 @@ class RootView(Struct):
     step_deficit: StepDeficit | None = None
     # That of the root's latest problem weight, which `weight_updates` may not reach yet.
     weight_sequence: int = 0
+    # For each running backup, the first and the last step whose batches it needs.
+    backup_step_ranges: list[tuple[int, int]] = []
 
 
 class TransferredCounts(Struct, array_like=True):

@@ -1,24 +1,95 @@
-"""A checkpoint that is superseded while a backup reads it keeps its receipts."""
+"""A running backup keeps the blobs that it reads, and no others."""
+
+import copy
 
 import pytest
 
-from rollex.exchange.blobs import BlobTable
+from rollex.exchange.backups import reduce_to_backup
+from rollex.exchange.blobs import BlobState
+from rollex.protocol.batches import BatchContents, BatchId
 from rollex.protocol.blobs import BULK_RECEIPT_LIFETIME_MS
-from rollex.protocol.commands import RecordBackup
+from rollex.protocol.commands import EndStaging, FollowRoot, RecordBackup
+from rollex.protocol.queries import GetCellUpdate
+from rollex.protocol.settings import RetentionSettings
 from tests.support.checkpoints import CheckpointHarness
+from tests.support.exchange import check_invariants
+from tests.unit.exchange.test_cells import TwoCells
+
+BACKUP_ID = 1
 
 
-@pytest.mark.parametrize("has_backup_timed_out", [False, True])
-def test_receipts_are_not_revoked_during_a_backup(has_backup_timed_out, monkeypatch):
-    harness, revoked_digests = CheckpointHarness(), []
-    harness.publish(3)
-    harness.apply(RecordBackup(1, 1, is_complete=False))
-    if has_backup_timed_out:
+def train_steps(harness, volunteer, count, has_checkpoint):
+    for _ in range(count):
+        volunteer.submit_samples(4)
+        harness.verify_all()
+        assert harness.consume()
+        harness.publish(has_checkpoint=has_checkpoint)
+
+
+def list_backup_digests(harness):
+    state = copy.deepcopy(harness.exchange.state)
+    reduce_to_backup(state)
+    assert not state.cell.stagings
+    assert not state.cell.backup_batches
+    return set(state.cell.blobs.pinned)
+
+
+def start_backup():
+    harness = CheckpointHarness(retention=RetentionSettings(payload_limit_mb=0))
+    volunteer = harness.add_volunteer()
+    train_steps(harness, volunteer, 2, has_checkpoint=True)
+    train_steps(harness, volunteer, 2, has_checkpoint=False)
+    expected_digests = list_backup_digests(harness)
+    harness.apply(RecordBackup(BACKUP_ID, 1, is_complete=False))
+    assert list_backup_digests(harness) == expected_digests
+    return harness, volunteer, expected_digests
+
+
+@pytest.mark.parametrize("has_timed_out", [False, True])
+def test_blobs_of_a_backup_stay_until_it_ends(has_timed_out):
+    harness, volunteer, digests = start_backup()
+    blobs = harness.state.blobs
+    released_digests = {digest for digest, _ in harness.root.checkpoint_blobs}
+    for batch in harness.state.batches.values():
+        released_digests.update(harness.state.samples[k].payload_digest for k in batch.sample_ids)
+    assert len(released_digests) == 9
+
+    train_steps(harness, volunteer, 40, has_checkpoint=True)
+    assert {blobs.get_state(digest) for digest in digests} == {BlobState.PINNED}
+    check_invariants(harness.state)
+
+    if has_timed_out:
         harness.advance_time(BULK_RECEIPT_LIFETIME_MS / 1000)
-    monkeypatch.setattr(
-        BlobTable, "revoke_receipts", lambda _, digests, _time_ms: revoked_digests.extend(digests)
-    )
+    else:
+        harness.apply(EndStaging(BACKUP_ID))
+    harness.publish()
+    assert {blobs.get_state(digest) for digest in released_digests} == {BlobState.DELETED}
+    check_invariants(harness.state)
 
-    harness.publish(12)
 
-    assert bool(revoked_digests) == has_backup_timed_out
+def test_blobs_from_after_the_start_of_a_backup_are_deleted_as_usual():
+    harness, volunteer, _ = start_backup()
+    train_steps(harness, volunteer, 1, has_checkpoint=True)
+    [(digest, _)] = harness.root.checkpoint_blobs
+    held_batch_ids = [*harness.state.backup_batches]
+
+    train_steps(harness, volunteer, 3, has_checkpoint=True)
+
+    assert digest in harness.state.blobs.revocation_times_ms
+    assert [*harness.state.backup_batches] == held_batch_ids
+
+
+def test_other_cell_keeps_the_batches_of_a_backup_despite_a_late_update():
+    cells, batch_id = TwoCells(), BatchId(epoch=1, step=0, rank=0, sequence=0)
+    remote = cells.remote.state.cell
+    remote.batches[batch_id] = BatchContents([], {})
+    late_update = cells.exchange.query(GetCellUpdate(1))
+    cells.apply(RecordBackup(BACKUP_ID, 1, is_complete=False))
+    cells.publish()
+    cells.reconcile_cell()
+    cells.remote.apply(FollowRoot(late_update), 0)
+    assert [*remote.backup_batches] == [batch_id]
+
+    cells.apply(EndStaging(BACKUP_ID))
+    cells.reconcile_cell()
+    assert not remote.backup_batches

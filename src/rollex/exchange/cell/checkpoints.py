@@ -56,7 +56,8 @@ def _estimate_sealed_bytes(state: CellState) -> float:
 
 def _estimate_spare_bytes(state: CellState) -> float:
     """Return the free bytes if one minimal step were all the unconsumed work."""
-    covered_count = sum(len(batch.sample_ids) for batch in state.covered_batches)
+    covered_batches = (*state.covered_batches, *state.backup_batches.values())
+    covered_count = sum(len(batch.sample_ids) for batch in covered_batches)
     live_count = sum(state.state_counts[: SampleState.CONSUMED]) - len(state.prepared_ids)
     excess_count = covered_count + live_count - state.settings.min_batch_samples
     return count_free_bytes(state) + excess_count * state.mean_payload_size

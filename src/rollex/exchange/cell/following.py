@@ -14,6 +14,7 @@ from rollex.exchange.cell.task_limit import count_backlog, reset_task_limit
 from rollex.exchange.cell.tasks import trim_group_flags
 from rollex.exchange.cell.verifiers import drop_audits_below
 from rollex.exchange.cell.volunteer_checks import cancel_late_volunteer_checks
+from rollex.protocol.batches import BatchId
 from rollex.protocol.cells import RootView, get_oldest_kept_version
 from rollex.protocol.limits import MAX_METRICS
 from rollex.protocol.records import StepSummary
@@ -36,6 +37,7 @@ def follow_root(state: CellState, view: RootView) -> None:
         state.run = view.run
     if state.rules_version >= 5 and state.checkpoint_version < view.checkpoint_version:
         _follow_checkpoint(state, view)
+    _release_backup_batches(state, view)
     if (has_new_schedule or is_newer) and (state.task_schedule.changes or view.run.problem_sets):
         state.group_template = _build_group_template(state)
     if state.rules_version >= 5 and (view.epoch, view.version) == (state.epoch, state.version):
@@ -98,7 +100,21 @@ def _end_step(state: CellState, view: RootView) -> None:
 def _follow_checkpoint(state: CellState, view: RootView) -> None:
     state.checkpoint_version = view.checkpoint_version
     for batch_id in [key for key in state.batches if key.step < view.checkpoint_version]:
-        state.covered_batches.append(state.batches.pop(batch_id))
+        if _is_needed_by_backup(view, batch_id):
+            state.backup_batches[batch_id] = state.batches.pop(batch_id)
+        else:
+            state.covered_batches.append(state.batches.pop(batch_id))
+
+
+def _release_backup_batches(state: CellState, view: RootView) -> None:
+    """A view from before the last checkpoint may not know of the backup."""
+    if view.checkpoint_version >= state.checkpoint_version:
+        for batch_id in [k for k in state.backup_batches if not _is_needed_by_backup(view, k)]:
+            state.covered_batches.append(state.backup_batches.pop(batch_id))
+
+
+def _is_needed_by_backup(view: RootView, batch_id: BatchId) -> bool:
+    return any(first <= batch_id.step <= last for first, last in view.backup_step_ranges)
 
 
 def _summarize_step(state: CellState, weights_hash: bytes, metrics: dict[str, float]) -> None:

@@ -38,6 +38,8 @@ def end_work_in_flight(cell: CellState, committed_ids: Container[BatchId] = ()) 
     expire_stale_samples(cell, sys.maxsize)
     release_ended_rescores(cell, includes_assigned=True)
     cell.min_version = cell.min_context_version = cell.version
+    cell.covered_batches += cell.backup_batches.values()
+    cell.backup_batches = {}
     release_covered_batches(cell, sys.maxsize)
 
     for staging_id in list(cell.stagings):

@@ -3,8 +3,9 @@
 from collections.abc import Iterable
 from itertools import chain
 
-from rollex.exchange.root.state import RootState
-from rollex.protocol.commands import RecordBackup
+from rollex.exchange.root.state import KeptCheckpoint, PinnedArtifact, RootState
+from rollex.exchange.uploads import Staging, StoreState, end_staging, pin_blobs
+from rollex.protocol.commands import EndStaging, RecordBackup
 from rollex.protocol.envelopes import RULES_VERSION
 from rollex.protocol.queries import ListNeededCheckpoints
 from rollex.protocol.records import Checkpoint
@@ -33,6 +34,16 @@ def record_backup(
         for backup_id, checkpoints in state.backup_checkpoints.items()
         if backup_id in state.started_backups or backup_id in state.complete_backups
     }
+
+
+def pin_backup_files(state: RootState, stores: StoreState, backup_id: int) -> None:
+    """Keep what a backup that starts now reads, in the staging with the ID `backup_id`."""
+    holders: list[PinnedArtifact | KeptCheckpoint] = [*state.artifacts, *state.kept_checkpoints]
+    holders += state.evidence_artifacts.values()
+    blobs = [*state.checkpoint_blobs, *chain.from_iterable(holder.blobs for holder in holders)]
+    step_range = (state.checkpoint.version, state.version) if state.checkpoint else None
+    end_staging(stores, EndStaging(backup_id))
+    stores.stagings[backup_id] = Staging(stores.time_ms, pin_blobs(stores, blobs), step_range)
 
 
 def upgrade_backup_records(state: RootState) -> None:

@@ -88,6 +88,13 @@ async def pin_artifacts(
     """Keep `artifacts` in the stores until the block or the run ends."""
     staging_id = secrets.randbits(63)
     await ledger.submit(StageUploads(staging_id, [], artifacts), timeout_s=timeout_s)
+    async with keep_staging(ledger, staging_id):
+        yield
+
+
+@contextlib.asynccontextmanager
+async def keep_staging(ledger: LedgerClient, staging_id: int) -> AsyncIterator[None]:
+    """Renew a staging that exists, and end it with the block."""
     task = asyncio.create_task(_renew_staging(lambda: ledger.submit(StageUploads(staging_id, []))))
     try:
         yield
