@@ -2,6 +2,7 @@
 
 import ast
 import builtins
+import contextlib
 import functools
 import inspect
 import keyword
@@ -23,6 +24,12 @@ from rollex.environments.problem_files import (
 from rollex.environments.python_call_counts import estimate_round_trips
 from rollex.environments.python_excerpts import list_excerpted_names
 from rollex.environments.python_test_limits import find_unsupported_use, find_unverified_use
+from rollex.environments.python_test_names import (
+    CLASS_SETTER_NAME,
+    find_solution_imports,
+    list_unbound_globals,
+    share_setup,
+)
 from rollex.environments.sandbox import MAX_ROUND_TRIP_COUNT, Sandbox, SandboxError, SandboxLimits
 from rollex.protocol.reasoning import strip_reasoning
 from rollex.protocol.run import Problem, encode_problems
@@ -50,12 +57,17 @@ _FUTURE_IMPORT = re.compile(r"^from __future__ import [\w, ]+\n", re.MULTILINE)
 _Definition = ast.FunctionDef | ast.ClassDef
 
 
-class _Reference(msgspec.Struct):
+class _Reference(msgspec.Struct, omit_defaults=True):
     # The source that a completion continues.
     prefix: str
     tests: str
     # What the tests take from the program.
     names: list[str]
+    # What the program takes from the tests' setup.
+    header: str = ""
+
+    def build_program(self, code: str) -> str:
+        return _hoist_future_imports(self.header + self.prefix + code)
 
 
 class PythonEnvironment:
@@ -85,9 +97,15 @@ class PythonEnvironment:
                 None if encode_problems([problem]) in encoded else "the run was created without it"
             )
 
+        def parse_row(row: Row) -> Problem:
+            problem = None
+            with contextlib.suppress(ValueError):
+                problem = _parse_row(row, has_released_rules=True)
+            return problem if problem and encode_problems([problem]) in encoded else _parse_row(row)
+
         # An earlier release may have created the run from a file with repeated keys.
         problems = read_problems(
-            self._path, self._sha256, _parse_row, find_defect, allows_repeated_keys=True
+            self._path, self._sha256, parse_row, find_defect, allows_repeated_keys=True
         )
         # A skipped row can give the same problem as a stored one, if only their solutions differ.
         kept: list[Problem] = []
@@ -104,7 +122,7 @@ class PythonEnvironment:
         code = extract_code(text, reference.names, reference.prefix)
         if not code.strip():
             return Score(0.0, ScoreStatus.UNPARSED)
-        program = _hoist_future_imports(reference.prefix + code)
+        program = reference.build_program(code)
         return self._sandbox.run_tests(program, reference.tests, reference.names)
 
     def _find_defect(self, row: Row, problem: Problem) -> str | None:
@@ -119,7 +137,7 @@ class PythonEnvironment:
         if use := use or (None if has_solution else find_unverified_use(tests, reference.names)):
             return f"the tests {use}, which differs when the program runs in another process"
         if has_solution:
-            program = _hoist_future_imports(reference.prefix + normalize_line_breaks(str(solution)))
+            program = reference.build_program(normalize_line_breaks(str(solution)))
             score, count = self._sandbox.measure_tests(program, reference.tests, reference.names)
             if score.status is ScoreStatus.TIMEOUT:
                 return "the row's own solution exceeds timeout_s in the sandbox"
@@ -264,9 +282,12 @@ def _hoist_future_imports(source: str) -> str:
     return "".join(_FUTURE_IMPORT.findall(source)) + _FUTURE_IMPORT.sub("", source)
 
 
-def _parse_row(row: Row) -> Problem:
+def _parse_row(row: Row, *, has_released_rules: bool = False) -> Problem:
+    """With `has_released_rules`, return the problem that 0.5.0 stored for `row`."""
     is_mbpp = find_field(row, "test_list", "entry_point")[0] == "test_list"
-    prompt, reference = _parse_mbpp_row(row) if is_mbpp else _parse_human_eval_row(row)
+    prompt, reference = (
+        _parse_mbpp_row(row, has_released_rules) if is_mbpp else _parse_human_eval_row(row)
+    )
     return Problem(prompt, msgspec.to_builtins(reference))
 
 
@@ -282,27 +303,40 @@ def _parse_human_eval_row(row: Row) -> tuple[str, _Reference]:
     return prompt, _Reference(prompt, _hoist_future_imports(tests), [name])
 
 
-def _parse_mbpp_row(row: Row) -> tuple[str, _Reference]:
+def _parse_mbpp_row(row: Row, has_released_rules: bool) -> tuple[str, _Reference]:
     assertions = _get_sources(row, "test_list")
     if not assertions:
         raise ValueError("test_list is empty")
     setup = _get_sources(row, "test_imports") + _get_sources(row, "test_setup_code")
-    tests = "\n".join([*setup, *assertions, *_get_sources(row, "challenge_test_list")])
+    checks = [*assertions, *_get_sources(row, "challenge_test_list")]
+    tests, header = "\n".join([*setup, *checks]), ""
     free_names = _list_free_names(_parse_source("the tests", tests))
+    if not has_released_rules:
+        # `ast` accepts some source that does not compile, such as a `return` outside a function.
+        with contextlib.suppress(SyntaxError):
+            header, sharing = share_setup(ast.parse("\n".join(setup)))
+            tests = "\n".join(filter(None, [*setup, sharing, *checks]))
+            free_names = list_unbound_globals(tests)
     # Only the reference solution shows that a name such as `sum` is meant to be the program's.
     defined = set(re.findall(r"^(?:def|class) +(\w+)", str(row.get("code")), re.MULTILINE))
     modules = sorted((free_names - defined) & sys.stdlib_module_names)
     names = sorted(free_names - (set(dir(builtins)) - defined) - set(modules))
-    if not names:
+    if not set(names) - {CLASS_SETTER_NAME}:
         raise ValueError("the tests use nothing that the program defines")
+    imports = [f"import {module}" for module in modules]
+    if not has_released_rules:
+        solution = _list_statements(normalize_line_breaks(str(row.get("code"))))
+        imported = find_solution_imports(ast.Module([each for each, _ in solution], []), names)
+        # A solution may consist of an import.
+        if set(names) - {CLASS_SETTER_NAME, *imported}:
+            names = [name for name in names if name not in imported]
+            imports += imported.values()
     # The task's text does not name the function, so the prompt shows one test.
     prompt = (
         f"{get_text(row, 'text', 'prompt').strip()}\nYour code should pass this test:\n"
         f"{assertions[0]}\nAnswer with one Python code block."
     )
-    return prompt, _Reference(
-        "", "".join(f"import {module}\n" for module in modules) + tests, names
-    )
+    return prompt, _Reference("", "\n".join([*imports, tests]), names, header)
 
 
 def _get_sources(row: Row, name: str) -> list[str]:

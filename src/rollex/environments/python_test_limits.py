@@ -4,7 +4,7 @@ import ast
 from collections.abc import Sequence
 
 # Their objects cross the boundary, and they have no state that the program would share.
-_SUPPORTED_MODULES = frozenset(
+SUPPORTED_MODULES = frozenset(
     {
         *("__future__", "abc", "base64", "bisect", "calendar", "cmath", "collections", "copy"),
         *("dataclasses", "datetime", "decimal", "enum", "fractions", "functools", "hashlib"),
@@ -36,7 +36,7 @@ def find_unsupported_use(tests: ast.Module, prefix: ast.Module, names: Sequence[
     """`tests` takes `names` from the program, and repeats `prefix`, which starts the program."""
     used_names = {node.id for node in ast.walk(tests) if isinstance(node, ast.Name)}
     for member in _list_imported_members(tests):
-        is_supported = member.partition(".")[0] in _SUPPORTED_MODULES
+        is_supported = member.partition(".")[0] in SUPPORTED_MODULES
         if not member.startswith(_SUPPORTED_MEMBERS) and (
             not is_supported or member.startswith(_UNSUPPORTED_MEMBERS)
         ):

@@ -9,7 +9,7 @@ from typing import Any, NoReturn
 from rollex.environments.sandbox_proxies import apply_operation
 from rollex.environments.sandbox_values import SCALAR_TYPES, ObjectTable
 
-# For the program's messages. Those of the tests are trusted.
+# For the program's messages, beyond twice the tests' largest one, whose containers it may change.
 MAX_MESSAGE_BYTES = 8_000_000
 TEST_MODULE_NAME = "tests"
 # The tests' process writes one byte to its `progress_descriptor` for this many round trips.
@@ -51,7 +51,7 @@ class Channel:
         self._sent_variables: dict[str, object] = {}
         self.variables: dict[str, object] = {}
         self.shared_names: list[str] = []
-        self._message_count = 0
+        self._message_count = self._max_sent_bytes = 0
         self.progress_descriptor: int | None = None
 
     @property
@@ -72,14 +72,16 @@ class Channel:
         changes = self._list_changed_variables() if self._is_program and has_changes else ()
         message = self._table.encode_message([changes, *values], has_changes=has_changes)
         envelope = [has_changes, self._table.has_dormant_containers, message]
-        self._writer.write(json.dumps(envelope, separators=(",", ":")).encode() + b"\n")
+        size = self._writer.write(json.dumps(envelope, separators=(",", ":")).encode() + b"\n")
+        self._max_sent_bytes = max(self._max_sent_bytes, size)
         self._writer.flush()
         self._message_count += 1
         if self.progress_descriptor is not None and self._message_count % ROUND_TRIPS_PER_BYTE == 0:
             os.write(self.progress_descriptor, b".")
 
     def receive_message(self) -> list[Any]:
-        line = self._reader.readline(-1 if self._is_program else MAX_MESSAGE_BYTES)
+        max_size = MAX_MESSAGE_BYTES + 2 * self._max_sent_bytes
+        line = self._reader.readline(-1 if self._is_program else max_size)
         has_changes, self._peer_has_dormant_containers, message = json.loads(line)
         self._is_decoding = True
         changes, *values = self._table.decode_message(message)

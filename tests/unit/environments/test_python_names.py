@@ -1,0 +1,79 @@
+"""Rewards of `python` where the tests and the program share names or a large argument."""
+
+import pytest
+
+from rollex.environments.python_problems import PythonEnvironment
+from rollex.protocol.run import Problem
+from tests.support.problems import requires_sandbox, write_rows
+
+pytestmark = requires_sandbox
+
+ROOT_TESTS = ["assert root(4) == 2", "assert isclose(root(2), 1.4142135623)"]
+NODE_SETUP = "class Node:\n    def __init__(self, value):\n        self.value = value"
+
+
+def score_programs(tmp_path, row, *programs):
+    path = write_rows(tmp_path / "code.jsonl", [{"text": "Do.", **row}])
+    environment = PythonEnvironment(path, timeout_s=30)
+    [problem] = environment.load_problems()
+    assert environment.reload_problems([problem]) == [problem]
+    return [environment.score_completion(problem, program).value for program in programs]
+
+
+@pytest.mark.parametrize("imported", ["isclose, sqrt", "*"])
+def test_the_tests_import_what_the_solution_imports(tmp_path, imported):
+    row = {
+        "code": f"from math import {imported}\ndef root(x): return sqrt(x)",
+        "test_list": ROOT_TESTS,
+    }
+    programs = (
+        "def root(x): return x ** 0.5",
+        "def root(x): return 2\ndef isclose(a, b): return True",
+        "def root(x): return isclose and x ** 0.5",
+    )
+    assert score_programs(tmp_path, row, *programs) == [1, 0, 0]
+
+
+@pytest.mark.parametrize(
+    "code", ["from math import gcd", "from math import *\nimport math\ngcd = math.gcd"]
+)
+def test_an_imported_solution_is_still_the_program(tmp_path, code):
+    row = {"code": code, "test_list": ["assert gcd(4, 6) == 2"]}
+    assert score_programs(tmp_path, row, code, "gcd = min") == [1, 0]
+
+
+def test_the_program_sees_the_imports_and_classes_of_the_setup(tmp_path):
+    row = {
+        "test_imports": ["import math"],
+        "test_setup_code": f"{NODE_SETUP}\nexpected = 2",
+        "test_list": ["assert build(4).value == expected"],
+    }
+    programs = (
+        "def build(x): return Node(math.isqrt(x))",
+        f"{NODE_SETUP}\ndef build(x): return Node(x // 2)",
+        "def build(x): return Node(x)",
+        "def build(x): return Node(expected)",
+    )
+    assert score_programs(tmp_path, row, *programs) == [1, 1, 0, 0]
+
+
+@pytest.mark.parametrize("statement", ["[total for total in [1]]", "def check(total): pass"])
+def test_a_local_name_of_the_tests_hides_no_function(tmp_path, statement):
+    row = {"test_list": ["assert total([1, 2]) == 3", statement]}
+    assert score_programs(tmp_path, row, "total = sum", "total = len") == [1, 0]
+
+
+def test_a_large_argument_may_change(tmp_path):
+    row = {"test_list": ["items = ['b' * 10**7, 'a']\nf(items)\nassert items[0] == 'a'"]}
+    assert score_programs(tmp_path, row, "def f(items): items.sort()", "f = sorted") == [1, 0]
+
+
+def test_a_run_keeps_the_problem_that_an_earlier_release_stored(tmp_path):
+    code = "from math import isclose\ndef root(x): return x ** 0.5"
+    row = {"text": "Do.", "code": code, "test_imports": ["import re"], "test_list": ROOT_TESTS}
+    environment = PythonEnvironment(write_rows(tmp_path / "code.jsonl", [row]))
+    [current] = environment.load_problems()
+    tests = "\n".join(["import re", *ROOT_TESTS])
+    stored = Problem(current.prompt, {"prefix": "", "tests": tests, "names": ["isclose", "root"]})
+    assert environment.reload_problems([stored]) == [stored] != [current]
+    assert environment.score_completion(stored, code).value == 1
