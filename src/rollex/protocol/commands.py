@@ -166,6 +166,8 @@ class AssignedChecks(Checks):
     is_sole_auditor: bool = False
     # By version, the weights to which the samples of `audits` are committed.
     weights_hashes: dict[int, bytes] = {}
+    # Whether no audit has passed since a report with `has_failed_controls`.
+    has_failed_controls: bool = False
 
 
 class TakeChecks(Command[AssignedChecks]):
@@ -221,6 +223,8 @@ class ReportVerdicts(Command[None]):
     verifier_id: int
     verdicts: Annotated[list[Verdict], _BatchLimit]
     audit_limit: Natural | None = None
+    # The verifier fails audits that have passed before, and is about to exit.
+    has_failed_controls: bool = False
 
 
 # The learner.

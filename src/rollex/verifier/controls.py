@@ -4,7 +4,7 @@ They come from the ledger, so they also expose a fault that began with a restart
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable, Container, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from functools import partial
 
@@ -12,7 +12,7 @@ from rollex.execution.interface import Runner, UseVersion
 from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.ledger.client.samples import read_retained_payloads, read_samples
-from rollex.protocol.commands import Outcome, Verdict
+from rollex.protocol.commands import AssignedChecks, Outcome, ReportVerdicts, Verdict
 from rollex.protocol.errors import RollexError
 from rollex.protocol.payloads import decode_accepted_payload
 from rollex.protocol.run import Problem
@@ -25,6 +25,7 @@ _IDS_PER_READ = 512
 _MAX_READ_COUNT = 8
 # A cell that is cut off from the root answers no read of samples, and must still ban.
 _SEARCH_TIMEOUT_S = 3.0
+_REPORT_TIMEOUT_S = 10.0
 _PASSED_STATES = (SampleState.VERIFIED, SampleState.CLAIMED, SampleState.CONSUMED)
 
 _Control = tuple[Sample, bytes]
@@ -39,23 +40,41 @@ class Controls:
         blobs: BlobClient,
         runner: Runner,
         problems: Sequence[Problem],
+        verifier_id: int,
     ) -> None:
+        self.has_passed_audit = False
+        self._verifier_id = verifier_id
         self._ledger = ledger
         self._blobs = blobs
         self._runner = runner
         self._problems = problems
 
     async def check_policy(
-        self, failed: Sample, use_version: UseVersion, kept_versions: Container[int]
+        self, failed: Sample, use_version: UseVersion, checks: AssignedChecks
     ) -> None:
+        kept_versions = checks.weights_hashes
+
         def rank_sample(sample: Sample) -> float | None:
             versions = sample.version, *(segment.version for segment in sample.segments)
             if not (sample.is_reexecuted and all(each in kept_versions for each in versions)):
                 return None
             return abs(sample.version - failed.version) + len(sample.segments)
 
+        controls = await self._find_controls(failed, rank_sample)
         reexecute = partial(reexecute_samples, self._runner, use_version, self._problems)
-        await _run_controls(await self._find_controls(failed, rank_sample), reexecute)
+        try:
+            has_passed_control = await _run_controls(controls, reexecute)
+        except MachineFaultError:
+            # The controls may have expired by the time that this verifier has restarted.
+            with suppress(RollexError):
+                command = ReportVerdicts(self._verifier_id, [], has_failed_controls=True)
+                await self._ledger.submit(command, timeout_s=_REPORT_TIMEOUT_S)
+            raise
+        if checks.has_failed_controls and not (has_passed_control or self.has_passed_audit):
+            raise MachineFaultError(
+                f"sample {failed.sample_id} fails, and no audit has passed since a verifier of "
+                "this cell failed its control samples; this one would ban honest workers"
+            )
 
     async def check_scorer(self, failed: Sample) -> None:
         def rank_sample(sample: Sample) -> float | None:
@@ -105,7 +124,8 @@ class Controls:
 async def _run_controls(
     controls: list[_Control],
     run_check: Callable[[list[Sample], list[bytes]], Awaitable[list[Verdict]]],
-) -> None:
+) -> bool:
+    """Return whether a control passes."""
     failures = []
     for sample, payload in controls:
         try:
@@ -116,7 +136,7 @@ async def _run_controls(
             # The weights of its version may have been deleted since the assignment.
             continue
         if verdict.outcome is Outcome.PASS:
-            return
+            return True
         if verdict.outcome is Outcome.FAIL:
             failures.append(verdict)
     if failures:
@@ -124,3 +144,4 @@ async def _run_controls(
             f"samples {[verdict.sample_id for verdict in failures]} passed their checks, but fail "
             f"on this verifier ({failures[0].detail}); it would ban honest workers"
         )
+    return False

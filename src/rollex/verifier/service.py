@@ -122,10 +122,10 @@ class _Verifier:
         self._problems = stored.problems
         self._weights = weights
         self._self_test = self_test
-        self._controls = Controls(ledger, blobs, runner, stored.problems)
         self._store_probe = store_probe
         self._next_probe_at = 0.0
         self._verifier_id = secrets.randbits(63)
+        self._controls = Controls(ledger, blobs, runner, stored.problems, self._verifier_id)
         self._slots = VerifierSlots(runner.slot_count)
         self._prefix_budget = PrefixBudget(stored.problems, secrets.SystemRandom())
         self._spare_audit_ids: set[int] = set()
@@ -330,6 +330,7 @@ class _Verifier:
             )
             spare_share = sum(s.sample_id in self._spare_audit_ids for s in samples) / len(samples)
             self._prefix_budget.record_spare_time(spare_share * (time.monotonic() - started_at))
+            self._controls.has_passed_audit |= any(v.outcome is Outcome.PASS for v in verdicts)
             if last_weights:
                 await self._self_test.check_audits(last_weights, samples, payloads, verdicts)
             return verdicts
@@ -354,7 +355,7 @@ class _Verifier:
             for index in repeated_indexes.values():
                 [verdicts[index]] = await run_audits([samples[index]], [payloads[index]])
             if checks.is_sole_auditor and (failed := _find_failed_sample(verdicts)):
-                await self._controls.check_policy(failed, use_version, checks.weights_hashes)
+                await self._controls.check_policy(failed, use_version, checks)
         return verdicts
 
     def _finish_check(self, verdict: Verdict) -> None:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from functools import partial
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -150,6 +151,33 @@ async def test_only_verifier_exits_when_it_fails_samples_that_have_passed(
             await wait_until(lambda: task.done() or state.bans)
             assert not state.bans
             assert "would ban honest workers" in str(task.exception())
+
+
+@pytest.mark.parametrize("is_repaired", [False, True])
+async def test_verifier_that_failed_its_controls_needs_a_pass_to_ban_without_them(
+    monkeypatch, is_repaired
+):
+    async with open_memory_cluster(verification=ALL_AUDITS) as cluster:
+        results, state, volunteer = [], cluster.state, cluster.add_volunteer()
+        async with run_scripted_verifier(cluster, audits=results) as task:
+            await volunteer.submit_samples()
+            await wait_until(lambda: count_decided_samples(state))
+            results += [MISMATCH] * 1000
+            await volunteer.submit_samples()
+            await wait_until(task.done)
+            assert isinstance(task.exception(), MachineFaultError)
+        await cluster.ledger.advance_time(6)
+        monkeypatch.setattr(Controls, "_find_controls", AsyncMock(return_value=[]))
+        if is_repaired:
+            results.clear()
+        async with run_scripted_verifier(cluster, audits=results) as task:
+            if is_repaired:
+                await wait_until(lambda: count_decided_samples(state) == 2)
+                results += [MISMATCH] * 1000
+                await volunteer.submit_samples()
+            await wait_until(lambda: task.done() or state.bans)
+            assert bool(state.bans) == is_repaired
+            assert is_repaired or "would ban honest workers" in str(task.exception())
 
 
 @mark_known_issue("no sample has passed, so its reports equal a correct verifier's on a forgery")

@@ -74,6 +74,28 @@ def test_outage_of_all_verifiers_keeps_the_audit_and_the_trust(harness):
     check_invariants(harness.state)
 
 
+def test_audit_waits_for_the_first_verifier_of_a_run():
+    harness = Harness(verification=VerificationSettings(1, 1))
+    harness.import_account("veteran", 1, 1000)
+    harness.add_volunteer(account="veteran").submit_samples(1)
+    publish_snapshots(harness, 20)
+    harness.take_checks(0, 0)
+    harness.publish()
+    assert harness.take_checks().audits and find_route(harness.root, 0)
+    assert harness.state.workers[0].trust.reputation == 1000
+
+
+def test_exits_on_failed_controls_cost_no_trust_and_are_remembered_until_a_pass(harness):
+    for verifier_id in range(2, 22):
+        assert harness.take_checks(verifier_id=verifier_id).has_failed_controls == (verifier_id > 2)
+        harness.apply(commands.ReportVerdicts(verifier_id, [], has_failed_controls=True))
+        harness.advance_time(10)
+        harness.publish()
+    assert harness.state.workers[0].trust.reputation == 1000
+    harness.report_verdicts(harness.take_checks().audits, True)
+    assert not harness.take_checks().has_failed_controls
+
+
 def test_audit_that_is_queued_behind_a_stalled_verifier_keeps_the_trust(harness):
     harness.add_volunteer(harness.state.workers[0].name, "veteran").submit_samples(1)
     harness.take_checks(audit_count=1)

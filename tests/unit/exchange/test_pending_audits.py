@@ -110,6 +110,8 @@ def test_audit_that_expires_in_an_outage_of_its_cell_keeps_the_trust(is_outage):
     cells.exchange = cells.remote
     for node_index in range(3):
         cells.apply(commands.RegisterStore(node_index, 1))
+    # Without an online verifier, the audit would stay.
+    cells.take_checks()
     [lease] = cells.add_volunteer("machine", "lab").submit_samples(1)
     verdict = commands.Verdict(lease.sample_id, False, commands.Outcome.PASS)
     cells.apply(commands.ReportVerdicts(1, [verdict]))

@@ -107,6 +107,7 @@ def test_unreliable_workers_need_eight_times_the_attempts_to_close_a_task():
     for volunteer in [join_unreliable_worker(harness) for _ in range(16)]:
         assert harness.state.closed_tasks == []
         harness.advance_time(5)
+        harness.take_checks(0, 0)
         volunteer.attach([])
         volunteer.release(volunteer.take_lease(), is_failure=True)
     assert len(harness.state.closed_tasks) == 1

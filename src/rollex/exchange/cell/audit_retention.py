@@ -23,6 +23,13 @@ def retain_stalled_audits(state: CellState) -> None:
         retain_audits(state, (each for each in state.audits.values() if not each.assignment_count))
 
 
+def record_failed_controls(state: CellState) -> None:
+    """No pending payload has caused this exit, so the assignments so far do not count."""
+    state.has_failed_controls = True
+    for audit in state.audits.values():
+        audit.assignment_count = min(audit.assignment_count, 1)
+
+
 def is_audit_retained(state: CellState, audit: Audit) -> bool:
     if state.rules_version < 5 or audit.assignment_count > MAX_RETAINED_ASSIGNMENTS:
         return False
@@ -40,7 +47,7 @@ def is_audit_running(state: CellState, sample_id: int) -> bool:
 
 
 def is_verifier_outage(state: CellState) -> bool:
-    return not state.verifiers and bool(state.expired_verifier_sequences)
+    return not state.verifiers
 
 
 def list_audit_versions(state: CellState) -> list[int]:

@@ -76,6 +76,7 @@ def _carry_volunteers(cell: CellState, series: RunSeries) -> CellState:
         unbanned_worker_ids=cell.unbanned_worker_ids,
         enrollment_debts=cell.enrollment_debts,
         has_concurrent_verifiers=cell.has_concurrent_verifiers,
+        has_failed_controls=cell.has_failed_controls,
     )
 
 

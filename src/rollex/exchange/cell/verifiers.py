@@ -29,6 +29,7 @@ from rollex.exchange.cell.audit_retention import (
     is_audit_running,
     is_audit_suspected,
     is_verifier_outage,
+    record_failed_controls,
     retain_audits,
     retain_stalled_audits,
 )
@@ -122,6 +123,8 @@ def report_verdicts(state: CellState, command: ReportVerdicts) -> None:
     # A verifier that has timed out holds no assignment, but its conclusive verdicts still count.
     verifier = state.verifiers.get(command.verifier_id) or Verifier(0, 0)
     verifier.last_seen_ms = state.time_ms
+    if command.has_failed_controls:
+        record_failed_controls(state)
     for verdict in command.verdicts:
         assigned_ids = verifier.get_assigned_ids(verdict.is_audit)
         if verdict.sample_id in assigned_ids:
@@ -235,6 +238,7 @@ def _describe_checks(state: CellState, verifier_id: int, checks: Checks) -> Assi
         is_sole_verifier(state, verifier_id, False),
         is_sole_verifier(state, verifier_id, True),
         dict(state.weights_hashes) if checks.audits else {},
+        state.has_failed_controls,
     )
 
 
@@ -336,6 +340,7 @@ def _apply_audit_verdict(state: CellState, verifier_id: int, verdict: Verdict) -
     if verdict.outcome is _PASS:
         worker = state.workers[audit.sample.worker_id]
         worker.passed_audit_count += 1
+        state.has_failed_controls = False
         if worker.probation_remaining:
             worker.probation_remaining -= 1
         state.step.audit_count += 1
