@@ -4,6 +4,7 @@ from collections.abc import Callable
 from typing import Any, TypeVar
 
 from rollex.exchange import disk_limit, enrollment, hosting, moves, runs, task_changes, uploads
+from rollex.exchange.blobs import BlobState
 from rollex.exchange.cell import (
     archive,
     bans,
@@ -132,6 +133,9 @@ _CELL_HANDLERS: _Handlers[CellState] = {
     queries.ListSteps: reports.list_steps,
     queries.GetHistory: lambda state, _query: state.history,
     queries.ReadSamples: archive.read_samples,
+    queries.ListDeletedBlobs: lambda state, query: [
+        digest for digest in query.digests if state.blobs.get_state(digest) is BlobState.DELETED
+    ],
     queries.ListFinishedPages: archive.list_finished_pages,
     queries.GetCompaction: compaction.get_compaction,
     queries.ListBundles: compaction.list_bundles,

@@ -185,6 +185,14 @@ class ReadSamples(Query[list[Sample | bytes | None]]):
     sample_ids: Annotated[list[int], Meta(max_length=MAX_SAMPLES_PER_COMMAND)]
 
 
+class ListDeletedBlobs(Query[list[bytes]]):
+    """Those of `digests` that the stores need not hold."""
+
+    result_type = list[bytes]
+
+    digests: Annotated[list[bytes], Meta(max_length=MAX_SAMPLES_PER_COMMAND)]
+
+
 class ListFinishedPages(Query[list[int]]):
     """The indexes of the pages in memory that nothing can change. A long poll waits for one."""
 

@@ -11,10 +11,11 @@ from functools import partial
 from rollex.execution.interface import Runner, UseVersion
 from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.replicas import LedgerClient
-from rollex.ledger.client.samples import read_retained_payloads, read_samples
+from rollex.ledger.client.samples import read_check_payloads, read_retained_payloads, read_samples
 from rollex.protocol.commands import AssignedChecks, Outcome, ReportVerdicts, Verdict
 from rollex.protocol.errors import RollexError
 from rollex.protocol.payloads import decode_accepted_payload
+from rollex.protocol.queries import ListDeletedBlobs
 from rollex.protocol.run import Problem
 from rollex.protocol.samples import Sample, SampleState
 from rollex.verifier.verdicts import MachineFaultError, reexecute_samples, rescore_samples
@@ -96,7 +97,16 @@ class Controls:
         with suppress(TimeoutError, RollexError):
             async with asyncio.timeout(_SEARCH_TIMEOUT_S):
                 samples = await self._find_samples(failed.sample_id, rank_sample)
-                payloads = await read_retained_payloads(self._ledger, self._blobs, samples)
+                if not samples:
+                    return []
+                digests = [sample.payload_digest for sample in samples]
+                deleted_digests = await self._ledger.query(ListDeletedBlobs(digests))
+                # A read of bundled payloads first waits for the status of every node.
+                if kept := [s for s in samples if s.payload_digest not in deleted_digests]:
+                    samples = kept
+                    payloads = await read_check_payloads(self._ledger, self._blobs, samples)
+                else:
+                    payloads = await read_retained_payloads(self._ledger, self._blobs, samples)
                 pairs = zip(samples, payloads, strict=True)
                 return [(sample, payload) for sample, payload in pairs if payload is not None]
         return []

@@ -20,7 +20,7 @@ from rollex.execution.process import FingerprintChangedError
 from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.ledger.client.run_watcher import watch_run
-from rollex.ledger.client.samples import read_live_payloads, read_samples
+from rollex.ledger.client.samples import read_check_payloads, read_samples
 from rollex.ledger.client.store_probe import StoreProbe
 from rollex.protocol.commands import AssignedChecks, Outcome, ReportVerdicts, TakeChecks, Verdict
 from rollex.protocol.errors import RollexError
@@ -193,7 +193,7 @@ class _Verifier:
     ) -> None:
         samples = checks.audits if is_audit else checks.rescores
         # No timeout: an unreachable store must delay a sample, not reject it.
-        payloads = await read_live_payloads(self._ledger, self._blobs, samples)
+        payloads = await read_check_payloads(self._ledger, self._blobs, samples)
         calls: dict[int | None, list[tuple[Sample, bytes]]] = collections.defaultdict(list)
         for sample, payload in zip(samples, payloads, strict=True):
             if payload is None:

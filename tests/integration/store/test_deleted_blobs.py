@@ -10,7 +10,12 @@ import pytest
 from rollex.admin import backup
 from rollex.environments.stored import StoredProblems
 from rollex.ledger.client.replica_protocol import NodeStatus
-from rollex.ledger.client.samples import fetch_page, read_deletable_blobs, read_retained_blobs
+from rollex.ledger.client.samples import (
+    fetch_page,
+    read_check_payloads,
+    read_deletable_blobs,
+    read_retained_blobs,
+)
 from rollex.protocol.errors import Reason, RefusedError, UnavailableError
 from rollex.protocol.manifests import StoredFile
 from rollex.weights.cache.sources import BlobSource
@@ -73,3 +78,11 @@ async def test_read_of_a_stored_and_a_deleted_blob_times_out(cluster):
     digests = cluster.pin_upload(await cluster.client.put_blobs([b"stored"]))
     with pytest.raises(UnavailableError):
         await asyncio.wait_for(cluster.client.get_blobs([*digests, bytes(32)], timeout_s=1), 20)
+
+
+async def test_verifier_reads_the_payloads_beside_a_deleted_one(cluster):
+    digests = [*cluster.pin_upload(await cluster.client.put_blobs([b"stored"])), bytes(32)]
+    ledger = Mock(query=AsyncMock(side_effect=lambda query: query.digests[1:]))
+    samples = [Mock(payload_digest=digest) for digest in digests]
+    async with asyncio.timeout(30):
+        assert await read_check_payloads(ledger, cluster.client, samples) == [b"stored", None]

@@ -11,6 +11,7 @@ from rollex.environments.interface import Score
 from rollex.execution.inline import InlineRunner
 from rollex.execution.interface import Failure
 from rollex.execution.process import FingerprintChangedError
+from rollex.ledger.client.blobs import STALLED_READ_INTERVAL_S
 from rollex.policies.interface import Agreement, Comparison
 from rollex.protocol.samples import SampleState
 from rollex.protocol.settings import VerificationSettings
@@ -178,6 +179,36 @@ async def test_verifier_that_failed_its_controls_needs_a_pass_to_ban_without_the
             await wait_until(lambda: task.done() or state.bans)
             assert bool(state.bans) == is_repaired
             assert is_repaired or "would ban honest workers" in str(task.exception())
+
+
+async def test_controls_do_not_wait_for_the_status_of_a_silent_node():
+    async with open_memory_cluster(verification=ALL_AUDITS) as cluster:
+        results, state, volunteer = [], cluster.state, cluster.add_volunteer()
+        cluster.ledger.get_node_statuses = asyncio.Event().wait
+        async with run_scripted_verifier(cluster, audits=results) as task:
+            await volunteer.submit_samples()
+            await wait_until(lambda: count_decided_samples(state))
+            results += [MISMATCH] * 1000
+            await volunteer.submit_samples()
+            await wait_until(lambda: task.done() or state.bans)
+            assert not state.bans
+
+
+async def test_audit_of_an_expired_sample_outlasts_a_slow_read_of_its_payload():
+    async with open_memory_cluster(verification=ALL_AUDITS) as cluster:
+        state, get_blobs = cluster.state, cluster.stores.get_blobs
+
+        async def get_blobs_slowly(digests, is_bulk=False, **_options):
+            await asyncio.sleep(0 if is_bulk else 1.5 * STALLED_READ_INTERVAL_S)
+            return await get_blobs(digests)
+
+        await cluster.add_volunteer().submit_samples()
+        await cluster.publish_versions(state.settings.context_lag_limit + 1)
+        assert state.state_counts[SampleState.EXPIRED] == 1
+        cluster.stores.get_blobs = get_blobs_slowly
+        cluster.start_verifier()
+        await wait_until(lambda: not state.audits)
+        assert state.workers[0].passed_audit_count == 1
 
 
 @mark_known_issue("no sample has passed, so its reports equal a correct verifier's on a forgery")

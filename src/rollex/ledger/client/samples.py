@@ -11,7 +11,7 @@ from rollex.protocol.batches import SampleRecord
 from rollex.protocol.errors import CorruptDataError, UnavailableError
 from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND, SAMPLES_PER_ARCHIVE_PAGE
 from rollex.protocol.pages import decode_bundle, decode_page
-from rollex.protocol.queries import ListBundles, ReadSamples
+from rollex.protocol.queries import ListBundles, ListDeletedBlobs, ReadSamples
 from rollex.protocol.samples import Sample, SampleState, get_page_index
 from rollex.storage.blob_batch import MAX_BLOB_BYTES
 
@@ -52,7 +52,6 @@ async def read_live_payloads(
     """Return each payload, or None if it is lost or its sample ended while the read was stalled.
 
     A ban or an expiry deletes payloads. With a store down, a read of one would never return.
-    An audit that outlives its sample gets None too, and the ledger assigns it again.
     """
     digests = {sample.sample_id: sample.payload_digest for sample in samples}
     reading = asyncio.create_task(blobs.get_blobs([*digests.values()]))
@@ -69,6 +68,24 @@ async def read_live_payloads(
         reading.cancel()
     payloads = dict(zip(digests, reading.result(), strict=True))
     return [payloads.get(sample.sample_id) for sample in samples]
+
+
+async def read_check_payloads(
+    ledger: LedgerClient, blobs: BlobClient, samples: Sequence[Sample]
+) -> list[bytes | None]:
+    """Like `read_live_payloads`, but a check may keep the payload of a sample that has ended."""
+    digests = [sample.payload_digest for sample in samples]
+
+    async def are_all_kept() -> bool:
+        nonlocal digests
+        deleted_digests = set(await ledger.query(ListDeletedBlobs(digests)))
+        digests = [digest for digest in digests if digest not in deleted_digests]
+        return not deleted_digests
+
+    while (found := await read_while_needed(blobs.get_blobs(digests), are_all_kept)) is None:
+        pass
+    payloads = dict(zip(digests, found, strict=True))
+    return [payloads.get(sample.payload_digest) for sample in samples]
 
 
 async def read_retained_payloads(

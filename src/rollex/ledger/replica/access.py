@@ -30,6 +30,7 @@ _ROLES_BY_QUERY: dict[type, tuple[Role, ...]] = {
     queries.ListUnreachableCells: LIMITED_ROLES,
     queries.ListSilentCells: LIMITED_ROLES,
     queries.ReadSamples: LIMITED_ROLES,
+    queries.ListDeletedBlobs: (Role.VERIFIER,),
     queries.ListBanChanges: (Role.GATEWAY,),
     queries.GetPreviousWorkerId: (Role.GATEWAY,),
     queries.GetCredit: (Role.GATEWAY,),
