@@ -1,9 +1,10 @@
-"""Before a sole verifier bans a worker, it repeats the check on samples that have passed it.
+"""Before a verifier alone bans a worker or refutes an overclaim, it checks passed samples again.
 
 They come from the ledger, so they also expose a fault that began with a restart of the verifier.
 """
 
 import asyncio
+import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from functools import partial
@@ -18,7 +19,12 @@ from rollex.protocol.payloads import decode_accepted_payload
 from rollex.protocol.queries import ListDeletedBlobs
 from rollex.protocol.run import Problem
 from rollex.protocol.samples import Sample, SampleState
-from rollex.verifier.verdicts import MachineFaultError, reexecute_samples, rescore_samples
+from rollex.verifier.verdicts import (
+    MachineFaultError,
+    create_verdict,
+    reexecute_samples,
+    rescore_samples,
+)
 
 # Of different workers, so that one forgery that a faulty verifier passed cannot stop this one.
 _MAX_CONTROL_COUNT = 4
@@ -27,13 +33,21 @@ _MAX_READ_COUNT = 8
 # A cell that is cut off from the root answers no read of samples, and must still ban.
 _SEARCH_TIMEOUT_S = 3.0
 _REPORT_TIMEOUT_S = 10.0
-_PASSED_STATES = (SampleState.VERIFIED, SampleState.CLAIMED, SampleState.CONSUMED)
+# A faulty peer may suspect thousands of samples at once.
+_REFUTATION_CHECK_INTERVAL_S = 1.0
+# A suspicion makes verified samples ACKNOWLEDGED again, and they keep their results.
+_CONTROL_STATES = (
+    SampleState.ACKNOWLEDGED,
+    SampleState.VERIFIED,
+    SampleState.CLAIMED,
+    SampleState.CONSUMED,
+)
 
 _Control = tuple[Sample, bytes]
 
 
 class Controls:
-    """Each `check_` method raises `MachineFaultError` if all of its control samples now fail."""
+    """`check_policy` and `check_scorer` raise `MachineFaultError` if all controls now fail."""
 
     def __init__(
         self,
@@ -45,6 +59,7 @@ class Controls:
     ) -> None:
         self.has_passed_audit = False
         self._verifier_id = verifier_id
+        self._next_refutation_check_at = 0.0
         self._ledger = ledger
         self._blobs = blobs
         self._runner = runner
@@ -83,12 +98,33 @@ class Controls:
             is_comparable = sample.encoded_environment == failed.encoded_environment
             return -sample.reward if is_comparable and sample.reward is not None else None
 
-        controls = [
-            (sample, payload)
-            for sample, payload in await self._find_controls(failed, rank_sample)
-            if decode_accepted_payload(payload).score == sample.reward
-        ]
+        controls = _select_agreed_scores(await self._find_controls(failed, rank_sample))
         await _run_controls(controls, partial(rescore_samples, self._runner, self._problems))
+
+    async def check_refutation(self, disputed: Sample, passed: Verdict) -> Verdict:
+        """Return `passed`, which contradicts an overclaim, or an error if low scores rise too."""
+
+        def rank_sample(sample: Sample) -> float | None:
+            is_comparable = sample.encoded_environment == disputed.encoded_environment
+            is_lower = sample.reward is not None and sample.reward < passed.reward
+            return sample.reward if is_comparable and is_lower else None
+
+        if time.monotonic() < self._next_refutation_check_at:
+            return passed
+        raised_ids = []
+        for sample, payload in _select_agreed_scores(
+            await self._find_controls(disputed, rank_sample)
+        ):
+            [verdict] = await rescore_samples(self._runner, self._problems, [sample], [payload])
+            if verdict.outcome is Outcome.PASS and verdict.reward > (sample.reward or 0.0):
+                raised_ids.append(sample.sample_id)
+            elif verdict.outcome is not Outcome.ERROR:
+                self._next_refutation_check_at = time.monotonic() + _REFUTATION_CHECK_INTERVAL_S
+                return passed
+        if not raised_ids:
+            return passed
+        detail = f"this verifier is faulty: it scores samples {raised_ids} above their rewards"
+        return create_verdict(disputed, False, Outcome.ERROR, detail)
 
     async def _find_controls(
         self, failed: Sample, rank_sample: Callable[[Sample], float | None]
@@ -118,7 +154,7 @@ class Controls:
         for end_id in range(near_id + _IDS_PER_READ // 2, 1, -_IDS_PER_READ)[:_MAX_READ_COUNT]:
             sample_ids = range(max(1, end_id - _IDS_PER_READ), end_id)
             for sample in await read_samples(self._ledger, self._blobs, sample_ids):
-                if sample is None or sample.state not in _PASSED_STATES:
+                if sample is None or sample.state not in _CONTROL_STATES:
                     continue
                 is_loaded = sample.problem_index < len(self._problems)
                 if is_loaded and (rank := rank_sample(sample)) is not None:
@@ -129,6 +165,15 @@ class Controls:
         for _, sample in sorted(ranked, key=lambda pair: (pair[0], -pair[1].sample_id)):
             by_worker_id.setdefault(sample.worker_id, sample)
         return [*by_worker_id.values()][:_MAX_CONTROL_COUNT]
+
+
+def _select_agreed_scores(controls: list[_Control]) -> list[_Control]:
+    """Keep those for which the worker and a verifier have computed the same score."""
+    return [
+        (sample, payload)
+        for sample, payload in controls
+        if decode_accepted_payload(payload).score == sample.reward
+    ]
 
 
 async def _run_controls(

@@ -20,7 +20,7 @@ from rollex.execution.process import FingerprintChangedError
 from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.ledger.client.run_watcher import watch_run
-from rollex.ledger.client.samples import read_check_payloads, read_samples
+from rollex.ledger.client.samples import read_check_payloads, read_live_payloads, read_samples
 from rollex.ledger.client.store_probe import StoreProbe
 from rollex.protocol.commands import AssignedChecks, Outcome, ReportVerdicts, TakeChecks, Verdict
 from rollex.protocol.errors import RollexError
@@ -193,12 +193,26 @@ class _Verifier:
     ) -> None:
         samples = checks.audits if is_audit else checks.rescores
         # No timeout: an unreachable store must delay a sample, not reject it.
-        payloads = await read_check_payloads(self._ledger, self._blobs, samples)
+        # The second read is for samples that have ended, which must not delay the others.
+        for read_payloads in (read_live_payloads, read_check_payloads):
+            payloads = await read_payloads(self._ledger, self._blobs, samples)
+            pairs = list(zip(samples, payloads, strict=True))
+            self._start_calls(tasks, checks, is_audit, [(s, p) for s, p in pairs if p is not None])
+            if not (samples := [sample for sample, payload in pairs if payload is None]):
+                return
+        for sample in samples:
+            self._finish_check(create_verdict(sample, is_audit, Outcome.ERROR, "no payload"))
+
+    def _start_calls(
+        self,
+        tasks: asyncio.TaskGroup,
+        checks: AssignedChecks,
+        is_audit: bool,
+        pairs: list[tuple[Sample, bytes]],
+    ) -> None:
         calls: dict[int | None, list[tuple[Sample, bytes]]] = collections.defaultdict(list)
-        for sample, payload in zip(samples, payloads, strict=True):
-            if payload is None:
-                self._finish_check(create_verdict(sample, is_audit, Outcome.ERROR, "no payload"))
-            elif is_audit and decode_accepted_payload(payload).generation.segments:
+        for sample, payload in pairs:
+            if is_audit and decode_accepted_payload(payload).generation.segments:
                 tasks.create_task(self._run_checks(checks, sample.version, [(sample, payload)]))
             else:
                 calls[sample.version if is_audit else None].append((sample, payload))
@@ -289,6 +303,10 @@ class _Verifier:
                     if verdict.outcome is Outcome.FAIL and is_first:
                         self._add_verdict(create_suspicion(verdict))
                 await self._controls.check_scorer(failed)
+            for index, (sample, verdict) in enumerate(zip(samples, verdicts, strict=True)):
+                is_disputed = sample.sample_id in checks.confirming_rescore_ids
+                if is_disputed and verdict.outcome is Outcome.PASS:
+                    verdicts[index] = await self._controls.check_refutation(sample, verdict)
         # `rescore_samples` has repeated each overclaim, so a sole verifier has confirmed it.
         for index, verdict in enumerate(verdicts):
             is_confirmed = (
@@ -341,11 +359,14 @@ class _Verifier:
             repeated_indexes: dict[int, int] = {}
             for index, (sample, verdict) in enumerate(zip(samples, verdicts, strict=True)):
                 is_confirmed = sample.sample_id in checks.confirming_audit_ids
+                # A doubt also overrules another verifier's later mismatch.
+                is_doubt = verdict.outcome is Outcome.DOUBTFUL
+                can_refute = is_confirmed or (is_doubt and not checks.is_sole_auditor)
                 if verdict.outcome is Outcome.FAIL and not is_confirmed:
                     verdicts[index] = create_suspicion(verdict)
                     if checks.is_sole_auditor:
                         repeated_indexes.setdefault(sample.worker_id, index)
-                elif is_confirmed and verdict.outcome in (Outcome.PASS, Outcome.DOUBTFUL):
+                elif can_refute and verdict.outcome in (Outcome.PASS, Outcome.DOUBTFUL):
                     verdicts[index] = await self._self_test.check_refutation(
                         use_version, sample, payloads[index], verdict
                     )

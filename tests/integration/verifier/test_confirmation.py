@@ -8,6 +8,7 @@ from unittest.mock import AsyncMock
 import pytest
 
 from rollex.environments.interface import Score
+from rollex.environments.synthetic import SyntheticEnvironment
 from rollex.execution.inline import InlineRunner
 from rollex.execution.interface import Failure
 from rollex.execution.process import FingerprintChangedError
@@ -230,6 +231,39 @@ async def test_verifier_that_detects_no_forgery_refutes_no_mismatch(agreement):
         state, volunteer = cluster.state, cluster.add_volunteer()
         await wait_until(lambda: len(state.verifiers) == 2)
         while len(mismatches) == 1000:
+            await volunteer.submit_samples()
+            await wait_until(lambda: not state.state_counts[SampleState.ACKNOWLEDGED])
+        assert state.bans
+
+
+async def test_verifier_that_doubts_everything_prevents_no_ban_by_reporting_first():
+    async with (
+        open_memory_cluster(verification=ALL_AUDITS) as cluster,
+        run_scripted_verifier(cluster, audits=[Comparison(Agreement.DOUBTFUL)] * 1000),
+        run_scripted_verifier(cluster, audits=[MISMATCH] * 1000),
+    ):
+        await wait_until(lambda: len(cluster.state.verifiers) == 2)
+        await cluster.add_volunteer().submit_samples()
+        await wait_until(lambda: count_decided_samples(cluster.state))
+        assert cluster.state.bans
+
+
+async def test_verifier_whose_scores_are_too_high_refutes_no_overclaim(monkeypatch):
+    score, healthy_scores = Score(0.0), []
+    # Workers and the second verifier use this scorer.
+    monkeypatch.setattr(SyntheticEnvironment, "score_completion", lambda *_: score)
+    async with (
+        open_memory_cluster() as cluster,
+        run_scripted_verifier(cluster, scores=healthy_scores),
+        run_scripted_verifier(cluster),
+    ):
+        state, volunteer = cluster.state, cluster.add_volunteer()
+        await wait_until(lambda: len(state.verifiers) == 2)
+        await volunteer.submit_samples()
+        await wait_until(lambda: count_decided_samples(state))
+        healthy_scores += [score] * 1000
+        score = Score(1.0)
+        while len(healthy_scores) == 1000:
             await volunteer.submit_samples()
             await wait_until(lambda: not state.state_counts[SampleState.ACKNOWLEDGED])
         assert state.bans

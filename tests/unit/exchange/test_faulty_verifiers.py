@@ -305,6 +305,18 @@ def test_long_check_that_every_verifier_holds_does_not_stop_admission():
     assert not scenario.state.is_verification_behind
 
 
+@pytest.mark.parametrize("is_taken", [False, True])
+def test_long_check_does_not_stop_admission_once_its_holder_is_alone(is_taken):
+    scenario = Scenario(is_audit=True)
+    scenario.advance_while_polling(4)
+    assert not is_taken or scenario.take_samples(HEALTHY)
+    scenario.advance_while_polling(60, [FAULTY])
+    assert not scenario.state.is_verification_behind
+    check_invariants(scenario.state)
+    scenario.advance_while_polling(2, [FAULTY, RESTARTED])
+    assert scenario.take_samples(RESTARTED)
+
+
 @pytest.mark.parametrize(("healthy_s", "expected_suspension_s"), [(20, 20), (700, 10)])
 def test_suspension_doubles_only_if_the_last_one_was_recent(healthy_s, expected_suspension_s):
     scenario = Scenario(is_audit=False)

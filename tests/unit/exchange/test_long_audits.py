@@ -1,5 +1,6 @@
 """One long audit holds its own worker's samples, and does not stop the others' leases."""
 
+from rollex.protocol.commands import Outcome
 from rollex.protocol.messages import WaitReason
 from rollex.protocol.samples import SampleState
 from tests.support.exchange import Harness, check_invariants
@@ -31,4 +32,22 @@ def test_samples_behind_a_long_audit_do_not_fill_the_task_limit():
     harness.advance_time()
     assert len(harness.consume()) == held_count
     assert audited.request_grant(1).leases
+    check_invariants(harness.state)
+
+
+def test_samples_of_a_suspected_worker_do_not_fill_the_task_limit():
+    harness = Harness(min_batch_samples=4, max_batch_samples=4)
+    suspected, other = harness.add_volunteer(), harness.add_volunteer()
+    for lease in suspected.request_grant(64).leases:
+        suspected.submit(lease)
+    first, *later = harness.take_checks().rescores
+    harness.report_verdicts(later, False)
+    harness.report_verdicts([first], False, Outcome.SUSPECTED)
+    assert not other.request_grant(1).leases
+
+    for _ in range(40):
+        harness.advance_time(1)
+        harness.take_checks(0, 0)
+        other.request_grant(0)
+    assert len(other.request_grant(64).leases) == 1 + len(later)
     check_invariants(harness.state)

@@ -162,11 +162,26 @@ def requeue_overdue_checks(state: CellState) -> None:
             times_ms = verifier.progress[is_audit].assignment_times_ms
             for sample_id in [key for key, time_ms in times_ms.items() if time_ms < cutoff_ms]:
                 # Nobody could take it from the queue, where it would stop admission.
-                if all(sample_id in v.get_assigned_ids(is_audit) for v in state.verifiers.values()):
+                if _is_held_by_all(state, is_audit, sample_id):
                     continue
                 del times_ms[sample_id]
                 if (queue := find_check_queue(state, is_audit, sample_id)) is not None:
                     queue.setdefault(sample_id, state.time_ms)
+
+
+def dequeue_held_checks(state: CellState) -> None:
+    """Call after a verifier's timeout. The checks are queued again if another one registers."""
+    for is_audit in (False, True):
+        for verifier in state.verifiers.values():
+            times_ms = verifier.progress[is_audit].assignment_times_ms
+            for sample_id in verifier.get_assigned_ids(is_audit):
+                queue = find_check_queue(state, is_audit, sample_id) or {}
+                if sample_id in queue and _is_held_by_all(state, is_audit, sample_id):
+                    times_ms.setdefault(sample_id, queue.pop(sample_id))
+
+
+def _is_held_by_all(state: CellState, is_audit: bool, sample_id: int) -> bool:
+    return all(sample_id in each.get_assigned_ids(is_audit) for each in state.verifiers.values())
 
 
 def _is_suspended(state: CellState, verifier: Verifier) -> bool:

@@ -1,4 +1,4 @@
-"""A long audit holds its worker's later samples, and so their groups. Others must replace those."""
+"""A long audit or suspicion holds a worker's samples, and so their groups. Others replace those."""
 
 from rollex.exchange.cell.assignments import compute_check_timeout_ms
 from rollex.exchange.cell.lifecycle import ACKNOWLEDGED
@@ -12,6 +12,10 @@ def update_long_audits(state: CellState) -> None:
         for audit in map(state.audits.get, verifier.audit_ids):
             if audit and not audit.is_detached and audit.first_assigned_at_ms < cutoff_ms:
                 worker_ids[audit.sample.worker_id] = None
+    for worker_id, suspicions in state.suspicions.items():
+        attempts = state.failed_attempts[suspicions[0].is_audit][suspicions[0].sample_id]
+        if any(entry.reported_at_ms < cutoff_ms for entry in attempts.values()):
+            worker_ids[worker_id] = None
     group_ids = {
         sample.task_id // state.settings.group_size
         for worker_id in worker_ids

@@ -5,6 +5,7 @@ from itertools import chain, islice
 from rollex.exchange.cell.accounts import get_worker
 from rollex.exchange.cell.assignments import (
     MAX_CHECK_ERRORS,
+    dequeue_held_checks,
     find_check_queue,
     find_pending_rescore,
     is_confirmation,
@@ -160,6 +161,8 @@ def expire_verifiers(state: CellState) -> None:
         for sample_id in verifier.audit_ids:
             if sample_id in state.audits:
                 state.audit_queues[state.audits[sample_id].kind][sample_id] = state.time_ms
+        if state.rules_version >= 5:
+            dequeue_held_checks(state)
 
 
 def drop_audits_below(state: CellState, version: int, *, keeps_trust: bool = False) -> None:
