@@ -10,6 +10,8 @@ import sys
 from leases_harness import run_reproduction
 
 DURATION_S, MAX_STEP_S = 100, 20
+# The sample records of about 50 steps exceed the limit, and the ledger then refuses to publish.
+STEP_COUNT = 25
 
 
 async def check_scenario(scenario, is_control):
@@ -30,9 +32,11 @@ async def check_scenario(scenario, is_control):
                 f"{held_count} given to the slow account, others wait for {workers[0].wait_reason}",
                 flush=True,
             )
+        if versions[-1] - versions[0] >= STEP_COUNT:
+            break
         await asyncio.sleep(1)
     longest_step_s = max(map(versions.count, versions))
-    print(f"{versions[-1] - versions[0]} steps in {DURATION_S} s; longest {longest_step_s} s")
+    print(f"{versions[-1] - versions[0]} steps in {len(versions)} s; longest {longest_step_s} s")
     return {"has_stalled_step": False}, {"has_stalled_step": longest_step_s > MAX_STEP_S}
 
 
