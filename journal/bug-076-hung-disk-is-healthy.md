@@ -10,7 +10,7 @@ procedure then allows, stopped the cluster.
 **Fix.** A log write that has taken over 5 s counts as that error until it returns.
 
 **Second fix.** A store with a disk of its own still looked healthy. It now times its pack writes and its marker write in the same way, and reports a hung or failing one
-in its `/health` and to its replica. A full disk is not reported, because a backup needs a healthy node and all three fill together.
+in its `/health` and to its replica. A full disk is [reported too](bug-full-disks-blame-workers.md).
 
 **Cost.** A node that needs over 5 s to write a received snapshot is unhealthy meanwhile.
 

@@ -49,11 +49,16 @@ class CellStatus(Struct):
             return "fewer than two ledger replicas form a quorum"
         if _lacks_majority(self.nodes):
             return "fewer than two ledger replicas answer"
-        nodes = [node for node in self.nodes if node is not None and not node.is_store_silent]
+        nodes = [node for node in self.nodes if node is not None]
+        if 2 * sum(node.is_log_writable for node in nodes) <= len(self.nodes):
+            return "fewer than two ledger replicas can write to their disks"
+        nodes = [node for node in nodes if not node.is_store_silent]
         if 2 * len(nodes) <= len(self.nodes):
             return "fewer than two blob stores answer"
         if 2 * sum(node.is_store_registered for node in nodes) <= len(self.nodes):
             return "fewer than two blob stores have registered with the ledger"
+        if 2 * sum(n.is_store_registered and n.is_store_writable for n in nodes) <= len(self.nodes):
+            return "fewer than two blob stores can write to their disks"
         return None
 
     @property

@@ -24,6 +24,8 @@ class FeedRequest(Struct, frozen=True, array_like=True):
     disk_bytes: int = 0
     # Set while the store's writes hang or fail.
     disk_fault: str | None = None
+    # Set while the store refuses puts for lack of space.
+    is_disk_full: bool = False
 
 
 class FeedUpdate(Struct, frozen=True, array_like=True):

@@ -13,7 +13,12 @@ class WriteMonitor:
     def __init__(self) -> None:
         self._pending_since: float | None = None
         self._error: str | None = None
+        self._lacks_space = False
         self._finished_at = 0.0
+
+    @property
+    def is_disk_full(self) -> bool:
+        return self._lacks_space and time.monotonic() - self._finished_at < ERROR_LIFETIME_S
 
     def record_start(self) -> None:
         if self._pending_since is None:
@@ -21,7 +26,8 @@ class WriteMonitor:
 
     def record_result(self, error: OSError | None, *, has_more_writes: bool = False) -> None:
         """A full disk is no fault here: its node must still serve backups."""
-        self._error = None if error is None or error.errno == errno.ENOSPC else str(error)
+        self._lacks_space = error is not None and error.errno == errno.ENOSPC
+        self._error = None if error is None or self._lacks_space else str(error)
         self._finished_at = time.monotonic()
         self._pending_since = self._finished_at if has_more_writes else None
 

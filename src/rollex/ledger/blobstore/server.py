@@ -205,7 +205,12 @@ class _Store:
             while True:
                 disk_bytes = self._directory.count_file_bytes()
                 poll = self._inventory.create_feed_request(disk_bytes)
-                request = msgspec.msgpack.encode(replace(poll, disk_fault=self._find_disk_fault()))
+                is_full = any(
+                    writer.monitor.is_disk_full
+                    for writer in (self._sample_writer, self._bulk_writer)
+                )
+                poll = replace(poll, disk_fault=self._find_disk_fault(), is_disk_full=is_full)
+                request = msgspec.msgpack.encode(poll)
                 try:
                     reply = await replica.call(
                         FEED_METHOD, request, timeout_s=timeouts.draw_delay()

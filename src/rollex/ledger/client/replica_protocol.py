@@ -44,6 +44,9 @@ OVERLOADED = b"\3"
 # The cell cannot answer until it has heard from the root. A command may have taken effect.
 NEEDS_ROOT = b"\4"
 
+# A `waiting_reason`, given only if no other applies.
+STORE_FULL_REASON = "its blob store's disk is full; free space, or lower what the run retains"
+
 
 class FileRead(Struct, array_like=True):
     """Asks for up to `FILE_CHUNK_BYTES` of a file that LIST_FILES names."""
@@ -82,3 +85,11 @@ class NodeStatus(Struct, frozen=True):
     store_bytes: int = 0
     # Outside cell 0: whether this node gets no answer from cell 0.
     is_root_silent: bool = False
+    # False while writes fail or hang, also for lack of space.
+    is_log_writable: bool = True
+    is_store_writable: bool = True
+
+    @property
+    def has_current_data(self) -> bool:
+        """Whether the node is in service, or only lacks the space for further blobs."""
+        return self.waiting_reason in (None, STORE_FULL_REASON)

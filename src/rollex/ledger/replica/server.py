@@ -405,6 +405,8 @@ class _Replica:
             apply_time_s=self._core.jobs.apply_time_s,
             store_bytes=self._core.store_bytes,
             is_root_silent=self._root_barrier is not None and self._root_barrier.is_root_silent,
+            is_log_writable=self._persistence.write_error is None,
+            is_store_writable=not (self._core.is_store_full or self._core.store_disk_fault),
         )
 
     def _publish_status(self) -> None:

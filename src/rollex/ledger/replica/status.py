@@ -4,6 +4,7 @@ from collections.abc import Collection
 
 from rollex.consensus.node import Node
 from rollex.consensus.recovery import Recovery
+from rollex.ledger.client.replica_protocol import STORE_FULL_REASON
 from rollex.ledger.replica.core import ReplicaCore
 from rollex.protocol.errors import RefusedError
 
@@ -56,7 +57,9 @@ def _describe_store(core: ReplicaCore) -> str | None:
         return f"its blob store's disk fails or hangs ({core.store_disk_fault})"
     if not core.is_store_current:
         return _STORE_REASON
-    return _KEPT_BLOBS_REASON if core.unrepaired_blob_count else None
+    if core.unrepaired_blob_count:
+        return _KEPT_BLOBS_REASON
+    return STORE_FULL_REASON if core.is_store_full else None
 
 
 def _describe_recovery(recovery: Recovery, connected_peer_indexes: Collection[int]) -> str:
