@@ -177,5 +177,5 @@ async def _read_from_ready_stores(
 
 async def _find_sole_unready_store(ledger: LedgerClient) -> int | None:
     nodes = await ledger.get_node_statuses()
-    unready_indexes = [i for i, node in enumerate(nodes) if not node or node.waiting_reason]
+    unready_indexes = [i for i, node in enumerate(nodes) if not (node and node.has_current_data)]
     return unready_indexes[0] if len(unready_indexes) == 1 else None
