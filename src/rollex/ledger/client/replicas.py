@@ -197,6 +197,11 @@ class LedgerClient:
                 reply = await self._resend_until_reply(send, type(request), wait_ms / 1000)
             except UnavailableError:
                 reply = memoryview(NOT_LEADER)
+            except RefusedError:
+                if leader.refusal is None:
+                    raise
+                # One node refused the handshake. The search finds out whether most do.
+                reply = memoryview(NOT_LEADER)
             outcome = bytes(reply[:1])
             if outcome == DONE:
                 return cast(R, decode_message(_get_decoder(request.result_type), reply[1:]))
@@ -253,17 +258,18 @@ class LedgerClient:
 
         Return the refusal if most nodes refuse this client.
         """
-        tasks = [asyncio.create_task(self._wait_until_leader(node)) for node in self._nodes]
-        results = asyncio.as_completed(tasks)
-        refusal_count = 0
+        refusing_nodes: set[RpcClient] = set()
+        tasks = [
+            asyncio.create_task(self._wait_until_leader(node, refusing_nodes))
+            for node in self._nodes
+        ]
         try:
-            while isinstance(result := await next(results), RefusedError):
-                refusal_count += 1
-                if 2 * refusal_count > len(tasks):
-                    return result
+            result = await next(asyncio.as_completed(tasks))
         finally:
             for task in tasks:
                 task.cancel()
+        if isinstance(result, RefusedError):
+            return result
         self._leader = result
         if self._last_leader is not None and self._last_leader is not result:
             # Fails the calls that still wait there, which then come to the new leader.
@@ -271,15 +277,23 @@ class LedgerClient:
         self._last_leader = result
         return None
 
-    async def _wait_until_leader(self, node: RpcClient) -> RpcClient | RefusedError:
+    async def _wait_until_leader(
+        self, node: RpcClient, refusing_nodes: set[RpcClient]
+    ) -> RpcClient | RefusedError:
+        """A node that refuses is asked again, since its credentials may be renewed."""
         backoff = Backoff(INITIAL_POLL_INTERVAL_S, MAX_POLL_INTERVAL_S)
         while True:
             try:
                 status = await self._request_status(node, Method.GET_NODE_STATUS)
             except RefusedError as error:
-                return error
-            if status is not None and status.role == "leader":
-                return node
+                self._node_conditions[node.address] = error.detail
+                refusing_nodes.add(node)
+                if 2 * len(refusing_nodes) > len(self._nodes):
+                    return error
+            else:
+                refusing_nodes.discard(node)
+                if status is not None and status.role == "leader":
+                    return node
             await backoff.sleep()
 
     async def _call_every_node(
