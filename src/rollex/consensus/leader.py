@@ -93,9 +93,9 @@ class Leader:
                 state.send(successor.peer_index, TransferLeadership(state.node_index, state.term))
                 self._is_transfer_sent = True
 
-    def start_transfer(self, successor_index: int) -> None:
-        """Stop proposing until that node has campaigned, or an election timeout has passed."""
-        expires_at_ms = self._state.now_ms + self._state.config.election_timeout_ms
+    def start_transfer(self, successor_index: int, link_delay_ms: int = 0) -> None:
+        """Stop proposing until that node campaigns, or for an election timeout and the delay."""
+        expires_at_ms = self._state.now_ms + self._state.config.election_timeout_ms + link_delay_ms
         self._transfer = (self.followers[successor_index], expires_at_ms)
         self._is_transfer_sent = False
 

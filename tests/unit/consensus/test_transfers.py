@@ -119,3 +119,43 @@ def test_blocked_leader_ignores_the_backoff():
     assert not cluster.commit(b"first")
     cluster.run_for(2000)
     assert cluster.commit(b"second")
+
+
+def run_link_samples(cluster, own_round_trip_s, peer_round_trips_s, duration_s):
+    """Return the count of transfers. `peer_round_trips_s` has the peers that answer the leader."""
+    cluster.transfer_times_ms = []
+    for _ in range(round(duration_s / SPEED_SAMPLE_INTERVAL_S)):
+        if (index := cluster.get_leader_index()) is not None:
+            own = NodeStatus(index, "leader", peer_round_trip_s=own_round_trip_s)
+            peers = [
+                NodeStatus((index + offset) % 3, "follower", peer_round_trip_s=round_trip_s)
+                for offset, round_trip_s in enumerate(peer_round_trips_s, start=1)
+            ]
+            cluster.policies[index].compare_peer_links(own, peers, own_round_trip_s or 3.0)
+        cluster.run_for(round(1000 * SPEED_SAMPLE_INTERVAL_S))
+    return len(cluster.transfer_times_ms)
+
+
+@pytest.mark.parametrize("own_round_trip_s", [0.3, 1.5, None])
+def test_leader_that_alone_has_slow_links_transfers(own_round_trip_s):
+    cluster = Cluster()
+    assert run_link_samples(cluster, own_round_trip_s, [0.01, 0.01], 3) == 1
+    assert cluster.get_leader_index() != 0
+    assert run_link_samples(cluster, own_round_trip_s, [0.01, 0.01], MAX_BACKOFF_S) <= 12
+
+
+@pytest.mark.parametrize(
+    ("own_round_trip_s", "peer_round_trips_s"),
+    [(0.1, [0.001, 0.001]), (1.0, [1.0, 1.0]), (1.0, [None, None]), (1.0, [0.01])],
+)
+def test_leader_stays_unless_its_peers_have_a_much_faster_link(
+    own_round_trip_s, peer_round_trips_s
+):
+    assert run_link_samples(Cluster(), own_round_trip_s, peer_round_trips_s, 60) == 0
+
+
+def test_brief_delays_cause_no_transfer():
+    cluster = Cluster()
+    for _ in range(20):
+        assert run_link_samples(cluster, 1.0, [0.01, 0.01], 1.5) == 0
+        assert run_link_samples(cluster, 0.01, [], 0.25) == 0

@@ -88,6 +88,8 @@ class NodeStatus(Struct, frozen=True):
     # False while writes fail or hang, also for lack of space.
     is_log_writable: bool = True
     is_store_writable: bool = True
+    # The latest round trip to the nearest peer. None if neither has answered in time.
+    peer_round_trip_s: float | None = None
 
     @property
     def has_current_data(self) -> bool:

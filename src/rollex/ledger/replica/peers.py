@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import time
 from collections.abc import Callable, Hashable, Sequence
 from typing import TypeVar
 
@@ -51,6 +52,8 @@ class Peers:
         security: Security,
         on_disconnect: Callable[[int], None],
     ) -> None:
+        # The time to the first reply in the latest `fetch_checksums`, if there was one.
+        self.round_trip_s: float | None = None
         self._on_disconnect = on_disconnect
         self._clients = {
             index: RpcClient(
@@ -88,11 +91,13 @@ class Peers:
                 client.send_message(Method.GET_NODE_STATUS)
 
     async def list_statuses(self, timeout_s: float) -> list[NodeStatus]:
-        return await self._call_peers(Method.GET_NODE_STATUS, _status_decoder, timeout_s)
+        replies = await self._call_peers(Method.GET_NODE_STATUS, _status_decoder, timeout_s)
+        return [status for status, _ in replies]
 
     async def fetch_checksums(self) -> dict[int, Checksums]:
         replies = await self._call_peers(Method.GET_CHECKSUMS, _checksums_decoder, CALL_TIMEOUT_S)
-        return dict(replies)
+        self.round_trip_s = min((duration_s for _, duration_s in replies), default=None)
+        return dict(reply for reply, _ in replies)
 
     def receive_message(self, request: Request) -> Message:
         message = decode_peer_message(request.body)
@@ -122,14 +127,14 @@ class Peers:
 
     async def _call_peers(
         self, method: Method, decoder: "msgspec.msgpack.Decoder[T]", timeout_s: float
-    ) -> list[T]:
-        """Leave out the peers that do not answer."""
-        replies = []
+    ) -> list[tuple[T, float]]:
+        """Return each reply with its round trip in seconds. Leave out peers that do not answer."""
+        replies, started_at = [], time.monotonic()
 
         async def call_peer(client: RpcClient) -> None:
             with contextlib.suppress(RefusedError, UnavailableError):
                 reply = await client.call(method, timeout_s=timeout_s)
-                replies.append(decode_message(decoder, reply))
+                replies.append((decode_message(decoder, reply), time.monotonic() - started_at))
 
         await asyncio.gather(*map(call_peer, self._clients.values()))
         return replies

@@ -42,7 +42,11 @@ from rollex.ledger.replica.restored_state import complete_pending_restore, is_re
 from rollex.ledger.replica.root_barrier import RootBarrier, needs_root_barrier
 from rollex.ledger.replica.snapshots import Snapshots
 from rollex.ledger.replica.status import describe_role, describe_waiting_reason
-from rollex.ledger.replica.transfers import SPEED_SAMPLE_INTERVAL_S
+from rollex.ledger.replica.transfers import (
+    MAX_ROUND_TRIP_S,
+    SPEED_SAMPLE_INTERVAL_S,
+    has_slow_links,
+)
 from rollex.protocol.envelopes import decode_submitted_command
 from rollex.protocol.errors import Reason, RefusedError, RollexError
 from rollex.protocol.queries import GetRun, decode_query
@@ -216,6 +220,7 @@ class _Replica:
                     self._tasks.create_task(self._compare_root_links())
                 if self._options.has_several_hosts:
                     self._tasks.create_task(self._compare_speeds())
+                    self._tasks.create_task(self._compare_peer_links())
         except* RollexError as group:
             raise group.exceptions[0] from None
         finally:
@@ -297,6 +302,15 @@ class _Replica:
             if self._node.leader is not None:
                 statuses = await self._peers.list_statuses(SPEED_SAMPLE_INTERVAL_S)
                 self._core.transfers.compare_speeds(self._build_status(), statuses)
+
+    async def _compare_peer_links(self) -> None:
+        while True:
+            await asyncio.sleep(SPEED_SAMPLE_INTERVAL_S)
+            statuses, started_at = [], time.monotonic()
+            if self._node.leader is not None and has_slow_links(self._build_status()):
+                statuses = await self._peers.list_statuses(MAX_ROUND_TRIP_S)
+            duration_s = time.monotonic() - started_at
+            self._core.transfers.compare_peer_links(self._build_status(), statuses, duration_s)
 
     async def _compare_root_links(self) -> None:
         while True:
@@ -407,6 +421,7 @@ class _Replica:
             is_root_silent=self._root_barrier is not None and self._root_barrier.is_root_silent,
             is_log_writable=self._persistence.write_error is None,
             is_store_writable=not (self._core.is_store_full or self._core.store_disk_fault),
+            peer_round_trip_s=self._peers.round_trip_s,
         )
 
     def _publish_status(self) -> None:

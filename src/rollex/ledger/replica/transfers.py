@@ -30,12 +30,18 @@ MIN_SPEED_RATIO = 1.4
 MIN_SCORE = 4
 # After an outage of cell 0, the nodes reconnect to it within this many samples of each other.
 MIN_ROOT_SILENCE_SAMPLES = 6
+# Delayed heartbeats still prevent an election, while clients take the leader for unreachable.
+SLOW_ROUND_TRIP_S = 0.25
+FAST_ROUND_TRIP_S = SLOW_ROUND_TRIP_S / 2
+SLOW_LINK_TIMEOUT_MS = 2000
+MAX_ROUND_TRIP_S = 30.0
 
 
 class Transfer(NamedTuple):
     successor_index: int
     reason: str
     is_blocked: bool
+    link_delay_ms: int = 0
 
 
 class TransferPolicy:
@@ -51,6 +57,13 @@ class TransferPolicy:
         self._disk, self._speeds = _DiskMonitor(state), _SpeedMonitor(state.config)
         # By follower, the consecutive samples in which it reached the root and this node did not.
         self._root_scores: dict[int, int] = {}
+        self._link = _LinkMonitor(state)
+
+    def compare_peer_links(
+        self, own: NodeStatus, peers: Sequence[NodeStatus], duration_s: float
+    ) -> None:
+        """Call it periodically. `peers` took `duration_s`, and may be empty if `own` is fast."""
+        self._link.add_sample(own, peers, duration_s)
 
     def compare_root_links(self, own: NodeStatus, peers: Sequence[NodeStatus]) -> None:
         """Call it every `SPEED_SAMPLE_INTERVAL_S` on a leader outside cell 0."""
@@ -84,7 +97,8 @@ class TransferPolicy:
             self._backoff_ms = min(BACKOFF_FACTOR * self._backoff_ms, MAX_BACKOFF_MS)
         # A transfer that fails blocks proposals for one election timeout.
         self._retry_at_ms = state.now_ms + 2 * state.config.election_timeout_ms
-        leader.start_transfer(transfer.successor_index)
+        self._retry_at_ms += transfer.link_delay_ms
+        leader.start_transfer(transfer.successor_index, transfer.link_delay_ms)
         return transfer
 
     def _find_transfer(self, leader: Leader, apply_stall_ms: int) -> Transfer | None:
@@ -107,11 +121,44 @@ class TransferPolicy:
                 return Transfer(index, "this node cannot reach cell 0", is_blocked=True)
         if (node_index := self._speeds.faster_index) is not None:
             return Transfer(node_index, "that node applies entries faster", is_blocked=False)
-        return None
+        return self._link.transfer
+
+
+def has_slow_links(status: NodeStatus) -> bool:
+    return status.peer_round_trip_s is None or status.peer_round_trip_s >= SLOW_ROUND_TRIP_S
 
 
 def _is_ready_follower(peer: NodeStatus, leader: NodeStatus) -> bool:
     return (peer.role, peer.term, peer.waiting_reason) == ("follower", leader.term, None)
+
+
+class _LinkMonitor:
+    """The leader's link is slow if it reaches both peers slowly, and they reach each other fast."""
+
+    def __init__(self, state: State) -> None:
+        self.transfer: Transfer | None = None
+        self._state = state
+        self._slow_since_ms: int | None = None
+
+    def add_sample(self, own: NodeStatus, peers: Sequence[NodeStatus], duration_s: float) -> None:
+        self.transfer = None
+        indexes = [
+            peer.node_index
+            for peer in peers
+            if _is_ready_follower(peer, own)
+            and not peer.is_root_silent
+            and peer.peer_round_trip_s is not None
+            and peer.peer_round_trip_s <= FAST_ROUND_TRIP_S
+        ]
+        is_slow = has_slow_links(own) and duration_s >= SLOW_ROUND_TRIP_S
+        if not (is_slow and indexes and len(peers) == len(self._state.config.peer_indexes)):
+            self._slow_since_ms = None
+        elif self._slow_since_ms is None:
+            self._slow_since_ms = self._state.now_ms
+        elif self._state.now_ms - self._slow_since_ms >= SLOW_LINK_TIMEOUT_MS:
+            # The successor's confirmation takes one round trip, and the request to campaign more.
+            delay_ms = round(2000 * duration_s)
+            self.transfer = Transfer(indexes[0], "this node's network is slow", False, delay_ms)
 
 
 class _DiskMonitor:
