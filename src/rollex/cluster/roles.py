@@ -231,7 +231,9 @@ def run_verifier_process(config: Config, create_runner: RunnerFactory | None = N
     pool_options = PoolOptions(slot_count=config.verifier.process_count or count_usable_cores())
 
     async def start_processes(run: RunDescription) -> "Runner":
-        return await ProcessRunner.start(run.policy, run.environment, run.sampling, pool_options)
+        return await ProcessRunner.start(
+            run.policy, run.environment, run.sampling, pool_options, run.fingerprint
+        )
 
     async def serve(clients: Clients) -> None:
         cell = clients.cells[config.cell_index]

@@ -21,6 +21,8 @@ class Setup(Struct):
     sampling: SamplingParameters
     # That of the runner's first children. A later child that computes another one exits.
     fingerprint: bytes | None = None
+    # If set, a policy that has an `outage` and another fingerprint is unavailable.
+    run_fingerprint: bytes | None = None
 
 
 class Capabilities(Struct):

@@ -121,6 +121,12 @@ def serve_requests(frames: Iterator[bytes], replies: BinaryIO) -> None:
         detail = build_failure(error).detail
         _write_replies(replies, [Failure(f"the policy's self-test failed: {detail}")])
         return
+    # The files that a policy uses during an outage of their source may be outdated.
+    outage = getattr(policy, "outage", None)
+    if isinstance(outage, UnavailableError) and setup.run_fingerprint not in (None, fingerprint):
+        detail = f"{outage}; the cached files do not give the run's fingerprint"
+        _write_replies(replies, [Failure(detail, is_machine_fault=True)])
+        return
     capabilities = calls.Capabilities(
         policy.batch_size,
         is_scoring_deterministic=environment is not None and environment.is_deterministic,

@@ -81,9 +81,10 @@ class ProcessGenerationRunner:
         environment: PluginSpec | None,
         sampling: SamplingParameters,
         options: PoolOptions,
+        run_fingerprint: bytes | None = None,
     ) -> Self:
         """Start the engines, or raise `PluginError`. With no `environment`, nothing is scored."""
-        setup = calls.Setup(policy, environment, sampling)
+        setup = calls.Setup(policy, environment, sampling, run_fingerprint=run_fingerprint)
         pools = [ChildPool(setup, 1, options.thread_count) for _ in range(options.slot_count)]
         return cls(pools, await ChildPool.start_children(pools), options)
 

@@ -152,9 +152,10 @@ class ProcessRunner:
         environment: PluginSpec | None,
         sampling: SamplingParameters,
         options: PoolOptions,
+        run_fingerprint: bytes | None = None,
     ) -> Self:
         """Start the children, or raise `PluginError`. With no `environment`, nothing is scored."""
-        setup = calls.Setup(policy, environment, sampling)
+        setup = calls.Setup(policy, environment, sampling, run_fingerprint=run_fingerprint)
         pool = ChildPool(setup, options.slot_count, options.thread_count)
         return cls(pool, await ChildPool.start_children([pool]), options)
 

@@ -91,6 +91,7 @@ async def start_runner(settings: Settings, description: RunDescription) -> Proce
         description.policy,
         sampling=description.sampling,
         options=pool_options,
+        run_fingerprint=description.fingerprint,
     )
     try:
         runner = await start(description.environment)

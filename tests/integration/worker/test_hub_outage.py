@@ -10,12 +10,14 @@ from http import HTTPStatus
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
+from msgspec.structs import replace
 from nacl.signing import SigningKey
 from rich.console import Console
 
 from rollex.cluster.exit_codes import ExitCode, get_exit_code
 from rollex.execution.generation import ProcessGenerationRunner
 from rollex.execution.pool import PoolOptions
+from rollex.plugins import PolicyUnavailableError
 from rollex.protocol.errors import RollexError
 from rollex.protocol.run import PluginSpec, SamplingParameters
 from rollex.worker import volunteer
@@ -106,3 +108,37 @@ async def test_hub_that_never_answers_is_an_outage(is_cached, tmp_path, monkeypa
             timeout=2 * WAIT_TIMEOUT_S,
         )
     assert commit in result.stdout if is_cached else "UnavailableError" in result.stderr
+
+
+@pytest.mark.parametrize("cache_state", ["partial", "outdated", "current"])
+async def test_only_a_usable_cache_replaces_the_hub(cache_state, tmp_path, monkeypatch):
+    pytest.importorskip("transformers")
+    from tests.unit.policies.test_huggingface import create_policy
+
+    repository, commit = tmp_path / "hub" / "models--example--model", "a" * 40
+    (snapshot := repository / "snapshots" / commit).mkdir(parents=True)
+    (repository / "refs").mkdir()
+    (repository / "refs" / "main").write_text(commit)
+    fingerprint = create_policy(snapshot).compute_fingerprint()
+    if cache_state == "partial":
+        (snapshot / "tokenizer.json").unlink()
+    elif cache_state == "outdated":
+        create_policy(snapshot, rms_norm_eps=1e-3)
+
+    async def refuse_request(_request):
+        return web.Response(status=HTTPStatus.SERVICE_UNAVAILABLE)
+
+    async with RawTestServer(refuse_request) as server, open_memory_cluster() as cluster:
+        monkeypatch.setenv("HF_ENDPOINT", f"http://127.0.0.1:{server.port}")
+        monkeypatch.setenv("HF_HUB_CACHE", str(repository.parent))
+        monkeypatch.delenv("HF_HUB_OFFLINE", raising=False)
+        policy = PluginSpec("huggingface", {"model": "example/model"})
+        description = replace(cluster.state.run.description, policy=policy, fingerprint=fingerprint)
+        try:
+            runner = await volunteer.start_runner(Settings(cores=1), description)
+        except PolicyUnavailableError:
+            actual_fingerprint = None
+        else:
+            actual_fingerprint = await runner.compute_fingerprint()
+            await runner.close()
+    assert actual_fingerprint == (fingerprint if cache_state == "current" else None)

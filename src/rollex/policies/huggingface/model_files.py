@@ -56,8 +56,13 @@ class ModelFiles:
     """`model` is a directory or the ID of a repository on the Hugging Face Hub."""
 
     def __init__(self, model: str, revision: str | None) -> None:
+        # Set if the files come from the cache because the Hub is unavailable.
+        self.outage: UnavailableError | None = None
         try:
-            contents = _read_files(model, revision)
+            directory = Path(model)
+            if not directory.is_dir():
+                directory, self.outage = _download_files(model, revision)
+            contents = _read_files(directory)
             config = _parse_json(contents["config.json"])
             config_stop_ids = _list_stop_ids(config) | _list_stop_ids(
                 config.get("text_config") or {}
@@ -68,9 +73,9 @@ class ModelFiles:
             self.tokenizer = _build_tokenizer(contents)
             generation_config = _parse_json(contents.get("generation_config.json", "{}"))
         except KeyError as error:
-            raise RollexError(f"model {model!r} has no {error}") from error
+            raise self.outage or RollexError(f"model {model!r} has no {error}") from error
         except (OSError, ValueError) as error:
-            raise RollexError(f"cannot load model {model!r}: {error}") from error
+            raise self.outage or RollexError(f"cannot load model {model!r}: {error}") from error
         self.contents = contents
         self.digest = blake3(json.dumps(contents).encode()).digest()
         stop_ids = _list_stop_ids(generation_config) | {self.tokenizer.eos_token_id} - {None}
@@ -135,16 +140,17 @@ class ModelFiles:
         return str(text)
 
 
-def _read_files(model: str, revision: str | None) -> dict[str, str]:
-    directory = Path(model)
-    if not directory.is_dir():
-        directory = _download_files(model, revision)
+def _read_files(directory: Path) -> dict[str, str]:
     paths = [directory / name for name in _FILE_NAMES]
     return {path.name: path.read_text(encoding="utf-8") for path in paths if path.exists()}
 
 
-def _download_files(model: str, revision: str | None) -> Path:
-    """Return the snapshot's directory. Raise `UnavailableError` if a retry may succeed."""
+def _download_files(model: str, revision: str | None) -> tuple[Path, UnavailableError | None]:
+    """Return the snapshot's directory, and the outage if that is why it comes from the cache.
+
+    Raise `UnavailableError` if a retry may succeed.
+    """
+    message = f"cannot load model {model!r} from the Hub"
     download = partial(snapshot_download, model, revision=revision, allow_patterns=[*_FILE_NAMES])
     cached_path = None
     with contextlib.suppress(OSError):
@@ -153,15 +159,15 @@ def _download_files(model: str, revision: str | None) -> Path:
         timeout_s = _HUB_TIMEOUT_WITH_CACHE_S if cached_path else _HUB_TIMEOUT_S
         if (outage := _find_hub_outage(model, revision, timeout_s)) is None:
             with disable_progress_bars():
-                return Path(download())
+                return Path(download()), None
         if cached_path is None:
             raise outage
-        return Path(cached_path)
+        return Path(cached_path), UnavailableError(f"{message}: {outage}")
     # The client also raises its HTTP library's errors, whose base class differs between releases.
     except Exception as error:
         if _is_permanent_error(error):
             raise
-        raise UnavailableError(f"cannot load model {model!r} from the Hub: {error}") from error
+        raise UnavailableError(f"{message}: {error}") from error
 
 
 def _find_hub_outage(model: str, revision: str | None, timeout_s: float) -> Exception | None:

@@ -54,6 +54,7 @@ class HuggingFacePolicy:
     ) -> None:
         self._tolerance = Tolerance(match_margin, mismatch_margin)
         self.files = ModelFiles(model, revision)
+        self.outage = self.files.outage
         self._use_chat_template = use_chat_template
 
     def encode_prompt(self, prompt: str) -> list[int]:
