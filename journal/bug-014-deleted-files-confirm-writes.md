@@ -15,4 +15,5 @@ counter, so that its replica recovers too and does not vote before the repair ha
 
 **Cost.** One `fstat` for each fsync.
 
-**Test.** tests/unit/store/test_missing_files.py.
+**Test.** tests/unit/store/test_missing_files.py. The tester's script expects the replica to keep running, and times out at its last check, since nothing
+restarts it. It passes with its `--restart-damaged-node`.
