@@ -34,7 +34,8 @@ async def resume_invites(ledger: LedgerClient, text: str | None) -> int:
     else:
         invite_ids = [await find_invite_id(ledger, text)]
     resumed_count = 0
-    for start in range(0, len(invite_ids), MAX_SAMPLES_PER_COMMAND):
+    # An empty command also ends the suspension of imported invites.
+    for start in range(0, max(len(invite_ids), 1), MAX_SAMPLES_PER_COMMAND):
         command = ResumeInvites(invite_ids[start : start + MAX_SAMPLES_PER_COMMAND])
         resumed_count += await ledger.submit(command, timeout_s=ADMIN_TIMEOUT_S)
     return resumed_count

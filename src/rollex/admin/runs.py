@@ -20,7 +20,6 @@ from rollex.protocol.commands import EndRun
 from rollex.protocol.errors import Reason, RefusedError, RollexError, UnavailableError
 from rollex.protocol.queries import GetRun, ListRestartPoints, RestartPoints, RunView
 from rollex.protocol.records import RestartPoint
-from rollex.protocol.run import PluginSpec
 from rollex.storage.disk import Disk
 from rollex.weights.cache.routes import find_cheapest_route
 from rollex.weights.files import fetch_weights
@@ -67,11 +66,14 @@ async def export_weights(
     # The pin belongs to the current run, whichever one this client has seen.
     clients.ledger.leave_run()
     view, restart_points = await _fetch_restart_points(clients)
-    is_file, policy = path.suffix == ".safetensors", restart_points.policy
+    is_file = path.suffix == ".safetensors"
     versions = [point.checkpoint.version for point in restart_points.points]
-    if view is None and not versions:
-        raise RollexError("no learner has created the run yet, and no checkpoint is kept")
     if version is None:
+        if view is None and not versions:
+            raise RollexError(
+                "no learner has created the run yet, and no checkpoint of the last run is known"
+                + _describe_other_runs(restart_points.unattributed_points)
+            )
         version = view.manifest.version if view else versions[-1]
     is_recent = view and any(each.version == version for each in view.manifest.artifacts)
     if view is None or not is_recent or version in versions or run_id is not None:
@@ -80,7 +82,7 @@ async def export_weights(
         manifest = view.manifest
     manifest = replace(manifest, artifacts=find_cheapest_route(manifest, version, (), {}))
     async with pin_artifacts(clients.ledger, manifest.artifacts, ADMIN_TIMEOUT_S):
-        copy_model_files = None if is_file else _load_model_file_copier(policy)
+        copy_model_files = None if is_file else _load_model_file_copier(restart_points)
         weights = await fetch_weights(create_file_source(clients), manifest, version)
     with _create_output(path) as partial_path:
         if copy_model_files is None:
@@ -92,10 +94,18 @@ async def export_weights(
     return version
 
 
-def _load_model_file_copier(policy: PluginSpec) -> Callable[[Path], None]:
-    copier: Callable[[Path], None] | None = getattr(load_policy(policy), "copy_model_files", None)
+def _load_model_file_copier(restart_points: RestartPoints) -> Callable[[Path], None]:
+    name, policy = restart_points.policy.name, load_policy(restart_points.policy)
+    copier: Callable[[Path], None] | None = getattr(policy, "copy_model_files", None)
     if copier is None:
-        raise RollexError(f"policy {policy.name!r} has no model files; name a .safetensors file")
+        raise RollexError(f"policy {name!r} has no model files; name a .safetensors file")
+    if not restart_points.fingerprint:
+        _logger.warning("0.5.0 ended the run, so the model files cannot be compared with its own")
+    elif policy.compute_fingerprint() != restart_points.fingerprint:
+        raise RollexError(
+            f"the fingerprint of policy {name!r} on this machine is not the run's; use the run's "
+            "model files and library releases, or name a .safetensors file"
+        )
     return copier
 
 
@@ -115,13 +125,18 @@ def _get_point(restart_points: RestartPoints, version: int, run_id: bytes | None
     if version in points:
         return points[version]
     message = f"version {version} has no kept checkpoint; {[*points]} have one"
-    for other_id in dict.fromkeys(point.manifest.run_id for point in others):
-        versions = [each.checkpoint.version for each in others if each.manifest.run_id == other_id]
+    raise RollexError(message + _describe_other_runs(others))
+
+
+def _describe_other_runs(points: list[RestartPoint]) -> str:
+    message = ""
+    for run_id in dict.fromkeys(point.manifest.run_id for point in points):
+        versions = [each.checkpoint.version for each in points if each.manifest.run_id == run_id]
         message += (
-            f". --run-id={other_id.hex()} selects among versions {versions} of an earlier run, "
-            "or of this one before a restore by 0.5.0"
+            f". --run-id={run_id.hex()} selects among versions {versions}, which are an earlier "
+            "run's, or this one's if 0.5.0 has restored or ended it"
         )
-    raise RollexError(message)
+    return message
 
 
 def _check_absent(path: Path) -> None:

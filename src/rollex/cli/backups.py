@@ -78,8 +78,8 @@ def restore_backup(
     )
     _print_external_checkpoints(states[0])
     print(
-        "No new machine can enroll yet. Repeat the bans and revocations that followed the backup, "
-        "then run `rollex invite resume --all`."
+        "No new machine can enroll yet. Repeat the imports, and then the bans and revocations, "
+        "that followed the backup. Then run `rollex invite resume --all`."
     )
 
 

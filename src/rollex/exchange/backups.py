@@ -47,7 +47,7 @@ def begin_restored_run(
     runs, `run_id` identifies only the series.
     """
     root = state.root
-    root.is_restored = True
+    root.is_restored = root.are_invites_suspended = True
     for invite in root.invites.values():
         invite.is_suspended = not invite.is_revoked
     for each in (state, *remote_states):

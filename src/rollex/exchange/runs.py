@@ -22,14 +22,14 @@ from rollex.protocol.records import RestartPoint
 
 def list_restart_points(state: State, _query: ListRestartPoints) -> RestartPoints:
     root = state.root
-    points, lost_version = checkpoints.list_run_points(root), None
+    points, lost_version = checkpoints.list_run_points(root, state.cell.run_series), None
     if root.checkpoint is not None and all(p.checkpoint != root.checkpoint for p in points):
         lost_version = root.checkpoint.version
     # Between runs, the cell still has the last run's settings.
     policy = state.cell.settings.policy
-    return RestartPoints(
-        points, root.start_point, policy, lost_version, _list_unattributed_points(state)
-    )
+    fingerprint = root.run.description.fingerprint if root.run else root.ended_fingerprint
+    other_points = _list_unattributed_points(state)
+    return RestartPoints(points, root.start_point, policy, lost_version, other_points, fingerprint)
 
 
 def _list_unattributed_points(state: State) -> list[RestartPoint]:
@@ -37,8 +37,8 @@ def _list_unattributed_points(state: State) -> list[RestartPoint]:
 
     A later run has them until it publishes version 1, if it started from an external checkpoint.
     """
-    if not (run_points := checkpoints.list_run_points(state.root)):
-        return []
+    if not (run_points := checkpoints.list_run_points(state.root, state.cell.run_series)):
+        return [] if state.root.run else checkpoints.list_all_points(state.root)
     is_first_run = state.cell.run_series.ended_count == (0 if state.root.run else 1)
     checkpoint = run_points[-1].checkpoint
     if not (is_first_run or (checkpoint.version == 0 and isinstance(checkpoint.location, str))):
@@ -51,9 +51,12 @@ def end_run(state: State, command: EndRun) -> None:
     if command.run_id != cell.run_id:
         raise RefusedError(Reason.CONFLICT, f"run {command.run_id.hex()} has already ended")
     rules_version = cell.rules_version
-    list_points = checkpoints.list_run_points if rules_version >= 5 else checkpoints.list_all_points
     unattributed_points = _list_unattributed_points(state)
-    if command.start is not None and command.start not in list_points(root) + unattributed_points:
+    if rules_version >= 5:
+        points = checkpoints.list_run_points(root, cell.run_series) + unattributed_points
+    else:
+        points = checkpoints.list_all_points(root)
+    if command.start is not None and command.start not in points:
         raise RefusedError(Reason.NOT_FOUND, "that checkpoint is no longer kept")
     if root.run is not None:
         checkpoints.keep_checkpoint(root, cell)
@@ -69,6 +72,7 @@ def end_run(state: State, command: EndRun) -> None:
             revision=root.revision,
             invites=root.invites,
             is_restored=root.is_restored,
+            are_invites_suspended=root.are_invites_suspended,
             remote_cells=root.remote_cells,
             cell_indexes_by_key=root.cell_indexes_by_key,
             cell_indexes_by_account=root.cell_indexes_by_account,
@@ -81,6 +85,8 @@ def end_run(state: State, command: EndRun) -> None:
             complete_backups=root.complete_backups,
             backup_checkpoints=root.backup_checkpoints,
             kept_backup_count=root.kept_backup_count,
+            ended_run_id=command.run_id if rules_version >= 5 else b"",
+            ended_fingerprint=root.run.description.fingerprint if rules_version >= 5 else b"",
             ended_learner_tokens=list_ended_tokens(root) if rules_version >= 5 else [],
         )
     state.root.start_point = command.start

@@ -225,7 +225,10 @@ class RestartPoints(Struct):
     lost_version: int | None
     # In a restored run, or one that has only an external version 0, those with another run ID.
     # Each is an earlier run's, or this run's from before a restore by 0.5.0, which kept their ID.
+    # Between runs, all of them if none is known to be the last run's.
     unattributed_points: list[RestartPoint] = []
+    # That of `policy` in its run. Empty if 0.5.0 has ended that run.
+    fingerprint: bytes = b""
 
 
 class ListRestartPoints(Query[RestartPoints]):

@@ -1,12 +1,13 @@
 import pytest
 
 from rollex import TrainerState, connect_learner
+from rollex.admin import runs
 from rollex.admin.bans import ban_worker, fetch_ban_report
 from rollex.admin.export import export_samples
 from rollex.admin.samples import SampleReporter
 from rollex.cluster.local.processes import LocalCluster
 from rollex.ledger.client.replicas import LedgerClient
-from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.errors import Reason, RefusedError, RollexError
 from rollex.protocol.queries import ListBatches, ReadSamples
 from tests.support.cluster import (
     BATCH_SAMPLE_COUNT,
@@ -98,6 +99,12 @@ async def test_exported_directory_loads_with_from_pretrained(tmp_path):
         async with connect_learner(cluster.config_path) as client:
             await client.open_session(lambda: TrainerState(weights, b"checkpoint"))
         await run_rollex("weights", "export", tmp_path / "model", "--config", cluster.directory)
+        config.rms_norm_eps = 1e-3
+        config.save_pretrained(source)
+        for _ in range(2):
+            with pytest.raises(RollexError, match="on this machine is not the run's"):
+                await runs.export_weights(cluster.clients, tmp_path / "changed", None)
+            await runs.end_run(cluster.clients, None)
     model = transformers.AutoModelForCausalLM.from_pretrained(tmp_path / "model")
     assert export_weights(model) == weights
 

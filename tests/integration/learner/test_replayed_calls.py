@@ -221,7 +221,7 @@ async def test_checkpoint_of_a_replayed_version_brings_back_its_deleted_weights(
     assert not find_route(harness.root, 1)
     await harness.restart_learner()
     await harness.publish_version()
-    point = list_run_points(harness.root)[-1]
+    point = list_run_points(harness.root, harness.state.run_series)[-1]
     weights = await fetch_weights(BlobSource(harness.stores.get_blobs), point.manifest, 1)
     assert (point.checkpoint.version, bytes(weights.buffer)) == (1, build_trainer_state(1).weights)
 

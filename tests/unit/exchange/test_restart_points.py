@@ -5,16 +5,18 @@ import pytest
 from msgspec.structs import replace
 
 from rollex.admin.backup_file import open_backup_writer
+from rollex.admin.invites import resume_invites
 from rollex.admin.sibling_backups import adopt_sibling_checkpoints
 from rollex.exchange.backups import begin_restored_run, reduce_to_backup
 from rollex.exchange.machine import Exchange
 from rollex.protocol.blobs import BULK_RECEIPT_LIFETIME_MS
-from rollex.protocol.commands import EndRun, RecordBackup, StageUploads
+from rollex.protocol.commands import EndRun, RecordBackup, ResumeInvites, RevokeInvite, StageUploads
 from rollex.protocol.envelopes import RULES_VERSION, Origin
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import ListNeededCheckpoints, ListRestartPoints
 from rollex.protocol.settings import RetentionSettings
 from tests.support.checkpoints import CheckpointHarness
+from tests.support.volunteers import MemoryLedger
 
 SUCCESS = msgspec.msgpack.encode(None)
 
@@ -245,8 +247,34 @@ def test_machine_whose_invite_is_newer_than_the_backup_waits_until_it_is_importe
         harness.end_run()
         harness.create_next_run()
     harness.import_account("lab", 1)
+    with pytest.raises(RefusedError, match="not yet resumed"):
+        volunteer.attach([])
+    harness.apply(ResumeInvites([*harness.root.invites]))
     volunteer.attach([])
     assert len(harness.state.accounts["lab"].worker_ids) == 1
+
+
+async def test_import_after_a_restore_does_not_undo_a_repeated_revocation():
+    harness, ledger = CheckpointHarness(), MemoryLedger()
+    snapshot = harness.exchange.encode_snapshot()
+    harness.import_account("lab", 1)
+    volunteer, revocation = (
+        harness.add_volunteer(account="lab"),
+        RevokeInvite([*harness.root.invites][-1]),
+    )
+    harness.exchange = ledger.exchange = Exchange.decode_snapshot(snapshot)
+    restore_state(harness)
+    for invite_id in harness.root.invites:
+        harness.apply(RevokeInvite(invite_id))
+    harness.apply(revocation)
+    assert await resume_invites(ledger, None) == 0
+    harness.import_account("lab", 1)
+    with pytest.raises(RefusedError, match="has revoked the invite"):
+        volunteer.attach([])
+    harness.import_account("new", 1)
+    harness.add_volunteer(account="new")
+    with pytest.raises(RefusedError, match="there is no invite"):
+        harness.apply(RevokeInvite(bytes(range(32))))
 
 
 @pytest.mark.parametrize("is_complete", [True, False])
@@ -291,3 +319,25 @@ def test_start_from_an_external_checkpoint_keeps_the_others_until_version_1():
         assert other_points[:3] == points
     harness.publish()
     assert list_needed_uris(harness) == {"checkpoint 3-1"}
+
+
+@pytest.mark.parametrize("is_checkpoint_lost", [True, False])
+@pytest.mark.parametrize("earlier_run_count", [0, 1, 2])
+def test_upgrade_between_runs_offers_only_the_points_of_the_last_run(
+    earlier_run_count, is_checkpoint_lost
+):
+    harness = CheckpointHarness(rules_version=4)
+    for _ in range(earlier_run_count):
+        harness.publish(9)
+        harness.end_run()
+        harness.create_next_run()
+    harness.publish(30)
+    harness.publish(30 * is_checkpoint_lost, has_checkpoint=False)
+    harness.end_run()
+    harness.rules_version = RULES_VERSION
+    harness.advance_time()
+    assert harness.list_point_versions() == ([] if is_checkpoint_lost else [30])
+    other_points = harness.exchange.query(ListRestartPoints()).unattributed_points
+    assert len(other_points) == earlier_run_count * is_checkpoint_lost
+    for point in other_points:
+        harness.end_run(start=point)

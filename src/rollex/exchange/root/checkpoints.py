@@ -3,6 +3,7 @@
 from rollex.exchange.root.artifacts import find_route
 from rollex.exchange.root.state import KeptCheckpoint, RootState
 from rollex.exchange.uploads import BlobList, StoreState, pin_blobs, unpin_blobs
+from rollex.protocol.cells import RunSeries
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.manifests import Artifact, Manifest
 from rollex.protocol.records import RestartPoint
@@ -14,12 +15,26 @@ def list_all_points(state: RootState) -> list[RestartPoint]:
     return [kept.point for kept in candidates]
 
 
-def list_run_points(state: RootState) -> list[RestartPoint]:
+def list_run_points(state: RootState, series: RunSeries) -> list[RestartPoint]:
     """Return those of the run or, while there is none, of the last run."""
-    if not (points := list_all_points(state)):
-        return []
-    run_id = state.run.description.run_id if state.run else points[-1].manifest.run_id
-    return [point for point in points if point.manifest.run_id == run_id]
+    if state.run is not None:
+        run_id = state.run.description.run_id
+    else:
+        run_id = state.ended_run_id or _infer_ended_run_id(state, series)
+    return [point for point in list_all_points(state) if point.manifest.run_id == run_id]
+
+
+def _infer_ended_run_id(state: RootState, series: RunSeries) -> bytes:
+    """Return the ID of the run that 0.5.0 ended last, if the kept checkpoints prove it.
+
+    0.5.0 could lose that run's only checkpoint, and kept those of earlier runs.
+    """
+    run_ids = [*dict.fromkeys(point.manifest.run_id for point in list_all_points(state))]
+    if series.first_run_id in run_ids:
+        run_count = len(run_ids) - run_ids.index(series.first_run_id)
+    else:
+        run_count = len(run_ids) + 1
+    return run_ids[-1] if run_ids and run_count == series.ended_count else b""
 
 
 def list_artifact_blobs(state: RootState, artifacts: list[Artifact]) -> BlobList:

@@ -17,6 +17,9 @@ def create_invite(state: RootState, command: CreateInvite) -> None:
 
 def revoke_invite(state: RootState, command: RevokeInvite) -> Invite:
     invite = state.invites.get(command.invite_id)
+    if invite is None and state.are_invites_suspended:
+        # A repeated import may create it again.
+        invite = state.invites[command.invite_id] = Invite(command.invite_id, "lost in a restore")
     if invite is None:
         raise RefusedError(Reason.NOT_FOUND, f"there is no invite {command.invite_id.hex()}")
     invite.is_revoked, invite.is_suspended = True, False
@@ -24,7 +27,7 @@ def revoke_invite(state: RootState, command: RevokeInvite) -> Invite:
 
 
 def resume_invites(state: RootState, command: ResumeInvites) -> int:
-    resumed_count = 0
+    state.are_invites_suspended, resumed_count = False, 0
     for invite in filter(None, map(state.invites.get, command.invite_ids)):
         resumed_count += invite.is_suspended
         invite.is_suspended = False
@@ -38,6 +41,7 @@ def list_invites(state: RootState, query: ListInvites) -> list[Invite]:
 def import_invites(state: RootState, command: ImportAccounts) -> None:
     for imported in command.accounts:
         invite = Invite(imported.invite_id, "import", imported.name)
+        invite.is_suspended = state.are_invites_suspended
         state.invites.setdefault(imported.invite_id, invite).max_uses = imported.machine_count
 
 

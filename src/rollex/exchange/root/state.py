@@ -165,8 +165,13 @@ class RootState(Struct):
     move_suspensions: dict[str, MoveSuspension] = {}
     # If so, the ledger may have issued invites of which it has no record.
     is_restored: bool = False
+    # From a restore until the first `ResumeInvites`. The operator then repeats lost commands.
+    are_invites_suspended: bool = False
     # The `kept_count` of the latest complete backup.
     kept_backup_count: int = 0
+    # Those of the last run that has ended. They are empty if 0.5.0 ended it.
+    ended_run_id: bytes = b""
+    ended_fingerprint: bytes = b""
     # By problem index.
     startup_weights: dict[int, StartupWeights] = {}
 
