@@ -11,6 +11,7 @@ from rollex.protocol.records import Trust
 from rollex.protocol.samples import SampleState
 from rollex.protocol.settings import VerificationSettings
 from tests.support.exchange import Harness, check_invariants
+from tests.support.known_issues import mark_known_issue
 
 FAULTY, HEALTHY, RESTARTED = 1, 2, 3
 NO_AUDITS = VerificationSettings(0, 0, probation_count=0)
@@ -315,6 +316,17 @@ def test_long_check_does_not_stop_admission_once_its_holder_is_alone(is_taken):
     check_invariants(scenario.state)
     scenario.advance_while_polling(2, [FAULTY, RESTARTED])
     assert scenario.take_samples(RESTARTED)
+
+
+@mark_known_issue("the ledger cannot tell a long audit from a verifier that hangs")
+def test_long_audit_leaves_the_last_slot_of_the_cell_to_other_checks():
+    harness = Harness(verification=ALL_AUDITS)
+    harness.add_volunteer().submit_samples(1)
+    assert harness.take_checks(0, 1, FAULTY, capacity=1).audits
+    for _ in range(10):
+        harness.advance_time(1)
+        harness.take_checks(0, 0, FAULTY, capacity=1)
+        assert not harness.take_checks(0, 1, HEALTHY, capacity=1).audits
 
 
 @pytest.mark.parametrize(("healthy_s", "expected_suspension_s"), [(20, 20), (700, 10)])

@@ -7,7 +7,6 @@ from rollex.protocol.commands import AddBan, EndRun, Outcome, RemoveBan
 from rollex.protocol.limits import SAMPLES_PER_ARCHIVE_PAGE
 from rollex.protocol.records import BanCause, Trust
 from tests.support.exchange import check_invariants
-from tests.support.known_issues import mark_known_issue
 from tests.unit.exchange.test_faulty_verifiers import FAULTY, HEALTHY, Scenario
 
 # The first verifier to report a mismatch, and the one that confirms it.
@@ -34,6 +33,7 @@ def check_ban_has_evidence(scenario):
     ban = scenario.state.bans[scenario.worker.ban_index]
     assert ban.cause is not BanCause.OPERATOR
     assert ban.evidence.sample.payload_digest in scenario.state.blobs.permanent
+    assert ban.evidence.weights_hash
     scenario.publish(20)
     scenario.advance_while_polling(1)
     assert not scenario.state.suspicions and not scenario.state.audits
@@ -62,16 +62,34 @@ def test_late_failure_on_the_only_verifier_has_its_payload(scenario, event):
     check_ban_has_evidence(scenario)
 
 
-@mark_known_issue(
-    "a verifier that has timed out holds no payload, and a failed verdict always bans"
-)
-def test_overclaim_that_is_reported_after_a_timeout_and_the_expiry_has_its_payload():
+@pytest.mark.parametrize("is_expired_first", [False, True])
+def test_overclaim_that_is_reported_after_a_timeout_and_the_expiry_has_its_payload(
+    is_expired_first,
+):
     scenario = Scenario(is_audit=False)
+    if is_expired_first:
+        scenario.publish(20)
+        scenario.advance_time()
     scenario.advance_time(6)
     scenario.publish(20)
     scenario.advance_time()
     scenario.report_outcome(FIRST, Outcome.FAIL)
     check_ban_has_evidence(scenario)
+
+
+@pytest.mark.parametrize("is_run_ended", [False, True])
+def test_rescore_that_an_outage_has_retained_ends_at_no_cost(is_run_ended):
+    scenario = Scenario(is_audit=False)
+    scenario.advance_time(6)
+    scenario.publish(20)
+    scenario.advance_time()
+    if is_run_ended:
+        scenario.apply(EndRun(bytes(16), None))
+    else:
+        assert scenario.take_samples(SECOND)
+        scenario.report_outcome(SECOND, Outcome.PASS)
+    assert scenario.sample.payload_digest not in scenario.state.blobs.pinned
+    assert scenario.worker.trust == scenario.trust
 
 
 @pytest.mark.parametrize("outcome", [Outcome.PASS, Outcome.ERROR, None])
@@ -83,6 +101,10 @@ def test_payload_of_an_ended_check_is_released_after_its_verifier(scenario, outc
         scenario.report_outcome(FIRST, outcome)
     scenario.advance_while_polling(6, [SECOND])
     scenario.publish()
+    if outcome is None and not scenario.is_audit:
+        # FIRST may only be paused, so its rescore stays until it has a result.
+        assert scenario.take_samples(SECOND)
+        scenario.report_outcome(SECOND, Outcome.PASS)
     assert not scenario.take_samples(SECOND)
     assert scenario.sample.payload_digest not in scenario.state.blobs.pinned
     check_invariants(scenario.state)

@@ -105,8 +105,9 @@ def test_verdict_after_the_payload_is_deleted_bans_and_does_not_ask_for_the_payl
     harness.add_volunteer().submit_samples(1)
     rescores = harness.take_checks().rescores
     harness.publish(2)
-    # The payload stays until the verifier times out.
+    # The payload stays until the rescore has a result.
     harness.advance_time(6)
+    harness.report_verdicts(harness.take_checks(verifier_id=2).rescores, False, verifier_id=2)
     harness.report_verdicts(rescores, False, Outcome.FAIL)
     assert len(harness.state.bans) == 1
     assert harness.state.blobs.permanent == {}

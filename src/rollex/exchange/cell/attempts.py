@@ -1,7 +1,5 @@
 """The attempts at a check that did not pass, and the hold on a suspected worker's samples."""
 
-from msgspec.structs import replace
-
 from rollex.exchange.cell.assignments import (
     MAX_CHECK_ERRORS,
     find_check_queue,
@@ -9,6 +7,7 @@ from rollex.exchange.cell.assignments import (
     suspend_verifier,
 )
 from rollex.exchange.cell.audits import advance_worker, hold_suspected_samples
+from rollex.exchange.cell.ended_rescores import retain_rescores
 from rollex.exchange.cell.state import CellState, FailedAttempts, Suspicion
 from rollex.protocol.batches import BatchId
 from rollex.protocol.commands import Outcome, Verdict
@@ -104,6 +103,5 @@ def _suspect_worker(state: CellState, suspicion: Suspicion) -> None:
         hold_suspected_samples(state, state.samples.find_all(worker.sample_ids))
     if suspicion not in suspicions:
         suspicions.append(suspicion)
-    if not suspicion.is_audit and sample_id not in state.suspected_rescores:
-        state.suspected_rescores[sample_id] = replace(sample)
-        state.blobs.pin(sample.payload_digest, sample.payload_size)
+    if not suspicion.is_audit:
+        retain_rescores(state, [sample_id])

@@ -1,8 +1,10 @@
 """Keeps the payload of a sample that ends during its rescore, so that a mismatch can still ban."""
 
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 
-from rollex.exchange.cell.assignments import is_unscored
+from rollex.exchange.cell.assignments import find_pending_rescore, is_unscored
 from rollex.exchange.cell.state import CellState
 from rollex.protocol.samples import Sample
 
@@ -20,6 +22,24 @@ def resume_ended_rescore(state: CellState, sample_id: int) -> None:
     """After a first mismatch, make the rescore pending again. It keeps its pin."""
     if (sample := state.ended_rescores.pop(sample_id, None)) is not None:
         state.suspected_rescores[sample_id] = sample
+
+
+def retain_rescores(state: CellState, sample_ids: Iterable[int]) -> None:
+    """Keep the rescores pending until they have a result, even if their samples end."""
+    for sample_id in sample_ids:
+        resume_ended_rescore(state, sample_id)
+        sample = find_pending_rescore(state, sample_id)
+        if sample is not None and sample_id not in state.suspected_rescores:
+            state.suspected_rescores[sample_id] = replace(sample)
+            state.blobs.pin(sample.payload_digest, sample.payload_size)
+
+
+def list_rescore_versions(state: CellState) -> list[int]:
+    """Return the versions whose hashes the evidence of a pending overclaim would need."""
+    samples = [*state.suspected_rescores.values(), *state.ended_rescores.values()]
+    for verifier in state.verifiers.values() if state.rules_version >= 5 else ():
+        samples += filter(is_unscored, state.samples.find_all(list(verifier.rescore_ids)))
+    return sorted({sample.version for sample in samples})
 
 
 def release_ended_rescores(state: CellState, *, includes_assigned: bool = False) -> None:

@@ -6,6 +6,7 @@ from rollex.exchange.cell.admission import update_pace
 from rollex.exchange.cell.audit_retention import list_audit_versions
 from rollex.exchange.cell.batches import resolve_batches
 from rollex.exchange.cell.claims import release_claims
+from rollex.exchange.cell.ended_rescores import list_rescore_versions
 from rollex.exchange.cell.history import record_history
 from rollex.exchange.cell.leases import expire_context_only_samples
 from rollex.exchange.cell.losses import decay_worker_errors
@@ -153,7 +154,7 @@ def _advance_window(state: CellState, view: RootView) -> None:
     drop_audits_below(
         state, oldest_kept_version, keeps_trust=is_outage and state.rules_version >= 5
     )
-    for version in list_audit_versions(state):
+    for version in (*list_audit_versions(state), *list_rescore_versions(state)):
         if version in last_hashes:
             state.weights_hashes.setdefault(version, last_hashes[version])
     expire_context_only_samples(state)

@@ -45,11 +45,11 @@ from rollex.exchange.cell.audits import (
     start_spare_audits,
 )
 from rollex.exchange.cell.bans import ban_worker
-from rollex.exchange.cell.ended_rescores import resume_ended_rescore
+from rollex.exchange.cell.ended_rescores import resume_ended_rescore, retain_rescores
 from rollex.exchange.cell.enrollment_pacing import refund_working_key
 from rollex.exchange.cell.leases import discard_sample
 from rollex.exchange.cell.lifecycle import ACKNOWLEDGED, EXPIRED, REJECTED
-from rollex.exchange.cell.state import AuditKind, CellState, Verifier, increment_count
+from rollex.exchange.cell.state import AuditKind, CellState, Suspicion, Verifier, increment_count
 from rollex.exchange.cell.trust import deduct_credit_at_stake, defer_audit, forfeit_credit
 from rollex.protocol.commands import (
     AssignedChecks,
@@ -155,6 +155,9 @@ def expire_verifiers(state: CellState) -> None:
         if len(sequences) > _REMEMBERED_VERIFIER_COUNT:
             del sequences[next(iter(sequences))]
         reset_unattributable_mismatches(state)
+        if state.rules_version >= 5:
+            # It may only be paused, and its late verdict on an overclaim needs the payload.
+            retain_rescores(state, verifier.rescore_ids)
         for sample_id in verifier.rescore_ids:
             if find_pending_rescore(state, sample_id) is not None:
                 state.rescore_queue[sample_id] = state.time_ms
@@ -181,8 +184,9 @@ def drop_all_checks(state: CellState) -> None:
         _drop_audit(state, sample_id, keeps_trust=True)
     for sample_id, sample in list(state.suspected_rescores.items()):
         end_suspected_rescore(state, sample_id)
-        forfeit_credit(state.workers[sample.worker_id])
-        start_probation(state, state.workers[sample.worker_id])
+        if Suspicion(sample_id, False) in state.suspicions.get(sample.worker_id, ()):
+            forfeit_credit(state.workers[sample.worker_id])
+            start_probation(state, state.workers[sample.worker_id])
 
 
 def _list_queues(state: CellState, is_audit: bool) -> list[dict[int, int]]:
