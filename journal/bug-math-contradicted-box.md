@@ -10,6 +10,7 @@
 | `\boxed{18}`, then `#### She makes 19 a day.` or `#### 18 or 19`, with text below | 0.5.0 | Every line but a plain number was a heading | An expression, a sentence with a number and a stated answer are no titles |
 | `\boxed{18}`, then `#### Final Answer` above `She makes 19 dollars.` | 0.5.0 | Only a plain number replaced the box | A negation or a new value does too |
 | `\boxed{18}`, then `Actually, the answer is 19.` | 0.5.0 | Prose after a box was ignored | That sentence leaves no final answer |
+| `\boxed{18}`, then `Actually, the answer is 19 dollars.` or `The answer should be 19.`; a corrected fraction | 0.5.0 | Only "answer is" before a bare integer or decimal counted | These forms count too |
 | `#### I doubt the answer is 18`, `#### Twice the answer is 18`, `#### I think the answer is 18` | 0.5.0 | A label could start with any words but listed operators | A label consists of listed words |
 
 0.5.0 gave 1 to "I think the answer is 18", but its manual scores hedges 0, and so did its code for `#### 18 or more` and `#### maybe 18`.

@@ -73,7 +73,7 @@ _REWRITES = [
         (r"\^\\prime|\^\{ ?\\prime ?\}|\u2032", "'"),
         (r"\^\{ ?\\prime ?\\prime ?\}|\u2033", "''"),
         (
-            r"(?<![\\_a-z])([a-zA-Z])('+)",
+            r"(?<!_)([a-zA-Z])('+)",
             lambda match: match[1] + "_{" + r"\prime" * len(match[2]) + "}",
         ),
     )
@@ -85,7 +85,10 @@ def compare_answers(
 ) -> Score:
     """A unit counts only if both sides have one."""
     is_reproducible = True
-    for form in (*split_labeled_reference(reference, problem_text), reference):
+    parts = split_labeled_reference(reference, problem_text)
+    # Beside a value, a lower-case letter is a variable and no label.
+    is_variable = re.fullmatch("[a-z]", parse_answer(answer).value) is not None
+    for form in (*parts[is_variable:], reference):
         score = _compare_forms(form, answer, use_math_verify, problem_text)
         is_reproducible = is_reproducible and score.is_reproducible
         if score.value or score.status is not ScoreStatus.SCORED:
@@ -264,7 +267,9 @@ def _compare_expressions(reference: str, answer: str, problem_text: str) -> Scor
     if len(references) != len(answers) or _NOT_LATEX.search(f"{reference}\n{answer}"):
         return Score(0.0)
     # The parser ignores a degree sign, and a multiple of pi without one is in radians.
-    if "\\pi" in reference and ("\\circ" in reference) != ("\\circ" in answer):
+    if "\\pi" in reference and ("\\circ" in reference.rpartition("=")[2]) != (
+        "\\circ" in answer.rpartition("=")[2]
+    ):
         return Score(0.0)
     # Importing SymPy takes a second, and plain numbers never need it.
     from rollex.environments.math_expressions import compare_expressions

@@ -109,20 +109,24 @@ def _limit_cpu_time(timeout_s: float) -> Iterator[None]:
 def _compare_terms(references: Sequence[str], answers: Sequence[str], problem_text: str) -> bool:
     texts = [_normalize_expression(text) for text in (*references, *answers)]
     # Normalization replaces each conjunction by a comma.
-    conjunctions = [_CONJUNCTION.findall(text) for text in (*references, *answers)]
-    is_same_text = texts[: len(references)] == texts[len(references) :] and all(texts)
-    has_other_logic = conjunctions[0] and conjunctions[-1] and conjunctions[0] != conjunctions[-1]
-    if is_same_text and not (has_other_logic and _INEQUALITY_SIGN.search(texts[0])):
+    conjunctions = [set(_CONJUNCTION.findall(text)) for text in (*references, *answers)]
+    are_different = conjunctions[0] and conjunctions[-1] and conjunctions[0] != conjunctions[-1]
+    has_other_logic = are_different and _INEQUALITY_SIGN.search(" ".join(texts))
+    if texts[: len(references)] == texts[len(references) :] and all(texts) and not has_other_logic:
         return True
     is_real = not should_treat_as_complex(" ".join(texts))
     terms = [_parse_expression(_expand_signs(text), is_real) for text in texts]
-    terms = list(map(_join_inequalities, terms, conjunctions))
     expected, actual = terms[: len(references)], terms[len(references) :]
-    comparison = _Comparison(_DECIMAL.findall(" ".join(texts)), problem_text, is_real)
+    decimals, has_degrees = _DECIMAL.findall(" ".join(texts)), r"\circ" in answers[0]
+    comparison = _Comparison(decimals, problem_text, is_real, has_degrees)
     if len(expected) == 1:
-        if _is_set_against_pair(texts, terms) or _is_set_against_pair(texts[::-1], terms[::-1]):
-            return False
-        return comparison.is_equal(expected[0], actual[0])
+        is_pair = _is_set_against_pair(texts, terms) or _is_set_against_pair(
+            texts[::-1], terms[::-1]
+        )
+        if not (has_other_logic or is_pair) and comparison.is_equal(*terms):
+            return True
+        joined = list(map(_join_inequalities, terms, conjunctions))
+        return joined != terms and comparison.is_equal(*joined)
     expected_sum, actual_sum = (sympy.Add(*map(abs, side)) for side in (expected, actual))
     return comparison.is_same_sequence(
         [term / expected_sum for term in expected], [term / actual_sum for term in actual]
@@ -150,10 +154,10 @@ def _expand_signs(text: str) -> str:
     return ",".join(items)
 
 
-def _join_inequalities(term: Any, conjunctions: Sequence[str]) -> Any:
-    """Make one condition of a list of relations in one variable.
+def _join_inequalities(term: Any, conjunctions: set[str]) -> Any:
+    """Make one condition of a list of relations in one variable, if each of them is needed.
 
-    A comma means "and" if all can hold, and otherwise "or". A contradiction stays a list.
+    "Or" joins disjoint ones, and "and" those that narrow each other. A comma can do either.
     """
     if not isinstance(term, sympy.FiniteSet) or len(term.free_symbols) != 1:
         return term
@@ -161,12 +165,16 @@ def _join_inequalities(term: Any, conjunctions: Sequence[str]) -> Any:
     if not all(map(_is_relation, items)) or all(map(_is_equation, items)):
         return term
     try:
-        is_satisfiable = not sympy.Intersection(*(item.as_set() for item in items)).is_empty
+        sets = [item.as_set() for item in items]
     except (NotImplementedError, TypeError, ValueError):
         return term
-    if "or" in conjunctions or not (conjunctions or is_satisfiable):
-        return sympy.Or(*items)
-    return sympy.And(*items) if is_satisfiable else term
+    if all((first & second).is_empty for first, second in itertools.combinations(sets, 2)):
+        # "n = 1 and n > 2" lists solutions.
+        is_list = "and" not in conjunctions or any(map(_is_equation, items))
+        return sympy.Or(*items) if is_list else term
+    common = sympy.Intersection(*sets)
+    is_narrowed = not common.is_empty and common not in sets
+    return sympy.And(*items) if is_narrowed and "or" not in conjunctions else term
 
 
 def _is_set_against_pair(texts: Sequence[str], terms: Sequence[Any]) -> bool:
@@ -205,8 +213,10 @@ def _parse_expression(text: str, is_real: bool) -> Any:
 class _Comparison:
     """Compares the parts of two expressions. `decimals` are the decimal literals in their text."""
 
-    def __init__(self, decimals: Sequence[str], problem_text: str, is_real: bool) -> None:
-        self._problem_text, self._is_real = problem_text, is_real
+    def __init__(
+        self, decimals: Sequence[str], problem_text: str, is_real: bool, has_degrees: bool
+    ) -> None:
+        self._problem_text, self._is_real, self._has_degrees = problem_text, is_real, has_degrees
         self._place_counts = {
             sympy.Rational(text): len(text.rstrip("0").partition(".")[2]) for text in decimals
         }
@@ -315,7 +325,15 @@ class _Comparison:
         """Whether all sides without variables are equal. The last may be a rounded decimal."""
         sides = _list_sides(expression) if _is_equation(expression) else []
         constants = [side for side in sides if not (side.free_symbols or _is_function_value(side))]
-        return all(itertools.starmap(self.is_equal, itertools.pairwise(constants)))
+        return all(
+            self.is_equal(first, second)
+            or (self._has_degrees and self._is_same_angle(first, second))
+            for first, second in itertools.pairwise(constants)
+        )
+
+    def _is_same_angle(self, first: Any, second: Any) -> bool:
+        """The parser drops the degree sign of either one."""
+        return self.is_equal(sympy.rad(first), second) or self.is_equal(first, sympy.rad(second))
 
     def _is_same_inequality(self, expected: Any, actual: Any) -> bool:
         if isinstance(actual, sympy.Set):

@@ -2,7 +2,7 @@ r"""Decides whether the text after a `\boxed{}` repeats its value or gives anoth
 
 import re
 
-from rollex.environments.math_notation import parse_answer
+from rollex.environments.math_notation import PERCENT, parse_answer
 from rollex.environments.math_units import has_qualifier, has_quantity
 
 DIGITS = re.compile(r"\d+(?:[.,]\d+)*")
@@ -30,9 +30,12 @@ _ENUMERATOR = re.compile(r"(?:[A-Z][a-z]+ )?\d+(?:\.\d+)*(?:[.):]\W* | (?=[A-Z][
 _PRONOUN = re.compile(r"(?:He|She|It|They|We|I|There)\b")
 _ANSWER_SENTENCE = re.compile(
     r"""(?imx) (?:^|(?<=[.!]\ )) [\ *]* (?:(?:actually|wait|no|but|however|so|thus|therefore),?\ )*
-    (?:(?:the|my)\ )? (?:(?:final|correct|real|actual)\ )? answer (?:\ is:?|\**:)
+    (?:(?:the|my)\ )? (?:(?:final|correct|real|actual)\ )?
+    answer (?:\ is(?:\ actually)?:?|\ should\ be|\**:\**\n?)
     (?P<value>(?:[^.\n]|\.\d){1,100}) (?:\.|$)"""
 )
+_CORRECTION = re.compile(r"(?i)\b(?:actually|wait|should)\b")
+_FRACTION = re.compile(r"\\[dt]?frac\{(\d+)\}\{(\d+)\}")
 
 
 def list_numbers(text: str) -> list[str]:
@@ -101,11 +104,21 @@ def contradicts_box(statement: str, boxed_answer: str, earlier_text: str) -> boo
 
 def states_other_number(text: str, boxed_answer: str) -> bool:
     """Whether the last sentence of `text` such as "The answer is 19." differs from the box."""
-    values = [match["value"] for match in _ANSWER_SENTENCE.finditer(text)]
-    if not values:
+    sentences = list(_ANSWER_SENTENCE.finditer(text))
+    if not sentences:
         return False
-    stated, boxed = parse_answer(values[-1].strip("* ")), parse_answer(boxed_answer)
-    if stated.number is None or boxed.number is None or stated.unit or boxed.unit:
+    stated, boxed = (
+        parse_answer(_FRACTION.sub(r" \1/\2", value).strip("* "))
+        for value in (sentences[-1]["value"], boxed_answer)
+    )
+    if stated.number is None or boxed.number is None:
+        return False
+    # Another number with a unit may be a conversion, unless it corrects the box.
+    is_correction = _CORRECTION.search(sentences[-1][0]) and PERCENT not in stated.unit + boxed.unit
+    if (stated.unit or boxed.unit) and not is_correction:
+        return False
+    # A decimal may be a fraction's rounded value.
+    if "/" in stated.value + boxed.value and "." in stated.value + boxed.value:
         return False
     return stated.number != boxed.number
 

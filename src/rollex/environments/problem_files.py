@@ -169,9 +169,18 @@ def _read_parquet(path: str, data: bytes, allows_repeated_keys: bool) -> Any:
         repeated_names = [name for name, count in Counter(table.column_names).items() if count > 1]
         if repeated_names and not allows_repeated_keys:
             raise ProblemFileError(f"{path} has several columns {repeated_names[0]!r}; remove one")
+        for index, field in enumerate(table.schema):
+            # pandas writes nanoseconds by default, and Python's types cannot hold them.
+            if pyarrow.types.is_timestamp(field.type) and field.type.unit == "ns":
+                column = table[index].cast(pyarrow.timestamp("us", field.type.tz), safe=False)
+            elif field.type == pyarrow.duration("ns"):
+                column = table[index].cast(pyarrow.duration("us"), safe=False)
+            else:
+                continue
+            table = table.set_column(index, field.name, column)
         row_type = pyarrow.struct(table.schema)
         return [_widen_floats(row, row_type) for row in table.to_pylist()]
-    except (pyarrow.ArrowException, OSError, UnicodeDecodeError) as error:
+    except (pyarrow.ArrowException, OSError, ValueError) as error:
         raise ProblemFileError(f"cannot read {path} as Parquet: {error}") from error
 
 

@@ -23,7 +23,11 @@ from rollex.environments.problem_files import (
 )
 from rollex.environments.python_call_counts import estimate_round_trips
 from rollex.environments.python_excerpts import list_excerpted_names
-from rollex.environments.python_test_limits import find_unsupported_use, find_unverified_use
+from rollex.environments.python_test_limits import (
+    find_uncalled_test,
+    find_unsupported_use,
+    find_unverified_use,
+)
 from rollex.environments.python_test_names import (
     CLASS_SETTER_NAME,
     find_solution_imports,
@@ -131,6 +135,8 @@ class PythonEnvironment:
         for statement in _list_required_imports(tests):
             if not self._can_execute(statement):
                 return f"`{statement}` fails in the sandbox, which has only the standard library"
+        if name := find_uncalled_test(tests):
+            return f"the tests define `{name}` and never call it, so a wrong program would pass"
         solution = row.get("canonical_solution") or row.get("code")
         has_solution = isinstance(solution, str) and bool(solution.strip())
         use = find_unsupported_use(tests, ast.parse(reference.prefix), reference.names)

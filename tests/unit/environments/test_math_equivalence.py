@@ -214,6 +214,29 @@ A^T == A^{T} | A^\top
 \textbf{(C)}\ 12 == 12 | C | (C) 12 | \text{(C)} | 12.0
 \textbf{(C)}\ 12 != 11 | B | (B) 12 | (C) 11 | 12 \text{ or } 11
 \text{(A), (C)} != A | (C)
+n=1, n\ge 3 == n=1 \text{ and } n\ge 3 | n\ge 3 \text{ or } n=1
+n=1 \text{ or } n\ge 3 == n=1 \text{ and } n\ge 3
+x \leq -1, x \geq 3 == x \le -1 \text{ and } x \ge 3 | x \ge 3 \text{ or } x \le -1
+-2<x<0, 1<x<3 == -2<x<0 \text{ and } 1<x<3
+0<x<1 \text{ or } 2<x<3 == (0,1) \text{ or } (2,3) | (0,1)\cup(2,3)
+(-\infty,-1), (3,\infty) == x<-1, x>3
+k<0 \text{ or } k>1 \text{ and } k\ne 2 != k<-5 \text{ or } k>1 \text{ and } k\ne 3
+x\ne 1 \text{ or } x\ne 2 != x\ne 5 \text{ or } x\ne 7
+x>3 != x>3 \text{ or } x>5 | x>3, x>1 | x>3, x>5
+x \in (1,2) == x>1, x<2
+xf'(x)+f(x) == f(x)+x \cdot f'(x)
+uv'+u'v == u'v+v'u
+2xf'(x^2) != 2xf(x^2)
+\textbf{(B)}\ 2b != b
+\textbf{(E)}\ 5 != e
+\textbf{(B)}\ b == b | B | (b)
+\frac{360^{\circ}}{n} == \frac{360^\circ}{n}
+\frac{180}{7} == \frac{180^\circ}{7}
+\frac{1}{\sin 10^{\circ}} == \frac{1}{\sin 10^\circ} | \frac{1}{\cos 80^\circ}
+60^\circ == \theta=\arccos\frac12=60^\circ | \frac{\pi}{3} = 60^\circ
+60^\circ != \arccos\frac13=60^\circ | 30^\circ = 60^\circ
+\frac{\pi}{3} == 60^\circ = \frac{\pi}{3}
+\frac{\pi}{3} != 30^\circ = \frac{\pi}{3} | \frac{\pi}{3}^\circ
 """
 
 

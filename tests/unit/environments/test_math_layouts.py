@@ -195,6 +195,26 @@ def test_text_that_agrees_with_a_box_keeps_it(ending):
     check_rewards(1, "18", [f"\\boxed{{18}}\n{ending}"], EGGS)
 
 
+@pytest.mark.parametrize(
+    ("expected", "box", "ending"),
+    [
+        (0, "18", "Actually, the answer is 19 dollars."),
+        (0, "18", "The correct answer is actually 19."),
+        (0, "18", "I made a mistake. The answer should be 19."),
+        (0, "18", "**Final answer:**\n19"),
+        (0, r"\frac{1}{2}", r"Actually, the answer is $\frac{1}{3}$."),
+        (1, "18", "The answer should be 18 dollars."),
+        (1, "18", "The answer is 6 yards."),
+        (1, "18", "Final answer:\n18"),
+        (1, "0.5", "Actually, the answer is 50%."),
+        (1, r"\frac{1}{3}", "The answer is 0.33."),
+        (1, r"\frac{7}{2}", r"The answer is $3\frac{1}{2}$."),
+    ],
+)
+def test_a_later_answer_must_agree_with_the_box(expected, box, ending):
+    check_rewards(expected, box, [f"\\boxed{{{box}}}\n{ending}"])
+
+
 @mark_known_issue("prose is read by word lists")
 @pytest.mark.parametrize(
     ("expected", "ending"),

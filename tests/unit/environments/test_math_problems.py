@@ -349,3 +349,11 @@ def test_reward_functions_are_called_as_in_trl(tmp_path, monkeypatch):
     assert not environment.is_deterministic
     with pytest.raises(ValueError, match="every reward function returned None"):
         MathEnvironment(path, rewards={"skip": 1}).score_completion(problems[0], "")
+
+
+@pytest.mark.parametrize("column_type", [pyarrow.timestamp("ns", "UTC"), pyarrow.duration("ns")])
+def test_parquet_may_have_a_column_of_nanoseconds(tmp_path, column_type):
+    columns = {"question": ["a"], "answer": ["1"], "time": pyarrow.array([1234567], column_type)}
+    pyarrow.parquet.write_table(pyarrow.table(columns), tmp_path / "rows")
+    [problem] = MathEnvironment(str(tmp_path / "rows")).load_problems()
+    assert problem.reference["answer"] == "1"

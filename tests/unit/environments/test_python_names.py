@@ -2,6 +2,7 @@
 
 import pytest
 
+from rollex.environments.problem_files import ProblemFileError
 from rollex.environments.python_problems import PythonEnvironment
 from rollex.protocol.run import Problem
 from tests.support.problems import requires_sandbox, write_rows
@@ -77,3 +78,17 @@ def test_a_run_keeps_the_problem_that_an_earlier_release_stored(tmp_path):
     stored = Problem(current.prompt, {"prefix": "", "tests": tests, "names": ["isclose", "root"]})
     assert environment.reload_problems([stored]) == [stored] != [current]
     assert environment.score_completion(stored, code).value == 1
+
+
+@pytest.mark.parametrize(
+    ("definition", "call"),
+    [
+        ("def test_f():\n    assert f(1) == 2", "test_f()"),
+        ("class T(unittest.TestCase):\n    def test_f(s): s.assertEqual(f(1), 2)", "T().test_f()"),
+    ],
+)
+def test_a_row_with_an_uncalled_test_is_skipped(tmp_path, definition, call):
+    with pytest.raises(ProblemFileError, match="define `test_f` and never call it"):
+        score_programs(tmp_path, {"test_list": [definition]})
+    row = {"test_list": [definition, call]}
+    assert score_programs(tmp_path, row, "def f(x): return 2 * x", "f = abs") == [1, 0]
