@@ -14,6 +14,9 @@
 **Fix.** The entry that starts a backup pins the root's files in a staging, which the command renews and ends. While the staging exists, every cell keeps the batches
 from the backup's checkpoint to its step. Pinning each payload instead would take one unbounded entry.
 
+The tester of backups then found two gaps. Under `disk_limit_mb`, the reduction of sample records replaced a page before each attempt had copied it, so no page
+is reduced while a backup runs. And file I/O blocked the event loop that renews the staging, so it now runs in a thread.
+
 **Cost.** What a backup reads counts against `disk_limit_mb` until it ends, or for 300 s after its process is killed.
 
 **Tests.** tests/unit/exchange/test_files_during_backup.py, and in tests/reproductions/: operator/backup_fails_while_training.py,

@@ -209,6 +209,7 @@ def record_backup(state: State, command: RecordBackup) -> None:
     backups.record_backup(state.root, command, cell.rules_version)
     if cell.rules_version >= 5 and not command.is_complete:
         backups.pin_backup_files(state.root, cell, command.backup_id)
+        cell.is_backup_running = True
 
 
 def report_cell(state: State, command: ReportCell) -> None:

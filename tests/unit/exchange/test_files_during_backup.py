@@ -6,13 +6,14 @@ import pytest
 
 from rollex.exchange.backups import reduce_to_backup
 from rollex.exchange.blobs import BlobState
+from rollex.exchange.cell.archive import store_page
 from rollex.protocol.batches import BatchContents, BatchId
 from rollex.protocol.blobs import BULK_RECEIPT_LIFETIME_MS
-from rollex.protocol.commands import EndStaging, FollowRoot, RecordBackup
-from rollex.protocol.queries import GetCellUpdate
+from rollex.protocol.commands import EndStaging, FollowRoot, RecordBackup, ReducePage
+from rollex.protocol.queries import GetCellUpdate, GetCompaction
 from rollex.protocol.settings import RetentionSettings
 from tests.support.checkpoints import CheckpointHarness
-from tests.support.exchange import check_invariants
+from tests.support.exchange import check_invariants, create_upload
 from tests.unit.exchange.test_cells import TwoCells
 
 BACKUP_ID = 1
@@ -89,7 +90,29 @@ def test_other_cell_keeps_the_batches_of_a_backup_despite_a_late_update():
     cells.reconcile_cell()
     cells.remote.apply(FollowRoot(late_update), 0)
     assert [*remote.backup_batches] == [batch_id]
+    assert remote.is_backup_running
 
     cells.apply(EndStaging(BACKUP_ID))
     cells.reconcile_cell()
     assert not remote.backup_batches
+
+
+def test_no_page_is_reduced_while_a_backup_runs():
+    harness = CheckpointHarness(retention=RetentionSettings(disk_limit_mb=1))
+    state = harness.state
+    store_page(state, 0, create_upload("page", 300_000))
+    state.bundled_page_count = 1
+    assert harness.exchange.query(GetCompaction()).is_reduction
+    digest, reduction = state.archived_pages[0], ReducePage(0, create_upload("reduced"))
+
+    harness.apply(RecordBackup(BACKUP_ID, 1, is_complete=False))
+    for _ in range(2):
+        harness.apply(reduction)
+        assert state.archived_pages[0] == digest
+        assert harness.exchange.query(GetCompaction()) is None
+        harness.publish()
+
+    harness.apply(EndStaging(BACKUP_ID))
+    harness.publish()
+    harness.apply(reduction)
+    assert state.archived_pages[0] != digest

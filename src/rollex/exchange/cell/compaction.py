@@ -23,7 +23,7 @@ def get_compaction(state: CellState, _query: GetCompaction) -> Compaction | None
     has_excess_payloads = blobs.retained_count > state.settings.retention.max_unbundled_payloads
     if has_excess_payloads and (index := state.bundled_page_count) in pages:
         return Compaction(index, pages[index], is_reduction=False)
-    has_excess_records = (
+    has_excess_records = not state.is_backup_running and (
         count_record_bytes(state) > get_blob_limit_bytes(state) * RECORD_SHARE_OF_BLOBS
     )
     # A reduced record lacks the digest by which a single payload is read.
@@ -45,7 +45,8 @@ def bundle_payloads(state: CellState, command: BundlePayloads) -> None:
 
 
 def reduce_page(state: CellState, command: ReducePage) -> None:
-    if command.page_index == state.reduced_page_count < state.bundled_page_count:
+    is_next_page = command.page_index == state.reduced_page_count < state.bundled_page_count
+    if is_next_page and not state.is_backup_running:
         store_page(state, command.page_index, command.upload)
         state.reduced_page_count += 1
 

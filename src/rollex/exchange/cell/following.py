@@ -38,7 +38,7 @@ def follow_root(state: CellState, view: RootView) -> None:
         state.run = view.run
     if state.rules_version >= 5 and state.checkpoint_version < view.checkpoint_version:
         _follow_checkpoint(state, view)
-    _release_backup_batches(state, view)
+    _follow_backups(state, view)
     if (has_new_schedule or is_newer) and (state.task_schedule.changes or view.run.problem_sets):
         state.group_template = _build_group_template(state)
     if state.rules_version >= 5 and (view.epoch, view.version) == (state.epoch, state.version):
@@ -107,9 +107,10 @@ def _follow_checkpoint(state: CellState, view: RootView) -> None:
             state.covered_batches.append(state.batches.pop(batch_id))
 
 
-def _release_backup_batches(state: CellState, view: RootView) -> None:
+def _follow_backups(state: CellState, view: RootView) -> None:
     """A view from before the last checkpoint may not know of the backup."""
     if view.checkpoint_version >= state.checkpoint_version:
+        state.is_backup_running = bool(view.backup_step_ranges)
         for batch_id in [k for k in state.backup_batches if not _is_needed_by_backup(view, k)]:
             state.covered_batches.append(state.backup_batches.pop(batch_id))
 
