@@ -21,12 +21,15 @@ A third tester, of the clients, found three more startup calls that undid later 
 | Call | Cause | Fix |
 |---|---|---|
 | `change_task` without `from_version` | The default differs in each launch, so the calls were unequal | A repeat takes the `from_version` of its first launch |
-| `set_problem_weights` | Only a replay was protected | The root keeps, for each problem, the weights that were set at startup |
+| `set_problem_weights` | Only a replay was protected | The root keeps the digests of startup calls |
 | Any, after 256 steps that each scheduled a change | The startup call was evicted | Calls that no restart needs are evicted first |
+
+Matching startup weights problem by problem failed: a tester of the fixes showed that it dropped a new call with some of the same weights, and counted
+each rank's call as another (tests/reproductions/rewards/new_startup_call_is_dropped.py).
 
 Skipping the call during a replay was rejected: it would drop a call that a restarted trainer makes for the first time.
 
 **Cost.** During a replay, a trainer cannot revise a value that is already set for the same `from_version`, or a problem's weight.
 A call that only happens to equal the previous launch's first one has no effect. The root keeps one more record for each problem whose weight is set at startup.
 
-**Tests.** The first nine in tests/integration/learner/test_replayed_calls.py.
+**Tests.** The first ten in tests/integration/learner/test_replayed_calls.py.

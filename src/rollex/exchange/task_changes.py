@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from rollex.exchange.hosting import update_host_cell
 from rollex.exchange.root.learner import check_epoch
-from rollex.exchange.root.state import RootState, StartupWeights, TaskChangeCall
+from rollex.exchange.root.state import RootState, StartupWeightCall, TaskChangeCall
 from rollex.exchange.state import State
 from rollex.exchange.uploads import check_uploads, pin_uploads
 from rollex.protocol.commands import AddProblemSet, ChangeTask, SetProblemWeights
@@ -24,7 +24,7 @@ from rollex.protocol.task_changes import (
 )
 
 _MAX_CHANGE_COUNT = 256
-_MAX_STARTUP_CALLS_PER_PROBLEM = 16
+_MAX_STARTUP_WEIGHT_CALL_COUNT = 4096
 # Each update of a cell has a copy of their descriptions.
 _MAX_SET_COUNT = 128
 # Each sample's record has a copy.
@@ -98,13 +98,11 @@ def set_problem_weights(state: State, command: SetProblemWeights) -> None:
             Reason.NOT_FOUND, f"problem index is {last_index}; expected below {run.problem_count}"
         )
     weights = {index: quantize_weight(weight) for index, weight in command.weights.items()}
-    records, is_repeated = (
-        _match_startup_weights(root, command.epoch, weights) if command.is_startup else ({}, False)
-    )
+    is_repeated = _is_repeated_weight_call(root, command)
     if command.is_replayed or is_repeated:
         weights = {index: weights[index] for index in weights if index not in root.problem_weights}
     _check_drawable(state, _resolve_schedule(root, root.task_schedule.changes), weights)
-    root.startup_weights.update(records)
+    _record_weight_call(root, command, is_repeated)
     for index, weight in weights.items():
         root.weight_sequence += 1
         root.problem_weights.pop(index, None)
@@ -146,19 +144,26 @@ def _check_environment_sizes(root: RootState, specs: list[PluginSpec]) -> None:
             )
 
 
-def _match_startup_weights(
-    root: RootState, epoch: int, weights: dict[int, int]
-) -> tuple[dict[int, StartupWeights], bool]:
-    """Return the records after a startup call, and whether an earlier learner made that call."""
-    records, is_repeated = {}, True
-    for index, weight in weights.items():
-        record = root.startup_weights.get(index, StartupWeights())
-        count, sequence = record.call_count if record.epoch == epoch else 0, record.weights
-        if sequence[count : count + 1] != (weight,):
-            sequence = (*sequence[:count], weight)[:_MAX_STARTUP_CALLS_PER_PROBLEM]
-            is_repeated = False
-        records[index] = StartupWeights(sequence, epoch, count + 1)
-    return records, is_repeated
+def _is_repeated_weight_call(root: RootState, command: SetProblemWeights) -> bool:
+    """Whether an earlier learner started with this call, and none since with other weights."""
+    call = root.startup_weight_calls.get(command.call_digest)
+    if not command.is_startup or call is None or call.applied_epoch == command.epoch:
+        return False
+    return all(root.startup_weight_epochs.get(key, 0) <= call.last_epoch for key in command.weights)
+
+
+def _record_weight_call(root: RootState, command: SetProblemWeights, is_repeated: bool) -> None:
+    calls, key, epoch = root.startup_weight_calls, command.call_digest, command.epoch
+    if not command.is_startup:
+        return
+    if is_repeated:
+        calls[key] = StartupWeightCall(calls.pop(key).applied_epoch, epoch)
+        return
+    calls.pop(key, None)
+    calls[key] = StartupWeightCall(epoch, epoch)
+    root.startup_weight_epochs.update(dict.fromkeys(command.weights, epoch))
+    if len(calls) > _MAX_STARTUP_WEIGHT_CALL_COUNT:
+        del calls[next(iter(calls))]
 
 
 def _record_call(root: RootState, new_call: TaskChangeCall) -> None:

@@ -486,6 +486,7 @@ class SetProblemWeights(Command[None]):
     """`weights` is keyed by problem index. A problem's weight is 1 until it is set.
 
     If `is_replayed`, a weight that is already set stays. `is_startup` is as in `ChangeTask`.
+    `call_digest` identifies the trainer's whole call, and this part of it.
     """
 
     role = Role.LEARNER
@@ -494,6 +495,7 @@ class SetProblemWeights(Command[None]):
     weights: Annotated[dict[Natural, Weight], _BatchLimit]
     is_replayed: bool = False
     is_startup: bool = False
+    call_digest: bytes = b""
 
 
 class StageUploads(Command[None]):

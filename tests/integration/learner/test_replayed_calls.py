@@ -159,6 +159,10 @@ async def test_startup_change_outlasts_a_pending_change_in_every_step():
         ([[[4]], [[3]], [[4]]], 4),
         ([[[4]], [[3]], [[4]], [[3]]], 3),
         ([[[4, 3, 4]]], 4),
+        ([[[4], [2]], [[5, 4]]], 4),
+        ([[[4], [2]], [[4, 3]], [[4]]], 3),
+        ([[[4], [2]], [[4] * 20]], 2),
+        ([[[4] * 20, [2]], [[4] * 20]], 2),
     ],
 )
 async def test_only_a_repeated_startup_call_leaves_later_values(launches, expected, is_weight):
@@ -176,6 +180,18 @@ async def test_only_a_repeated_startup_call_leaves_later_values(launches, expect
         assert harness.state.problem_weights.get_weight(3) == quantize_weight(expected)
     else:
         assert harness.root.task_schedule.changes[-1].max_tokens == expected
+
+
+@pytest.mark.parametrize("weights", [{3: 1}, {3: 1, 4: 2}])
+async def test_part_of_a_startup_call_is_a_new_call(weights, monkeypatch):
+    monkeypatch.setattr("rollex.learner.task_changes.MAX_SAMPLES_PER_COMMAND", 1)
+    harness = await create_learner_harness()
+    for earlier_weights in ({3: 1, 4: 1}, {3: 0}):
+        await harness.learner.set_problem_weights(earlier_weights)
+        await harness.publish_version()
+    await harness.restart_learner()
+    await harness.learner.set_problem_weights(weights)
+    assert harness.state.problem_weights.get_weight(3) == quantize_weight(1)
 
 
 async def test_replayed_problem_weight_does_not_undo_a_later_one():

@@ -85,13 +85,11 @@ class TaskChangeCall(Struct):
     is_immediate: bool = False
 
 
-class StartupWeights(Struct, frozen=True, array_like=True):
-    """The weights that learners give one problem in their first step, in order."""
+class StartupWeightCall(Struct, frozen=True, array_like=True):
+    """The latest epochs in whose first step a `SetProblemWeights` took effect, and was made."""
 
-    weights: tuple[int, ...] = ()
-    # The last such learner, and how many of `weights` it has set.
-    epoch: int = 0
-    call_count: int = 0
+    applied_epoch: int
+    last_epoch: int
 
 
 class RootState(Struct):
@@ -172,8 +170,10 @@ class RootState(Struct):
     # Those of the last run that has ended. They are empty if 0.5.0 ended it.
     ended_run_id: bytes = b""
     ended_fingerprint: bytes = b""
-    # By problem index.
-    startup_weights: dict[int, StartupWeights] = {}
+    # By `SetProblemWeights.call_digest`, oldest first.
+    startup_weight_calls: dict[bytes, StartupWeightCall] = {}
+    # By problem index, the latest `applied_epoch` of those calls.
+    startup_weight_epochs: dict[int, int] = {}
 
     def is_account_stopped(self, name: str) -> bool:
         suspension = self.move_suspensions.get(name)
