@@ -4,6 +4,7 @@ import asyncio
 import logging
 import secrets
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -54,21 +55,30 @@ async def write_backup(
     await call_cells(clients, lambda c: c.ledger.query(GetPosition(), timeout_s=ADMIN_TIMEOUT_S))
     with lock_backup(path):
         previous = await asyncio.to_thread(read_archive_summaries, path)
-        for _ in range(MAX_ATTEMPTS - 1):
+        attempt_backup = partial(_attempt_backup, config, clients, path, kept_count, previous)
+        for index in range(MAX_ATTEMPTS - 1):
             try:
-                return await _attempt_backup(config, clients, path, kept_count, previous)
+                # Nothing pins the payload of a suspected sample once its check has a result.
+                return await attempt_backup(index < MAX_ATTEMPTS // 2)
             except SourceChangedError as error:
                 _logger.warning("starting again: %s", error)
-        return await _attempt_backup(config, clients, path, kept_count, previous)
+        return await attempt_backup(False)
 
 
 async def _attempt_backup(
-    config: Config, clients: Clients, path: Path, kept_count: int | None, previous: ArchiveSummaries
+    config: Config,
+    clients: Clients,
+    path: Path,
+    kept_count: int | None,
+    previous: ArchiveSummaries,
+    keeps_suspicions: bool,
 ) -> list[State]:
     start = RecordBackup(secrets.randbits(63), DEFAULT_KEPT_BACKUP_COUNT, is_complete=False)
     await clients.ledger.submit(start, timeout_s=ADMIN_TIMEOUT_S)
     async with keep_staging(clients.ledger, start.backup_id):
-        return await _complete_backup(config, clients, path, kept_count, previous, start)
+        return await _complete_backup(
+            config, clients, path, kept_count, previous, start, keeps_suspicions
+        )
 
 
 async def _complete_backup(
@@ -78,6 +88,7 @@ async def _complete_backup(
     kept_count: int | None,
     previous: ArchiveSummaries,
     start: RecordBackup,
+    keeps_suspicions: bool,
 ) -> list[State]:
     cells = config.list_cells()
     copies = await asyncio.gather(*(_copy_cell(config, clients, i) for i in range(len(cells))))
@@ -94,7 +105,7 @@ async def _complete_backup(
     kept_count = kept_count or max(start.kept_count, state.root.kept_backup_count)
     completion = replace(start, kept_count=kept_count, is_complete=True)
     record_backup(state.root, completion)
-    reduce_to_backup(state, remote_states)
+    reduce_to_backup(state, remote_states, keeps_suspicions=keeps_suspicions)
     await asyncio.to_thread(preserve_superseded_backup, path, previous, state)
     await copy_to_backup(clients, [state, *remote_states], path)
     await _record_completion(clients, completion)

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from rollex.admin.cells import check_cell_count, update_cell
 from rollex.admin.samples import create_file_source
+from rollex.admin.suspicions import wait_for_confirmations
 from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
 from rollex.ledger.client.run_watcher import check_run_id
 from rollex.ledger.client.staging import pin_artifacts
@@ -38,6 +39,7 @@ async def end_run(
     start_version: int | None,
     can_discard_checkpoint: bool = False,
     start_run_id: bytes | None = None,
+    can_discard_mismatches: bool = False,
 ) -> list[int]:
     """Return the cells that did not answer. Each ends the run when it next reaches the root."""
     await check_cell_count(clients)
@@ -51,6 +53,8 @@ async def end_run(
     start = (
         None if start_version is None else _get_point(restart_points, start_version, start_run_id)
     )
+    if view and not can_discard_mismatches:
+        await wait_for_confirmations(clients)
     command = EndRun(view.manifest.run_id if view else b"", start)
     await clients.ledger.submit(command, timeout_s=ADMIN_TIMEOUT_S)
     indexes = range(1, len(clients.cells))

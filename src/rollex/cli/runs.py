@@ -29,6 +29,12 @@ def start_new_run(
             help="End the run although an earlier release has deleted its checkpoint's weights.",
         ),
     ] = False,
+    can_discard_mismatches: Annotated[
+        bool,
+        typer.Option(
+            "--discard-mismatches", help="Do not wait for verifiers to confirm pending mismatches."
+        ),
+    ] = False,
     run_id: _RunIdOption = None,
     config_path: ConfigOption = None,
 ) -> None:
@@ -45,7 +51,10 @@ def start_new_run(
             abort=True,
         )
     for index in call_cluster(
-        config, lambda clients: end_run(clients, from_version, can_discard_checkpoint, run_id)
+        config,
+        lambda clients: end_run(
+            clients, from_version, can_discard_checkpoint, run_id, can_discard_mismatches
+        ),
     ):
         print(f"Cell {index} does not answer. It ends the run as soon as it reaches cell 0.")
     origin = "scratch" if from_version is None else f"the checkpoint of version {from_version}"

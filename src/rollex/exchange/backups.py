@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from blake3 import blake3
 from msgspec.structs import replace
 
+from rollex.exchange.cell.audit_retention import list_audit_versions
 from rollex.exchange.cell.runs import end_work_in_flight
 from rollex.exchange.clients import ClientTable
 from rollex.exchange.hosting import get_cell_update, report_cell, update_host_cell
@@ -24,17 +25,23 @@ def reconcile_cell(state: State, remote: State, cell_index: int, gateway_urls: l
         previous_report = report
 
 
-def reduce_to_backup(state: State, remote_states: Sequence[State] = ()) -> None:
+def reduce_to_backup(
+    state: State, remote_states: Sequence[State] = (), *, keeps_suspicions: bool = True
+) -> None:
     """End all work in flight, and release every blob that resuming the run does not need.
 
-    What remains changes slowly enough to be copied while the cluster runs.
+    What remains changes slowly enough to be copied while the cluster runs. With
+    `keeps_suspicions`, the restored run confirms or refutes each mismatch that is pending.
     """
     cell, root = state.cell, state.root
     root.min_version = root.min_context_version = max(0, root.version)
-    routes = (*find_checkpoint_route(root), *find_route(root, root.version))
-    retain_artifacts(root, cell, {pinned.artifact for pinned in routes})
+    routes = [*find_checkpoint_route(root), *find_route(root, root.version)]
     for each in (state, *remote_states):
-        end_work_in_flight(each.cell)
+        end_work_in_flight(each.cell, keeps_suspicions=keeps_suspicions)
+        for version in list_audit_versions(each.cell):
+            routes += find_route(root, version)
+    root.audit_versions = list_audit_versions(cell)
+    retain_artifacts(root, cell, {pinned.artifact for pinned in routes})
 
 
 def begin_restored_run(
@@ -72,6 +79,8 @@ def _detach_from_run(state: State, ended_runs: RunSeries) -> None:
     for ban in cell.bans:
         if ban.evidence is not None and ban.evidence.earlier_run_id is None:
             ban.evidence.earlier_run_id = cell.run_id
+    for sample_id in (*cell.audits, *cell.suspected_rescores):
+        cell.earlier_run_ids.setdefault(sample_id, cell.run_id)
     state.clients, cell.ended_runs = ClientTable(), ended_runs
     # A store that has outlived the lost run must not give valid receipts.
     for node_index, incarnation in cell.blobs.incarnations.items():

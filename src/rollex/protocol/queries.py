@@ -343,6 +343,12 @@ class HasPreparedSamples(Query[bool]):
     worker_id: int
 
 
+class ListSuspectedWorkers(Query[list[int]]):
+    """The IDs of the workers that have a mismatch which awaits confirmation."""
+
+    result_type = list[int]
+
+
 class GetPreviousWorkerId(Query[int]):
     """The ID that a moved worker had in cell 0, and otherwise `worker_id`."""
 

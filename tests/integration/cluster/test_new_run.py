@@ -1,14 +1,19 @@
+import asyncio
+import itertools
+
 import pytest
 
 from rollex import TrainerState, connect_learner
 from rollex.admin import runs
 from rollex.admin.bans import ban_worker, fetch_ban_report
 from rollex.admin.export import export_samples
+from rollex.admin.runs import end_run
 from rollex.admin.samples import SampleReporter
 from rollex.cluster.local.processes import LocalCluster
 from rollex.ledger.client.replicas import LedgerClient
+from rollex.protocol.commands import Outcome, ReportVerdicts, TakeChecks, Verdict
 from rollex.protocol.errors import Reason, RefusedError, RollexError
-from rollex.protocol.queries import ListBatches, ReadSamples
+from rollex.protocol.queries import GetRun, ListBans, ListBatches, ReadSamples
 from tests.support.cluster import (
     BATCH_SAMPLE_COUNT,
     SYNTHETIC_RUN,
@@ -20,6 +25,8 @@ from tests.support.cluster import (
     start_worker,
     train_steps,
 )
+from tests.support.scenario import poll_until
+from tests.support.waiting import wait_until
 
 
 async def create_empty_run(cluster):
@@ -151,3 +158,38 @@ async def test_ban_report_is_refused_between_two_runs(cluster):
     await run_rollex("ban", "add", 0, "--reason=poison", *flags)
     result = await run_rollex("ban", "report", 0, *flags, exit_code=1)
     assert "earlier run" in result.stderr
+
+
+@pytest.mark.parametrize("is_confirmed", [False, True])
+async def test_run_ends_only_after_a_pending_mismatch_or_on_request(
+    cluster, monkeypatch, caplog, is_confirmed
+):
+    ledger, sequences = cluster.ledger, itertools.count()
+
+    async def take_audits():
+        return (await ledger.submit(TakeChecks(1, next(sequences), 1, 0, 1))).audits
+
+    async def report_outcome(outcome):
+        verdict = Verdict(sample.sample_id, True, outcome, evidence=sample)
+        await ledger.submit(ReportVerdicts(1, [verdict]))
+
+    await cluster.stop_process("verifier-0")
+    await create_empty_run(cluster)
+    await start_worker(cluster, "forger", "mallory")
+    [sample] = await poll_until(take_audits)
+    await report_outcome(Outcome.SUSPECTED)
+    if is_confirmed:
+        ending = asyncio.create_task(end_run(cluster.clients, None))
+        await wait_until(lambda: ending.done() or "waiting for verifiers" in caplog.text)
+        await report_outcome(Outcome.FAIL)
+        await ending
+    else:
+        monkeypatch.setattr("rollex.admin.suspicions.CONFIRMATION_TIMEOUT_S", 0.5)
+        with pytest.raises(RollexError, match="--discard-mismatches"):
+            await end_run(cluster.clients, None)
+        assert await ledger.query(GetRun())
+        await run_rollex(
+            "run", "new", "--yes", "--discard-mismatches", "--config", cluster.directory
+        )
+    assert await ledger.query(GetRun()) is None
+    assert len(await ledger.query(ListBans())) == is_confirmed

@@ -2,11 +2,12 @@
 
 import pytest
 
-from rollex.exchange.backups import reduce_to_backup
+from rollex.exchange.backups import begin_restored_run, reduce_to_backup
 from rollex.protocol.commands import AddBan, EndRun, Outcome, RemoveBan
 from rollex.protocol.limits import SAMPLES_PER_ARCHIVE_PAGE
 from rollex.protocol.records import BanCause, Trust
 from tests.support.exchange import check_invariants
+from tests.unit.exchange.test_audit_retention import publish_snapshots
 from tests.unit.exchange.test_faulty_verifiers import FAULTY, HEALTHY, Scenario
 
 # The first verifier to report a mismatch, and the one that confirms it.
@@ -144,7 +145,34 @@ def test_suspected_check_stays_while_its_only_verifier_may_not_confirm_it(scenar
 def test_end_of_work_does_not_forgive_a_suspected_check(scenario, is_backup):
     scenario.report_outcome(FIRST, Outcome.SUSPECTED)
     if is_backup:
-        reduce_to_backup(scenario.exchange.state)
+        reduce_to_backup(scenario.exchange.state, keeps_suspicions=False)
     else:
         scenario.apply(EndRun(bytes(16), None))
     assert scenario.worker.trust == Trust()
+
+
+@pytest.mark.parametrize("is_forged", [False, True])
+def test_restored_run_decides_a_suspected_check(scenario, is_forged):
+    scenario.report_outcome(FIRST, Outcome.SUSPECTED)
+    publish_snapshots(scenario, 20)
+    run_id = scenario.state.run_id
+    reduce_to_backup(scenario.exchange.state)
+    begin_restored_run(scenario.exchange.state, b"restored run", epoch=1000)
+    check_invariants(scenario.state)
+    for node_index in range(3):
+        scenario.state.blobs.incarnations[node_index] = 1
+    scenario.epoch = scenario.open_session().epoch
+    scenario.advance_time(6)
+    scenario.publish(2)
+
+    assert scenario.take_samples(FIRST) and not scenario.take_samples(SECOND)
+    scenario.report_outcome(FIRST, Outcome.SUSPECTED if is_forged else Outcome.PASS)
+    if not is_forged:
+        assert not scenario.state.suspicions and scenario.worker.trust == scenario.trust
+        return
+    assert scenario.take_samples(SECOND) and scenario.is_confirmation
+    scenario.report_outcome(SECOND, Outcome.FAIL)
+    [ban] = scenario.state.bans
+    assert ban.evidence.earlier_run_id == run_id
+    assert ban.evidence.route or not scenario.is_audit
+    check_ban_has_evidence(scenario)

@@ -54,6 +54,7 @@ def ban_worker(
     state.bans.append(ban)
     if sample is not None:
         ban.evidence = Evidence(sample, [], state.weights_hashes.get(sample.version, b""))
+        ban.evidence.earlier_run_id = state.earlier_run_ids.get(sample.sample_id)
         # Before the exclusion unpins the payload. A very late verdict finds it deleted, and the
         # stores must not be asked to hold what none of them has.
         if state.blobs.get_state(sample.payload_digest) is not BlobState.DELETED:

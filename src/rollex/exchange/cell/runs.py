@@ -28,13 +28,15 @@ def end_cell_run(
     return _carry_volunteers(cell, series)
 
 
-def end_work_in_flight(cell: CellState, committed_ids: Container[BatchId] = ()) -> None:
+def end_work_in_flight(
+    cell: CellState, committed_ids: Container[BatchId] = (), *, keeps_suspicions: bool = False
+) -> None:
     resolve_all_batches(cell, committed_ids)
     release_claims(cell)
     for session in list(iterate_sessions(cell)):
         end_session(cell, session, LeaseLoss.CANCELLED)
     cell.min_version = cell.min_context_version = cell.version + 1
-    drop_all_checks(cell)
+    drop_all_checks(cell, keeps_suspicions=keeps_suspicions)
     expire_stale_samples(cell, sys.maxsize)
     release_ended_rescores(cell, includes_assigned=True)
     cell.min_version = cell.min_context_version = cell.version

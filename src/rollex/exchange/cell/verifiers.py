@@ -178,13 +178,16 @@ def drop_audits_below(state: CellState, version: int, *, keeps_trust: bool = Fal
             _drop_audit(state, sample_id, keeps_trust=keeps_trust, keeps_evidence=is_running)
 
 
-def drop_all_checks(state: CellState) -> None:
+def drop_all_checks(state: CellState, *, keeps_suspicions: bool) -> None:
     """No worker can cause this, and the fastest ones nearly always have an audit pending."""
-    for sample_id in list(state.audits):
-        _drop_audit(state, sample_id, keeps_trust=True)
+    for sample_id, audit in list(state.audits.items()):
+        if not (keeps_suspicions and is_audit_suspected(state, audit)):
+            _drop_audit(state, sample_id, keeps_trust=True)
     for sample_id, sample in list(state.suspected_rescores.items()):
-        end_suspected_rescore(state, sample_id)
-        if Suspicion(sample_id, False) in state.suspicions.get(sample.worker_id, ()):
+        if Suspicion(sample_id, False) not in state.suspicions.get(sample.worker_id, ()):
+            end_suspected_rescore(state, sample_id)
+        elif not keeps_suspicions:
+            end_suspected_rescore(state, sample_id)
             forfeit_credit(state.workers[sample.worker_id])
             start_probation(state, state.workers[sample.worker_id])
 
