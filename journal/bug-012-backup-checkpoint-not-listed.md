@@ -9,15 +9,15 @@ and (b) to a backup that was still running at `run new`.
 **Cause.** (a) The list of backups is part of the restored state. (b) `end_run` forgot the started backups, and the
 completion was refused as a command of another run.
 
-**Fix.** (a) A restore reads the other backups in the same directory, and a list that each backup on a ledger machine leaves
-beside the node's directory (admin/checkpoint_record.py). It lists their checkpoints for as long as its own
+**Fix.** (a) A restore reads the other backups in the same directory, and a list that each backup leaves
+beside the directories of cell 0's nodes (admin/checkpoint_record.py). It lists their checkpoints for as long as its own
 backup is recent. (b) Started backups outlive the run, and the command repeats its completion as a client of the current one. A backup now also names
 its kept checkpoints, which are the only copies that a ledger knows of once the next run exists.
 
 **Failed attempt.** Accepting a completion from another run's client broke the rule that a command runs only in its own run,
 which the simulator found at seed 120.
 
-**Open.** A restore on a machine that did not take the later backups, which are also in another directory, omits their checkpoints.
+**Open.** A restore on a new machine omits the checkpoints of later backups that are in another directory.
 After the loss of a site no fix is possible: the restore's input is the same whether or not those backups exist, and the result is a finite set of URIs.
 A trainer that starts afresh and deletes a URI only once it has seen it leave the list, as docs/training.md says and the examples do, never deletes them.
 

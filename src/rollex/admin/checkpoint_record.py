@@ -1,45 +1,57 @@
-"""A file beside a node's directory that lists the checkpoints which recent backups need.
+"""A file beside each node's directory in cell 0 that lists the checkpoints which backups need.
 
-It outlives that directory, so a restore learns of later backups wherever they are stored.
+It outlives that directory, so a restore learns of later backups wherever they were taken or stored.
 """
 
+import asyncio
+import contextlib
 import logging
-from pathlib import Path
 
 import msgspec
 
-from rollex.cluster.config.schema import Config
+from rollex.cluster.config.credentials import load_security
+from rollex.cluster.config.schema import LEDGER_NODE_COUNT, Config
 from rollex.exchange.root.backups import adopt_checkpoints, list_needed_checkpoints
 from rollex.exchange.root.state import RootState
+from rollex.ledger.client.replica_protocol import Method
 from rollex.protocol.errors import RollexError
 from rollex.protocol.queries import ListNeededCheckpoints
 from rollex.protocol.records import Checkpoint
-from rollex.storage.atomic_files import write_atomically
+from rollex.transport.client import RpcClient
+
+_WRITE_TIMEOUT_S = 5.0
 
 _logger = logging.getLogger(__name__)
 
 
-def write_checkpoint_record(config: Config, root: RootState) -> None:
-    """Do nothing unless this machine has a ledger node. A failure must not fail the backup."""
-    node_index = config.ledger.node_index
+async def write_checkpoint_record(config: Config, root: RootState) -> None:
+    """A node's failure must not fail the backup."""
     needed = list_needed_checkpoints(root, ListNeededCheckpoints())
     external = [checkpoint for checkpoint in needed if isinstance(checkpoint.location, str)]
-    try:
-        if external and node_index is not None and config.get_node_directory(node_index).is_dir():
-            with write_atomically(_get_record_path(config)) as partial_path:
-                partial_path.write_bytes(msgspec.json.encode(external))
-    except (OSError, RollexError) as error:
-        _logger.warning("cannot record the checkpoints that backups need: %s", error)
+    data, security = msgspec.json.encode(external), load_security(config.select_cell(0))
+
+    async def write_to_node(address: str) -> None:
+        try:
+            with contextlib.closing(RpcClient(address, security)) as node:
+                await node.call(Method.WRITE_CHECKPOINT_RECORD, data, timeout_s=_WRITE_TIMEOUT_S)
+        except RollexError as error:
+            _logger.warning(
+                "ledger node %s has not recorded this backup's checkpoints, so restore an older "
+                "backup on another node: %s",
+                address,
+                error,
+            )
+
+    if external:
+        await asyncio.gather(*map(write_to_node, config.ledger.replica_addresses))
 
 
 def adopt_recorded_checkpoints(config: Config, root: RootState) -> None:
-    path = _get_record_path(config)
-    try:
-        if path.exists():
-            adopt_checkpoints(root, msgspec.json.decode(path.read_bytes(), type=list[Checkpoint]))
-    except (OSError, ValueError, msgspec.DecodeError) as error:
-        _logger.warning("ignoring %s, which lists the checkpoints of backups: %s", path, error)
-
-
-def _get_record_path(config: Config) -> Path:
-    return config.data_directory / "backup-checkpoints.json"
+    """Read the record of each node that has run on this machine."""
+    for path in map(config.get_checkpoint_record_path, range(LEDGER_NODE_COUNT)):
+        try:
+            if path.exists():
+                checkpoints = msgspec.json.decode(path.read_bytes(), type=list[Checkpoint])
+                adopt_checkpoints(root, checkpoints)
+        except (OSError, ValueError, msgspec.DecodeError) as error:
+            _logger.warning("ignoring %s, which lists the checkpoints of backups: %s", path, error)

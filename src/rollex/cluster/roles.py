@@ -108,6 +108,7 @@ def build_replica_options(config: Config, node_index: int) -> "ReplicaOptions":
         security=load_security(config, Role.LEDGER, is_server=True),
         load_signer=create_signer_loader(config),
         store_marker=build_store_marker(config, node_index),
+        checkpoint_record_path=config.get_checkpoint_record_path(node_index),
     )
 
 

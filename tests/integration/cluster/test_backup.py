@@ -12,6 +12,7 @@ from rollex.admin import restore as restore_module
 from rollex.admin.backup_file import read_backup
 from rollex.cluster.clients import Clients, open_clients
 from rollex.cluster.config.schema import LEDGER_NODE_COUNT, load_config
+from rollex.cluster.config.writer import write_derived_config
 from rollex.cluster.trainer import connect_learner
 from rollex.learner.batches import ExternalCheckpoint, TrainerState
 from rollex.protocol.commands import CreateInvite, Intake
@@ -315,8 +316,15 @@ async def test_backups_after_a_restore_preserve_newer_ones_that_are_damaged(clus
     assert [read_files(path) for path in preserved_paths] == expected
 
 
-async def test_a_restore_keeps_the_checkpoints_of_later_backups_elsewhere(cluster, tmp_path):
-    flags = ["--index=0", "--config", cluster.directory]
+@pytest.mark.parametrize("is_on_restoring_machine", [True, False])
+async def test_a_restore_keeps_the_checkpoints_of_later_backups_elsewhere(
+    cluster, tmp_path, is_on_restoring_machine
+):
+    config_path = cluster.config_path
+    if not is_on_restoring_machine:
+        config_path = tmp_path / "other.toml"
+        write_derived_config(config_path, cluster.config, {"data_directory": tmp_path / "other"})
+    flags = ["--index=0", "--config", config_path]
     paths = [tmp_path / name / "backup.tar" for name in ("older", "newer")]
     async with connect_learner(cluster.config_path) as client:
         await client.open_session(lambda: build_state(0))

@@ -8,7 +8,7 @@ from tests.support.known_issues import mark_known_issue
 from tests.unit.exchange.test_restart_points import list_needed_uris, record_backup, restore_state
 
 
-@mark_known_issue("on a machine that has taken no backup, a restore sees only one directory")
+@mark_known_issue("on a new machine, a restore sees only one directory")
 def test_restore_keeps_the_checkpoint_of_a_later_backup_in_another_directory(tmp_path):
     harness, snapshots = CheckpointHarness(), []
     harness.is_external = True

@@ -201,6 +201,10 @@ class Config(_Table, frozen=True):
         """Return the directory that holds all durable state of a node of this machine's cell."""
         return self.data_directory / f"ledger-{self.cell_index * LEDGER_NODE_COUNT + node_index}"
 
+    def get_checkpoint_record_path(self, node_index: int) -> Path:
+        """Return the file in which a node of cell 0 lists the checkpoints that backups need."""
+        return self.data_directory / f"backup-checkpoints-{node_index}.json"
+
 
 def encode_cells(cells: Iterable[CellConfig]) -> dict[str, Any]:
     """Return the dotted keys for which `Config.list_cells` gives `cells`."""

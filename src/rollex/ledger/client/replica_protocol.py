@@ -33,6 +33,8 @@ class Method(IntEnum):
     GET_CHECKSUMS = 8
     LIST_FILES = 9
     READ_FILE = 10
+    # The body replaces the node's file of the checkpoints that backups need.
+    WRITE_CHECKPOINT_RECORD = 11
 
 
 # The first byte of the reply to SUBMIT or QUERY. Only DONE is followed by a result.

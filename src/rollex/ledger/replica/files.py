@@ -1,4 +1,4 @@
-"""Serves the replica's own files, from which a backup rebuilds its state."""
+"""Serves the replica's own files, from which a backup rebuilds its state, and stores its record."""
 
 import asyncio
 from pathlib import Path
@@ -7,7 +7,8 @@ import msgspec
 
 from rollex.ledger.client.replica_protocol import FILE_CHUNK_BYTES, FileRead
 from rollex.protocol.decoding import decode_message
-from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.errors import Reason, RefusedError, RollexError
+from rollex.storage.atomic_files import write_atomically
 from rollex.transport.server import Request
 
 _decoder = msgspec.msgpack.Decoder(FileRead)
@@ -20,6 +21,19 @@ async def handle_list_files(directory: Path, request: Request) -> None:
 async def handle_read_file(directory: Path, request: Request) -> None:
     read = decode_message(_decoder, request.body)
     request.reply(await asyncio.to_thread(_read_chunk, directory, read))
+
+
+async def handle_write_file(path: Path, request: Request) -> None:
+    await asyncio.to_thread(_write_file, path, bytes(request.body))
+    request.reply()
+
+
+def _write_file(path: Path, data: bytes) -> None:
+    try:
+        with write_atomically(path) as partial_path:
+            partial_path.write_bytes(data)
+    except RollexError as error:
+        raise RefusedError(Reason.UNAVAILABLE, str(error)) from error
 
 
 def _list_files(directory: Path) -> list[str]:

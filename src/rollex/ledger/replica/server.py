@@ -85,6 +85,8 @@ class ReplicaOptions:
     store_marker: StoreMarker | None = None
     # Returns the current manifest key. A replica without one can serve no gateway.
     load_signer: Callable[[], Signer] | None = None
+    # Outside the node's directory, which a restore replaces.
+    checkpoint_record_path: Path | None = None
 
     def __post_init__(self) -> None:
         if len(self.replica_addresses) != NODE_COUNT or not 0 <= self.node_index < NODE_COUNT:
@@ -197,6 +199,8 @@ class _Replica:
             Method.READ_FILE: partial(files.handle_read_file, self._options.directory),
             FEED_METHOD: self._handle_feed,
         }
+        if (record_path := self._options.checkpoint_record_path) is not None:
+            handlers[Method.WRITE_CHECKPOINT_RECORD] = partial(files.handle_write_file, record_path)
         security = self._options.security
         server = RpcServer(
             security,
