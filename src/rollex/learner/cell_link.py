@@ -2,6 +2,7 @@
 
 A call that times out gives an empty result, and goes on in the background. The cell is suspended
 until that call has ended, its samples are released, and the root lists the cell as current.
+While no cell's samples are sealed, repeated late answers double the cell's timeout.
 """
 
 import asyncio
@@ -32,6 +33,8 @@ RateComparison = Callable[[float, float], Awaitable[bool]]
 
 # Longer than an election.
 CALL_TIMEOUT_S = 2.0
+# A timeout that was doubled is halved again after this multiple of itself.
+_TIMEOUT_LIFETIME_FACTOR = 15
 # A slower read suspends a cell, even if its replicas answer, once no more data arrives from it.
 _MIN_READ_BYTES_PER_S = 2e6
 # The event loop's clock may count whole milliseconds.
@@ -66,6 +69,9 @@ class CellLink:
         # Samples whose read has finished without a payload, as opposed to timing out.
         self._lost_ids: set[int] = set()
         self._suspension_count = 0
+        self._timeout_s, self._timeout_changed_at = CALL_TIMEOUT_S, 0.0
+        # Calls that were answered after their timeout, since any cell's samples were last sealed.
+        self._late_answer_count = 0
         self._tasks: set[asyncio.Task[Any]] = set()
 
     async def count_ready_samples(self, allow_partial: bool = False) -> int:
@@ -121,6 +127,13 @@ class CellLink:
         status = await self._call(lambda: self._ledger.query(GetStatus()))
         return status.max_lag_start_step if status else 0
 
+    def record_seal(self) -> None:
+        """Call when samples of any cell are sealed."""
+        self._late_answer_count = 0
+        age_s = asyncio.get_running_loop().time() - self._timeout_changed_at
+        if age_s > _TIMEOUT_LIFETIME_FACTOR * self._timeout_s:
+            self._set_timeout(self._timeout_s / 2)
+
     def suspend_until_current(self) -> None:
         if not self._suspension_count:
             self._suspend(None)
@@ -166,11 +179,23 @@ class CellLink:
         """Return None if the cell is unavailable. `undo` gets a result that comes too late."""
         if self._suspension_count:
             return None
-        call = self._start_task(send())
-        await asyncio.wait([call], timeout=CALL_TIMEOUT_S)
+        call, timeout_s = self._start_task(send()), self._timeout_s
+
+        def handle_late_result(result: T) -> None:
+            undo(result)
+            self._late_answer_count += 1
+            # One late answer may follow an outage. Repeated ones without a seal stop training.
+            if self._late_answer_count > 1:
+                self._set_timeout(max(self._timeout_s, 2 * timeout_s))
+
+        await asyncio.wait([call], timeout=timeout_s)
         if (result := _get_result(call) if call.done() else None) is None:
-            self._suspend(call, undo)
+            self._suspend(call, handle_late_result)
         return result
+
+    def _set_timeout(self, timeout_s: float) -> None:
+        self._timeout_s = max(CALL_TIMEOUT_S, timeout_s)
+        self._timeout_changed_at = asyncio.get_running_loop().time()
 
     def _suspend(
         self, call: asyncio.Task[T] | None, undo: Callable[[T], None] = lambda _: None

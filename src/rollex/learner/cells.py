@@ -104,6 +104,9 @@ class MultiCellSupply:
         )
         index, is_withdrawn = await self._commit_batch(command)
         if not is_withdrawn:
+            if contents.sample_ids:
+                for link in self._links:
+                    link.record_seal()
             return SealedBatch(index, contents)
         for link in parts:
             link.abort_batch(requests[link])

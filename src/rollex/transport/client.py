@@ -53,6 +53,10 @@ class _ClientConnection(Connection):
             return self.transport.get_write_buffer_size()
         return self._queued_bytes
 
+    @property
+    def has_partial_frame(self) -> bool:
+        return self._parser.has_partial_frame
+
     def send_buffers(self, buffers: list[Buffer]) -> None:
         if self.is_authenticated:
             self.write_buffers(buffers)
@@ -128,6 +132,11 @@ class RpcClient:
     @property
     def is_connected(self) -> bool:
         return self._connection is not None and self._connection.is_authenticated
+
+    @property
+    def is_receiving(self) -> bool:
+        """Whether only a part of a reply has arrived."""
+        return self._connection is not None and self._connection.has_partial_frame
 
     @property
     def refusal(self) -> RefusedError | None:

@@ -21,11 +21,12 @@ from rollex.ledger.replica.server import run_replica
 from rollex.ledger.replica.snapshots import Snapshots
 from rollex.protocol.commands import RevokeInvite, Tick
 from rollex.protocol.errors import Reason, RefusedError, RollexError, UnavailableError
-from rollex.protocol.queries import GetRun, LedgerPosition, ListInvites
+from rollex.protocol.queries import GetPosition, GetRun, LedgerPosition, ListInvites
 from rollex.transport.client import RpcClient
 from rollex.transport.security import Security
 from rollex.transport.server import RpcServer
 from tests.support.replicas import TIMEOUT_S
+from tests.support.slow_link import SlowLink
 from tests.support.stores import NODE_INDEXES, SECURITY
 from tests.support.volunteers import cancel_task
 from tests.support.waiting import wait_until
@@ -230,6 +231,23 @@ async def test_client_resends_and_accepts_the_reply_to_any_attempt(answered_atte
         await client.submit(Tick(), timeout_s=TIMEOUT_S)
         await client.close()
     assert len({bytes(request.body) for request in requests}) == 1
+
+
+async def test_client_does_not_resend_while_a_reply_arrives():
+    def handle_query(request):
+        byte_counts.append(link.byte_count)
+        request.reply(DONE, msgspec.msgpack.encode(LedgerPosition(bytes(400_000), 0)))
+
+    byte_counts = []
+    handlers = {Method.QUERY: handle_query, Method.GET_NODE_STATUS: report_leadership}
+    async with contextlib.aclosing(SlowLink(bytes_per_s=100_000)) as link:
+        with contextlib.closing(RpcServer(SECURITY, handlers)) as server:
+            address = await link.open_proxy(await server.listen("127.0.0.1:0"))
+            client = LedgerClient([address], SECURITY)
+            await client.query(GetPosition(), timeout_s=TIMEOUT_S)
+            await client.close()
+    # A copy may be sent before the first bytes of the reply arrive.
+    assert max(byte_counts) < 100_000
 
 
 def report_leadership(request):

@@ -194,7 +194,7 @@ class LedgerClient:
                 header += REQUEST_DEADLINE.pack(term, deadline + clock_offset_s)
             send = functools.partial(leader.start_call, method, header, body)
             try:
-                reply = await self._resend_until_reply(send, type(request), wait_ms / 1000)
+                reply = await self._resend_until_reply(leader, send, type(request), wait_ms / 1000)
             except UnavailableError:
                 reply = memoryview(NOT_LEADER)
             except RefusedError:
@@ -211,7 +211,11 @@ class LedgerClient:
                 await backoff.sleep()
 
     async def _resend_until_reply(
-        self, send: Callable[[], asyncio.Future[memoryview]], request_type: type, poll_s: float
+        self,
+        leader: RpcClient,
+        send: Callable[[], asyncio.Future[memoryview]],
+        request_type: type,
+        poll_s: float,
     ) -> memoryview:
         """Return the first reply to any attempt. A change of leader fails all of them."""
         latency_s = self._latencies_s.get(request_type, MIN_RESEND_DELAY_S)
@@ -219,7 +223,9 @@ class LedgerClient:
         sent_at: dict[asyncio.Future[memoryview], float] = {}
         try:
             while True:
-                sent_at[send()] = time.monotonic()
+                # On a slow link, each copy's reply would delay all later ones.
+                if not (sent_at and leader.is_receiving):
+                    sent_at[send()] = time.monotonic()
                 timeout_s = poll_s + min(delay_s, MAX_RESEND_DELAY_S)
                 done, _ = await asyncio.wait(
                     sent_at, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED
