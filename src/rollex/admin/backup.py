@@ -138,11 +138,14 @@ async def copy_to_backup(clients: Clients, states: list[State], path: Path) -> N
         for list_blobs in (_list_pinned_blobs, _list_permanent_blobs):
             for cell, state in zip(clients.cells, states, strict=True):
                 sizes = list_blobs(state)
+                new_sizes = {key: size for key, size in sizes.items() if key not in listed_digests}
+                # File I/O must not block the event loop, which renews the backup's staging.
                 absent_sizes = {
-                    digest: size
-                    for digest, size in sizes.items()
-                    if digest not in listed_digests
-                    and not writer.reuse_blob(digest, is_public=digest in public_digests)
+                    key: size
+                    for key, size in new_sizes.items()
+                    if not await asyncio.to_thread(
+                        writer.reuse_blob, key, is_public=key in public_digests
+                    )
                 }
                 listed_digests.update(sizes)
                 for digests in _group_digests(absent_sizes):
@@ -225,4 +228,4 @@ async def _copy_blobs(
     for digest, data in zip(digests, found, strict=True):
         if data is None:
             raise SourceChangedError(f"no store holds blob {digest.hex()}")
-        writer.add_blob(digest, data, is_public=digest in public_digests)
+        await asyncio.to_thread(writer.add_blob, digest, data, is_public=digest in public_digests)
