@@ -12,6 +12,7 @@ import pytest
 from rollex.protocol.payloads import decode_payload
 from rollex.protocol.records import BanCause
 from rollex.protocol.run import PluginSpec
+from rollex.protocol.samples import SampleState
 from rollex.protocol.settings import VerificationSettings
 from rollex.worker.files import is_data_directory_locked
 from tests.support.volunteer_machine import open_machine, stop_worker
@@ -25,6 +26,7 @@ async def machine(tmp_path, monkeypatch):
 
 
 async def test_exported_identity_keeps_its_account_after_a_reinstall(machine, tmp_path):
+    machine.cluster.start_verifier()
     process = await machine.start_worker()
     identity_path = machine.directory / "identity.json"
     assert str(identity_path) in machine.read_log()
@@ -32,9 +34,11 @@ async def test_exported_identity_keeps_its_account_after_a_reinstall(machine, tm
     assert await machine.run_command("identity", "export", str(tmp_path / "backup.json")) == 0
     await stop_worker(process)
 
+    # A cell whose samples have waited for a verifier that long would admit no work.
+    state = machine.cluster.state
+    await wait_until(lambda: not state.state_counts[SampleState.ACKNOWLEDGED])
     await machine.cluster.ledger.advance_time(600)
     machine.directory = tmp_path / "reinstalled"
-    state = machine.cluster.state
     acknowledged_count = state.workers[0].acknowledged_count
     assert await machine.run_command("identity", "import", str(tmp_path / "backup.json")) == 0
     await machine.start_command("worker", "--cores=1")
