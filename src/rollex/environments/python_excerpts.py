@@ -4,6 +4,8 @@ import ast
 import re
 from collections.abc import Sequence
 
+from rollex.environments.python_syntax import parse_module
+
 # A compound statement's header, if no line of code below it has a larger indentation.
 _EMPTY_SUITE = re.compile(
     r"(?m)^(?P<header>(?P<indent> *)\w[^#\n]*:) *(?:#.*)?$"
@@ -33,7 +35,9 @@ def _list_functions(source: str) -> list[tuple[ast.FunctionDef, list[str]]]:
     """Return the top-level functions, each with the lines of its body."""
     for text in (source, _EMPTY_SUITE.sub(r"\g<header> ...", source)):
         try:
-            functions = [each for each in ast.parse(text).body if isinstance(each, ast.FunctionDef)]
+            functions = [
+                each for each in parse_module(text).body if isinstance(each, ast.FunctionDef)
+            ]
             return [(function, _list_body_lines(function)) for function in functions]
         except _PARSE_ERRORS:
             continue

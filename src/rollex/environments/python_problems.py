@@ -23,6 +23,7 @@ from rollex.environments.problem_files import (
 )
 from rollex.environments.python_call_counts import estimate_round_trips
 from rollex.environments.python_excerpts import list_excerpted_names
+from rollex.environments.python_syntax import parse_module
 from rollex.environments.python_test_limits import (
     find_uncalled_test,
     find_unsupported_use,
@@ -131,7 +132,7 @@ class PythonEnvironment:
 
     def _find_defect(self, row: Row, problem: Problem) -> str | None:
         reference = msgspec.convert(problem.reference, _Reference)
-        tests = ast.parse(reference.tests)
+        tests = parse_module(reference.tests)
         for statement in _list_required_imports(tests):
             if not self._can_execute(statement):
                 return f"`{statement}` fails in the sandbox, which has only the standard library"
@@ -139,7 +140,7 @@ class PythonEnvironment:
             return f"the tests define `{name}` and never call it, so a wrong program would pass"
         solution = row.get("canonical_solution") or row.get("code")
         has_solution = isinstance(solution, str) and bool(solution.strip())
-        use = find_unsupported_use(tests, ast.parse(reference.prefix), reference.names)
+        use = find_unsupported_use(tests, parse_module(reference.prefix), reference.names)
         if use := use or (None if has_solution else find_unverified_use(tests, reference.names)):
             return f"the tests {use}, which differs when the program runs in another process"
         if has_solution:
@@ -230,7 +231,7 @@ def _add_definitions(
     """Return `blocks[code_index]` with the imports and definitions that it or the tests lack."""
     code = blocks[code_index]
     try:
-        module = ast.parse(code)
+        module = parse_module(code)
     except (SyntaxError, ValueError, RecursionError, MemoryError):
         return code
     own_statements = [*module.body, *(statement for statement, _ in _list_statements(prefix))]
@@ -267,7 +268,9 @@ def _add_definitions(
 def _list_statements(block: str) -> list[tuple[ast.stmt, str]]:
     """Return the top-level statements with their source, or none if `block` is not Python."""
     try:
-        return [(statement, f"{ast.unparse(statement)}\n") for statement in ast.parse(block).body]
+        return [
+            (statement, f"{ast.unparse(statement)}\n") for statement in parse_module(block).body
+        ]
     except (SyntaxError, ValueError, RecursionError, MemoryError):
         return []
 
@@ -320,7 +323,7 @@ def _parse_mbpp_row(row: Row, has_released_rules: bool) -> tuple[str, _Reference
     if not has_released_rules:
         # `ast` accepts some source that does not compile, such as a `return` outside a function.
         with contextlib.suppress(SyntaxError):
-            header, sharing = share_setup(ast.parse("\n".join(setup)))
+            header, sharing = share_setup(parse_module("\n".join(setup)))
             tests = "\n".join(filter(None, [*setup, sharing, *checks]))
             free_names = list_unbound_globals(tests)
     # Only the reference solution shows that a name such as `sum` is meant to be the program's.
@@ -355,7 +358,7 @@ def _get_sources(row: Row, name: str) -> list[str]:
 
 def _parse_source(label: str, source: str) -> ast.Module:
     try:
-        return ast.parse(source)
+        return parse_module(source)
     except SyntaxError as error:
         raise ValueError(f"syntax error in {label}: {error}") from error
 
