@@ -8,5 +8,9 @@
 
 **Fix.** The rule for [a long audit](bug-long-audit-fills-task-limit.md) also applies to a suspicion of that age: the groups that it holds do not count toward the limit.
 
-**Tests.** `test_samples_of_a_suspected_worker_do_not_fill_the_task_limit` in tests/unit/exchange/test_long_audits.py, and
+The same tester showed that a doubtful floor audit, which only a hung verifier could repeat, stopped admission for two minutes. So this rule covers every check that has
+a failed attempt, and the age of such a check does not count as a backlog.
+
+**Tests.** `test_samples_of_a_suspected_worker_do_not_fill_the_task_limit` in tests/unit/exchange/test_long_audits.py,
+`test_check_that_awaits_another_verifier_does_not_stop_admission` in test_faulty_verifiers.py, and
 tests/reproductions/verifiers/unconfirmed_suspicion_stops_training.py.

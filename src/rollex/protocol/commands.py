@@ -168,6 +168,8 @@ class AssignedChecks(Checks):
     weights_hashes: dict[int, bytes] = {}
     # Whether no audit has passed since a report with `has_failed_controls`.
     has_failed_controls: bool = False
+    # Whether no rescore has passed with a reward above a report's `failed_control_score`.
+    has_failed_score_controls: bool = False
 
 
 class TakeChecks(Command[AssignedChecks]):
@@ -225,6 +227,8 @@ class ReportVerdicts(Command[None]):
     audit_limit: Natural | None = None
     # The verifier fails audits that have passed before, and is about to exit.
     has_failed_controls: bool = False
+    # Likewise for rescores: the score that it gave the sample for which it ran the controls.
+    failed_control_score: float | None = None
 
 
 # The learner.

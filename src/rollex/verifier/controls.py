@@ -4,6 +4,7 @@ They come from the ledger, so they also expose a fault that began with a restart
 """
 
 import asyncio
+import math
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
@@ -44,6 +45,7 @@ _CONTROL_STATES = (
 )
 
 _Control = tuple[Sample, bytes]
+_RunCheck = Callable[[list[Sample], list[bytes]], Awaitable[list[Verdict]]]
 
 
 class Controls:
@@ -57,13 +59,21 @@ class Controls:
         problems: Sequence[Problem],
         verifier_id: int,
     ) -> None:
-        self.has_passed_audit = False
+        self._has_passed_audit = False
+        self._max_passed_score = -math.inf
         self._verifier_id = verifier_id
         self._next_refutation_check_at = 0.0
         self._ledger = ledger
         self._blobs = blobs
         self._runner = runner
         self._problems = problems
+
+    def record_passes(self, verdicts: list[Verdict]) -> None:
+        for verdict in verdicts:
+            if verdict.outcome is Outcome.PASS and verdict.is_audit:
+                self._has_passed_audit = True
+            elif verdict.outcome is Outcome.PASS:
+                self._max_passed_score = max(self._max_passed_score, verdict.reward)
 
     async def check_policy(
         self, failed: Sample, use_version: UseVersion, checks: AssignedChecks
@@ -78,28 +88,25 @@ class Controls:
 
         controls = await self._find_controls(failed, rank_sample)
         reexecute = partial(reexecute_samples, self._runner, use_version, self._problems)
-        try:
-            has_passed_control = await _run_controls(controls, reexecute)
-        except MachineFaultError:
-            # The controls may have expired by the time that this verifier has restarted.
-            with suppress(RollexError):
-                command = ReportVerdicts(self._verifier_id, [], has_failed_controls=True)
-                await self._ledger.submit(command, timeout_s=_REPORT_TIMEOUT_S)
-            raise
-        if checks.has_failed_controls and not (has_passed_control or self.has_passed_audit):
-            raise MachineFaultError(
-                f"sample {failed.sample_id} fails, and no audit has passed since a verifier of "
-                "this cell failed its control samples; this one would ban honest workers"
-            )
+        report = ReportVerdicts(self._verifier_id, [], has_failed_controls=True)
+        is_required = checks.has_failed_controls and not self._has_passed_audit
+        await self._check_controls(controls, reexecute, report, is_required)
 
-    async def check_scorer(self, failed: Sample) -> None:
+    async def check_scorer(self, failed: Sample, score: float, checks: AssignedChecks) -> None:
+        """`score` is the one that this verifier has given `failed`."""
+
         def rank_sample(sample: Sample) -> float | None:
-            """Only a score that is too low bans, so the highest scores show the most."""
+            """Only a score that is too low bans, so only higher rewards can show the fault."""
+            if sample.reward is None or sample.reward <= score:
+                return None
             is_comparable = sample.encoded_environment == failed.encoded_environment
-            return -sample.reward if is_comparable and sample.reward is not None else None
+            return -sample.reward if is_comparable else None
 
         controls = _select_agreed_scores(await self._find_controls(failed, rank_sample))
-        await _run_controls(controls, partial(rescore_samples, self._runner, self._problems))
+        rescore = partial(rescore_samples, self._runner, self._problems)
+        report = ReportVerdicts(self._verifier_id, [], failed_control_score=score)
+        is_required = checks.has_failed_score_controls and self._max_passed_score <= score
+        await self._check_controls(controls, rescore, report, is_required)
 
     async def check_refutation(self, disputed: Sample, passed: Verdict) -> Verdict:
         """Return `passed`, which contradicts an overclaim, or an error if low scores rise too."""
@@ -125,6 +132,26 @@ class Controls:
             return passed
         detail = f"this verifier is faulty: it scores samples {raised_ids} above their rewards"
         return create_verdict(disputed, False, Outcome.ERROR, detail)
+
+    async def _check_controls(
+        self,
+        controls: list[_Control],
+        run_check: _RunCheck,
+        failure_report: ReportVerdicts,
+        is_required: bool,
+    ) -> None:
+        try:
+            has_passed_control = await _run_controls(controls, run_check)
+        except MachineFaultError:
+            # The controls may have expired by the time that this verifier has restarted.
+            with suppress(RollexError):
+                await self._ledger.submit(failure_report, timeout_s=_REPORT_TIMEOUT_S)
+            raise
+        if is_required and not has_passed_control:
+            raise MachineFaultError(
+                "a check fails, and no comparable one has passed since a verifier of this cell "
+                "failed its control samples; this one would ban honest workers"
+            )
 
     async def _find_controls(
         self, failed: Sample, rank_sample: Callable[[Sample], float | None]
@@ -176,10 +203,7 @@ def _select_agreed_scores(controls: list[_Control]) -> list[_Control]:
     ]
 
 
-async def _run_controls(
-    controls: list[_Control],
-    run_check: Callable[[list[Sample], list[bytes]], Awaitable[list[Verdict]]],
-) -> bool:
+async def _run_controls(controls: list[_Control], run_check: _RunCheck) -> bool:
     """Return whether a control passes."""
     failures = []
     for sample, payload in controls:

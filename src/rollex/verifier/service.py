@@ -296,13 +296,15 @@ class _Verifier:
                     samples[0].worker_id, duration_s
                 )
             await self._self_test.check_scorer(samples, payloads, verdicts)
+            self._controls.record_passes(verdicts)
             if checks.is_sole_scorer and (failed := _find_failed_sample(verdicts)):
                 # The worker's samples are held during the controls and the next poll.
                 for verdict in verdicts:
                     is_first = verdict.sample_id not in checks.confirming_rescore_ids
                     if verdict.outcome is Outcome.FAIL and is_first:
                         self._add_verdict(create_suspicion(verdict))
-                await self._controls.check_scorer(failed)
+                score = verdicts[samples.index(failed)].reward
+                await self._controls.check_scorer(failed, score, checks)
             for index, (sample, verdict) in enumerate(zip(samples, verdicts, strict=True)):
                 is_disputed = sample.sample_id in checks.confirming_rescore_ids
                 if is_disputed and verdict.outcome is Outcome.PASS:
@@ -348,7 +350,7 @@ class _Verifier:
             )
             spare_share = sum(s.sample_id in self._spare_audit_ids for s in samples) / len(samples)
             self._prefix_budget.record_spare_time(spare_share * (time.monotonic() - started_at))
-            self._controls.has_passed_audit |= any(v.outcome is Outcome.PASS for v in verdicts)
+            self._controls.record_passes(verdicts)
             if last_weights:
                 await self._self_test.check_audits(last_weights, samples, payloads, verdicts)
             return verdicts

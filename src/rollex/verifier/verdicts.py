@@ -41,13 +41,15 @@ async def rescore_samples(
             verdict = create_verdict(sample, False, outcome, score.detail)
         elif not abs(score.value) <= MAX_ABSOLUTE_SCORE:
             verdict = create_verdict(sample, False, Outcome.ERROR, f"the score is {score.value}")
-        elif (
-            runner.is_scoring_deterministic
-            and _is_overclaim(claimed, score)
-            and list(await runner.score_payloads([job], [payload])) == [score]
-        ):
-            detail = f"the claimed score is {claimed}; the true score is {score.value}"
-            verdict = create_verdict(sample, False, Outcome.FAIL, detail)
+        elif runner.is_scoring_deterministic and _is_overclaim(claimed, score):
+            [repeat] = await runner.score_payloads([job], [payload])
+            if repeat == score:
+                detail = f"the claimed score is {claimed}; the true score is {score.value}"
+                verdict = create_verdict(sample, False, Outcome.FAIL, detail)
+                verdict.reward = float(score.value)
+            else:
+                detail = f"the scorer gave {score}, and then {repeat}"
+                verdict = create_verdict(sample, False, Outcome.ERROR, detail)
         else:
             verdict = Verdict(
                 sample.sample_id, False, Outcome.PASS, float(score.value), score.status.value

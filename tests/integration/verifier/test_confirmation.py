@@ -182,6 +182,52 @@ async def test_verifier_that_failed_its_controls_needs_a_pass_to_ban_without_the
             assert is_repaired or "would ban honest workers" in str(task.exception())
 
 
+@pytest.mark.parametrize("has_control", [False, True])
+async def test_samples_of_reward_0_do_not_let_a_scorer_that_gives_0_ban(monkeypatch, has_control):
+    score, faulty_scores = Score(1.0), []
+    monkeypatch.setattr(SyntheticEnvironment, "score_completion", lambda *_: score)
+    # Each read then finds only one or two samples.
+    monkeypatch.setattr("rollex.verifier.controls._IDS_PER_READ", 2)
+    async with open_memory_cluster() as cluster:
+        state, volunteer = cluster.state, cluster.add_volunteer()
+
+        async def submit_scored_sample(value):
+            nonlocal score
+            score = Score(value)
+            await volunteer.submit_samples()
+
+        async def check_verifier_exits(task):
+            await wait_until(lambda: task.done() or state.bans)
+            assert not state.bans
+            assert "would ban honest workers" in str(task.exception())
+
+        async with run_scripted_verifier(cluster, scores=faulty_scores) as task:
+            for value in (1.0, 0.0, 0.0):
+                await submit_scored_sample(value)
+                await wait_until(lambda: not state.state_counts[SampleState.ACKNOWLEDGED])
+            faulty_scores += [Score(0.0)] * 1000
+            await submit_scored_sample(1.0)
+            await check_verifier_exits(task)
+        await cluster.ledger.advance_time(6)
+        if not has_control:
+            monkeypatch.setattr(Controls, "_find_controls", AsyncMock(return_value=[]))
+        async with run_scripted_verifier(cluster, scores=faulty_scores) as task:
+            await check_verifier_exits(task)
+        await cluster.ledger.advance_time(6)
+        cluster.start_verifier()
+        await wait_until(lambda: count_decided_samples(state) == 4)
+        assert state.failed_control_score is None
+
+
+async def test_score_that_its_repeat_contradicts_is_no_reward(monkeypatch):
+    monkeypatch.setattr(SyntheticEnvironment, "score_completion", lambda *_: Score(1.0))
+    async with open_memory_cluster() as cluster:
+        await cluster.add_volunteer().submit_samples()
+        async with run_scripted_verifier(cluster, scores=[Score(0.0)]):
+            await wait_until(lambda: count_decided_samples(cluster.state))
+        assert cluster.state.samples[1].reward == 1.0
+
+
 async def test_controls_do_not_wait_for_the_status_of_a_silent_node():
     async with open_memory_cluster(verification=ALL_AUDITS) as cluster:
         results, state, volunteer = [], cluster.state, cluster.add_volunteer()

@@ -318,6 +318,14 @@ def test_long_check_does_not_stop_admission_once_its_holder_is_alone(is_taken):
     assert scenario.take_samples(RESTARTED)
 
 
+@pytest.mark.parametrize("outcome", [Outcome.DOUBTFUL, Outcome.SUSPECTED])
+def test_check_that_awaits_another_verifier_does_not_stop_admission(scenario, outcome):
+    scenario.report_outcome(FAULTY, outcome)
+    scenario.advance_while_polling(60)
+    assert not scenario.state.is_verification_behind
+    assert scenario.state.long_audit_task_count == 1
+
+
 @mark_known_issue("the ledger cannot tell a long audit from a verifier that hangs")
 def test_long_audit_leaves_the_last_slot_of_the_cell_to_other_checks():
     harness = Harness(verification=ALL_AUDITS)

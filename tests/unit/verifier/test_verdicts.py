@@ -55,7 +55,7 @@ def create_payload(score):
         (0.0, ScriptedRunner([Score(1.0)]), Outcome.PASS, 1.0),
         (None, ScriptedRunner([Score(0.5)]), Outcome.PASS, 0.5),
         (1.0, ScriptedRunner([Score(0.0), Score(0.0)]), Outcome.FAIL, 0.0),
-        (1.0, ScriptedRunner([Score(0.0), Score(1.0)]), Outcome.PASS, 0.0),
+        (1.0, ScriptedRunner([Score(0.0), Score(1.0)]), Outcome.ERROR, 0.0),
         (1.0, ScriptedRunner([Score(0.0)], is_scoring_deterministic=False), Outcome.PASS, 0.0),
         (1.0, ScriptedRunner([Score(0.0, ScoreStatus.TIMEOUT)]), Outcome.PASS, 0.0),
         (1.0, ScriptedRunner([Failure("crashed")]), Outcome.ERROR, 0.0),

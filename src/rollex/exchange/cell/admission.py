@@ -83,11 +83,11 @@ def enforce_retention(state: CellState, limit: int) -> bool:
 
 def update_verification_delay(state: CellState) -> None:
     cutoff_ms = state.time_ms - max(state.step_duration_ms, _MIN_VERIFICATION_DELAY_MS)
-    # A confirmation waits for one particular verifier, which says nothing about their throughput.
-    suspected_ids = {each.sample_id for entries in state.suspicions.values() for each in entries}
+    # A second attempt waits for one particular verifier, which says nothing about their throughput.
+    queues = state.rescore_queue, state.audit_queues[AuditKind.FLOOR]
     state.is_verification_behind = any(
-        next((queue[key] for key in queue if key not in suspected_ids), state.time_ms) < cutoff_ms
-        for queue in (state.rescore_queue, state.audit_queues[AuditKind.FLOOR])
+        next((queue[key] for key in queue if key not in attempts), state.time_ms) < cutoff_ms
+        for queue, attempts in zip(queues, state.failed_attempts, strict=True)
     ) or _has_assigned_backlog(state, cutoff_ms)
 
 

@@ -1,6 +1,6 @@
-"""A long audit or suspicion holds a worker's samples, and so their groups. Others replace those."""
+"""A long audit or retry holds a worker's samples, and so their groups. Others replace those."""
 
-from rollex.exchange.cell.assignments import compute_check_timeout_ms
+from rollex.exchange.cell.assignments import compute_check_timeout_ms, find_pending_rescore
 from rollex.exchange.cell.lifecycle import ACKNOWLEDGED
 from rollex.exchange.cell.state import CellState, IdSet
 
@@ -12,10 +12,11 @@ def update_long_audits(state: CellState) -> None:
         for audit in map(state.audits.get, verifier.audit_ids):
             if audit and not audit.is_detached and audit.first_assigned_at_ms < cutoff_ms:
                 worker_ids[audit.sample.worker_id] = None
-    for worker_id, suspicions in state.suspicions.items():
-        attempts = state.failed_attempts[suspicions[0].is_audit][suspicions[0].sample_id]
-        if any(entry.reported_at_ms < cutoff_ms for entry in attempts.values()):
-            worker_ids[worker_id] = None
+    for is_audit in (False, True):
+        for key, attempts in state.failed_attempts[is_audit].items():
+            sample = state.audits[key].sample if is_audit else find_pending_rescore(state, key)
+            if sample and any(entry.reported_at_ms < cutoff_ms for entry in attempts.values()):
+                worker_ids[sample.worker_id] = None
     group_ids = {
         sample.task_id // state.settings.group_size
         for worker_id in worker_ids

@@ -79,6 +79,7 @@ def _carry_volunteers(cell: CellState, series: RunSeries) -> CellState:
         enrollment_debts=cell.enrollment_debts,
         has_concurrent_verifiers=cell.has_concurrent_verifiers,
         has_failed_controls=cell.has_failed_controls,
+        failed_control_score=cell.failed_control_score,
     )
 
 

@@ -126,6 +126,8 @@ def report_verdicts(state: CellState, command: ReportVerdicts) -> None:
     verifier.last_seen_ms = state.time_ms
     if command.has_failed_controls:
         record_failed_controls(state)
+    if command.failed_control_score is not None:
+        state.failed_control_score = command.failed_control_score
     for verdict in command.verdicts:
         assigned_ids = verifier.get_assigned_ids(verdict.is_audit)
         if verdict.sample_id in assigned_ids:
@@ -249,6 +251,7 @@ def _describe_checks(state: CellState, verifier_id: int, checks: Checks) -> Assi
         is_sole_verifier(state, verifier_id, True),
         dict(state.weights_hashes) if checks.audits else {},
         state.has_failed_controls,
+        state.failed_control_score is not None,
     )
 
 
@@ -304,7 +307,9 @@ def _apply_failure(state: CellState, verdict: Verdict, audit_limit: int | None) 
 
 def _apply_rescore_verdict(state: CellState, verifier_id: int, verdict: Verdict) -> None:
     sample = state.samples.get(verdict.sample_id)
-    is_pass = verdict.outcome is _PASS
+    is_pass, failed_score = verdict.outcome is _PASS, state.failed_control_score
+    if failed_score is not None and is_pass and verdict.reward > failed_score:
+        state.failed_control_score = None
     if sample is None or not is_unscored(sample):
         if verdict.outcome is Outcome.SUSPECTED:
             resume_ended_rescore(state, verdict.sample_id)
