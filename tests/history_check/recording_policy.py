@@ -87,7 +87,13 @@ class RecordingPolicy(SyntheticPolicy):
 
 
 class FaultyEnvironment(SyntheticEnvironment):
+    # After the fault `fatal_completion`, scoring fails until the process restarts.
+    has_fatal_error = False
+
     def score_completion(self, problem, completion):
+        FaultyEnvironment.has_fatal_error |= completion == read_fault_value("fatal_completion")
+        if FaultyEnvironment.has_fatal_error:
+            raise RuntimeError("injected persistent scorer error")
         if delay_s := read_fault_value("score_delay_s"):
             time.sleep(delay_s)
         if draw_fault("score_error_rate"):
