@@ -7,6 +7,7 @@ from rollex.protocol.commands import AddBan, EndRun, Outcome, RemoveBan
 from rollex.protocol.limits import SAMPLES_PER_ARCHIVE_PAGE
 from rollex.protocol.records import BanCause, Trust
 from tests.support.exchange import check_invariants
+from tests.support.known_issues import mark_known_issue
 from tests.unit.exchange.test_audit_retention import publish_snapshots
 from tests.unit.exchange.test_faulty_verifiers import FAULTY, HEALTHY, Scenario
 
@@ -109,6 +110,35 @@ def test_payload_of_an_ended_check_is_released_after_its_verifier(scenario, outc
     assert not scenario.take_samples(SECOND)
     assert scenario.sample.payload_digest not in scenario.state.blobs.pinned
     check_invariants(scenario.state)
+
+
+def crash_verifiers(scenario, count):
+    """Return how many of `count` verifiers take the rescore. Each then times out."""
+    taken_count = 0
+    for verifier_id in range(10, 10 + count):
+        scenario.advance_time(6)
+        taken_count += bool(scenario.take_samples(verifier_id))
+    scenario.advance_time(6)
+    return taken_count
+
+
+@pytest.mark.parametrize("earlier_count", [0, 1, 2, 3])
+@pytest.mark.parametrize("event", ["expiry", "ban"])
+def test_rescore_at_which_every_verifier_exits_ends_after_its_sample(event, earlier_count):
+    scenario = Scenario(is_audit=False)
+    assert crash_verifiers(scenario, earlier_count) == earlier_count
+    if event == "ban":
+        scenario.apply(AddBan(0, "crashes verifiers"))
+    else:
+        scenario.publish(20)
+    assert crash_verifiers(scenario, 5) <= 1
+    assert scenario.sample.payload_digest not in scenario.state.blobs.pinned
+    check_invariants(scenario.state)
+
+
+@mark_known_issue("the ledger cannot tell which of a verifier's rescores has made it exit")
+def test_rescore_at_which_every_verifier_exits_ends_without_a_ban():
+    assert crash_verifiers(Scenario(is_audit=False), 50) < 50
 
 
 def test_second_suspicion_of_a_rescore_is_recorded_after_its_page_is_archived():

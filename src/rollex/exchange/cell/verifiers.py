@@ -158,8 +158,7 @@ def expire_verifiers(state: CellState) -> None:
             del sequences[next(iter(sequences))]
         reset_unattributable_mismatches(state)
         if state.rules_version >= 5:
-            # It may only be paused, and its late verdict on an overclaim needs the payload.
-            retain_rescores(state, verifier.rescore_ids)
+            _retain_until_next_timeout(state, verifier)
         for sample_id in verifier.rescore_ids:
             if find_pending_rescore(state, sample_id) is not None:
                 state.rescore_queue[sample_id] = state.time_ms
@@ -186,12 +185,28 @@ def drop_all_checks(state: CellState, *, keeps_suspicions: bool) -> None:
         if not (keeps_suspicions and is_audit_suspected(state, audit)):
             _drop_audit(state, sample_id, keeps_trust=True)
     for sample_id, sample in list(state.suspected_rescores.items()):
-        if Suspicion(sample_id, False) not in state.suspicions.get(sample.worker_id, ()):
+        if not _is_rescore_suspected(state, sample):
             end_suspected_rescore(state, sample_id)
         elif not keeps_suspicions:
             end_suspected_rescore(state, sample_id)
             forfeit_credit(state.workers[sample.worker_id])
             start_probation(state, state.workers[sample.worker_id])
+
+
+def _retain_until_next_timeout(state: CellState, verifier: Verifier) -> None:
+    """`verifier` may only be paused, and its late verdict on an overclaim needs the payload.
+
+    A payload that makes each verifier exit must still end with a ban or its expiry.
+    """
+    for sample_id in verifier.rescore_ids:
+        if (sample := state.suspected_rescores.get(sample_id)) is None:
+            retain_rescores(state, [sample_id])
+        elif not _is_rescore_suspected(state, sample):
+            end_suspected_rescore(state, sample_id)
+
+
+def _is_rescore_suspected(state: CellState, sample: Sample) -> bool:
+    return Suspicion(sample.sample_id, False) in state.suspicions.get(sample.worker_id, ())
 
 
 def _list_queues(state: CellState, is_audit: bool) -> list[dict[int, int]]:
