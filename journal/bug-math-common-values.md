@@ -14,7 +14,8 @@
 **Failed attempt.** The first version joined every list of relations, and a tester of the fixes broke it (tests/reproductions/rewards/wrong_math_conditions.py).
 `n=1 and n>2` lost against its own items, and one "or" made both `x≠1 or x≠2` and `x≠5 or x≠7` all numbers. Lists are now compared by their items first, and
 joined only if each item is needed. That tester also found primes dropped after a letter, `b` accepted for the label `(B)`, a degree sign that took
-its group's closing brace, and 0 for `\arccos\frac12=60^\circ`. All are fixed.
+its group's closing brace, and 0 for `\arccos\frac12=60^\circ`. Earlier fixes had also
+given 0 to `\sin 50^\circ = 0.766` against 0.766, and to `f(1)>f(2)` against `f(2)<f(1)`. All are fixed.
 
 **Cost.** `"$1,250"` and `1250` are now different references, so that case left `test_an_answer_loads_the_same_however_it_was_written` for a test of its rewards.
 `\cos 30` is in radians, and no longer equals `\cos 30^\circ`. `(1,2)` still equals both `1<x<2` and `x=1, y=2`, since the notation is ambiguous.

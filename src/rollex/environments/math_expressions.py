@@ -327,9 +327,20 @@ class _Comparison:
         constants = [side for side in sides if not (side.free_symbols or _is_function_value(side))]
         return all(
             self.is_equal(first, second)
+            or self._is_rounded_side(first, second)
             or (self._has_degrees and self._is_same_angle(first, second))
             for first, second in itertools.pairwise(constants)
         )
+
+    def _is_rounded_side(self, value: Any, decimal: Any) -> bool:
+        """In a chain, a decimal of any length may be the rounded value of the side before it."""
+        if not (isinstance(value, sympy.Expr) and isinstance(decimal, sympy.Expr)):
+            return False
+        value, decimal = value.doit(), decimal.doit()
+        if not (decimal.is_Rational and value.is_number and value.is_real):
+            return False
+        place_count = self._place_counts.get(abs(decimal), 0)
+        return place_count > 0 and bool(2 * 10**place_count * abs(value - decimal) <= 1)
 
     def _is_same_angle(self, first: Any, second: Any) -> bool:
         """The parser drops the degree sign of either one."""
@@ -473,5 +484,5 @@ def _compute_factor(expected: Any, actual: Any) -> Any:
 def _is_same_relation(expected: Any, actual: Any) -> bool:
     factor = _compute_factor(expected.lhs - expected.rhs, actual.lhs - actual.rhs)
     if not (factor.is_number and factor.is_real and factor != 0 and expected.free_symbols):
-        return bool(expected == actual)
+        return expected in (actual, actual.reversed)
     return bool(expected.rel_op == (actual if factor > 0 else actual.reversed).rel_op)

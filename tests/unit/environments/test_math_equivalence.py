@@ -237,6 +237,13 @@ uv'+u'v == u'v+v'u
 60^\circ != \arccos\frac13=60^\circ | 30^\circ = 60^\circ
 \frac{\pi}{3} == 60^\circ = \frac{\pi}{3}
 \frac{\pi}{3} != 30^\circ = \frac{\pi}{3} | \frac{\pi}{3}^\circ
+0.766 == \sin 50^\circ = 0.766
+0.766 != \sin 40^\circ = 0.766
+-1.41 == x = -\sqrt{2} = -1.41
+\sqrt{2} != \sqrt{2} = 1.41
+1.5 != \sqrt{2} = 1.5
+f'(2)<f'(1) == f'(1)>f'(2)
+f'(2)<f'(1) != f'(1)<f'(2) | f'(1) \ge f'(2) | f(1)>f(2)
 """
 
 
