@@ -9,3 +9,5 @@
 **Fix.** Such a line is an error if it has counts in the columns `machines` and `reputation`.
 
 **Tests.** The case "above the header" in tests/unit/admin/test_account_files.py; tests/reproductions/operator/rows_above_header_are_dropped.py.
+
+A second tester found that a row with one bad number was still skipped. One valid number now suffices, so a title with a number in either column is refused too.

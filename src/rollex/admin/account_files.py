@@ -125,12 +125,13 @@ def _read_csv(text: str) -> _NumberedRecords:
 def _check_title_lines(lines: list[str], delimiter: str, columns: list[str]) -> None:
     """Refuse a row that a sort has moved above the header, which would be skipped as a title."""
     for line_number, line in enumerate(lines, 1):
-        with contextlib.suppress(csv.Error, KeyError, ValueError):
-            cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
-            record = dict(zip(columns, cells, strict=False))
-            for column in ("machines", "reputation"):
-                _parse_count(column, record[column])
-            raise _RowError(line_number, "this row is above the header; move the header to the top")
+        for column in ("machines", "reputation"):
+            with contextlib.suppress(csv.Error, KeyError, ValueError):
+                cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
+                _parse_count(column, dict(zip(columns, cells, strict=False))[column])
+                raise _RowError(
+                    line_number, "this row is above the header; move the header to the top"
+                )
 
 
 def _find_header(lines: list[str]) -> tuple[int, str, list[str]]:
