@@ -10,7 +10,7 @@ from rollex.exchange.cell.archive import store_page
 from rollex.protocol.batches import BatchContents, BatchId
 from rollex.protocol.blobs import BULK_RECEIPT_LIFETIME_MS
 from rollex.protocol.commands import EndStaging, FollowRoot, RecordBackup, ReducePage
-from rollex.protocol.queries import GetCellUpdate, GetCompaction
+from rollex.protocol.queries import GetCellUpdate, GetCompaction, IsCheckpointDue
 from rollex.protocol.settings import RetentionSettings
 from tests.support.checkpoints import CheckpointHarness
 from tests.support.exchange import check_invariants, create_upload
@@ -116,3 +116,16 @@ def test_no_page_is_reduced_while_a_backup_runs():
     harness.publish()
     harness.apply(reduction)
     assert state.archived_pages[0] != digest
+
+
+def test_backup_makes_no_checkpoint_due():
+    harness = CheckpointHarness(retention=RetentionSettings(disk_limit_mb=1))
+    volunteer, harness.checkpoint_bytes = harness.add_volunteer(), 420_000
+    train_steps(harness, volunteer, 1, has_checkpoint=True)
+    harness.apply(RecordBackup(BACKUP_ID, 1, is_complete=False))
+    volunteer.submit_samples(8)
+    harness.verify_all()
+    for has_checkpoint in (True, False):
+        harness.seal_samples(harness.claim_samples(4)[0])
+        assert not harness.exchange.query(IsCheckpointDue())
+        harness.publish(has_checkpoint=has_checkpoint)

@@ -3,6 +3,7 @@
 from rollex.exchange.cell.admission import BLOB_SHARE_OF_DISK, count_free_bytes
 from rollex.exchange.cell.compaction import RECORD_SHARE_OF_BLOBS, count_record_bytes
 from rollex.exchange.cell.state import CellState
+from rollex.exchange.uploads import count_backup_only_bytes
 from rollex.protocol.cells import CellDiskUse
 from rollex.protocol.commands import Publication
 from rollex.protocol.errors import Reason, RefusedError
@@ -55,9 +56,10 @@ def _estimate_sealed_bytes(state: CellState) -> float:
 
 
 def _estimate_spare_bytes(state: CellState) -> float:
-    """Return the free bytes if one minimal step were all the unconsumed work."""
+    """Return the free bytes if one minimal step were all the unconsumed work, and no backup ran."""
     covered_batches = (*state.covered_batches, *state.backup_batches.values())
     covered_count = sum(len(batch.sample_ids) for batch in covered_batches)
     live_count = sum(state.state_counts[: SampleState.CONSUMED]) - len(state.prepared_ids)
     excess_count = covered_count + live_count - state.settings.min_batch_samples
-    return count_free_bytes(state) + excess_count * state.mean_payload_size
+    free_bytes = count_free_bytes(state) + count_backup_only_bytes(state)
+    return free_bytes + excess_count * state.mean_payload_size
