@@ -101,7 +101,7 @@ async def _complete_backup(
     # Its restore would continue the run with samples of the lost steps recorded as consumed.
     check_no_cell_is_ahead(state.root)
     # Before the completion, which drops the oldest backup: this one may yet fail.
-    await write_checkpoint_record(config, state.root)
+    await write_checkpoint_record(config, clients.ledger, state.root)
     kept_count = kept_count or max(start.kept_count, state.root.kept_backup_count)
     completion = replace(start, kept_count=kept_count, is_complete=True)
     record_backup(state.root, completion)

@@ -9,11 +9,13 @@ import logging
 
 import msgspec
 
+from rollex.cluster.clients import ADMIN_TIMEOUT_S
 from rollex.cluster.config.credentials import load_security
 from rollex.cluster.config.schema import LEDGER_NODE_COUNT, Config
 from rollex.exchange.root.backups import adopt_checkpoints, list_needed_checkpoints
 from rollex.exchange.root.state import RootState
 from rollex.ledger.client.replica_protocol import Method
+from rollex.ledger.client.replicas import LedgerClient
 from rollex.protocol.errors import RollexError
 from rollex.protocol.queries import ListNeededCheckpoints
 from rollex.protocol.records import Checkpoint
@@ -24,9 +26,11 @@ _WRITE_TIMEOUT_S = 5.0
 _logger = logging.getLogger(__name__)
 
 
-async def write_checkpoint_record(config: Config, root: RootState) -> None:
+async def write_checkpoint_record(config: Config, ledger: LedgerClient, root: RootState) -> None:
     """A node's failure must not fail the backup."""
-    needed = list_needed_checkpoints(root, ListNeededCheckpoints())
+    # `root` predates the backups that have started since, and whose record this one replaces.
+    latest = await ledger.query(ListNeededCheckpoints(), timeout_s=ADMIN_TIMEOUT_S)
+    needed = dict.fromkeys((*list_needed_checkpoints(root, ListNeededCheckpoints()), *latest))
     external = [checkpoint for checkpoint in needed if isinstance(checkpoint.location, str)]
     data, security = msgspec.json.encode(external), load_security(config.select_cell(0))
 

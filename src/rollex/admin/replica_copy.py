@@ -50,7 +50,12 @@ async def copy_replica(ledger: LedgerClient, cell_id: bytes, node_index: int | N
     node = await _wait_for_durable_commits(ledger, node_index)
     with tempfile.TemporaryDirectory(prefix="rollex-backup-") as name:
         directory, unused_marker = Path(name, "replica").resolve(), Path(name, "marker")
-        await _download_files(ledger, node.node_index, directory)
+        try:
+            await _download_files(ledger, node.node_index, directory)
+        except UnavailableError as error:
+            raise SourceChangedError(
+                f"node {node.node_index} stopped answering: {error}"
+            ) from error
         # The copy is like the directory after a power loss.
         storage = ReplicaStorage(directory, unused_marker, cell_id, Disk())
         try:

@@ -1,11 +1,15 @@
-"""A backup's file I/O leaves the event loop free to renew its staging."""
+"""A backup copes with a slow disk, a paused node and another backup."""
 
 import asyncio
 import contextlib
 from unittest.mock import AsyncMock, Mock
 
-from rollex.admin import backup
+import pytest
+
+from rollex.admin import backup, checkpoint_record, replica_copy
 from rollex.exchange.machine import Exchange
+from rollex.protocol.errors import UnavailableError
+from rollex.protocol.records import Checkpoint
 
 
 async def test_event_loop_runs_while_a_blob_is_checked_or_written(monkeypatch, tmp_path):
@@ -25,3 +29,25 @@ async def test_event_loop_runs_while_a_blob_is_checked_or_written(monkeypatch, t
     await backup.copy_to_backup(Mock(cells=[Mock()]), [state], tmp_path)
 
     writer.add_blob.assert_called_once_with(bytes(32), b"data", is_public=False)
+
+
+async def test_attempt_is_repeated_if_its_node_stops_answering(monkeypatch):
+    monkeypatch.setattr(replica_copy, "_wait_for_durable_commits", AsyncMock())
+    ledger = Mock(list_files=AsyncMock(side_effect=UnavailableError("silent for 2 s")))
+    with pytest.raises(replica_copy.SourceChangedError, match="silent for 2 s"):
+        await replica_copy.copy_replica(ledger, bytes(16), 0)
+
+
+async def test_record_includes_the_checkpoint_of_a_backup_that_started_later(monkeypatch):
+    root, node = Exchange().state.root, Mock(call=AsyncMock())
+    root.checkpoint = Checkpoint(1, bytes(32), "s3://earlier")
+    ledger = Mock(query=AsyncMock(return_value=[Checkpoint(3, bytes(32), "s3://later")]))
+    monkeypatch.setattr(checkpoint_record, "load_security", Mock())
+    monkeypatch.setattr(checkpoint_record, "RpcClient", Mock(return_value=node))
+
+    config = Mock(ledger=Mock(replica_addresses=["node"]))
+    await checkpoint_record.write_checkpoint_record(config, ledger, root)
+
+    _, data = node.call.call_args.args
+    assert b"s3://earlier" in data
+    assert b"s3://later" in data
