@@ -11,10 +11,13 @@ from that time, the forger had lost its trust but was never banned.
 A new run may have another policy, so it cannot do that. `run new` therefore waits until no mismatch is pending, and refuses if one from before the command is
 undecided after 60 s. `--discard-mismatches` is for a run whose verifiers cannot work at all.
 
+**Failed attempt.** `run new --from-version` waited too. An independent model tester of the fixes showed that training then deleted the chosen checkpoint, which is worse than a
+missed ban. It does not wait now (`test_start_from_a_checkpoint_waits_for_no_mismatch`).
+
 **Rejected.** Banning every suspected worker at the run's end would ban the honest ones that a faulty verifier suspects. A refusal by the ledger would let a
 forger with many keys prevent `run new`.
 
-**Left.** These forfeit the worker's trust, as before: a mismatch in a cell that does not answer `run new`, one that is reported during the command and is
+**Left.** These forfeit the worker's trust, as before: a mismatch at `run new --from-version`, one in a cell that does not answer `run new`, one that is reported during the command and is
 still pending when it ends the run, and those of a backup's third or later attempt. Those attempts omit them because a decided check's payload can be deleted during the copy.
 
 **Cost.** `run new` can wait 60 s, and 3 s more for a cell that is down. A backup can have one more snapshot for each old version that such a check needs.

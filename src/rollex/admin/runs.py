@@ -53,7 +53,8 @@ async def end_run(
     start = (
         None if start_version is None else _get_point(restart_points, start_version, start_run_id)
     )
-    if view and not can_discard_mismatches:
+    # Training goes on during the wait, and its next checkpoint could delete `start`.
+    if view and start is None and not can_discard_mismatches:
         await wait_for_confirmations(clients)
     command = EndRun(view.manifest.run_id if view else b"", start)
     await clients.ledger.submit(command, timeout_s=ADMIN_TIMEOUT_S)

@@ -200,3 +200,16 @@ async def test_slow_export_keeps_its_files_while_training_releases_them(tmp_path
         monkeypatch.setattr(runs, "fetch_weights", train_and_fetch)
         assert await export_version(cluster, 0) == build_trainer_state(0).weights
         await poll_until(lambda: is_deleted(snapshot.file.index_digest))
+
+
+async def test_start_from_a_checkpoint_waits_for_no_mismatch(tmp_path, monkeypatch):
+    async def replace_checkpoint(_clients):
+        await publish_versions(cluster, 1, checkpoint_version=1)
+
+    async with open_cluster(tmp_path / "run") as cluster:
+        await publish_versions(cluster, 1, checkpoint_version=1)
+        monkeypatch.setattr(runs, "wait_for_confirmations", replace_checkpoint)
+        await runs.end_run(cluster.clients, 1)
+        async with connect_learner(cluster.config_path) as client:
+            resume = await client.open_session(lambda: build_trainer_state(100))
+        assert resume.checkpoint == build_trainer_state(1).checkpoint
