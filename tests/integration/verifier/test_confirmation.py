@@ -315,6 +315,31 @@ async def test_verifier_whose_scores_are_too_high_refutes_no_overclaim(monkeypat
         assert state.bans
 
 
+@mark_known_issue("a scorer that is too high only for the disputed answer passes its controls")
+async def test_verifier_that_accepts_only_forged_answers_refutes_no_overclaim(monkeypatch):
+    scores_by_completion, new_score, healthy_scores = {}, Score(0.0), []
+
+    def score_completion(_environment, _problem, completion, *_):
+        return scores_by_completion.setdefault(completion, new_score)
+
+    monkeypatch.setattr(SyntheticEnvironment, "score_completion", score_completion)
+    async with (
+        open_memory_cluster() as cluster,
+        run_scripted_verifier(cluster, scores=healthy_scores),
+        run_scripted_verifier(cluster),
+    ):
+        state, volunteer = cluster.state, cluster.add_volunteer()
+        await wait_until(lambda: len(state.verifiers) == 2)
+        await volunteer.submit_samples()
+        await wait_until(lambda: count_decided_samples(state))
+        healthy_scores += [new_score] * 1000
+        new_score = Score(1.0)
+        while len(healthy_scores) == 1000:
+            await volunteer.submit_samples()
+            await wait_until(lambda: not state.state_counts[SampleState.ACKNOWLEDGED])
+        assert state.bans
+
+
 async def test_mismatch_on_both_verifiers_bans():
     async with (
         open_memory_cluster(verification=ALL_AUDITS) as cluster,
