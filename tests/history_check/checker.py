@@ -758,14 +758,17 @@ class Run:
             end = min(causes, default=math.inf) - 30
             self.counts["trusted_workers"] += reveals[0]["time"] < end
             min_draw = RAISED_AUDIT_RATE if owed_counts[name] else floor
+            # After a forfeit, only about eight audits have a draw above the raised rate.
+            audit_count = FORFEIT_AUDIT_COUNT // 4 if owed_counts[name] else FORFEIT_AUDIT_COUNT
             indexes = [
                 index
                 for index, reveal in enumerate(reveals)
                 if reveal["sample_id"] in extra_ids
                 and reveal["time"] < end
                 and self.draw_uniform(reveal["sample_id"]) >= min_draw
-            ][owed_counts[name] :]
-            for first, last in zip(indexes, indexes[FORFEIT_AUDIT_COUNT - 1 :], strict=False):
+                and index >= owed_counts[name]
+            ]
+            for first, last in zip(indexes, indexes[audit_count - 1 :], strict=False):
                 if last - first < FORFEIT_SAMPLE_COUNT:
                     detail = f"{name} is audited like a newcomer from {reveals[first]}"
                     self.report_violation("lost_trust", detail)

@@ -292,6 +292,18 @@ class MutationBuilder:
         added = [event | {"run_id": key, "sample_ids": [*run.reveals]} for key, run in runs]
         return "lost_trust", [], added
 
+    def plant_lost_trust_after_owed_audit(self):
+        """Audit the workers that owe an audit at a newcomer's rate, which falls as 12/(12+n)."""
+        event, added = self.create_event("audits_assigned", self.end_time, spare_count=0), []
+        for run_id, run in self.history.runs.items():
+            for name in run.count_owed_audits():
+                keys = [key for key, reveal in run.reveals.items() if reveal["name"] == name]
+                drawn = [k for n, k in enumerate(keys) if run.draw_uniform(k) < 12 / (12 + n)]
+                added.append(event | {"run_id": run_id, "sample_ids": drawn})
+        if not (added and self.history.counts["trusted_workers"]):
+            raise StopIteration
+        return "lost_trust", [], added
+
     def plant_false_move(self):
         welcome = self.events["welcome"][-1]
         arguments = ["account", "move", "--to", "99", welcome["account"]]
