@@ -10,4 +10,4 @@
 
 **Tests.** The case "above the header" in tests/unit/admin/test_account_files.py; tests/reproductions/operator/rows_above_header_are_dropped.py.
 
-A second tester found that a row with one bad number was still skipped. One valid number now suffices, so a title with a number in either column is refused too.
+A second tester found that a row with one bad number was still skipped. One valid number now suffices if the line has both columns. A first attempt without that condition refused the title "Exported on January 9, 2027".

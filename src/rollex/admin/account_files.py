@@ -128,7 +128,11 @@ def _check_title_lines(lines: list[str], delimiter: str, columns: list[str]) -> 
         for column in ("machines", "reputation"):
             with contextlib.suppress(csv.Error, KeyError, ValueError):
                 cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
-                _parse_count(column, dict(zip(columns, cells, strict=False))[column])
+                record = dict(zip(columns, cells, strict=False))
+                # A title with a date, such as "January 9, 2027", has fewer cells than a row.
+                if not record.keys() >= {"machines", "reputation"}:
+                    break
+                _parse_count(column, record[column])
                 raise _RowError(
                     line_number, "this row is above the header; move the header to the top"
                 )

@@ -24,6 +24,7 @@ def read_text(tmp_path, text):
         HEADER + "Zoë 東,2,1000\n007,1500,0\n",
         "\ufeffaccount,machines,reputation\r\n\r\nZoë 東,2,1000\r\n,,\r\n007,1500,0",
         "Registry\n\nAccount;Machines;Prior reputation\nZoe\u0308\u00a0東;2,0;1 000\n007;1.500;0\n",
+        "Exported on January 9, 2027\n" + HEADER + "Zoë 東,2,1000\n007,1500,0\n",
         'note\treputation\t"account"\tmachines\nx\t1E+03\t Zoë 東 \t2.0\ny\t0\t007\t1,500\n',
         'account,"place (city, country)",machines,reputation,year\n'
         'Zoë 東,"Oslo, Norway",2,1000,2021\n007,,1500,0,2026\n',
