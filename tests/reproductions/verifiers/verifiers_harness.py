@@ -6,9 +6,17 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).absolute().parents[2] / "history_check"))
 from checker import load_history
 from cluster import wait_until
+from proxy import Shaper
 from reproduction import run_reproduction
 
-__all__ = ["list_events", "list_verdicts", "run_reproduction", "start_fleet", "wait_until"]
+__all__ = [
+    "Shaper",
+    "list_events",
+    "list_verdicts",
+    "run_reproduction",
+    "start_fleet",
+    "wait_until",
+]
 
 SMALL_STEPS = {"min_batch_samples": 64, "max_batch_samples": 128}
 NO_SCREEN = {"withhold_rate": 0}
