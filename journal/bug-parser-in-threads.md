@@ -6,6 +6,9 @@
 
 **Cause.** Rows are checked in several threads, and `ast.parse` of Python 3.11.7 is not thread-safe (CPython gh-106905).
 
-**Fix.** The `python` environment parses under one lock. The calls held the interpreter's lock anyway, so it costs nothing.
+**A partial fix.** A lock stopped other threads. Then pytest crashed in its own `ast.parse`, in the report of an expected failure. A garbage collection inside the call
+can also run a finalizer that formats a traceback, which parses in the same thread.
+
+**Fix.** The `python` environment parses under a lock, with garbage collection disabled. tests/conftest.py disables it during a report.
 
 **Test.** tests/unit/environments/test_python_syntax.py.

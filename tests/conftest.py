@@ -1,5 +1,7 @@
+import gc
 import os
 
+import pytest
 from hypothesis import HealthCheck, settings
 
 from rollex.subprocesses import count_usable_cores
@@ -25,3 +27,16 @@ def pytest_collection_modifyitems(items):
 def pytest_xdist_auto_num_workers():
     """The default ignores CPU affinity."""
     return count_usable_cores()
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport():
+    """The report of a failure, even an expected one, calls `ast.parse`.
+
+    On Python 3.11 that raises SystemError if a finalizer formats a traceback meanwhile.
+    """
+    gc.disable()
+    try:
+        return (yield)
+    finally:
+        gc.enable()

@@ -1,13 +1,23 @@
 """Parses Python source from several threads."""
 
 import ast
+import gc
 import threading
 
-# `ast.parse` of Python 3.11 and 3.12 keeps its recursion depth in state that all threads share. If
-# a garbage collection switches threads during a call, it raises SystemError (CPython gh-106905).
-_PARSER_LOCK = threading.RLock()
+_PARSER_LOCK = threading.Lock()
 
 
 def parse_module(source: str) -> ast.Module:
+    """Like `ast.parse`, which on Python 3.11 is not reentrant (CPython gh-106905).
+
+    A garbage collection inside it can switch threads, or run a finalizer that formats a traceback.
+    If either parses too, it raises SystemError.
+    """
     with _PARSER_LOCK:
-        return ast.parse(source)
+        was_enabled = gc.isenabled()
+        gc.disable()
+        try:
+            return ast.parse(source)
+        finally:
+            if was_enabled:
+                gc.enable()

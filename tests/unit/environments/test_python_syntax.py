@@ -1,5 +1,6 @@
 """Rows are checked in several threads, and each parses Python source."""
 
+import ast
 import gc
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -21,3 +22,16 @@ def test_threads_can_switch_during_a_garbage_collection_inside_the_parser():
     finally:
         gc.callbacks.remove(switch_thread)
     assert [len(module.body) for module in modules] == [500] * 16
+
+
+def test_garbage_collection_cannot_reenter_the_parser():
+    def parse_again(_phase, _details):
+        ast.parse("x = 1")
+
+    gc.callbacks.append(parse_again)
+    try:
+        module = parse_module("assert f(1) == 2\n" * 500)
+    finally:
+        gc.callbacks.remove(parse_again)
+    assert len(module.body) == 500
+    assert gc.isenabled()
