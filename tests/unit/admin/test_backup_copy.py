@@ -51,3 +51,23 @@ async def test_record_includes_the_checkpoint_of_a_backup_that_started_later(mon
     _, data = node.call.call_args.args
     assert b"s3://earlier" in data
     assert b"s3://later" in data
+
+
+async def test_attempt_after_run_new_belongs_to_the_new_run(monkeypatch, tmp_path):
+    ledger, has_old_run = AsyncMock(), False
+
+    def leave_run():
+        nonlocal has_old_run
+        has_old_run = False
+
+    async def complete_backup(*_):
+        nonlocal has_old_run
+        assert not has_old_run
+        has_old_run = True
+        raise replica_copy.SourceChangedError("no store holds blob")
+
+    ledger.leave_run = leave_run
+    monkeypatch.setattr(backup, "_complete_backup", complete_backup)
+    monkeypatch.setattr(backup, "call_cells", AsyncMock())
+    with pytest.raises(replica_copy.SourceChangedError):
+        await backup.write_backup(Mock(), Mock(ledger=ledger), tmp_path, None)
