@@ -170,6 +170,8 @@ class AssignedChecks(Checks):
     has_failed_controls: bool = False
     # Whether no rescore has passed with a reward above a report's `failed_control_score`.
     has_failed_score_controls: bool = False
+    # The confirming IDs for which control samples must take the place of a second opinion.
+    self_confirming_ids: list[int] = []
 
 
 class TakeChecks(Command[AssignedChecks]):
@@ -212,6 +214,8 @@ class Verdict(Struct, array_like=True, gc=False):
     evidence: Sample | None = None
     # Set on a rescore that took far longer than usual, or whose prefix audit did not pass.
     needs_audit: bool = False
+    # Set on the ERROR of a verifier that has found that it passes forgeries.
+    is_too_lenient: bool = False
 
 
 class ReportVerdicts(Command[None]):

@@ -9,6 +9,9 @@ import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from functools import partial
+from typing import TypeVar
+
+from msgspec.structs import replace
 
 from rollex.execution.interface import Runner, UseVersion
 from rollex.ledger.client.blobs import BlobClient
@@ -31,8 +34,9 @@ from rollex.verifier.verdicts import (
 _MAX_CONTROL_COUNT = 4
 _IDS_PER_READ = 512
 _MAX_READ_COUNT = 8
+_PAYLOADS_PER_READ = 32
 # A cell that is cut off from the root answers no read of samples, and must still ban.
-_SEARCH_TIMEOUT_S = 3.0
+_READ_TIMEOUT_S = 3.0
 _REPORT_TIMEOUT_S = 10.0
 # A faulty peer may suspect thousands of samples at once.
 _REFUTATION_CHECK_INTERVAL_S = 1.0
@@ -44,6 +48,7 @@ _CONTROL_STATES = (
     SampleState.CONSUMED,
 )
 
+_T = TypeVar("_T")
 _Control = tuple[Sample, bytes]
 _RunCheck = Callable[[list[Sample], list[bytes]], Awaitable[list[Verdict]]]
 
@@ -86,7 +91,7 @@ class Controls:
                 return None
             return abs(sample.version - failed.version) + len(sample.segments)
 
-        controls = await self._find_controls(failed, rank_sample)
+        controls = await self._find_controls(failed, rank_sample, is_rescore=False)
         reexecute = partial(reexecute_samples, self._runner, use_version, self._problems)
         report = ReportVerdicts(self._verifier_id, [], has_failed_controls=True)
         is_required = checks.has_failed_controls and not self._has_passed_audit
@@ -102,7 +107,7 @@ class Controls:
             is_comparable = sample.encoded_environment == failed.encoded_environment
             return -sample.reward if is_comparable else None
 
-        controls = _select_agreed_scores(await self._find_controls(failed, rank_sample))
+        controls = await self._find_controls(failed, rank_sample, is_rescore=True)
         rescore = partial(rescore_samples, self._runner, self._problems)
         report = ReportVerdicts(self._verifier_id, [], failed_control_score=score)
         is_required = checks.has_failed_score_controls and self._max_passed_score <= score
@@ -119,9 +124,7 @@ class Controls:
         if time.monotonic() < self._next_refutation_check_at:
             return passed
         raised_ids = []
-        for sample, payload in _select_agreed_scores(
-            await self._find_controls(disputed, rank_sample)
-        ):
+        for sample, payload in await self._find_controls(disputed, rank_sample, is_rescore=True):
             [verdict] = await rescore_samples(self._runner, self._problems, [sample], [payload])
             if verdict.outcome is Outcome.PASS and verdict.reward > (sample.reward or 0.0):
                 raised_ids.append(sample.sample_id)
@@ -131,7 +134,7 @@ class Controls:
         if not raised_ids:
             return passed
         detail = f"this verifier is faulty: it scores samples {raised_ids} above their rewards"
-        return create_verdict(disputed, False, Outcome.ERROR, detail)
+        return replace(create_verdict(disputed, False, Outcome.ERROR, detail), is_too_lenient=True)
 
     async def _check_controls(
         self,
@@ -154,53 +157,69 @@ class Controls:
             )
 
     async def _find_controls(
-        self, failed: Sample, rank_sample: Callable[[Sample], float | None]
+        self, failed: Sample, rank_sample: Callable[[Sample], float | None], *, is_rescore: bool
     ) -> list[_Control]:
         """Prefer samples of low rank, and omit those of rank None."""
+        end_ids = range(failed.sample_id + _IDS_PER_READ // 2, 1, -_IDS_PER_READ)[:_MAX_READ_COUNT]
         with suppress(TimeoutError, RollexError):
-            async with asyncio.timeout(_SEARCH_TIMEOUT_S):
-                samples = await self._find_samples(failed.sample_id, rank_sample)
-                if not samples:
-                    return []
-                digests = [sample.payload_digest for sample in samples]
-                deleted_digests = await self._ledger.query(ListDeletedBlobs(digests))
-                # A read of bundled payloads first waits for the status of every node.
-                if kept := [s for s in samples if s.payload_digest not in deleted_digests]:
-                    samples = kept
-                    payloads = await read_check_payloads(self._ledger, self._blobs, samples)
-                else:
-                    payloads = await read_retained_payloads(self._ledger, self._blobs, samples)
-                pairs = zip(samples, payloads, strict=True)
-                return [(sample, payload) for sample, payload in pairs if payload is not None]
+            for end_id in end_ids:
+                candidates = await self._find_samples(end_id, rank_sample)
+                if controls := await self._select_controls(candidates, is_rescore):
+                    return controls
         return []
 
+    async def _select_controls(self, candidates: list[Sample], is_rescore: bool) -> list[_Control]:
+        controls: dict[int, _Control] = {}
+        first_samples: dict[int, Sample] = {}
+        for sample in candidates:
+            first_samples.setdefault(sample.worker_id, sample)
+        samples, is_first_read = [*first_samples.values()][:_MAX_CONTROL_COUNT], True
+        while samples and len(controls) < _MAX_CONTROL_COUNT:
+            for sample, payload in await self._read_payloads(samples, is_first_read):
+                # The worker and a verifier must have computed the same score.
+                if not is_rescore or decode_accepted_payload(payload).score == sample.reward:
+                    controls.setdefault(sample.worker_id, (sample, payload))
+            read_ids = {sample.sample_id for sample in samples}
+            candidates = [
+                sample
+                for sample in candidates
+                if sample.sample_id not in read_ids and sample.worker_id not in controls
+            ]
+            samples, is_first_read = candidates[:_PAYLOADS_PER_READ], False
+        return [*controls.values()][:_MAX_CONTROL_COUNT]
+
+    async def _read_payloads(self, samples: list[Sample], can_read_bundles: bool) -> list[_Control]:
+        digests = [sample.payload_digest for sample in samples]
+        deleted_digests = await _limit_wait(self._ledger.query(ListDeletedBlobs(digests)))
+        if kept := [s for s in samples if s.payload_digest not in deleted_digests]:
+            samples = kept
+            payloads = await _limit_wait(read_check_payloads(self._ledger, self._blobs, samples))
+        elif can_read_bundles:
+            # This first waits for the status of every node.
+            payloads = await _limit_wait(read_retained_payloads(self._ledger, self._blobs, samples))
+        else:
+            return []
+        pairs = zip(samples, payloads, strict=True)
+        return [(sample, payload) for sample, payload in pairs if payload is not None]
+
     async def _find_samples(
-        self, near_id: int, rank_sample: Callable[[Sample], float | None]
+        self, end_id: int, rank_sample: Callable[[Sample], float | None]
     ) -> list[Sample]:
         ranked: list[tuple[float, Sample]] = []
-        for end_id in range(near_id + _IDS_PER_READ // 2, 1, -_IDS_PER_READ)[:_MAX_READ_COUNT]:
-            sample_ids = range(max(1, end_id - _IDS_PER_READ), end_id)
-            for sample in await read_samples(self._ledger, self._blobs, sample_ids):
-                if sample is None or sample.state not in _CONTROL_STATES:
-                    continue
-                is_loaded = sample.problem_index < len(self._problems)
-                if is_loaded and (rank := rank_sample(sample)) is not None:
-                    ranked.append((rank, sample))
-            if ranked:
-                break
-        by_worker_id: dict[int, Sample] = {}
-        for _, sample in sorted(ranked, key=lambda pair: (pair[0], -pair[1].sample_id)):
-            by_worker_id.setdefault(sample.worker_id, sample)
-        return [*by_worker_id.values()][:_MAX_CONTROL_COUNT]
+        sample_ids = range(max(1, end_id - _IDS_PER_READ), end_id)
+        for sample in await _limit_wait(read_samples(self._ledger, self._blobs, sample_ids)):
+            if sample is None or sample.state not in _CONTROL_STATES:
+                continue
+            is_loaded = sample.problem_index < len(self._problems)
+            if is_loaded and (rank := rank_sample(sample)) is not None:
+                ranked.append((rank, sample))
+        return [sample for _, sample in sorted(ranked, key=lambda p: (p[0], -p[1].sample_id))]
 
 
-def _select_agreed_scores(controls: list[_Control]) -> list[_Control]:
-    """Keep those for which the worker and a verifier have computed the same score."""
-    return [
-        (sample, payload)
-        for sample, payload in controls
-        if decode_accepted_payload(payload).score == sample.reward
-    ]
+async def _limit_wait(read: Awaitable[_T]) -> _T:
+    # On Python 3.11, `asyncio.wait_for` loses a cancellation that coincides with the result.
+    async with asyncio.timeout(_READ_TIMEOUT_S):
+        return await read
 
 
 async def _run_controls(controls: list[_Control], run_check: _RunCheck) -> bool:

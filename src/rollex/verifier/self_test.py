@@ -91,7 +91,7 @@ class SelfTest:
         if control.outcome is not verdict.outcome:
             return verdict
         detail = f"this verifier is faulty: its outcome for a known forgery is {control.outcome}"
-        return create_verdict(sample, True, Outcome.ERROR, detail)
+        return replace(create_verdict(sample, True, Outcome.ERROR, detail), is_too_lenient=True)
 
     async def check_policy(self, weights: Weights) -> None:
         """Raise `MachineFaultError` unless an audit that has just used `weights` is reliable."""

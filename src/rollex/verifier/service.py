@@ -297,7 +297,7 @@ class _Verifier:
                 )
             await self._self_test.check_scorer(samples, payloads, verdicts)
             self._controls.record_passes(verdicts)
-            if checks.is_sole_scorer and (failed := _find_failed_sample(verdicts)):
+            if failed := _find_unconfirmed_failure(checks, False, verdicts):
                 # The worker's samples are held during the controls and the next poll.
                 for verdict in verdicts:
                     is_first = verdict.sample_id not in checks.confirming_rescore_ids
@@ -377,7 +377,7 @@ class _Verifier:
                 self._add_verdict(verdicts[index])
             for index in repeated_indexes.values():
                 [verdicts[index]] = await run_audits([samples[index]], [payloads[index]])
-            if checks.is_sole_auditor and (failed := _find_failed_sample(verdicts)):
+            if failed := _find_unconfirmed_failure(checks, True, verdicts):
                 await self._controls.check_policy(failed, use_version, checks)
         return verdicts
 
@@ -401,6 +401,15 @@ class _Verifier:
 
 def _is_sole_verifier(checks: AssignedChecks, is_audit: bool) -> bool:
     return checks.is_sole_auditor if is_audit else checks.is_sole_scorer
+
+
+def _find_unconfirmed_failure(
+    checks: AssignedChecks, is_audit: bool, verdicts: list[Verdict]
+) -> Sample | None:
+    """Return a sample whose worker this verifier would ban without a second opinion."""
+    if not _is_sole_verifier(checks, is_audit):
+        verdicts = [each for each in verdicts if each.sample_id in checks.self_confirming_ids]
+    return _find_failed_sample(verdicts)
 
 
 def _find_failed_sample(verdicts: list[Verdict]) -> Sample | None:

@@ -155,6 +155,23 @@ async def test_only_verifier_exits_when_it_fails_samples_that_have_passed(
             assert "would ban honest workers" in str(task.exception())
 
 
+async def test_verifier_beside_a_peer_that_only_errs_runs_its_controls():
+    async with (
+        open_memory_cluster() as cluster,
+        run_scripted_verifier(cluster, scores=(scores := [])) as task,
+    ):
+        state, volunteer = cluster.state, cluster.add_volunteer()
+        await volunteer.submit_samples()
+        await wait_until(lambda: count_decided_samples(state))
+        async with run_scripted_verifier(cluster, scores=[Failure("no sandbox")] * 1000):
+            await wait_until(lambda: len(state.verifiers) == 2)
+            scores += [Score(-1.0)] * 1000
+            await volunteer.submit_samples()
+            await wait_until(lambda: task.done() or state.bans)
+        assert not state.bans
+        assert "would ban honest workers" in str(task.exception())
+
+
 @pytest.mark.parametrize("is_repaired", [False, True])
 async def test_verifier_that_failed_its_controls_needs_a_pass_to_ban_without_them(
     monkeypatch, is_repaired

@@ -162,7 +162,8 @@ class Attacker:
 
     async def _submit_queued(self, session: RawSession) -> None:
         try:
-            entry = await asyncio.wait_for(self._queue.get(), HEARTBEAT_INTERVAL_S)
+            async with asyncio.timeout(HEARTBEAT_INTERVAL_S):
+                entry = await self._queue.get()
         except TimeoutError:
             await session.take_leases(0)
         else:

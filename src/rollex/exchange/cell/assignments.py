@@ -89,6 +89,16 @@ def is_confirmation(state: CellState, verifier_id: int, is_audit: bool, sample_i
     )
 
 
+def is_own_suspicion(state: CellState, verifier_id: int, is_audit: bool, sample_id: int) -> bool:
+    """Return whether no verifier that is certainly another has supported the check's mismatch."""
+    attempts = state.failed_attempts[is_audit][sample_id]
+    # The forgeries that such a verifier has passed would be the controls.
+    if any(each.is_too_lenient for each in attempts.values()):
+        return False
+    own_count = sum(each.has_suspicion for each in _list_own_attempts(state, verifier_id, attempts))
+    return own_count == sum(each.has_suspicion for each in attempts.values())
+
+
 def is_preferred_verifier(state: CellState, verifier_id: int, is_audit: bool) -> bool:
     """A suspended or unresponsive verifier gets new checks only if every other one is so too."""
     timeout_ms = compute_check_timeout_ms(state, is_audit)

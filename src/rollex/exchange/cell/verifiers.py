@@ -9,6 +9,7 @@ from rollex.exchange.cell.assignments import (
     find_check_queue,
     find_pending_rescore,
     is_confirmation,
+    is_own_suspicion,
     is_preferred_verifier,
     is_sole_verifier,
     is_unscored,
@@ -256,17 +257,27 @@ def _describe_checks(state: CellState, verifier_id: int, checks: Checks) -> Assi
         sample_ids = (sample.sample_id for sample in samples if state.suspicions)
         return [key for key in sample_ids if is_confirmation(state, verifier_id, is_audit, key)]
 
+    confirming_ids = {
+        False: list_confirming_ids(False, checks.rescores),
+        True: list_confirming_ids(True, checks.audits),
+    }
     return AssignedChecks(
         checks.rescores,
         checks.audits,
         checks.spare_count,
-        list_confirming_ids(False, checks.rescores),
-        list_confirming_ids(True, checks.audits),
+        confirming_ids[False],
+        confirming_ids[True],
         is_sole_verifier(state, verifier_id, False),
         is_sole_verifier(state, verifier_id, True),
         dict(state.weights_hashes) if checks.audits else {},
         state.has_failed_controls,
         state.failed_control_score is not None,
+        [
+            key
+            for is_audit, sample_ids in confirming_ids.items()
+            for key in sample_ids
+            if is_own_suspicion(state, verifier_id, is_audit, key)
+        ],
     )
 
 

@@ -163,7 +163,8 @@ class RelayService:
         """Return the failure, if any. The path has no route, so status 404 is expected."""
         try:
             with contextlib.suppress(RefusedError):
-                await asyncio.wait_for(self._upstreams[url].fetch_body("ping", 0), timeout_s)
+                async with asyncio.timeout(timeout_s):
+                    await self._upstreams[url].fetch_body("ping", 0)
         except TimeoutError:
             return f"{url} did not answer within {timeout_s:g} s"
         except RollexError as error:

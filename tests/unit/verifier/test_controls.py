@@ -1,0 +1,50 @@
+"""The search for control samples finds those that exist."""
+
+import asyncio
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from rollex.protocol.commands import Outcome
+from rollex.protocol.samples import SampleState
+from rollex.verifier import controls
+from rollex.verifier.verdicts import MachineFaultError
+from tests.simulation.world import World
+from tests.support.virtual_time import VirtualLoop
+
+SAMPLE_COUNT = 1000
+
+
+@pytest.mark.parametrize(("claimed_count", "latency_s"), [(SAMPLE_COUNT, 2), (2, 0)])
+def test_controls_fail_despite_a_slow_link_or_unclaimed_scores(
+    monkeypatch, claimed_count, latency_s
+):
+    fields = {"state": SampleState.CONSUMED, "reward": 1.0, "encoded_environment": b""}
+    samples = [
+        Mock(sample_id=index, worker_id=index % 7, problem_index=0, **fields)
+        for index in range(SAMPLE_COUNT)
+    ]
+
+    async def read_samples(_ledger, _blobs, sample_ids):
+        return await asyncio.sleep(latency_s, samples[sample_ids.start : sample_ids.stop])
+
+    async def read_payloads(_ledger, _blobs, requested):
+        claims = [Mock(score=1.0 if s.sample_id < claimed_count else None) for s in requested]
+        return await asyncio.sleep(latency_s, claims)
+
+    monkeypatch.setattr(controls, "read_samples", read_samples)
+    monkeypatch.setattr(controls, "read_check_payloads", read_payloads)
+    monkeypatch.setattr(controls, "decode_accepted_payload", lambda payload: payload)
+    monkeypatch.setattr(
+        controls, "rescore_samples", AsyncMock(return_value=[Mock(outcome=Outcome.FAIL)])
+    )
+    ledger = AsyncMock(query=AsyncMock(return_value=[]))
+    subject = controls.Controls(ledger, Mock(), Mock(), [Mock()], verifier_id=1)
+
+    world = World(seed=0)
+    world.ms_per_tick = 1
+    checks = Mock(has_failed_score_controls=False)
+    VirtualLoop(world).create_task(subject.check_scorer(samples[-1], 0.0, checks))
+
+    with pytest.raises(MachineFaultError, match="passed their checks"):
+        world.run_for(60_000)
