@@ -25,7 +25,7 @@ That 0.4.0's run with 40,000 workers had the same cause is inferred from its dow
 
 **Not tried.** Serving weights from another process, or to only as many workers as the gateway can take samples from.
 
-**Test.** Only the script, which takes three minutes.
+**Test.** known_issues/test_gateway_overload.py runs the script. It takes three minutes on idle cores, so `make test` skips it.
 
 ## The steps: cause not found
 
