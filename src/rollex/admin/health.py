@@ -65,12 +65,20 @@ def _find_own_name(config: Config) -> str | None:
     """Return a name in this host's certificate. One from the operator's CA may omit loopback."""
     if not config.tls:
         return None
-    with contextlib.suppress(OSError, ValueError, x509.ExtensionNotFound):
+    with contextlib.suppress(OSError, ValueError):
         content = (config.credentials_directory / Credential.CERTIFICATE).read_bytes()
-        extensions = x509.load_pem_x509_certificate(content).extensions
-        names = extensions.get_extension_for_class(x509.SubjectAlternativeName).value
-        hosts = [*map(str, names.get_values_for_type(x509.IPAddress))]
-        hosts += (name.replace("*", "any") for name in names.get_values_for_type(x509.DNSName))
+        hosts = _list_certified_hosts(x509.load_pem_x509_certificate(content))
         if hosts and LOOPBACK_HOST not in hosts:
-            return hosts[0]
+            return hosts[0].replace("*", "any")
     return None
+
+
+def _list_certified_hosts(certificate: x509.Certificate) -> list[str]:
+    """Like OpenSSL, use the common name if there is no subject alternative name."""
+    try:
+        names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    except x509.ExtensionNotFound:
+        attributes = certificate.subject.get_attributes_for_oid(x509.NameOID.COMMON_NAME)
+        return [str(attribute.value) for attribute in attributes]
+    addresses = map(str, names.get_values_for_type(x509.IPAddress))
+    return [*addresses, *names.get_values_for_type(x509.DNSName)]

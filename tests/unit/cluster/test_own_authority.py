@@ -26,7 +26,10 @@ PEM = serialization.Encoding.PEM
 
 
 def sign_certificate(name, issuer=None, host=None):
-    """Return a certificate and its key. Without `host`, it is a CA's."""
+    """Return a certificate and its key. Without `host`, it is a CA's.
+
+    If `name` is the host's, the certificate has no subject alternative name.
+    """
     key = ec.generate_private_key(ec.SECP256R1())
     subject = x509.Name.from_rfc4514_string(f"CN={name}")
     issuer_name, issuer_key = (issuer[0].subject, issuer[1]) if issuer else (subject, key)
@@ -43,21 +46,21 @@ def sign_certificate(name, issuer=None, host=None):
         extensions.append(x509.KeyUsage(*[False] * 5, True, True, False, False))
     elif host[0].isdigit():
         extensions.append(x509.SubjectAlternativeName([x509.IPAddress(ipaddress.ip_address(host))]))
-    else:
+    elif name != host:
         extensions.append(x509.SubjectAlternativeName([x509.DNSName(host.replace("b.", "*."))]))
     for extension in extensions:
         builder = builder.add_extension(extension, critical=False)
     return builder.sign(issuer_key, hashes.SHA256()), key
 
 
-def supply_chain(directory, is_root_first=True):
+def supply_chain(directory, is_root_first=True, uses_common_names=False):
     directory.mkdir()
     root = sign_certificate(f"{directory.name} root")
     issuer = sign_certificate(f"{directory.name} issuer", root)
     chain = [root, issuer] if is_root_first else [issuer, root]
     (directory / "ca-certificate.pem").write_bytes(b"".join(c.public_bytes(PEM) for c, _ in chain))
     for host in HOSTS:
-        certificate, key = sign_certificate("host", issuer, host)
+        certificate, key = sign_certificate(host if uses_common_names else "host", issuer, host)
         (directory / f"{host}.pem").write_bytes(certificate.public_bytes(PEM))
         (directory / f"{host}.key").write_bytes(
             key.private_bytes(PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
@@ -65,9 +68,10 @@ def supply_chain(directory, is_root_first=True):
     return directory
 
 
-async def create_fleet(tmp_path, is_root_first=True):
+async def create_fleet(tmp_path, is_root_first=True, uses_common_names=False):
     flags = [f"--ledger={host}" for host in HOSTS]
-    flags += ["--gateway=a", f"--certificates={supply_chain(tmp_path / 'own', is_root_first)}"]
+    directory = supply_chain(tmp_path / "own", is_root_first, uses_common_names)
+    flags += ["--gateway=a", f"--certificates={directory}"]
     await run_rollex("init", tmp_path / "fleet", *flags)
     return tmp_path / "fleet"
 
@@ -100,8 +104,11 @@ async def test_invite_trusts_a_gateway_of_an_intermediate_authority(tmp_path, is
     await check_invite("next")
 
 
-async def test_health_check_on_loopback_expects_the_name_of_its_own_host(tmp_path):
-    fleet = await create_fleet(tmp_path)
+@pytest.mark.parametrize("uses_common_names", [False, True])
+async def test_health_check_on_loopback_expects_the_name_of_its_own_host(
+    tmp_path, uses_common_names
+):
+    fleet = await create_fleet(tmp_path, uses_common_names=uses_common_names)
     configs = [load_config(fleet / "hosts" / host) for host in HOSTS]
     for config, other_config in zip(configs, configs[1:] + configs[:1], strict=True):
         async with serve_health(config) as port:
