@@ -9,6 +9,9 @@ from rollex.protocol.errors import RefusedError, UnavailableError
 from rollex.transport.client import RpcClient
 from rollex.transport.security import Security
 
+_MIN_TIMEOUT_S = 1.0
+_MAX_TIMEOUT_S = 8.0
+
 
 class StoreProbe:
     def __init__(self, addresses: Sequence[str], security: Security) -> None:
@@ -25,8 +28,11 @@ class StoreProbe:
 
 
 async def _probe_store(client: RpcClient) -> None:
+    """A connection that answers pings can still lose a reply. The timeout grows for slow links."""
+    timeout_s = _MIN_TIMEOUT_S
     while True:
         with contextlib.suppress(RefusedError, UnavailableError):
-            await client.call(StoreMethod.GET, bytes(1))
+            await client.call(StoreMethod.GET, bytes(1), timeout_s=timeout_s)
             return
+        timeout_s = min(2 * timeout_s, _MAX_TIMEOUT_S)
         await asyncio.sleep(PROBE_INTERVAL_S)
