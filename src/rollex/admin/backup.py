@@ -76,8 +76,8 @@ async def _attempt_backup(
     # `rollex run new` may have ended the run of an earlier attempt.
     clients.ledger.leave_run()
     start = RecordBackup(secrets.randbits(63), DEFAULT_KEPT_BACKUP_COUNT, is_complete=False)
-    await clients.ledger.submit(start, timeout_s=ADMIN_TIMEOUT_S)
     async with keep_staging(clients.ledger, start.backup_id):
+        await clients.ledger.submit(start, timeout_s=ADMIN_TIMEOUT_S)
         return await _complete_backup(
             config, clients, path, kept_count, previous, start, keeps_suspicions
         )

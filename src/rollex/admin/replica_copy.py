@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import tempfile
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -48,7 +48,7 @@ class ReplicaCopy:
 async def copy_replica(ledger: LedgerClient, cell_id: bytes, node_index: int | None) -> ReplicaCopy:
     """The copy has every entry that was committed before the call. None chooses any node."""
     node = await _wait_for_durable_commits(ledger, node_index)
-    with tempfile.TemporaryDirectory(prefix="rollex-backup-") as name:
+    with _create_temporary_directory() as name:
         directory, unused_marker = Path(name, "replica").resolve(), Path(name, "marker")
         try:
             await _download_files(ledger, node.node_index, directory)
@@ -68,6 +68,19 @@ async def copy_replica(ledger: LedgerClient, cell_id: bytes, node_index: int | N
         raise SourceChangedError("the copied log lacks committed entries")
     exchange = Exchange.decode_snapshot(b"".join(chunks)) if chunks else Exchange()
     return ReplicaCopy(exchange, durable.entries[:entry_count])
+
+
+@contextlib.contextmanager
+def _create_temporary_directory() -> Iterator[str]:
+    name = "a temporary directory"
+    try:
+        with tempfile.TemporaryDirectory(prefix="rollex-backup-") as name:
+            yield name
+    except OSError as error:
+        raise RollexError(
+            f"cannot copy a replica's snapshot and log to {name}: {error}; set TMPDIR to a "
+            "directory with space for them"
+        ) from error
 
 
 async def _wait_for_durable_commits(ledger: LedgerClient, node_index: int | None) -> NodeStatus:

@@ -10,6 +10,7 @@ from rollex.cli.options import (
     ConfigOption,
     IndexOption,
     call_cluster,
+    call_cluster_until_signal,
     load_command_config,
 )
 from rollex.cli.output import format_cell
@@ -39,7 +40,7 @@ def create_backup(
     from rollex.admin.backup import write_backup
 
     config = load_command_config(config_path, flags={"ledger.node_index": index})
-    states = call_cluster(
+    states = call_cluster_until_signal(
         config, lambda clients: write_backup(config, clients, file, keep_checkpoints)
     )
     size = "" if file.is_dir() else f" ({file.stat().st_size / 1e6:.1f} MB)"

@@ -95,3 +95,16 @@ def call_cluster(config: "Config", call: Callable[["Clients"], Awaitable[T]]) ->
             return await call(clients)
 
     return run_event_loop(run_call())
+
+
+def call_cluster_until_signal(config: "Config", call: Callable[["Clients"], Awaitable[T]]) -> T:
+    """For a `call` that holds pins or temporary files: SIGTERM and SIGHUP cancel it like SIGINT."""
+    from rollex.runtime import run_until_signal
+
+    async def wrap_result(clients: "Clients") -> tuple[T]:
+        return (await call(clients),)
+
+    result = call_cluster(config, lambda clients: run_until_signal(wrap_result(clients)))
+    if result is None:
+        raise KeyboardInterrupt
+    return result[0]

@@ -5,7 +5,12 @@ from typing import Annotated
 
 import typer
 
-from rollex.cli.options import ConfigOption, call_cluster, load_command_config
+from rollex.cli.options import (
+    ConfigOption,
+    call_cluster,
+    call_cluster_until_signal,
+    load_command_config,
+)
 
 _RunIdOption = Annotated[
     bytes | None,
@@ -74,7 +79,7 @@ def export_weights(
 
     if run_id is not None and version is None:
         raise typer.BadParameter("--run-id needs --version")
-    exported_version = call_cluster(
+    exported_version = call_cluster_until_signal(
         load_command_config(config_path),
         lambda clients: runs.export_weights(clients, path, version, run_id),
     )

@@ -6,7 +6,13 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from rollex.cli.options import ConfigOption, JsonOption, call_cluster, load_command_config
+from rollex.cli.options import (
+    ConfigOption,
+    JsonOption,
+    call_cluster,
+    call_cluster_until_signal,
+    load_command_config,
+)
 from rollex.cli.output import print_fields, print_json
 
 if TYPE_CHECKING:
@@ -50,7 +56,7 @@ def export_consumed_samples(
     if not steps:
         raise typer.BadParameter(f"--until-step {until_step} must exceed --from-step {from_step}")
     config = load_command_config(config_path)
-    counts = call_cluster(config, lambda clients: export_samples(clients, file, steps))
+    counts = call_cluster_until_signal(config, lambda clients: export_samples(clients, file, steps))
     print(f"Wrote {counts.sample_count} samples to {file}.")
     if counts.missing_payload_count:
         print(f"{counts.missing_payload_count} have no tokens: run.retention has deleted them.")

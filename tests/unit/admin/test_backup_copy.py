@@ -2,13 +2,15 @@
 
 import asyncio
 import contextlib
+import errno
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from rollex.admin import backup, checkpoint_record, replica_copy
 from rollex.exchange.machine import Exchange
-from rollex.protocol.errors import UnavailableError
+from rollex.protocol.commands import EndStaging
+from rollex.protocol.errors import RollexError, UnavailableError
 from rollex.protocol.records import Checkpoint
 
 
@@ -36,6 +38,23 @@ async def test_attempt_is_repeated_if_its_node_stops_answering(monkeypatch):
     ledger = Mock(list_files=AsyncMock(side_effect=UnavailableError("silent for 2 s")))
     with pytest.raises(replica_copy.SourceChangedError, match="silent for 2 s"):
         await replica_copy.copy_replica(ledger, bytes(16), 0)
+
+
+async def test_full_temporary_directory_is_named_in_the_error(monkeypatch):
+    monkeypatch.setattr(replica_copy, "_wait_for_durable_commits", AsyncMock())
+    error = OSError(errno.ENOSPC, "No space left on device")
+    monkeypatch.setattr(replica_copy, "_download_files", AsyncMock(side_effect=error))
+    with pytest.raises(RollexError, match=r"rollex-backup-.*No space left.*TMPDIR"):
+        await replica_copy.copy_replica(Mock(), bytes(16), 0)
+
+
+async def test_staging_ends_if_the_reply_to_the_start_is_lost(monkeypatch, tmp_path):
+    ledger = Mock(submit=AsyncMock(side_effect=UnavailableError("no reply")))
+    monkeypatch.setattr(backup, "call_cells", AsyncMock())
+    with pytest.raises(UnavailableError):
+        await backup.write_backup(Mock(), Mock(ledger=ledger), tmp_path, None)
+    start, *others = (call.args[0] for call in ledger.submit.call_args_list)
+    assert others == [EndStaging(start.backup_id)]
 
 
 async def test_record_includes_the_checkpoint_of_a_backup_that_started_later(monkeypatch):
