@@ -6,8 +6,9 @@ from rollex.exchange.backups import begin_restored_run, reduce_to_backup
 from rollex.protocol.commands import AddBan, EndRun, Outcome, RemoveBan
 from rollex.protocol.limits import SAMPLES_PER_ARCHIVE_PAGE
 from rollex.protocol.records import BanCause, Trust
-from tests.support.exchange import check_invariants
-from tests.support.known_issues import mark_known_issue
+from rollex.protocol.samples import SampleState
+from rollex.protocol.settings import VerificationSettings
+from tests.support.exchange import Harness, check_invariants
 from tests.unit.exchange.test_audit_retention import publish_snapshots
 from tests.unit.exchange.test_faulty_verifiers import FAULTY, HEALTHY, Scenario
 
@@ -136,9 +137,50 @@ def test_rescore_at_which_every_verifier_exits_ends_after_its_sample(event, earl
     check_invariants(scenario.state)
 
 
-@mark_known_issue("the ledger cannot tell which of a verifier's rescores has made it exit")
 def test_rescore_at_which_every_verifier_exits_ends_without_a_ban():
     assert crash_verifiers(Scenario(is_audit=False), 50) < 50
+
+
+@pytest.mark.parametrize("fatal_indexes", [[0], [199], [3, 70, 71]])
+def test_only_the_rescores_that_end_verifiers_are_rejected_and_audited(fatal_indexes):
+    harness = Harness(
+        verification=VerificationSettings(0, 1, probation_count=0), max_batch_samples=1000
+    )
+    leases = [lease for _ in range(8) for lease in harness.add_volunteer().submit_samples(25)]
+    fatal_ids = {leases[index].sample_id for index in fatal_indexes}
+    for verifier_id in range(5 * len(fatal_ids) + 1):
+        while rescores := harness.take_checks(2048, 0, verifier_id).rescores:
+            if not fatal_ids & {sample.sample_id for sample in rescores}:
+                harness.report_verdicts(rescores, False, verifier_id=verifier_id)
+        harness.advance_time(6)
+        check_invariants(harness.state)
+    samples = harness.state.samples.find_all([lease.sample_id for lease in leases])
+    assert {s.sample_id for s in samples if s.state is SampleState.REJECTED} == fatal_ids
+    assert {s.sample_id for s in samples if s.reward is None} == fatal_ids
+    assert set(harness.state.audits) == fatal_ids
+    assert not harness.state.rescore_exits
+
+
+def test_repeated_timeouts_of_one_verifier_process_reject_no_sample():
+    scenario = Scenario(is_audit=False)
+    for _ in range(10):
+        scenario.advance_time(6)
+        assert scenario.take_samples(FIRST)
+
+
+@pytest.mark.parametrize("interval_s", [0, 2])
+def test_overclaim_has_its_payload_after_both_holders_time_out_together(interval_s):
+    scenario = Scenario(is_audit=False)
+    scenario.advance_while_polling(4)
+    assert scenario.take_samples(SECOND)
+    scenario.advance_while_polling(interval_s, [SECOND])
+    scenario.advance_while_polling(6, [])
+    scenario.publish(20)
+    scenario.advance_time()
+    scenario.report_outcome(FIRST, Outcome.SUSPECTED)
+    assert scenario.state.suspicions
+    scenario.report_outcome(SECOND, Outcome.FAIL)
+    check_ban_has_evidence(scenario)
 
 
 def test_second_suspicion_of_a_rescore_is_recorded_after_its_page_is_archived():

@@ -84,6 +84,8 @@ def remove_ended_attempts(state: CellState) -> None:
         attempts = state.failed_attempts[is_audit]
         for sample_id in [k for k in attempts if find_check_queue(state, is_audit, k) is None]:
             del attempts[sample_id]
+    for sample_id in [k for k in state.rescore_exits if find_check_queue(state, False, k) is None]:
+        del state.rescore_exits[sample_id]
     for worker_id, suspicions in list(state.suspicions.items()):
         suspicions[:] = [s for s in suspicions if s.sample_id in state.failed_attempts[s.is_audit]]
         if not suspicions:

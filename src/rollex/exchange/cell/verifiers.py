@@ -1,5 +1,7 @@
 """Assigns checks to verifiers and applies their verdicts."""
 
+import math
+from collections.abc import Iterator
 from itertools import chain, islice
 
 from rollex.exchange.cell.accounts import get_worker
@@ -50,7 +52,14 @@ from rollex.exchange.cell.ended_rescores import resume_ended_rescore, retain_res
 from rollex.exchange.cell.enrollment_pacing import refund_working_key
 from rollex.exchange.cell.leases import discard_sample
 from rollex.exchange.cell.lifecycle import ACKNOWLEDGED, EXPIRED, REJECTED
-from rollex.exchange.cell.state import AuditKind, CellState, Suspicion, Verifier, increment_count
+from rollex.exchange.cell.state import (
+    AuditKind,
+    CellState,
+    Suspicion,
+    Verifier,
+    VerifierExits,
+    increment_count,
+)
 from rollex.exchange.cell.trust import deduct_credit_at_stake, defer_audit, forfeit_credit
 from rollex.protocol.commands import (
     AssignedChecks,
@@ -66,6 +75,9 @@ from rollex.protocol.samples import Sample
 
 _VERIFIER_TIMEOUT_MS = 5_000
 _REMEMBERED_VERIFIER_COUNT = 1024
+# To isolate a rescore that ends verifiers, each holds at most this many, all of one exit count.
+_RESCORE_LIMITS_BY_EXIT_COUNT = {2: 64, 3: 8, 4: 1}
+_MAX_EXIT_COUNT = max(_RESCORE_LIMITS_BY_EXIT_COUNT)
 _PASS, _FAIL, _ERROR = Outcome.PASS, Outcome.FAIL, Outcome.ERROR
 
 
@@ -159,7 +171,8 @@ def expire_verifiers(state: CellState) -> None:
             del sequences[next(iter(sequences))]
         reset_unattributable_mismatches(state)
         if state.rules_version >= 5:
-            _retain_until_next_timeout(state, verifier)
+            for sample_id in verifier.rescore_ids:
+                _record_verifier_exit(state, verifier_id, verifier.last_seen_ms, sample_id)
         for sample_id in verifier.rescore_ids:
             if find_pending_rescore(state, sample_id) is not None:
                 state.rescore_queue[sample_id] = state.time_ms
@@ -194,16 +207,60 @@ def drop_all_checks(state: CellState, *, keeps_suspicions: bool) -> None:
             start_probation(state, state.workers[sample.worker_id])
 
 
-def _retain_until_next_timeout(state: CellState, verifier: Verifier) -> None:
-    """`verifier` may only be paused, and its late verdict on an overclaim needs the payload.
+def _record_verifier_exit(
+    state: CellState, verifier_id: int, last_seen_ms: int, sample_id: int
+) -> None:
+    """The verifier may only be paused, and its late verdict on an overclaim needs the payload.
 
-    A payload that makes each verifier exit must still end with a ban or its expiry.
+    But the rescore of a payload that makes each verifier exit must end.
     """
-    for sample_id in verifier.rescore_ids:
-        if (sample := state.suspected_rescores.get(sample_id)) is None:
-            retain_rescores(state, [sample_id])
-        elif not _is_rescore_suspected(state, sample):
-            end_suspected_rescore(state, sample_id)
+    retain_rescores(state, [sample_id])
+    pending = state.suspected_rescores.get(sample_id)
+    if pending is None or _is_rescore_suspected(state, pending):
+        return
+    exits = state.rescore_exits.setdefault(sample_id, VerifierExits())
+    sample = _find_unverified_sample(state, sample_id)
+    # A process that times out again had not exited, so that must not reject a sample.
+    is_repeat = sample is not None and verifier_id in exits.verifier_ids
+    if is_repeat or last_seen_ms < exits.last_timeout_ms:
+        return
+    exits.verifier_ids += (verifier_id,)
+    exits.last_timeout_ms = state.time_ms
+    if len(exits.verifier_ids) <= (1 if sample is None else _MAX_EXIT_COUNT):
+        return
+    end_suspected_rescore(state, sample_id)
+    if sample is not None:
+        _start_requested_audit(state, sample)
+        discard_sample(state, sample, REJECTED, is_failure=True)
+        advance_worker(state, state.workers[sample.worker_id])
+
+
+def _limit_by_exit_count(
+    state: CellState, verifier_id: int, sample_ids: Iterator[int]
+) -> Iterator[int]:
+    """Yield the rescores of `sample_ids` that the verifier may take beside those that it holds."""
+
+    def get_exit_count(sample_id: int) -> int:
+        exits = state.rescore_exits.get(sample_id)
+        return 0 if exits is None else len(exits.verifier_ids)
+
+    limits, held_ids = _RESCORE_LIMITS_BY_EXIT_COUNT, state.verifiers[verifier_id].rescore_ids
+    held_counts = [count for count in map(get_exit_count, held_ids) if count in limits]
+    for sample_id in sample_ids:
+        if (count := get_exit_count(sample_id)) not in limits:
+            yield sample_id
+        elif not held_counts or (held_counts[0] == count and len(held_counts) < limits[count]):
+            held_counts.append(count)
+            yield sample_id
+
+
+def _iterate_assignable_checks(
+    state: CellState, verifier_id: int, is_audit: bool, queue: dict[int, int]
+) -> Iterator[int]:
+    sample_ids = iterate_queued_checks(state, verifier_id, is_audit, queue)
+    if is_audit or not state.rescore_exits:
+        return sample_ids
+    return _limit_by_exit_count(state, verifier_id, sample_ids)
 
 
 def _is_rescore_suspected(state: CellState, sample: Sample) -> bool:
@@ -218,7 +275,7 @@ def _has_queued_checks(state: CellState, verifier_id: int, is_audit: bool) -> bo
     if not (queues := [queue for queue in _list_queues(state, is_audit) if queue]):
         return False
     sample_ids = chain(
-        *(iterate_queued_checks(state, verifier_id, is_audit, queue) for queue in queues),
+        *(_iterate_assignable_checks(state, verifier_id, is_audit, queue) for queue in queues),
         iterate_confirmations(state, verifier_id, is_audit),
     )
     return next(sample_ids, None) is not None
@@ -232,7 +289,7 @@ def _assign_checks(state: CellState, verifier_id: int, is_audit: bool, count: in
         if index == AuditKind.SPARE and is_preferred_verifier(state, verifier_id, is_audit):
             start_spare_audits(state, free_count - len(queue))
         if queue:
-            queued_ids = iterate_queued_checks(state, verifier_id, is_audit, queue)
+            queued_ids = _iterate_assignable_checks(state, verifier_id, is_audit, queue)
             sample_ids += islice(queued_ids, free_count)
     for sample_id in sample_ids:
         kind = state.audits[sample_id].kind if is_audit else 0
