@@ -81,8 +81,13 @@ class Controls:
                 self._max_passed_score = max(self._max_passed_score, verdict.reward)
 
     async def check_policy(
-        self, failed: Sample, use_version: UseVersion, checks: AssignedChecks
-    ) -> None:
+        self,
+        failed: Sample,
+        use_version: UseVersion,
+        checks: AssignedChecks,
+        outcome: Outcome = Outcome.FAIL,
+    ) -> bool:
+        """Return whether a control passes. One fails if it gets `outcome`, as `failed` did."""
         kept_versions = checks.weights_hashes
 
         def rank_sample(sample: Sample) -> float | None:
@@ -95,7 +100,7 @@ class Controls:
         reexecute = partial(reexecute_samples, self._runner, use_version, self._problems)
         report = ReportVerdicts(self._verifier_id, [], has_failed_controls=True)
         is_required = checks.has_failed_controls and not self._has_passed_audit
-        await self._check_controls(controls, reexecute, report, is_required)
+        return await self._check_controls(controls, reexecute, outcome, report, is_required)
 
     async def check_scorer(self, failed: Sample, score: float, checks: AssignedChecks) -> None:
         """`score` is the one that this verifier has given `failed`."""
@@ -111,7 +116,7 @@ class Controls:
         rescore = partial(rescore_samples, self._runner, self._problems)
         report = ReportVerdicts(self._verifier_id, [], failed_control_score=score)
         is_required = checks.has_failed_score_controls and self._max_passed_score <= score
-        await self._check_controls(controls, rescore, report, is_required)
+        await self._check_controls(controls, rescore, Outcome.FAIL, report, is_required)
 
     async def check_refutation(self, disputed: Sample, passed: Verdict) -> Verdict:
         """Return `passed`, which contradicts an overclaim, or an error if low scores rise too."""
@@ -129,9 +134,10 @@ class Controls:
             if verdict.outcome is Outcome.PASS and verdict.reward > (sample.reward or 0.0):
                 raised_ids.append(sample.sample_id)
             elif verdict.outcome is not Outcome.ERROR:
-                self._next_refutation_check_at = time.monotonic() + _REFUTATION_CHECK_INTERVAL_S
-                return passed
+                raised_ids.clear()
+                break
         if not raised_ids:
+            self._next_refutation_check_at = time.monotonic() + _REFUTATION_CHECK_INTERVAL_S
             return passed
         detail = f"this verifier is faulty: it scores samples {raised_ids} above their rewards"
         return replace(create_verdict(disputed, False, Outcome.ERROR, detail), is_too_lenient=True)
@@ -140,11 +146,12 @@ class Controls:
         self,
         controls: list[_Control],
         run_check: _RunCheck,
+        failed_outcome: Outcome,
         failure_report: ReportVerdicts,
         is_required: bool,
-    ) -> None:
+    ) -> bool:
         try:
-            has_passed_control = await _run_controls(controls, run_check)
+            has_passed_control = await _run_controls(controls, run_check, failed_outcome)
         except MachineFaultError:
             # The controls may have expired by the time that this verifier has restarted.
             with suppress(RollexError):
@@ -155,6 +162,7 @@ class Controls:
                 "a check fails, and no comparable one has passed since a verifier of this cell "
                 "failed its control samples; this one would ban honest workers"
             )
+        return has_passed_control
 
     async def _find_controls(
         self, failed: Sample, rank_sample: Callable[[Sample], float | None], *, is_rescore: bool
@@ -222,7 +230,9 @@ async def _limit_wait(read: Awaitable[_T]) -> _T:
         return await read
 
 
-async def _run_controls(controls: list[_Control], run_check: _RunCheck) -> bool:
+async def _run_controls(
+    controls: list[_Control], run_check: _RunCheck, failed_outcome: Outcome
+) -> bool:
     """Return whether a control passes."""
     failures = []
     for sample, payload in controls:
@@ -235,7 +245,7 @@ async def _run_controls(controls: list[_Control], run_check: _RunCheck) -> bool:
             continue
         if verdict.outcome is Outcome.PASS:
             return True
-        if verdict.outcome is Outcome.FAIL:
+        if verdict.outcome is failed_outcome:
             failures.append(verdict)
     if failures:
         raise MachineFaultError(

@@ -25,7 +25,12 @@ from rollex.weights.parallel import compute_weights_hash, run_by_size
 
 # Several, so that one payload whose scoring fails at random cannot stop the verifier.
 REFERENCE_PAYLOAD_COUNT = 4
-_FORGED_LOG_PROBABILITY_ERROR = 10.0
+# Above any `mismatch_margin`, also once a low temperature has scaled it down.
+_FORGED_LOG_PROBABILITY_ERROR = 1e9
+# How long a scorer without a reference may report only errors.
+_INITIAL_ERROR_TIMEOUT_S = 10.0
+# A slower error may be the runner's timeout, which adapts to a slow scorer until a restart.
+_MAX_FAST_ERROR_S = 1.0
 
 
 class SelfTest:
@@ -33,6 +38,7 @@ class SelfTest:
         self, runner: Runner, problems: list[Problem], expected_fingerprint: bytes
     ) -> None:
         self.has_only_scoring_errors = False
+        self._errors_started_at: float | None = None
         self._runner = runner
         self._problems = problems
         self._expected_fingerprint = expected_fingerprint
@@ -103,7 +109,11 @@ class SelfTest:
             raise MachineFaultError(f"the verifier's self-test failed: {error}") from error
 
     async def check_scorer(
-        self, samples: list[Sample], payloads: list[bytes], verdicts: list[Verdict]
+        self,
+        samples: list[Sample],
+        payloads: list[bytes],
+        verdicts: list[Verdict],
+        duration_s: float,
     ) -> None:
         """Raise `MachineFaultError` if `verdicts` has an error that every reference now has too."""
         references = self._references
@@ -112,13 +122,29 @@ class SelfTest:
             if is_scored and len(references) < REFERENCE_PAYLOAD_COUNT:
                 references.setdefault(sample.worker_id, (sample, payload))
         self.has_only_scoring_errors = not references
-        if not references or all(verdict.outcome is not Outcome.ERROR for verdict in verdicts):
+        if not (errors := [verdict for verdict in verdicts if verdict.outcome is Outcome.ERROR]):
+            return
+        if not references:
+            self._check_initial_error(errors[-1], duration_s)
             return
         for sample, payload in list(references.values()):
             [verdict] = await rescore_samples(self._runner, self._problems, [sample], [payload])
             if verdict.outcome is not Outcome.ERROR:
                 return
-        raise MachineFaultError(f"the scorer fails on payloads that it scored: {verdict.detail}")
+        raise MachineFaultError(
+            f"since sample {errors[0].sample_id}, the scorer fails on payloads that it scored: "
+            f"{verdict.detail}"
+        )
+
+    def _check_initial_error(self, error: Verdict, duration_s: float) -> None:
+        """The first payload may have broken the scorer until its process restarts."""
+        if self._errors_started_at is None or duration_s > _MAX_FAST_ERROR_S:
+            self._errors_started_at = time.monotonic()
+        elif time.monotonic() - self._errors_started_at > _INITIAL_ERROR_TIMEOUT_S:
+            raise MachineFaultError(
+                f"the scorer has failed on every payload for {_INITIAL_ERROR_TIMEOUT_S:g} s: "
+                f"{error.detail}"
+            )
 
     async def _check_hash(self, weights: Weights) -> None:
         called_at = time.monotonic()

@@ -15,7 +15,7 @@ from pathlib import Path
 from prometheus_client import Counter
 
 from rollex.environments.stored import StoredProblems
-from rollex.execution.interface import Runner
+from rollex.execution.interface import Runner, UseVersion
 from rollex.execution.process import FingerprintChangedError
 from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.replicas import LedgerClient
@@ -290,12 +290,12 @@ class _Verifier:
                 return [create_verdict(samples[0], False, Outcome.ERROR, "the sample has ended")]
             started_at = time.monotonic()
             verdicts = await rescore_samples(self._runner, self._problems, samples, payloads)
+            duration_s = time.monotonic() - started_at
             if len(verdicts) == 1:
-                duration_s = time.monotonic() - started_at
                 verdicts[0].needs_audit = self._slots.record_scoring_time(
                     samples[0].worker_id, duration_s
                 )
-            await self._self_test.check_scorer(samples, payloads, verdicts)
+            await self._self_test.check_scorer(samples, payloads, verdicts, duration_s)
             self._controls.record_passes(verdicts)
             if failed := _find_unconfirmed_failure(checks, False, verdicts):
                 # The worker's samples are held during the controls and the next poll.
@@ -309,6 +309,7 @@ class _Verifier:
                 is_disputed = sample.sample_id in checks.confirming_rescore_ids
                 if is_disputed and verdict.outcome is Outcome.PASS:
                     verdicts[index] = await self._controls.check_refutation(sample, verdict)
+                    await self._exit_if_too_lenient(verdicts[index])
         # `rescore_samples` has repeated each overclaim, so a sole verifier has confirmed it.
         for index, verdict in enumerate(verdicts):
             is_confirmed = (
@@ -338,6 +339,7 @@ class _Verifier:
             """A mismatch ends a replay, so the self-test needs only the last version."""
             nonlocal last_weights
             if last_weights is None or last_weights.version != version:
+                last_weights = None
                 await pin.aclose()
                 last_weights = await pin.enter_async_context(self._weights.use_version(version))
                 _check_weights_hash(last_weights, checks)
@@ -361,16 +363,15 @@ class _Verifier:
             repeated_indexes: dict[int, int] = {}
             for index, (sample, verdict) in enumerate(zip(samples, verdicts, strict=True)):
                 is_confirmed = sample.sample_id in checks.confirming_audit_ids
-                # A doubt also overrules another verifier's later mismatch.
-                is_doubt = verdict.outcome is Outcome.DOUBTFUL
-                can_refute = is_confirmed or (is_doubt and not checks.is_sole_auditor)
                 if verdict.outcome is Outcome.FAIL and not is_confirmed:
                     verdicts[index] = create_suspicion(verdict)
                     if checks.is_sole_auditor:
                         repeated_indexes.setdefault(sample.worker_id, index)
-                elif can_refute and verdict.outcome in (Outcome.PASS, Outcome.DOUBTFUL):
-                    verdicts[index] = await self._self_test.check_refutation(
-                        use_version, sample, payloads[index], verdict
+                elif verdict.outcome is Outcome.DOUBTFUL or (
+                    is_confirmed and verdict.outcome is Outcome.PASS
+                ):
+                    verdicts[index] = await self._check_detects_forgery(
+                        checks, use_version, sample, payloads[index], verdict
                     )
             # The ledger would assign these again too, but not once their version has expired.
             for index in repeated_indexes.values():
@@ -380,6 +381,34 @@ class _Verifier:
             if failed := _find_unconfirmed_failure(checks, True, verdicts):
                 await self._controls.check_policy(failed, use_version, checks)
         return verdicts
+
+    async def _check_detects_forgery(
+        self,
+        checks: AssignedChecks,
+        use_version: UseVersion,
+        sample: Sample,
+        payload: bytes,
+        verdict: Verdict,
+    ) -> Verdict:
+        """`verdict` would overrule an earlier or later mismatch. Return the one to report."""
+        tested = await self._self_test.check_refutation(use_version, sample, payload, verdict)
+        if tested.is_too_lenient and sample.sample_id not in checks.confirming_audit_ids:
+            # A payload whose logits overflow is doubtful on a correct verifier, forged or not.
+            has_passed_control = await self._controls.check_policy(
+                sample, use_version, checks, Outcome.DOUBTFUL
+            )
+            if checks.is_sole_auditor:
+                return verdict
+            if has_passed_control:
+                return tested
+        await self._exit_if_too_lenient(tested)
+        return tested
+
+    async def _exit_if_too_lenient(self, verdict: Verdict) -> None:
+        """The report lets another verifier confirm its own mismatch at once."""
+        if verdict.is_too_lenient:
+            await self._report_verdicts([verdict])
+            raise MachineFaultError(f"sample {verdict.sample_id}: {verdict.detail}")
 
     def _finish_check(self, verdict: Verdict) -> None:
         self._open_counts[verdict.is_audit] -= 1

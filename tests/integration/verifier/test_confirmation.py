@@ -14,11 +14,13 @@ from rollex.execution.interface import Failure
 from rollex.execution.process import FingerprintChangedError
 from rollex.ledger.client.blobs import STALLED_READ_INTERVAL_S
 from rollex.policies.interface import Agreement, Comparison
+from rollex.protocol.errors import RollexError
 from rollex.protocol.samples import SampleState
 from rollex.protocol.settings import VerificationSettings
 from rollex.verifier.controls import Controls
 from rollex.verifier.service import VerifierOptions, run_verifier
 from rollex.verifier.verdicts import MachineFaultError
+from rollex.verifier.weights import VerifierWeights
 from tests.support.known_issues import mark_known_issue
 from tests.support.volunteers import cancel_task, create_inline_runner, open_memory_cluster
 from tests.support.waiting import wait_until
@@ -355,6 +357,66 @@ async def test_verifier_that_accepts_only_forged_answers_refutes_no_overclaim(mo
             await volunteer.submit_samples()
             await wait_until(lambda: not state.state_counts[SampleState.ACKNOWLEDGED])
         assert state.bans
+
+
+@pytest.mark.parametrize("is_faulty", [False, True])
+async def test_only_verifier_rejects_a_doubted_sample_only_if_it_passes_its_controls(is_faulty):
+    async with (
+        open_memory_cluster(verification=ALL_AUDITS) as cluster,
+        run_scripted_verifier(cluster, audits=(results := [])) as task,
+    ):
+        state, volunteer = cluster.state, cluster.add_volunteer()
+        await volunteer.submit_samples()
+        await wait_until(lambda: count_decided_samples(state))
+        # The first two results are for the sample and for its forged copy.
+        results += [Comparison(Agreement.DOUBTFUL)] * (1000 if is_faulty else 2)
+        await volunteer.submit_samples()
+        await wait_until(lambda: task.done() or state.state_counts[SampleState.REJECTED])
+        assert state.state_counts[SampleState.REJECTED] == (not is_faulty)
+        assert (task.done() and isinstance(task.exception(), MachineFaultError)) == is_faulty
+
+
+async def test_verifier_that_passes_a_known_forgery_exits():
+    async with (
+        open_memory_cluster(verification=ALL_AUDITS) as cluster,
+        run_scripted_verifier(cluster, audits=(mismatches := [MISMATCH] * 1000)),
+        run_scripted_verifier(cluster, audits=[Comparison(Agreement.MATCH)] * 1000) as task,
+    ):
+        state, volunteer = cluster.state, cluster.add_volunteer()
+        await wait_until(lambda: len(state.verifiers) == 2)
+        while len(mismatches) == 1000:
+            await volunteer.submit_samples()
+            await wait_until(lambda: not state.state_counts[SampleState.ACKNOWLEDGED])
+        await wait_until(task.done)
+        assert "known forgery" in str(task.exception())
+
+
+async def test_control_pins_its_weights_after_another_controls_were_missing(monkeypatch):
+    pinned_versions, use_stored_version = [], VerifierWeights.use_version
+
+    @contextlib.asynccontextmanager
+    async def use_only_version_0(self, version):
+        if version != 0:
+            raise RollexError(f"version {version} is no longer kept")
+        async with use_stored_version(self, version) as weights:
+            pinned_versions.append(version)
+            yield weights
+            pinned_versions.pop()
+
+    async def check_policy(_controls, _failed, use_version, _checks):
+        with pytest.raises(RollexError):
+            async with use_version(1):
+                pass
+        async with use_version(0):
+            assert pinned_versions == [0]
+
+    monkeypatch.setattr(VerifierWeights, "use_version", use_only_version_0)
+    monkeypatch.setattr(Controls, "check_policy", check_policy)
+    async with open_memory_cluster(verification=ALL_AUDITS) as cluster:
+        await cluster.add_volunteer().submit_samples()
+        async with run_scripted_verifier(cluster, audits=[MISMATCH] * 10) as task:
+            await wait_until(lambda: task.done() or cluster.state.bans)
+        assert cluster.state.bans
 
 
 async def test_mismatch_on_both_verifiers_bans():

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from rollex.exchange.cell.assignments import is_sole_verifier
 from rollex.protocol.batches import CommittedBatch
-from rollex.protocol.commands import CommitBatch, EndRun, Outcome, PrepareBatch
+from rollex.protocol.commands import CommitBatch, EndRun, Outcome, PrepareBatch, ReportVerdicts
 from rollex.protocol.errors import RefusedError
 from rollex.protocol.records import Trust
 from rollex.protocol.samples import SampleState
@@ -360,3 +360,13 @@ def test_restarted_verifier_repeats_its_own_mismatch_only_as_the_sole_one():
         if (checks := harness.take_checks(verifier_id=RESTARTED)).audits:
             break
     assert checks.audits and checks.is_sole_auditor
+
+
+def test_only_a_pass_above_every_failed_control_score_ends_the_need_for_controls():
+    harness = Harness(verification=NO_AUDITS)
+    for score in (0.5, 0.0):
+        harness.apply(ReportVerdicts(FAULTY, [], failed_control_score=score))
+    for reward in (0.25, 0.75):
+        harness.add_volunteer().submit_samples(1)
+        harness.rescore_all(reward)
+        assert harness.take_checks().has_failed_score_controls == (reward < 0.5)

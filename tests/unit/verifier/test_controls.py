@@ -48,3 +48,12 @@ def test_controls_fail_despite_a_slow_link_or_unclaimed_scores(
 
     with pytest.raises(MachineFaultError, match="passed their checks"):
         world.run_for(60_000)
+
+
+async def test_refutations_share_one_search_that_finds_no_controls(monkeypatch):
+    monkeypatch.setattr(controls, "time", Mock(monotonic=lambda: 1.0))
+    monkeypatch.setattr(controls, "read_samples", read_samples := AsyncMock(return_value=[]))
+    subject = controls.Controls(Mock(), Mock(), Mock(), [], verifier_id=1)
+    for sample_id in range(1, 100):
+        await subject.check_refutation(Mock(sample_id=sample_id), Mock())
+    assert read_samples.await_count == 1

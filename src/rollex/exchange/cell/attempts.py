@@ -25,7 +25,7 @@ def record_failed_attempt(state: CellState, verifier_id: int, verdict: Verdict) 
     elif verdict.outcome is Outcome.DOUBTFUL:
         own_attempts.has_doubt = True
     else:
-        own_attempts.error_count += 1
+        own_attempts.error_count += MAX_CHECK_ERRORS if verdict.is_too_lenient else 1
         own_attempts.is_too_lenient |= verdict.is_too_lenient
     entries = attempts.values()
     if any(entry.has_suspicion for entry in entries) and any(entry.has_doubt for entry in entries):

@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 
 from rollex.exchange.cell.assignments import compute_stall_timeout_ms, has_responsive_verifier
-from rollex.exchange.cell.state import Audit, CellState, Suspicion
+from rollex.exchange.cell.state import Audit, CellState, Suspicion, Verifier
 
 _RETENTION_TO_STALL_RATIO = 5
 # A payload that makes each verifier exit must still expire.
@@ -23,11 +23,13 @@ def retain_stalled_audits(state: CellState) -> None:
         retain_audits(state, (each for each in state.audits.values() if not each.assignment_count))
 
 
-def record_failed_controls(state: CellState) -> None:
+def record_failed_controls(state: CellState, verifier: Verifier) -> None:
     """No pending payload has caused this exit, so the assignments so far do not count."""
     state.has_failed_controls = True
-    for audit in state.audits.values():
+    for sample_id, audit in state.audits.items():
         audit.assignment_count = min(audit.assignment_count, 1)
+        if sample_id in verifier.audit_ids:
+            state.audit_queues[audit.kind].setdefault(sample_id, state.time_ms)
 
 
 def is_audit_retained(state: CellState, audit: Audit) -> bool:

@@ -138,9 +138,10 @@ def report_verdicts(state: CellState, command: ReportVerdicts) -> None:
     verifier = state.verifiers.get(command.verifier_id) or Verifier(0, 0)
     verifier.last_seen_ms = state.time_ms
     if command.has_failed_controls:
-        record_failed_controls(state)
-    if command.failed_control_score is not None:
-        state.failed_control_score = command.failed_control_score
+        record_failed_controls(state, verifier)
+    if (score := command.failed_control_score) is not None:
+        last_score = state.failed_control_score
+        state.failed_control_score = score if last_score is None else max(score, last_score)
     for verdict in command.verdicts:
         assigned_ids = verifier.get_assigned_ids(verdict.is_audit)
         if verdict.sample_id in assigned_ids:
