@@ -6,8 +6,11 @@
 
 **Cause.** Every line before the header was skipped as a title.
 
-**Fix.** Such a line is an error if it has counts in the columns `machines` and `reputation`.
+**Fix.** Such a line is an error if any cell but the account's is a number. The year in "January 9, 2027" does not count.
 
 **Tests.** The case "above the header" in tests/unit/admin/test_account_files.py; tests/reproductions/operator/rows_above_header_are_dropped.py.
 
-A second tester found that a row with one bad number was still skipped. One valid number now suffices if the line has both columns. A first attempt without that condition refused the title "Exported on January 9, 2027".
+**Failed attempts,** each shown by another independent model tester. Requiring both counts skipped `Alice,3,`. Requiring one refused "Exported on January 9, 2027".
+Requiring one in a line with both columns skipped `Alice,3` and `Alice,1.000,2.000`, and refused "Saturday, January 9, 2027".
+
+**Cost.** A title such as `Registry,2027,` has the form of the row `Alice,3,`, so it is refused too, and the error says to delete it. 0.5.0 skipped both.

@@ -31,6 +31,8 @@ _GROUPED_PATTERN = re.compile(r"([1-9][0-9]{0,2}(?:[,.'\u2019 ][0-9]{3})+)(?:[.,
 # The output CSV has invite codes beside the names, and a spreadsheet formula could leak them.
 _FORMULA_PATTERN = re.compile(r"=|[-+@].*[(|!]")
 _TOTAL_PATTERN = re.compile(r"(grand )?totals?:?|sum", re.IGNORECASE)
+# The comma of a date such as "January 9, 2027" is no delimiter.
+_YEAR_PATTERN = re.compile(r", 20[0-9]{2}\b")
 
 _NumberedRecords = Iterator[tuple[int, Mapping[str, object]]]
 
@@ -125,17 +127,24 @@ def _read_csv(text: str) -> _NumberedRecords:
 def _check_title_lines(lines: list[str], delimiter: str, columns: list[str]) -> None:
     """Refuse a row that a sort has moved above the header, which would be skipped as a title."""
     for line_number, line in enumerate(lines, 1):
-        for column in ("machines", "reputation"):
-            with contextlib.suppress(csv.Error, KeyError, ValueError):
-                cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
-                record = dict(zip(columns, cells, strict=False))
-                # A title with a date, such as "January 9, 2027", has fewer cells than a row.
-                if not record.keys() >= {"machines", "reputation"}:
-                    break
-                _parse_count(column, record[column])
+        with contextlib.suppress(csv.Error):
+            text = _YEAR_PATTERN.sub("", line, count=1)
+            cells = next(csv.reader([text], delimiter=delimiter, skipinitialspace=True))
+            account_index = columns.index("account")
+            if any(map(_is_count, cells[:account_index] + cells[account_index + 1 :])):
                 raise _RowError(
-                    line_number, "this row is above the header; move the header to the top"
+                    line_number,
+                    "this row is above the header; move the header to the top, or delete this "
+                    "line if it is a title",
                 )
+
+
+def _is_count(cell: str) -> bool:
+    try:
+        _parse_count("count", cell)
+    except ValueError:
+        return _GROUPED_PATTERN.fullmatch(cell.strip()) is not None
+    return True
 
 
 def _find_header(lines: list[str]) -> tuple[int, str, list[str]]:

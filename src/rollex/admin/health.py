@@ -74,11 +74,11 @@ def _find_own_name(config: Config) -> str | None:
 
 
 def _list_certified_hosts(certificate: x509.Certificate) -> list[str]:
-    """Like OpenSSL, use the common name if there is no subject alternative name."""
-    try:
+    """Like OpenSSL, use the common name if no subject alternative name is a host."""
+    with contextlib.suppress(x509.ExtensionNotFound):
         names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
-    except x509.ExtensionNotFound:
-        attributes = certificate.subject.get_attributes_for_oid(x509.NameOID.COMMON_NAME)
-        return [str(attribute.value) for attribute in attributes]
-    addresses = map(str, names.get_values_for_type(x509.IPAddress))
-    return [*addresses, *names.get_values_for_type(x509.DNSName)]
+        addresses = map(str, names.get_values_for_type(x509.IPAddress))
+        if hosts := [*addresses, *names.get_values_for_type(x509.DNSName)]:
+            return hosts
+    attributes = certificate.subject.get_attributes_for_oid(x509.NameOID.COMMON_NAME)
+    return [str(attribute.value) for attribute in attributes]

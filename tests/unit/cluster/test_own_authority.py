@@ -2,6 +2,7 @@
 
 import ipaddress
 from datetime import UTC, datetime, timedelta
+from unittest.mock import Mock
 
 import aiohttp
 import pytest
@@ -10,7 +11,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
-from rollex.admin.health import find_health_problem
+from rollex.admin.health import _list_certified_hosts, find_health_problem
 from rollex.cluster.config.credentials import load_server_context
 from rollex.cluster.config.schema import load_config
 from rollex.cluster.monitoring import create_admin_app, is_authorized, load_admin_token
@@ -102,6 +103,15 @@ async def test_invite_trusts_a_gateway_of_an_intermediate_authority(tmp_path, is
     prepare_root(fleet / "rollex.toml", supply_chain(tmp_path / "next", is_root_first))
     rotate_credentials(fleet / "rollex.toml", tmp_path / "next")
     await check_invite("next")
+
+
+def test_health_check_expects_the_common_name_if_no_alternative_name_is_a_host():
+    names = x509.SubjectAlternativeName([x509.RFC822Name("operator@example.org")])
+    certificate = Mock(
+        subject=x509.Name.from_rfc4514_string("CN=gateway.example.org"),
+        extensions=x509.Extensions([x509.Extension(names.oid, False, names)]),
+    )
+    assert _list_certified_hosts(certificate) == ["gateway.example.org"]
 
 
 @pytest.mark.parametrize("uses_common_names", [False, True])
