@@ -17,6 +17,8 @@ from the backup's checkpoint to its step. Pinning each payload instead would tak
 The tester of backups then found two gaps. Under `disk_limit_mb`, the reduction of sample records replaced a page before each attempt had copied it, so no page
 is reduced while a backup runs. And file I/O blocked the event loop that renews the staging, so it now runs in a thread.
 Another tester found that the pinned files made the ledger demand a checkpoint with every version, which freed nothing. That rule now ignores them.
+It first recognised a backup by its range of steps, which one between two runs lacks, as does `weights export` (an independent model tester, with
+tests/reproductions/operator/backup_between_runs_refuses_version.py). A staging now records whether it is a reader's (`test_export_or_backup_between_runs_makes_no_checkpoint_due`).
 
 **Cost.** What a backup reads counts against `disk_limit_mb` until it ends, or for 300 s after its process is killed.
 

@@ -74,7 +74,8 @@ async def _attempt_backup(
     keeps_suspicions: bool,
 ) -> list[State]:
     # `rollex run new` may have ended the run of an earlier attempt.
-    clients.ledger.leave_run()
+    for cell in clients.cells:
+        cell.ledger.leave_run()
     start = RecordBackup(secrets.randbits(63), DEFAULT_KEPT_BACKUP_COUNT, is_complete=False)
     async with keep_staging(clients.ledger, start.backup_id):
         await clients.ledger.submit(start, timeout_s=ADMIN_TIMEOUT_S)

@@ -9,7 +9,7 @@ from rollex.admin.backup_file import ArchiveWriter, open_backup_writer, read_bac
 from rollex.exchange.backups import begin_restored_run, reduce_to_backup
 from rollex.exchange.cell.claims import describe_samples
 from rollex.protocol.blobs import compute_digest
-from rollex.protocol.commands import RecordBackup, StageUploads
+from rollex.protocol.commands import EndStaging, RecordBackup, StageUploads
 from rollex.protocol.errors import CorruptDataError
 from rollex.protocol.queries import GetBatch, ListNeededCheckpoints
 from rollex.protocol.settings import VerificationSettings
@@ -86,6 +86,7 @@ def test_failed_backups_do_not_release_the_checkpoint_of_a_complete_one():
         harness.publish()
         if backup_id < 3:
             harness.apply(RecordBackup(backup_id, kept_count=2, is_complete=True))
+        harness.apply(EndStaging(backup_id))
     versions = [
         checkpoint.version for checkpoint in harness.exchange.query(ListNeededCheckpoints())
     ]

@@ -8,6 +8,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from rollex.admin import backup, checkpoint_record, replica_copy
+from rollex.cluster.clients import Clients
 from rollex.exchange.machine import Exchange
 from rollex.protocol.commands import EndStaging
 from rollex.protocol.errors import RollexError, UnavailableError
@@ -52,7 +53,7 @@ async def test_staging_ends_if_the_reply_to_the_start_is_lost(monkeypatch, tmp_p
     ledger = Mock(submit=AsyncMock(side_effect=UnavailableError("no reply")))
     monkeypatch.setattr(backup, "call_cells", AsyncMock())
     with pytest.raises(UnavailableError):
-        await backup.write_backup(Mock(), Mock(ledger=ledger), tmp_path, None)
+        await backup.write_backup(Mock(), Clients(ledger, Mock(), []), tmp_path, None)
     start, *others = (call.args[0] for call in ledger.submit.call_args_list)
     assert others == [EndStaging(start.backup_id)]
 
@@ -72,8 +73,10 @@ async def test_record_includes_the_checkpoint_of_a_backup_that_started_later(mon
     assert b"s3://later" in data
 
 
-async def test_attempt_after_run_new_belongs_to_the_new_run(monkeypatch, tmp_path):
-    ledger, has_old_run = AsyncMock(), False
+@pytest.mark.parametrize("cell_index", [0, 1])
+async def test_attempt_after_run_new_belongs_to_the_new_run(monkeypatch, tmp_path, cell_index):
+    cells = [Mock(ledger=AsyncMock(leave_run=Mock())) for _ in range(2)]
+    ledger, has_old_run = cells[cell_index].ledger, False
 
     def leave_run():
         nonlocal has_old_run
@@ -89,4 +92,6 @@ async def test_attempt_after_run_new_belongs_to_the_new_run(monkeypatch, tmp_pat
     monkeypatch.setattr(backup, "_complete_backup", complete_backup)
     monkeypatch.setattr(backup, "call_cells", AsyncMock())
     with pytest.raises(replica_copy.SourceChangedError):
-        await backup.write_backup(Mock(), Mock(ledger=ledger), tmp_path, None)
+        await backup.write_backup(
+            Mock(), Clients(cells[0].ledger, Mock(), cells[1:]), tmp_path, None
+        )

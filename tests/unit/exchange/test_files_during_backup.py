@@ -9,7 +9,7 @@ from rollex.exchange.blobs import BlobState
 from rollex.exchange.cell.archive import store_page
 from rollex.protocol.batches import BatchContents, BatchId
 from rollex.protocol.blobs import BULK_RECEIPT_LIFETIME_MS
-from rollex.protocol.commands import EndStaging, FollowRoot, RecordBackup, ReducePage
+from rollex.protocol.commands import EndStaging, FollowRoot, RecordBackup, ReducePage, StageUploads
 from rollex.protocol.queries import GetCellUpdate, GetCompaction, IsCheckpointDue
 from rollex.protocol.settings import RetentionSettings
 from tests.support.checkpoints import CheckpointHarness
@@ -116,6 +116,28 @@ def test_no_page_is_reduced_while_a_backup_runs():
     harness.publish()
     harness.apply(reduction)
     assert state.archived_pages[0] != digest
+
+
+@pytest.mark.parametrize("is_export", [False, True])
+def test_export_or_backup_between_runs_makes_no_checkpoint_due(is_export):
+    harness = CheckpointHarness(retention=RetentionSettings(disk_limit_mb=1))
+    harness.snapshot_bytes = 600_000
+    harness.publish(17)
+    harness.snapshot_bytes = 100
+    if is_export:
+        harness.apply(StageUploads(1, [], harness.list_points()[0].manifest.artifacts))
+    else:
+        harness.end_run()
+        harness.apply(RecordBackup(BACKUP_ID, 1, is_complete=False))
+        harness.create_next_run()
+    harness.publish(100)
+    harness.add_volunteer().submit_samples(8)
+    harness.verify_all()
+    harness.checkpoint_bytes = 420_000
+    for has_checkpoint in (True, False):
+        harness.seal_samples(harness.claim_samples(4)[0])
+        assert not harness.exchange.query(IsCheckpointDue())
+        harness.publish(has_checkpoint=has_checkpoint)
 
 
 def test_backup_makes_no_checkpoint_due():

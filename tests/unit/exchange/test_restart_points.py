@@ -10,7 +10,14 @@ from rollex.admin.sibling_backups import adopt_sibling_checkpoints
 from rollex.exchange.backups import begin_restored_run, reduce_to_backup
 from rollex.exchange.machine import Exchange
 from rollex.protocol.blobs import BULK_RECEIPT_LIFETIME_MS
-from rollex.protocol.commands import EndRun, RecordBackup, ResumeInvites, RevokeInvite, StageUploads
+from rollex.protocol.commands import (
+    EndRun,
+    EndStaging,
+    RecordBackup,
+    ResumeInvites,
+    RevokeInvite,
+    StageUploads,
+)
 from rollex.protocol.envelopes import RULES_VERSION, Origin
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import ListNeededCheckpoints, ListRestartPoints
@@ -139,6 +146,22 @@ def test_backup_that_a_new_run_overtakes_completes_and_keeps_its_checkpoint():
     for backup_id in range(10, 30):
         harness.apply(RecordBackup(backup_id, 24, is_complete=False))
     assert list_needed_uris(harness) == {"checkpoint 0-4", "checkpoint 1-0"}
+
+
+def test_failed_backups_evict_only_a_backup_that_is_not_running():
+    harness = CheckpointHarness()
+    harness.is_external = True
+    for backup_id in range(1, 11):
+        harness.publish()
+        harness.apply(RecordBackup(backup_id, 24, is_complete=False))
+        if backup_id > 1:
+            harness.apply(EndStaging(backup_id))
+    expected_uris = {f"checkpoint 0-{version}" for version in (1, *range(3, 11))}
+    assert list_needed_uris(harness) == expected_uris
+    harness.apply(RecordBackup(1, 24, is_complete=True))
+    assert list_needed_uris(harness) == expected_uris
+    with pytest.raises(RefusedError, match="no longer has a record of its start"):
+        harness.apply(RecordBackup(2, 24, is_complete=True))
 
 
 def test_kept_checkpoints_of_a_backup_are_needed_while_it_is_recent():

@@ -1,6 +1,6 @@
 """The record of backups, whose checkpoints a trainer must keep."""
 
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from itertools import chain
 
 from rollex.exchange.root.state import KeptCheckpoint, PinnedArtifact, RootState
@@ -10,12 +10,15 @@ from rollex.protocol.envelopes import RULES_VERSION
 from rollex.protocol.queries import ListNeededCheckpoints
 from rollex.protocol.records import Checkpoint
 
-# A backup that failed is never reported as complete.
+# A backup that failed is never reported as complete. One that is running outlasts this limit.
 _MAX_STARTED_BACKUP_COUNT = 8
 
 
 def record_backup(
-    state: RootState, command: RecordBackup, rules_version: int = RULES_VERSION
+    state: RootState,
+    command: RecordBackup,
+    rules_version: int = RULES_VERSION,
+    running_ids: Container[int] = (),
 ) -> None:
     started, complete = state.started_backups, state.complete_backups
     if command.is_complete and command.backup_id in started:
@@ -26,7 +29,10 @@ def record_backup(
     elif not command.is_complete:
         state.backup_count += 1
         started[command.backup_id] = state.checkpoint
-        state.started_backups = dict([*started.items()][-_MAX_STARTED_BACKUP_COUNT:])
+        recent_ids = [*started][-_MAX_STARTED_BACKUP_COUNT:]
+        state.started_backups = {
+            key: value for key, value in started.items() if key in recent_ids or key in running_ids
+        }
         if rules_version >= 5:
             _add_backup_checkpoints(state, command.backup_id, _list_kept_checkpoints(state))
     state.backup_checkpoints = {
@@ -43,7 +49,9 @@ def pin_backup_files(state: RootState, stores: StoreState, backup_id: int) -> No
     blobs = [*state.checkpoint_blobs, *chain.from_iterable(holder.blobs for holder in holders)]
     step_range = (state.checkpoint.version, state.version) if state.checkpoint else None
     end_staging(stores, EndStaging(backup_id))
-    stores.stagings[backup_id] = Staging(stores.time_ms, pin_blobs(stores, blobs), step_range)
+    stores.stagings[backup_id] = Staging(
+        stores.time_ms, pin_blobs(stores, blobs), step_range, is_reader=True
+    )
 
 
 def upgrade_backup_records(state: RootState) -> None:
