@@ -22,7 +22,7 @@ from rollex.protocol.operations import CommitSample, OperationResult, RevealSamp
 from rollex.protocol.payloads import decode_payload
 from rollex.protocol.queries import GetPreviousWorkerId
 from rollex.protocol.run import check_token_count
-from rollex.protocol.samples import Sample, SampleState
+from rollex.protocol.samples import Sample, SampleState, get_page_index
 from rollex.protocol.signing import compute_commitment, verify_commitment
 
 _MAX_PENDING_REQUESTS = 2 * MAX_LEASES_PER_SESSION
@@ -50,6 +50,8 @@ class SubmissionHandler:
         # (sample ID, is a reveal) of requests in progress. A retry of one shares its reply.
         self._pending: set[tuple[int, bool]] = set()
         self._archive_lock = asyncio.Lock()
+        # The sample ID of each request that waits for the archive.
+        self._archive_waiters: dict[asyncio.Future[Sample | None], int] = {}
 
     def handle_request(self, request: Commit | Reveal) -> None:
         key = (request.sample_id, isinstance(request, Reveal))
@@ -159,18 +161,34 @@ class SubmissionHandler:
 
     async def _read_archived_sample(self, sample_id: int) -> Sample | None:
         """Return the sample if it is this worker's, perhaps from before a move."""
+        waiter: asyncio.Future[Sample | None] = asyncio.Future()
+        self._archive_waiters[waiter] = sample_id
+        try:
+            async with asyncio.timeout(_ARCHIVE_TIMEOUT_S), self._archive_lock:
+                if not waiter.done():
+                    await self._read_archive_page(get_page_index(sample_id))
+        finally:
+            del self._archive_waiters[waiter]
+        return waiter.result()
+
+    async def _read_archive_page(self, page_index: int) -> None:
+        """Give each request that now waits for this page its sample."""
+        if self._channel.is_closed:
+            raise UnavailableError("the connection is closed")
         context, worker_id = self._context, self._worker_id
         cell = CellClients(context.ledger, context.blobs)
-        async with asyncio.timeout(_ARCHIVE_TIMEOUT_S), self._archive_lock:
-            if self._channel.is_closed:
-                raise UnavailableError("the connection is closed")
-            await asyncio.sleep(_ARCHIVE_READ_INTERVAL_S)
-            if get_sample_cell_index(sample_id) != get_worker_cell_index(worker_id):
-                worker_id = await cell.ledger.query(GetPreviousWorkerId(worker_id))
-                cell = context.host_cell
-            [sample] = await read_samples(cell.ledger, cell.blobs, [sample_id])
-            await check_run_id(cell.ledger, context.run.run_id)
-        return sample if sample and sample.worker_id == worker_id else None
+        waiters = [
+            w for w, key in self._archive_waiters.items() if get_page_index(key) == page_index
+        ]
+        sample_ids = [self._archive_waiters[waiter] for waiter in waiters]
+        await asyncio.sleep(_ARCHIVE_READ_INTERVAL_S)
+        if get_sample_cell_index(sample_ids[0]) != get_worker_cell_index(worker_id):
+            worker_id = await cell.ledger.query(GetPreviousWorkerId(worker_id))
+            cell = context.host_cell
+        samples = await read_samples(cell.ledger, cell.blobs, sample_ids)
+        await check_run_id(cell.ledger, context.run.run_id)
+        for waiter, sample in zip(waiters, samples, strict=True):
+            waiter.set_result(sample if sample and sample.worker_id == worker_id else None)
 
     def _finish_commit(self, commit: Commit, refusal: Refusal | None) -> None:
         self._pending.remove((commit.sample_id, False))

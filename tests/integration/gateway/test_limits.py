@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from types import SimpleNamespace
 
 import aiohttp
 import msgspec
@@ -12,7 +13,11 @@ from rollex.gateway import submissions
 from rollex.gateway.intake import IntakeQueue
 from rollex.ledger.client.replica_protocol import MAX_REQUEST_BYTES
 from rollex.protocol.errors import Reason
-from rollex.protocol.limits import MAX_LEASES_PER_SESSION, MAX_SAMPLES_PER_COMMAND
+from rollex.protocol.limits import (
+    MAX_LEASES_PER_SESSION,
+    MAX_SAMPLES_PER_COMMAND,
+    SAMPLES_PER_ARCHIVE_PAGE,
+)
 from rollex.protocol.messages import (
     SESSION_PATH,
     Commit,
@@ -27,6 +32,7 @@ from rollex.protocol.messages import (
 )
 from rollex.protocol.operations import AttachSession
 from rollex.protocol.queries import GetPosition, LedgerPosition
+from rollex.protocol.samples import SampleState, get_page_index
 from rollex.protocol.signing import sign_challenge, sign_commitment
 from tests.support.volunteers import INVITE_TOKEN, cancel_task, open_memory_cluster
 from tests.support.waiting import wait_until
@@ -147,6 +153,32 @@ async def test_one_connection_reads_one_archive_page_at_a_time(cluster, socket, 
     await exchange_message(socket, Demand(0, 0, 0), Grant)
     await wait_until(lambda: read_ids)
     assert read_ids == [1]
+
+
+async def test_waiting_retries_share_the_read_of_their_archive_page(cluster, socket, monkeypatch):
+    read_pages, are_retries_waiting = [], asyncio.Event()
+
+    async def read_after_retries(_ledger, _blobs, sample_ids):
+        read_pages.append({*map(get_page_index, sample_ids)})
+        await are_retries_waiting.wait()
+        abandoned = SimpleNamespace(worker_id=0, state=SampleState.ABANDONED)
+        return [abandoned if sample_id % 2 else None for sample_id in sample_ids]
+
+    monkeypatch.setattr(submissions, "read_samples", read_after_retries)
+    cluster.state.archived_pages[0] = cluster.state.archived_pages[1] = digest = bytes(32)
+    signature = sign_commitment(await attach_worker(cluster, socket), digest)
+    sample_ids = range(SAMPLES_PER_ARCHIVE_PAGE - 20, SAMPLES_PER_ARCHIVE_PAGE + 20)
+    for sample_id in sample_ids:
+        commit = Commit(sample_id, 0, 0, 0, digest, digest, signature)
+        await socket.send_bytes(msgspec.msgpack.encode(commit))
+    await exchange_message(socket, Demand(0, 0, 0), Grant)
+    are_retries_waiting.set()
+    reasons = {}
+    while len(reasons) < len(sample_ids):
+        if isinstance(reply := decode_gateway_message(await socket.receive_bytes()), Refusal):
+            reasons[reply.sample_id] = reply.reason
+    assert reasons == {key: Reason.STALE if key % 2 else Reason.UNKNOWN_LEASE for key in sample_ids}
+    assert read_pages == [{0}, {0}, {1}]
 
 
 async def test_retry_is_not_answered_from_the_next_run(cluster, socket, monkeypatch):
