@@ -21,3 +21,6 @@ The timeout halves again after 15 times its length. No call is sent again while 
 **Cost.** While its timeout is raised, the failure of a cell is noticed that much later. Each halving can waste two calls.
 
 **Tests.** tests/unit/learner/test_slow_cell_calls.py, `test_client_does_not_resend_while_a_reply_arrives`, and tests/reproductions/cells/slow_calls_suspend_every_cell.py.
+
+**The commit's timeout stays at 2 s.** Its withdrawal follows it on the same connection, so a commit that is only slow stands. With 0.7 s each way between all replicas and the learner,
+five commits with samples timed out, and all five stood. At 1.3 s each way to the learner, no step ended and no commit was withdrawn; that round trip exceeds the ledger client's silence timeout.

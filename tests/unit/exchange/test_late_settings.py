@@ -1,11 +1,14 @@
 """Problem weights that reach a cell in parts, and a `max_lag` that is raised during a run."""
 
+import pytest
 from msgspec.structs import replace
 
 from rollex.exchange.cell.admission import find_admission_block
 from rollex.exchange.root import versions
 from rollex.protocol.commands import SetProblemWeights
+from rollex.protocol.errors import RefusedError
 from rollex.protocol.queries import GetCellUpdate, GetStatus, ListCurrentCells
+from rollex.protocol.samples import SampleState
 from tests.support.exchange import Harness, check_invariants
 from tests.unit.exchange.test_cells import TwoCells
 
@@ -50,3 +53,26 @@ def test_raised_max_lag_starts_after_a_step_that_has_sealed_context_tokens():
     harness.settings = replace(harness.settings, max_lag=6)
     harness.open_session()
     assert harness.exchange.query(GetStatus()).max_lag_start_step == 4
+
+
+@pytest.mark.parametrize("max_context_lag", [None, 6])
+def test_raised_max_lag_revives_no_expired_sample_and_later_ones_still_expire(max_context_lag):
+    harness = Harness(max_lag=1, max_context_lag=max_context_lag)
+    volunteer = harness.add_volunteer()
+    expired_lease, late_lease = volunteer.request_grant(2).leases
+    volunteer.submit(expired_lease)
+    harness.publish(3)
+    harness.advance_time()
+    with pytest.raises(RefusedError, match="stale"):
+        volunteer.submit(late_lease)
+    harness.settings = replace(harness.settings, max_lag=4)
+    harness.epoch = harness.open_session().epoch
+    assert harness.state.samples[expired_lease.sample_id].state is SampleState.EXPIRED
+    if max_context_lag is None:
+        with pytest.raises(RefusedError, match="stale"):
+            volunteer.submit(late_lease)
+    else:
+        volunteer.submit(late_lease)
+        harness.publish(2)
+        harness.advance_time()
+        assert harness.state.samples[late_lease.sample_id].state is SampleState.EXPIRED
