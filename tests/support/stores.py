@@ -106,6 +106,7 @@ class StoreCluster:
         self._security = security
         self.time_ms = 0
         self.run_id = b""
+        self.disk_limit_mb: float | None = None
         # Replaces `run_id` just after a client has learned that.
         self.next_run_id = b""
         # How far each node's replica lags in ledger time.
@@ -196,6 +197,7 @@ class StoreCluster:
             msgspec.msgpack.decode(request.body, type=FeedRequest),
             self.tables[node_index],
             self.time_ms - self.lags_ms[node_index],
+            disk_limit_mb=self.disk_limit_mb,
         )
         request.reply(msgspec.msgpack.encode(update))
 

@@ -28,11 +28,14 @@ CHECKPOINT_SHARE_OF_DISK = 0.125
 _EVIDENCE_SHARE_OF_DISK = 0.25
 # Artifacts that no kept version needs stay only while everything but payloads fits in this share.
 _FILE_SHARE_OF_DISK = 0.5
+# An upload in progress may take this share of `disk_limit_mb` beyond BLOB_SHARE_OF_DISK.
+_UPLOAD_SHARE_OF_DISK = 0.06
 
 
 def check_new_run(command: CreateRun) -> None:
     root = RootState(run=command.run, settings=command.settings)
-    required_bytes = _count_file_bytes(_preview_publication(root, command.publication))
+    root = _preview_publication(root, command.publication)
+    required_bytes = _count_file_bytes(root) + _estimate_upload_reserve(root)
     _check_required_bytes(command.settings, required_bytes, HOST_CELL_INDEX)
 
 
@@ -68,9 +71,7 @@ def check_publication(state: State, publication: Publication) -> None:
 
 def is_checkpoint_due(state: State, _query: IsCheckpointDue) -> bool:
     root = state.root
-    # The next version adds a delta, and a snapshot may arrive in the background at any time.
-    latest = {pinned.artifact.base_version is None: pinned for pinned in root.artifacts}
-    artifact_bytes = sum(pinned.artifact.file.size for pinned in latest.values())
+    artifact_bytes = sum(pinned.artifact.file.size for pinned in _list_latest_artifacts(root))
     route_bytes = sum(p.artifact.file.size for p in artifacts.list_checkpoint_only_artifacts(root))
     return checkpoints.is_checkpoint_due(state.cell, artifact_bytes, route_bytes) or any(
         report.is_checkpoint_due for report in _list_reports(root)
@@ -80,6 +81,7 @@ def is_checkpoint_due(state: State, _query: IsCheckpointDue) -> bool:
 def release_excess_files(state: State) -> None:
     """Apply the limits to kept checkpoints, to evidence and to artifacts that no version needs."""
     root, limit_bytes = state.root, get_blob_limit_bytes(state.cell)
+    state.cell.upload_reserve_bytes = _estimate_upload_reserve(root, has_snapshot=True)
     release_excess_checkpoints(root, state.cell, limit_bytes * CHECKPOINT_SHARE_OF_DISK)
     limit_evidence(state)
     if limit_bytes == math.inf:
@@ -87,9 +89,13 @@ def release_excess_files(state: State) -> None:
     required = artifacts.find_required_artifacts(root)
     optional = [pinned for pinned in root.artifacts if pinned.artifact not in required]
     used_bytes = _count_required_bytes(state, root, *root.evidence_artifacts.values())
+    used_bytes -= state.cell.upload_reserve_bytes
+    max_bytes = min(
+        limit_bytes * _FILE_SHARE_OF_DISK, limit_bytes - state.cell.upload_reserve_bytes
+    )
     for pinned in sorted(optional, key=lambda pinned: -pinned.artifact.version):
         used_bytes += pinned.artifact.file.size
-        if used_bytes <= limit_bytes * _FILE_SHARE_OF_DISK:
+        if used_bytes <= max_bytes:
             required.add(pinned.artifact)
     if len(required) < len(root.artifacts):
         artifacts.retain_artifacts(root, state.cell, required)
@@ -138,7 +144,26 @@ def _preview_publication(root: RootState, publication: Publication) -> RootState
 
 def _count_required_bytes(state: State, root: RootState, *extra: PinnedArtifact) -> float:
     cell_bytes = checkpoints.estimate_required_bytes(state.cell, root.settings)
-    return cell_bytes + _count_file_bytes(root, *extra)
+    return cell_bytes + _count_file_bytes(root, *extra) + _estimate_upload_reserve(root)
+
+
+def _list_latest_artifacts(root: RootState) -> list[PinnedArtifact]:
+    """The next version adds a delta, and a snapshot may arrive in the background at any time."""
+    return [*{pinned.artifact.base_version is None: pinned for pinned in root.artifacts}.values()]
+
+
+def _estimate_upload_reserve(root: RootState, *, has_snapshot: bool = False) -> int:
+    """A checkpoint and weights are on disk before their commit releases what they supersede.
+
+    A snapshot's commit releases nothing, so the required bytes count it only from then on.
+    """
+    if (limit_mb := root.settings.retention.disk_limit_mb) is None:
+        return 0
+    sizes = dict(root.checkpoint_blobs)
+    for pinned in _list_latest_artifacts(root):
+        if has_snapshot or pinned.artifact.base_version is not None:
+            sizes.update(pinned.blobs)
+    return max(0, sum(sizes.values()) - int(limit_mb * 1e6 * _UPLOAD_SHARE_OF_DISK))
 
 
 def _count_file_bytes(root: RootState, *extra: PinnedArtifact) -> int:
@@ -162,6 +187,7 @@ def _check_required_bytes(settings: RunSettings, required_bytes: float, cell_ind
         raise RefusedError(
             Reason.CONFLICT,
             f"run.retention.disk_limit_mb is {limit_mb:g}, but cell {cell_index} needs at least "
-            f"{math.ceil(required_mb)} MB for weights, checkpoints, problems, sample records and "
-            "one step's samples; raise it with a margin for growth, and restart the learner",
+            f"{math.ceil(required_mb)} MB for weights, checkpoints including the next, problems, "
+            "sample records and one step's samples; raise it with a margin for growth, and "
+            "restart the learner",
         )

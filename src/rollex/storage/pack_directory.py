@@ -25,6 +25,9 @@ MAX_RESERVED_BYTES = 512 * 2**20
 MAX_RESERVED_SHARE = 0.04
 # Garbage in a queue's open pack cannot be freed, so the open packs must not fill a small disk.
 MAX_PACK_SHARE = 1 / 32
+# Under `disk_limit_mb`, the open packs must fit in what the blobs and the log leave of it.
+MAX_PACK_SHARE_OF_LIMIT = 1 / 128
+MIN_LIMITED_PACK_BYTES = 2**20
 
 _logger = logging.getLogger(__name__)
 
@@ -55,13 +58,19 @@ class PackDirectory:
         pack_paths = find_pack_paths(path)
         self._sequence_numbers = itertools.count(pack_paths[-1][0] + 1 if pack_paths else 0)
         try:
-            self.max_pack_bytes = int(MAX_PACK_SHARE * disk.get_space(path)[0])
+            self._unlimited_pack_bytes = int(MAX_PACK_SHARE * disk.get_space(path)[0])
+            self.max_pack_bytes = self._unlimited_pack_bytes
             for _, pack_path in pack_paths:
                 self._load_pack(Pack(disk, pack_path))
             disk.sync_directory(path)
         except OSError:
             self.close()
             raise
+
+    def set_disk_limit(self, limit_mb: float | None) -> None:
+        share_bytes = (limit_mb or math.inf) * 1e6 * MAX_PACK_SHARE_OF_LIMIT
+        limited_bytes = max(MIN_LIMITED_PACK_BYTES, share_bytes)
+        self.max_pack_bytes = int(min(self._unlimited_pack_bytes, limited_bytes))
 
     def list_open_packs(self) -> list[Pack]:
         return [*self.packs, *[pack for _, pack in list(self._spares)]]

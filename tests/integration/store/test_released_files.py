@@ -1,6 +1,7 @@
 """What the stores do with bulk blobs that the ledger releases, or that become public."""
 
 import contextlib
+import math
 import shutil
 
 import pytest
@@ -8,8 +9,10 @@ import pytest
 from rollex.exchange.uploads import StoreState, check_uploads, pin_uploads, unpin_blobs
 from rollex.ledger.client.store_connection import StoreConnection
 from rollex.protocol.errors import Reason, RefusedError
+from rollex.storage import pack_directory
 from rollex.storage.blob_batch import PUBLIC_FLAG
 from tests.support.stores import NODE_INDEXES, SECURITY, create_blobs
+from tests.support.waiting import wait_until
 
 
 def list_states(cluster):
@@ -47,6 +50,22 @@ async def test_released_checkpoint_is_deleted_at_once_and_its_receipts_pin_nothi
     with pytest.raises(RefusedError, match=Reason.INVALID_RECEIPT):
         check_uploads(list_states(cluster)[0], [upload])
     await pin_file(cluster, blobs, [0, 1])
+
+
+async def test_garbage_and_spare_packs_shrink_to_the_disk_limit(cluster, monkeypatch):
+    def count_file_bytes():
+        with contextlib.suppress(FileNotFoundError):
+            return sum(path.stat().st_size for path in cluster.directories[0].iterdir())
+        return math.inf
+
+    monkeypatch.setattr(pack_directory, "SPARE_LIFETIME_S", math.inf)
+    cluster.disk_limit_mb = 10
+    await cluster.stop_store(2)
+    # A store that gives receipts has had an update with the limit.
+    await cluster.stop_store(0)
+    await cluster.start_store(0)
+    release_upload(cluster, await pin_file(cluster, create_blobs(12, 10**6), [0, 1]))
+    await wait_until(lambda: count_file_bytes() <= 8e6)
 
 
 async def test_rebuilt_store_takes_the_public_flag_from_either_peer(cluster):

@@ -125,6 +125,36 @@ def test_due_checkpoints_leave_room_for_background_snapshots(snapshot_bytes):
         assert harness.state.blobs.pinned_bytes + 80_000 <= BLOB_LIMIT_BYTES
 
 
+@pytest.mark.parametrize("file_kind", ["checkpoint_bytes", "snapshot_bytes"])
+def test_backlog_leaves_room_for_the_next_upload(file_kind):
+    harness, volunteer = create_limited_run(max_batch_samples=1000)
+    setattr(harness, file_kind, 300_000)
+    train_steps(harness, volunteer, 16 if file_kind == "snapshot_bytes" else 1)
+    for _ in range(10):
+        deliver_samples(harness, volunteer, 1000)
+        harness.consume()
+    assert volunteer.request_grant(1).wait_reason is WaitReason.DISK_FULL
+    assert harness.state.blobs.pinned_bytes + 300_000 <= 0.87e6 * DISK_LIMIT_MB
+
+
+def test_checkpoint_is_due_while_it_still_fits():
+    harness, volunteer = create_limited_run()
+    harness.checkpoint_bytes = 370_000
+    train_steps(harness, volunteer, 1)
+    for _ in range(20):
+        seal_step(harness, volunteer)
+        assert harness.state.blobs.pinned_bytes + 370_000 <= 0.87e6 * DISK_LIMIT_MB
+        harness.publish(has_checkpoint=harness.exchange.query(IsCheckpointDue()))
+
+
+def test_new_run_is_refused_unless_two_checkpoints_fit():
+    harness, _ = create_limited_run()
+    harness.end_run()
+    harness.checkpoint_bytes = 500_000
+    with pytest.raises(RefusedError, match="needs at least 2 MB"):
+        harness.create_next_run()
+
+
 def test_late_rank_gets_its_share_after_another_has_taken_the_whole_backlog():
     harness, volunteer = create_limited_run(max_batch_samples=1000)
     assert deliver_samples(harness, volunteer, 1000) == 100
@@ -174,7 +204,7 @@ def test_weights_of_ban_evidence_give_way_to_the_run():
     harness.report_verdicts([harness.state.samples[lease.sample_id]], True, commands.Outcome.FAIL)
     harness.publish(25)
     assert harness.state.bans[0].evidence.route
-    harness.checkpoint_bytes = 250_000
+    harness.checkpoint_bytes = 180_000
     train_steps(harness, volunteer, 8)
     assert not harness.state.bans[0].evidence.route
 
@@ -204,7 +234,8 @@ def test_limit_that_is_too_small_is_refused_with_a_size_that_suffices():
     with pytest.raises(RefusedError, match="disk_limit_mb is 1, but cell 0 needs") as refusal:
         harness.publish()
     required_mb = int(re.search(r"at least (\d+) MB", refusal.value.detail)[1])
-    assert required_mb == 7
+    # Two checkpoints are on disk during a publication.
+    assert required_mb == 13
     harness.restart_learner(disk_limit_mb=required_mb)
     harness.publish()
     train_steps(harness, volunteer, 3)

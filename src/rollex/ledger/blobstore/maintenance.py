@@ -33,7 +33,7 @@ SCRUB_PAUSE_S = 60.0
 # a ratio to the live bytes. Under a disk limit the ratio follows the space that is left.
 MIN_GARBAGE_BYTES = PACK_BYTES
 DEFAULT_GARBAGE_RATIO = 0.25
-GARBAGE_RATIO_RANGE = (0.125, 1.5)
+GARBAGE_RATIO_RANGE = (0.0625, 1.5)
 # Garbage may fill the blobs' share of the limit, while this multiple of the log's reserve is free.
 GARBAGE_RESERVE_SHARE = 2.0
 # Spare packs are deleted when less than this share of the log's reserve is free.
@@ -102,11 +102,17 @@ class Maintenance:
         while True:
             space = await retry_disk_call(self._directory.measure_space, "measure the free space")
             budget_bytes = self._compute_budget(space)
-            await self._directory.release_packs(-space.count_usable_bytes(SPARE_RESERVE_SHARE))
+            await self._directory.release_packs(self._count_excess_bytes(space))
             packs, max_pack_bytes = list(self._directory.packs), self._directory.max_pack_bytes
             pack = select_pack_to_compact(packs, budget_bytes, max_pack_bytes)
             if pack is None or not await self._compact_pack(pack):
                 await asyncio.sleep(COMPACTION_CHECK_INTERVAL_S)
+
+    def _count_excess_bytes(self, space: Space) -> int:
+        """Return how many bytes of spare packs to delete, for the log or for `disk_limit_mb`."""
+        limit_bytes = BLOB_SHARE_OF_DISK * (self._inventory.disk_limit_mb or math.inf) * 1e6
+        excess_bytes = self._directory.count_file_bytes() - limit_bytes
+        return int(max(excess_bytes, -space.count_usable_bytes(SPARE_RESERVE_SHARE)))
 
     def _compute_budget(self, space: Space) -> float | None:
         """Return the size up to which the packs may grow by garbage, if the run sets a limit."""

@@ -229,6 +229,7 @@ class _Store:
     async def _apply_update(self, update: FeedUpdate) -> None:
         """A checkpoint changes many blobs on all stores at once, so puts run between the steps."""
         inventory = self._inventory
+        self._directory.set_disk_limit(update.disk_limit_mb)
         for _ in inventory.apply_update_in_steps(update, time.monotonic()):
             await asyncio.sleep(0)
         if self._directory.scan_errors and inventory.may_discard_unlisted:

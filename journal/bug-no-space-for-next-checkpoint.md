@@ -1,0 +1,34 @@
+# `disk_limit_mb` left no space for the next checkpoint
+
+**Found by** independent model testers of the operator's tools and of the core. 0.5.0 has the bug too.
+
+**How it showed.** With 42 MB checkpoints, a node's files reached 152 MB under a limit of 100. On disks of the limit's size, `publish_version` never returned, and no restart helped.
+
+**Cause.** A checkpoint is released only by the commit of the next, but samples could fill the blobs' whole share, and the size check counted one checkpoint.
+Also, a store's packs had 32 MiB whatever the limit, and empty ones stayed for 60 s.
+
+**Fix.**
+
+- Admission and `is_checkpoint_due` reserve the size of the latest checkpoint, delta and snapshot. The first 6% of the limit comes from outside the blobs' share.
+- The size that an error names includes the next checkpoint and delta.
+- A pack is at most 1/128 of the limit, and empty packs go at once above 80% of it. A full store tolerates 6.25% of garbage instead of 12.5%.
+
+| Limit and checkpoint, MB | Before | After |
+|---|---|---|
+| 100 and 25 | peak of 113 MB | 89 MB |
+| 100 and 42 | 152 MB | 98 MB |
+| 100 and 70 | 213 MB | refused: needs 168 MB |
+| 400 and 80, with a backlog, on a disk of 400 | stopped | trains, with a peak of 385 MB |
+
+**Failed attempt.** Counting the next snapshot as required too refused runs in which two snapshots fit.
+
+**Not covered.** The reserve is an estimate from the last sizes. A first checkpoint, or one that has grown, is checked only after its upload, which waits if the disk cannot hold it.
+A running backup's files and the log are not bounded by the limit.
+
+**Cost.** A limit under about 2.5 times a checkpoint's size is refused, and near it fewer samples are admitted. A full store may copy up to twice as much in compaction, which was not measured.
+
+**Changed tests.** Two assumed that one checkpoint is on disk. The size named for a 5 MB checkpoint is now 13 MB instead of 7, and the checkpoint that displaces ban evidence
+has 180 kB instead of 250, which no longer fits.
+
+**Tests.** `test_backlog_leaves_room_for_the_next_upload` and the two after it, and `test_garbage_and_spare_packs_shrink_to_the_disk_limit`. In tests/reproductions/storage/,
+checkpoints_exceed_disk_limit.py and checkpoint_does_not_fit_disk_limit.py.
