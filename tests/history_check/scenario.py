@@ -464,22 +464,25 @@ class Scenario:
         await wait_until(lambda: not self.list_trainers(), "the trainer's exit")
         await self.stop_workers(*self.workers)
         await asyncio.sleep(2)
-        invoked_at = time.monotonic()
-        await self.read_all_records()
-        step = random.randrange((await self.read_status()).version)
-        bans, accounts, *_ = await asyncio.gather(
-            cluster.read_json("ban", "list"),
-            cluster.read_json("account", "list"),
-            cluster.run_command("export", "export.jsonl"),
-            cluster.run_command("export", "range.jsonl", "--from-step", step),
-            cluster.run_command("weights", "export", "final.safetensors"),
-        )
-        with (self.directory / "export.jsonl").open("rb") as export_file:
-            rows = [summarize_export_row(msgspec.json.decode(line)) for line in export_file]
-        with (self.directory / "range.jsonl").open("rb") as export_file:
-            range_ids = [msgspec.json.decode(line)["sample_id"] for line in export_file]
-        for file_name in ("export.jsonl", "range.jsonl"):
-            (self.directory / file_name).unlink()
+        # Verifiers still run. A ban among these reads would make them contradict each other.
+        previous_bans, bans = None, await cluster.read_json("ban", "list")
+        while bans != previous_bans:
+            invoked_at = time.monotonic()
+            await self.read_all_records()
+            step = random.randrange((await self.read_status()).version)
+            accounts, *_ = await asyncio.gather(
+                cluster.read_json("account", "list"),
+                cluster.run_command("export", "export.jsonl"),
+                cluster.run_command("export", "range.jsonl", "--from-step", step),
+            )
+            with (self.directory / "export.jsonl").open("rb") as export_file:
+                rows = [summarize_export_row(msgspec.json.decode(line)) for line in export_file]
+            with (self.directory / "range.jsonl").open("rb") as export_file:
+                range_ids = [msgspec.json.decode(line)["sample_id"] for line in export_file]
+            for file_name in ("export.jsonl", "range.jsonl"):
+                (self.directory / file_name).unlink()
+            previous_bans, bans = bans, await cluster.read_json("ban", "list")
+        await cluster.run_command("weights", "export", "final.safetensors")
         latest_bans = {ban["worker_id"]: ban for ban in bans}
         proven_ids = [key for key, ban in latest_bans.items() if ban["evidence_sample_id"]]
         for worker_id in random.sample(proven_ids, min(3, len(proven_ids))):
