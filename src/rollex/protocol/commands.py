@@ -170,8 +170,8 @@ class AssignedChecks(Checks):
     has_failed_controls: bool = False
     # Whether no rescore has passed with a reward above a report's `failed_control_score`.
     has_failed_score_controls: bool = False
-    # The confirming IDs for which control samples must take the place of a second opinion.
-    self_confirming_ids: list[int] = []
+    # The confirming IDs whose FAIL the verifier reports only after it has run control samples.
+    control_required_ids: list[int] = []
 
 
 class TakeChecks(Command[AssignedChecks]):

@@ -1,4 +1,4 @@
-"""Before a verifier alone bans a worker or refutes an overclaim, it checks passed samples again.
+"""Before a verifier bans a worker or refutes an overclaim, it checks passed samples again.
 
 They come from the ledger, so they also expose a fault that began with a restart of the verifier.
 """
@@ -8,6 +8,7 @@ import math
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
+from dataclasses import dataclass
 from functools import partial
 from typing import TypeVar
 
@@ -19,6 +20,7 @@ from rollex.ledger.client.replicas import LedgerClient
 from rollex.ledger.client.samples import read_check_payloads, read_retained_payloads, read_samples
 from rollex.protocol.commands import AssignedChecks, Outcome, ReportVerdicts, Verdict
 from rollex.protocol.errors import RollexError
+from rollex.protocol.limits import MAX_ABSOLUTE_SCORE
 from rollex.protocol.payloads import decode_accepted_payload
 from rollex.protocol.queries import ListDeletedBlobs
 from rollex.protocol.run import Problem
@@ -32,6 +34,9 @@ from rollex.verifier.verdicts import (
 
 # Of different workers, so that one forgery that a faulty verifier passed cannot stop this one.
 _MAX_CONTROL_COUNT = 4
+_MIN_PENDING_CONTROL_COUNT = 2
+# A search can read thousands of payloads, so its result is used for this multiple of its duration.
+_SEARCH_REUSE_RATIO = 10
 _IDS_PER_READ = 512
 _MAX_READ_COUNT = 8
 _PAYLOADS_PER_READ = 32
@@ -53,6 +58,29 @@ _Control = tuple[Sample, bytes]
 _RunCheck = Callable[[list[Sample], list[bytes]], Awaitable[list[Verdict]]]
 
 
+@dataclass
+class _Search:
+    # Samples of low rank are preferred, and those of rank None are omitted.
+    rank_sample: Callable[[Sample], float | None]
+    is_usable: Callable[[Sample, bytes], bool] = lambda *_: True
+    has_deleted_payloads: bool = False
+    has_failed_read: bool = False
+
+
+@dataclass(frozen=True)
+class _SearchResult:
+    """The controls that were found for an overclaim whose true score is `score`."""
+
+    score: float
+    controls: list[_Control]
+    expires_at: float
+
+    def can_serve_score(self, score: float) -> bool:
+        if not self.controls:
+            return score >= self.score
+        return any(s.reward is not None and s.reward > score for s, _ in self.controls)
+
+
 class Controls:
     """`check_policy` and `check_scorer` raise `MachineFaultError` if all controls now fail."""
 
@@ -68,6 +96,8 @@ class Controls:
         self._max_passed_score = -math.inf
         self._verifier_id = verifier_id
         self._next_refutation_check_at = 0.0
+        # By encoded environment.
+        self._last_searches: dict[bytes, _SearchResult] = {}
         self._ledger = ledger
         self._blobs = blobs
         self._runner = runner
@@ -81,26 +111,25 @@ class Controls:
                 self._max_passed_score = max(self._max_passed_score, verdict.reward)
 
     async def check_policy(
-        self,
-        failed: Sample,
-        use_version: UseVersion,
-        checks: AssignedChecks,
-        outcome: Outcome = Outcome.FAIL,
+        self, failed: Sample, use_version: UseVersion, checks: AssignedChecks
     ) -> bool:
-        """Return whether a control passes. One fails if it gets `outcome`, as `failed` did."""
+        """Return whether a control passes."""
         kept_versions = checks.weights_hashes
 
         def rank_sample(sample: Sample) -> float | None:
             versions = sample.version, *(segment.version for segment in sample.segments)
-            if not (sample.is_reexecuted and all(each in kept_versions for each in versions)):
+            if not all(each in kept_versions for each in versions):
                 return None
             return abs(sample.version - failed.version) + len(sample.segments)
 
-        controls = await self._find_controls(failed, rank_sample, is_rescore=False)
+        search = _Search(lambda sample: rank_sample(sample) if sample.is_reexecuted else None)
+        controls = await self._find_controls(failed, search)
+        if not controls and search.has_deleted_payloads and not self._has_passed_audit:
+            controls = await self._find_pending_controls(failed, _Search(rank_sample))
         reexecute = partial(reexecute_samples, self._runner, use_version, self._problems)
         report = ReportVerdicts(self._verifier_id, [], has_failed_controls=True)
         is_required = checks.has_failed_controls and not self._has_passed_audit
-        return await self._check_controls(controls, reexecute, outcome, report, is_required)
+        return await self._check_controls(controls, reexecute, report, is_required)
 
     async def check_scorer(self, failed: Sample, score: float, checks: AssignedChecks) -> None:
         """`score` is the one that this verifier has given `failed`."""
@@ -112,11 +141,30 @@ class Controls:
             is_comparable = sample.encoded_environment == failed.encoded_environment
             return -sample.reward if is_comparable else None
 
-        controls = await self._find_controls(failed, rank_sample, is_rescore=True)
+        def has_higher_claim(sample: Sample, payload: bytes) -> bool:
+            claim = decode_accepted_payload(payload).score
+            is_comparable = sample.encoded_environment == failed.encoded_environment
+            return is_comparable and claim is not None and claim > score
+
+        started_at = time.monotonic()
+        last = self._last_searches.get(failed.encoded_environment)
+        if last and started_at < last.expires_at and last.can_serve_score(score):
+            controls = [each for each in last.controls if rank_sample(each[0]) is not None]
+        else:
+            search = _Search(rank_sample, _has_agreed_score)
+            controls = await self._find_controls(failed, search)
+            if not controls and search.has_deleted_payloads and self._max_passed_score <= score:
+                search = _Search(lambda _: 0.0, has_higher_claim)
+                controls = await self._find_pending_controls(failed, search)
+            reuse_ratio = 0 if search.has_failed_read else _SEARCH_REUSE_RATIO
+            expires_at = started_at + reuse_ratio * (time.monotonic() - started_at)
+            self._last_searches[failed.encoded_environment] = _SearchResult(
+                score, controls, expires_at
+            )
         rescore = partial(rescore_samples, self._runner, self._problems)
         report = ReportVerdicts(self._verifier_id, [], failed_control_score=score)
         is_required = checks.has_failed_score_controls and self._max_passed_score <= score
-        await self._check_controls(controls, rescore, Outcome.FAIL, report, is_required)
+        await self._check_controls(controls, rescore, report, is_required)
 
     async def check_refutation(self, disputed: Sample, passed: Verdict) -> Verdict:
         """Return `passed`, which contradicts an overclaim, or an error if low scores rise too."""
@@ -129,7 +177,8 @@ class Controls:
         if time.monotonic() < self._next_refutation_check_at:
             return passed
         raised_ids = []
-        for sample, payload in await self._find_controls(disputed, rank_sample, is_rescore=True):
+        search = _Search(rank_sample, _has_agreed_score)
+        for sample, payload in await self._find_controls(disputed, search):
             [verdict] = await rescore_samples(self._runner, self._problems, [sample], [payload])
             if verdict.outcome is Outcome.PASS and verdict.reward > (sample.reward or 0.0):
                 raised_ids.append(sample.sample_id)
@@ -146,46 +195,61 @@ class Controls:
         self,
         controls: list[_Control],
         run_check: _RunCheck,
-        failed_outcome: Outcome,
         failure_report: ReportVerdicts,
         is_required: bool,
     ) -> bool:
         try:
-            has_passed_control = await _run_controls(controls, run_check, failed_outcome)
+            has_passed_control = await _run_controls(controls, run_check)
         except MachineFaultError:
             # The controls may have expired by the time that this verifier has restarted.
             with suppress(RollexError):
                 await self._ledger.submit(failure_report, timeout_s=_REPORT_TIMEOUT_S)
             raise
         if is_required and not has_passed_control:
+            # The ledger must not attribute this exit to a sample. No control has shown a score.
+            if failure_report.failed_control_score is not None:
+                failure_report = replace(failure_report, failed_control_score=-MAX_ABSOLUTE_SCORE)
+            with suppress(RollexError):
+                await self._ledger.submit(failure_report, timeout_s=_REPORT_TIMEOUT_S)
             raise MachineFaultError(
                 "a check fails, and no comparable one has passed since a verifier of this cell "
                 "failed its control samples; this one would ban honest workers"
             )
         return has_passed_control
 
-    async def _find_controls(
-        self, failed: Sample, rank_sample: Callable[[Sample], float | None], *, is_rescore: bool
-    ) -> list[_Control]:
-        """Prefer samples of low rank, and omit those of rank None."""
+    async def _find_pending_controls(self, failed: Sample, search: _Search) -> list[_Control]:
+        """If the passed samples' payloads are deleted, other workers' pending ones replace them."""
+
+        def rank_sample(sample: Sample) -> float | None:
+            is_pending = sample.state is SampleState.ACKNOWLEDGED
+            is_eligible = is_pending and sample.worker_id != failed.worker_id
+            return search.rank_sample(sample) if is_eligible else None
+
+        pending_search = _Search(rank_sample, search.is_usable)
+        controls = await self._find_controls(failed, pending_search)
+        search.has_failed_read = pending_search.has_failed_read
+        return controls if len(controls) >= _MIN_PENDING_CONTROL_COUNT else []
+
+    async def _find_controls(self, failed: Sample, search: _Search) -> list[_Control]:
         end_ids = range(failed.sample_id + _IDS_PER_READ // 2, 1, -_IDS_PER_READ)[:_MAX_READ_COUNT]
-        with suppress(TimeoutError, RollexError):
+        try:
             for end_id in end_ids:
-                candidates = await self._find_samples(end_id, rank_sample)
-                if controls := await self._select_controls(candidates, is_rescore):
+                candidates = await self._find_samples(end_id, search.rank_sample)
+                if controls := await self._select_controls(candidates, search):
                     return controls
+        except (TimeoutError, RollexError):
+            search.has_failed_read = True
         return []
 
-    async def _select_controls(self, candidates: list[Sample], is_rescore: bool) -> list[_Control]:
+    async def _select_controls(self, candidates: list[Sample], search: _Search) -> list[_Control]:
         controls: dict[int, _Control] = {}
         first_samples: dict[int, Sample] = {}
         for sample in candidates:
             first_samples.setdefault(sample.worker_id, sample)
         samples, is_first_read = [*first_samples.values()][:_MAX_CONTROL_COUNT], True
         while samples and len(controls) < _MAX_CONTROL_COUNT:
-            for sample, payload in await self._read_payloads(samples, is_first_read):
-                # The worker and a verifier must have computed the same score.
-                if not is_rescore or decode_accepted_payload(payload).score == sample.reward:
+            for sample, payload in await self._read_payloads(samples, search, is_first_read):
+                if search.is_usable(sample, payload):
                     controls.setdefault(sample.worker_id, (sample, payload))
             read_ids = {sample.sample_id for sample in samples}
             candidates = [
@@ -196,9 +260,12 @@ class Controls:
             samples, is_first_read = candidates[:_PAYLOADS_PER_READ], False
         return [*controls.values()][:_MAX_CONTROL_COUNT]
 
-    async def _read_payloads(self, samples: list[Sample], can_read_bundles: bool) -> list[_Control]:
+    async def _read_payloads(
+        self, samples: list[Sample], search: _Search, can_read_bundles: bool
+    ) -> list[_Control]:
         digests = [sample.payload_digest for sample in samples]
         deleted_digests = await _limit_wait(self._ledger.query(ListDeletedBlobs(digests)))
+        search.has_deleted_payloads |= bool(deleted_digests)
         if kept := [s for s in samples if s.payload_digest not in deleted_digests]:
             samples = kept
             payloads = await _limit_wait(read_check_payloads(self._ledger, self._blobs, samples))
@@ -224,15 +291,18 @@ class Controls:
         return [sample for _, sample in sorted(ranked, key=lambda p: (p[0], -p[1].sample_id))]
 
 
+def _has_agreed_score(sample: Sample, payload: bytes) -> bool:
+    """Return whether the worker and a verifier have computed the same score."""
+    return decode_accepted_payload(payload).score == sample.reward
+
+
 async def _limit_wait(read: Awaitable[_T]) -> _T:
     # On Python 3.11, `asyncio.wait_for` loses a cancellation that coincides with the result.
     async with asyncio.timeout(_READ_TIMEOUT_S):
         return await read
 
 
-async def _run_controls(
-    controls: list[_Control], run_check: _RunCheck, failed_outcome: Outcome
-) -> bool:
+async def _run_controls(controls: list[_Control], run_check: _RunCheck) -> bool:
     """Return whether a control passes."""
     failures = []
     for sample, payload in controls:
@@ -245,11 +315,12 @@ async def _run_controls(
             continue
         if verdict.outcome is Outcome.PASS:
             return True
-        if verdict.outcome is failed_outcome:
+        if verdict.outcome is not Outcome.ERROR:
             failures.append(verdict)
     if failures:
         raise MachineFaultError(
-            f"samples {[verdict.sample_id for verdict in failures]} passed their checks, but fail "
-            f"on this verifier ({failures[0].detail}); it would ban honest workers"
+            f"samples {[verdict.sample_id for verdict in failures]} passed their checks or are "
+            f"other workers', but fail on this verifier ({failures[0].detail}); it would ban "
+            "honest workers"
         )
     return False

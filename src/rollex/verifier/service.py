@@ -395,9 +395,7 @@ class _Verifier:
         tested = await self._self_test.check_refutation(use_version, sample, payload, verdict)
         if tested.is_too_lenient and sample.sample_id not in checks.confirming_audit_ids:
             # A payload whose logits overflow is doubtful on a correct verifier, forged or not.
-            has_passed_control = await self._controls.check_policy(
-                sample, use_version, checks, Outcome.DOUBTFUL
-            )
+            has_passed_control = await self._controls.check_policy(sample, use_version, checks)
             if checks.is_sole_auditor:
                 return verdict
             if has_passed_control:
@@ -436,9 +434,14 @@ def _is_sole_verifier(checks: AssignedChecks, is_audit: bool) -> bool:
 def _find_unconfirmed_failure(
     checks: AssignedChecks, is_audit: bool, verdicts: list[Verdict]
 ) -> Sample | None:
-    """Return a sample whose worker this verifier would ban without a second opinion."""
-    if not _is_sole_verifier(checks, is_audit):
-        verdicts = [each for each in verdicts if each.sample_id in checks.self_confirming_ids]
+    """Return a sample whose worker this verifier would ban, and for which it must run controls."""
+    confirming_ids = checks.confirming_audit_ids if is_audit else checks.confirming_rescore_ids
+    verdicts = [
+        each
+        for each in verdicts
+        if each.sample_id in checks.control_required_ids
+        or (_is_sole_verifier(checks, is_audit) and each.sample_id not in confirming_ids)
+    ]
     return _find_failed_sample(verdicts)
 
 

@@ -41,19 +41,22 @@ async def rescore_samples(
             verdict = create_verdict(sample, False, outcome, score.detail)
         elif not abs(score.value) <= MAX_ABSOLUTE_SCORE:
             verdict = create_verdict(sample, False, Outcome.ERROR, f"the score is {score.value}")
-        elif runner.is_scoring_deterministic and _is_overclaim(claimed, score):
-            [repeat] = await runner.score_payloads([job], [payload])
-            if repeat == score:
-                detail = f"the claimed score is {claimed}; the true score is {score.value}"
-                verdict = create_verdict(sample, False, Outcome.FAIL, detail)
-                verdict.reward = float(score.value)
-            else:
-                detail = f"the scorer gave {score}, and then {repeat}"
-                verdict = create_verdict(sample, False, Outcome.ERROR, detail)
         else:
-            verdict = Verdict(
-                sample.sample_id, False, Outcome.PASS, float(score.value), score.status.value
-            )
+            reward = float(score.value)
+            verdict = Verdict(sample.sample_id, False, Outcome.PASS, reward, score.status.value)
+            if (
+                claimed is not None
+                and runner.is_scoring_deterministic
+                and _contradicts_claim(claimed, score)
+            ):
+                [repeat] = await runner.score_payloads([job], [payload])
+                if repeat != score:
+                    detail = f"the scorer gave {score}, and then {repeat}"
+                    verdict = create_verdict(sample, False, Outcome.ERROR, detail)
+                elif claimed > reward:
+                    detail = f"the claimed score is {claimed}; the true score is {score.value}"
+                    verdict = create_verdict(sample, False, Outcome.FAIL, detail)
+                    verdict.reward = reward
         verdicts.append(verdict)
     return verdicts
 
@@ -110,12 +113,11 @@ def create_suspicion(failure: Verdict) -> Verdict:
     return replace(failure, outcome=Outcome.SUSPECTED, evidence=None)
 
 
-def _is_overclaim(claimed: float | None, score: Score) -> bool:
+def _contradicts_claim(claimed: float, score: Score) -> bool:
     return (
-        claimed is not None
-        and score.is_reproducible
+        score.is_reproducible
         and score.status is not ScoreStatus.TIMEOUT
-        and claimed > score.value + _SCORE_TOLERANCE
+        and abs(claimed - score.value) > _SCORE_TOLERANCE
     )
 
 

@@ -15,6 +15,7 @@ from rollex.execution.process import FingerprintChangedError
 from rollex.ledger.client.blobs import STALLED_READ_INTERVAL_S
 from rollex.policies.interface import Agreement, Comparison
 from rollex.protocol.errors import RollexError
+from rollex.protocol.queries import ListDeletedBlobs
 from rollex.protocol.samples import SampleState
 from rollex.protocol.settings import VerificationSettings
 from rollex.verifier.controls import Controls
@@ -374,6 +375,64 @@ async def test_only_verifier_rejects_a_doubted_sample_only_if_it_passes_its_cont
         await wait_until(lambda: task.done() or state.state_counts[SampleState.REJECTED])
         assert state.state_counts[SampleState.REJECTED] == (not is_faulty)
         assert (task.done() and isinstance(task.exception(), MachineFaultError)) == is_faulty
+
+
+@pytest.mark.parametrize(("check", "result"), [("audits", MISMATCH), ("scores", Score(-1.0))])
+async def test_new_fault_on_both_verifiers_bans_nobody(check, result):
+    results = []
+    async with (
+        open_memory_cluster(verification=ALL_AUDITS) as cluster,
+        run_scripted_verifier(cluster, **{check: results}) as first,
+        run_scripted_verifier(cluster, **{check: results}) as second,
+    ):
+        state, volunteer = cluster.state, cluster.add_volunteer()
+        await wait_until(lambda: len(state.verifiers) == 2)
+        await volunteer.submit_samples()
+        await wait_until(lambda: count_decided_samples(state))
+        results += [result] * 1000
+        await volunteer.submit_samples()
+        await wait_until(lambda: first.done() or second.done() or state.bans)
+        assert not state.bans
+
+
+async def test_mismatch_bans_nobody_if_the_controls_are_doubtful():
+    async with (
+        open_memory_cluster(verification=ALL_AUDITS) as cluster,
+        run_scripted_verifier(cluster, audits=(results := [])) as task,
+    ):
+        state, volunteer = cluster.state, cluster.add_volunteer()
+        await volunteer.submit_samples()
+        await wait_until(lambda: count_decided_samples(state))
+        results += [Comparison(Agreement.DOUBTFUL), MISMATCH, MISMATCH]
+        await volunteer.submit_samples()
+        await wait_until(lambda: task.done() or state.bans)
+        assert not state.bans
+
+
+@pytest.mark.parametrize(("check", "result"), [("audits", MISMATCH), ("scores", Score(-1.0))])
+async def test_pending_samples_replace_controls_whose_payloads_are_deleted(
+    monkeypatch, check, result
+):
+    async with open_memory_cluster(verification=ALL_AUDITS) as cluster:
+        state, query_ledger = cluster.state, cluster.ledger.query
+        async with run_scripted_verifier(cluster):
+            await cluster.add_volunteer().submit_samples()
+            await wait_until(lambda: count_decided_samples(state))
+        del cluster.stores.blobs[digest := state.samples[1].payload_digest]
+
+        async def query_with_deletion(query, **options):
+            if isinstance(query, ListDeletedBlobs):
+                return [each for each in query.digests if each == digest]
+            return await query_ledger(query, **options)
+
+        monkeypatch.setattr(cluster.ledger, "query", query_with_deletion)
+        await cluster.ledger.advance_time(6)
+        for _ in range(3):
+            await cluster.add_volunteer().submit_samples()
+        async with run_scripted_verifier(cluster, **{check: [result] * 1000}) as task:
+            await wait_until(lambda: task.done() or state.bans)
+            assert not state.bans
+            assert "would ban honest workers" in str(task.exception())
 
 
 async def test_verifier_that_passes_a_known_forgery_exits():

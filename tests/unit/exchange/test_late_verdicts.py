@@ -3,7 +3,7 @@
 import pytest
 
 from rollex.exchange.backups import begin_restored_run, reduce_to_backup
-from rollex.protocol.commands import AddBan, EndRun, Outcome, RemoveBan
+from rollex.protocol.commands import AddBan, EndRun, Outcome, RemoveBan, ReportVerdicts
 from rollex.protocol.limits import SAMPLES_PER_ARCHIVE_PAGE
 from rollex.protocol.records import BanCause, Trust
 from rollex.protocol.samples import SampleState
@@ -159,6 +159,14 @@ def test_only_the_rescores_that_end_verifiers_are_rejected_and_audited(fatal_ind
     assert {s.sample_id for s in samples if s.reward is None} == fatal_ids
     assert set(harness.state.audits) == fatal_ids
     assert not harness.state.rescore_exits
+
+
+def test_exits_for_failed_controls_reject_no_sample():
+    scenario = Scenario(is_audit=False)
+    for verifier_id in range(10, 20):
+        scenario.advance_time(6)
+        assert scenario.take_samples(verifier_id)
+        scenario.apply(ReportVerdicts(verifier_id, [], failed_control_score=0.0))
 
 
 def test_repeated_timeouts_of_one_verifier_process_reject_no_sample():

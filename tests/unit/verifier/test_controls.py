@@ -57,3 +57,21 @@ async def test_refutations_share_one_search_that_finds_no_controls(monkeypatch):
     for sample_id in range(1, 100):
         await subject.check_refutation(Mock(sample_id=sample_id), Mock())
     assert read_samples.await_count == 1
+
+
+@pytest.mark.parametrize(
+    ("score", "interval_s", "expected_count"), [(0.5, 1, 1), (0.7, 1, 1), (0.0, 1, 2), (0.5, 20, 2)]
+)
+async def test_overclaims_share_a_recent_search_for_controls(
+    monkeypatch, score, interval_s, expected_count
+):
+    monkeypatch.setattr(controls, "read_samples", read_samples := AsyncMock(return_value=[]))
+    # Each search takes 1 s.
+    idle_s = 0
+    monkeypatch.setattr(controls, "time", Mock(monotonic=lambda: read_samples.await_count + idle_s))
+    subject = controls.Controls(Mock(), Mock(), Mock(), [], verifier_id=1)
+    failed, checks = Mock(sample_id=1), Mock(has_failed_score_controls=False)
+    await subject.check_scorer(failed, 0.5, checks)
+    idle_s = interval_s
+    await subject.check_scorer(failed, score, checks)
+    assert read_samples.await_count == expected_count

@@ -89,14 +89,10 @@ def is_confirmation(state: CellState, verifier_id: int, is_audit: bool, sample_i
     )
 
 
-def is_own_suspicion(state: CellState, verifier_id: int, is_audit: bool, sample_id: int) -> bool:
-    """Return whether no verifier that is certainly another has supported the check's mismatch."""
+def needs_controls(state: CellState, is_audit: bool, sample_id: int) -> bool:
+    """Verifiers can share a fault. But a lenient one's forgeries would be among the controls."""
     attempts = state.failed_attempts[is_audit][sample_id]
-    # The forgeries that such a verifier has passed would be the controls.
-    if any(each.is_too_lenient for each in attempts.values()):
-        return False
-    own_count = sum(each.has_suspicion for each in _list_own_attempts(state, verifier_id, attempts))
-    return own_count == sum(each.has_suspicion for each in attempts.values())
+    return not any(each.is_too_lenient for each in attempts.values())
 
 
 def is_preferred_verifier(state: CellState, verifier_id: int, is_audit: bool) -> bool:

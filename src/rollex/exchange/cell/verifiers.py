@@ -10,12 +10,12 @@ from rollex.exchange.cell.assignments import (
     find_check_queue,
     find_pending_rescore,
     is_confirmation,
-    is_own_suspicion,
     is_preferred_verifier,
     is_sole_verifier,
     is_unscored,
     iterate_confirmations,
     iterate_queued_checks,
+    needs_controls,
     record_check_latency,
     record_poll,
     record_registration,
@@ -137,6 +137,8 @@ def report_verdicts(state: CellState, command: ReportVerdicts) -> None:
     # A verifier that has timed out holds no assignment, but its conclusive verdicts still count.
     verifier = state.verifiers.get(command.verifier_id) or Verifier(0, 0)
     verifier.last_seen_ms = state.time_ms
+    if command.has_failed_controls or command.failed_control_score is not None:
+        state.rescore_exits.clear()
     if command.has_failed_controls:
         record_failed_controls(state, verifier)
     if (score := command.failed_control_score) is not None:
@@ -334,7 +336,7 @@ def _describe_checks(state: CellState, verifier_id: int, checks: Checks) -> Assi
             key
             for is_audit, sample_ids in confirming_ids.items()
             for key in sample_ids
-            if is_own_suspicion(state, verifier_id, is_audit, key)
+            if needs_controls(state, is_audit, key)
         ],
     )
 
