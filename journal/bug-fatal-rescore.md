@@ -4,13 +4,18 @@
 
 **How it showed.** One completion got each verifier killed while it was scored. They exited in turn, no step ended, and a ban of its worker did not help.
 
-**Cause.** The last part was a regression: a timed-out verifier's rescores [stayed pending](bug-034-late-verdict-without-evidence.md) until they had a result, with no bound.
+**Cause.** Nothing counted the exits, and only a new version expires a sample. The last part was a regression: a timed-out verifier's rescores
+[stayed pending](bug-034-late-verdict-without-evidence.md) until they had a result, with no bound.
 
-**Fix.** A second timeout ends that retention, so the rescore ends with its sample, after at most one more exit.
+**Fix.** The ledger counts the verifier processes that time out, one after another, with each rescore. The second ends a rescore whose sample has ended.
+Otherwise a verifier holds at most 64 rescores that have two exits, 8 that have three, or one that has four. The fifth rejects the sample and starts
+its audit, which bans a forger. An exit for failed controls resets all counts.
 
-**Left.** Without a ban, only a new version expires the sample, and a single cell publishes none. That is as in 0.5.0. Rejecting a rescore after several timeouts
-would also reject the up to 4,096 others that its verifier held, and every rescore of a verifier that restarts for a fault of its own. Assigning such rescores
-one at a time would separate the first case, but not the second, and was not built.
+**Failed attempts.** Ending only the retention left the cell stopped until a ban, and the script still failed 2 of 5 runs: see
+[the first rescore](bug-first-rescore-breaks-scorer.md). With a separate limit for each count, an honest sample was rejected beside a second fatal one,
+so a verifier now holds only one of the three counts at a time.
 
-**Tests.** The two `test_rescore_at_which_every_verifier_exits_` tests in tests/unit/exchange/test_late_verdicts.py, of which the second is expected to fail, and
-tests/reproductions/verifiers/fatal_rescore_outlives_ban.py.
+**Cost.** Five exits for each such completion, or about a minute. If all verifiers keep exiting for another cause, each exit after the fourth rejects one sample.
+
+**Tests.** The `test_rescore_at_which_every_verifier_exits_` tests and the three after them in tests/unit/exchange/test_late_verdicts.py.
+tests/reproductions/verifiers/fatal_rescore_outlives_ban.py passed 6 of 6 runs, and 2 of 2 with `--without-ban`.
