@@ -14,7 +14,6 @@ that others have left waiting.
 
 **Cost.** A check that takes over four times the mean may run on several verifiers.
 
-**Left.** If each verifier has one slot, such a check takes all of them: an independent model tester of trust saw a step of 50 s during an audit of 60 s, and of 2 s with four slots.
-The ledger cannot tell that audit from a hung verifier, so sparing the last slot would bring this bug back for the same verifiers.
+It took all verifiers that have one slot, until [a later fix](bug-long-audit-takes-last-slot.md).
 
 **Test.** `test_overdue_check_is_also_offered_to_another_verifier` in `tests/unit/exchange/test_faulty_verifiers.py`.
