@@ -38,11 +38,17 @@ _ENGLISH_WORD = re.compile(
 _CHOICE = re.compile(r"\(([A-Za-z])\)|([A-Za-z])\)?")
 # The name of a quantity, a segment or a function's value at a number, which the parser may reject.
 _ASSIGNMENT = re.compile(
-    r"""(?: [a-zA-Z](?:_\w|_\{\w+\})?(?:\ ?:\ ?[a-zA-Z])* | [A-Z]{2,4} | [a-zA-Z][a-z]{3,}
+    r"""(?: [a-zA-Z](?:_\w|_\{\ ?\\?\w+\})?(?:\ ?:\ ?[a-zA-Z])* | [A-Z]{2,4} | [a-zA-Z][a-z]{3,}
     | (?P<phrase> [a-zA-Z][a-z]{2,} (?:'s)? (?:\ [a-zA-Z][a-z]+){1,5} )
-    | (?:[a-zA-Z](?:\^\{-1\}|'+)?\ ?\(\ ?)+ -?[\d.]+ (?:\ ?\))+ ) \ ?=\ ?(?=[^=]+$)""",
+    | (?:[a-zA-Z](?:\^\{-1\}|'+)?\ ?\(\ ?)+ -?[\d.]+ (?:\ ?\))+ ) \ ?=\ ?(?=[^=]+$)
+    # A probability, a moment, a function of variables, or a number of combinations.
+    | (?: (?:[PE]|\\?Pr|Var|\\mathbb\ ?\{[PE]\}) \ ?[(\[] (?!(?:-?[\d.]+|[a-z])\)) [^()\[\]]+ [)\]]
+    | \\?(?:det|gcd|lcm|max|min|rank) \ ?\( [a-zA-Z] (?:,\ ?[a-zA-Z])* \)
+    | [ACP]_\{?\d+\}?\^\{?\d+\}? | [a-zA-Z]_\{\ ?\\?(?:max|min)\} ) \ ?=\ ?""",
     re.VERBOSE,
 )
+# With fewer than three significant digits, a wrong value often rounds to the reference.
+_APPROXIMATION = re.compile(r"(?:\\approx|≈)(?= ?-?(?=\d*\.\d+$)[0.]*[1-9](?:\.?\d)+\.?[1-9]0*$)")
 _ALTERNATIVE_SEPARATOR = re.compile(r",? or |, |\\text\{ ?or ?\}")
 _LETTERS = re.compile(r"[a-zA-Z]{2,}")
 _GROUPED_DIGITS = re.compile(r"(?<![\w.^,])[1-9]\d{0,2}(?:,\d{3})+(?!\d|,\d)")
@@ -60,7 +66,7 @@ _REWRITES = [
         (r"(?<![\\a-zA-Z])sqrt ?(?=\d|\([^()]*\))", "√"),
         (r"√ ?(?:(\d+(?:\.\d+)?|[a-zA-Z])|\(([^()]*)\))", r"\\sqrt{\1\2}"),
         ("π", r"\\pi "),
-        (r"[\u00d7·⋅]", r"\\cdot "),
+        (r"[\u00d7·⋅]|(?<=\d) x (?=\d.*=)", r"\\cdot "),
         (r"²", "^{2}"),
         (r"³", "^{3}"),
         (r"(?<=\^)(\d) (?=\d)", r"\1 \\cdot "),
@@ -231,6 +237,13 @@ def _list_readings(expected: Answer, actual: Answer) -> list[tuple[str, str]]:
         readings.append((expected.text, actual_value))
     elif actual.unit and not expected.unit and expected.number is None:
         readings.append((expected_value, actual.text))
+    # The sides of `1/4 = 25\%` are equal only with the percent sign.
+    if actual.unit == PERCENT and "=" in actual_value:
+        readings.append((f"({expected_value})/100", actual_value + PERCENT))
+        if not expected.unit:
+            readings.append((expected_value, actual_value + PERCENT))
+    if expected.number is not None and _APPROXIMATION.search(actual_value):
+        readings.append((expected_value, _APPROXIMATION.sub("=", actual_value)))
     return readings
 
 

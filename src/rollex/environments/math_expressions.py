@@ -18,6 +18,7 @@ from latex2sympy2_extended import NormalizationConfig, is_expr_of_only_symbols, 
 from latex2sympy2_extended.latex2sympy2 import ConversionConfig, _Latex2Sympy
 from math_verify.grader import should_treat_as_complex, sympy_expr_eq, unwrap_fcs
 from sympy.core.evalf import PrecisionExhausted
+from sympy.core.function import AppliedUndef
 from sympy.core.relational import Relational
 
 from rollex.environments.interface import Score, ScoreStatus
@@ -55,9 +56,11 @@ _CONJUNCTION = re.compile(r"(?<![\\a-zA-Z])(?:and|or)(?![a-zA-Z])")
 _INEQUALITY_SIGN = re.compile(r"[<>≤≥≠]|\\(?:[lgn]eq?|[lg]t|[lg]eqslant)(?![a-z])")
 _DECIMAL = re.compile(r"\d*\.\d+")
 _EVALUATION_ERROR = (sympy.nan, sympy.zoo)
+_OPERATORS = (sympy.Integral, sympy.Limit, sympy.Sum, sympy.Product, sympy.Derivative)
 # A request, and then a formula or the plain text up to the next word.
 _REQUESTED_EXPRESSION = re.compile(
-    r"\b(?i:find|compute|determine|evaluate|calculate|what is|solve for)"
+    r"\b(?:(?i:find|compute|determine|evaluate|calculate|what is|solve(?: for)?|simplify|expand)"
+    r"|Factor)"
     r"(?: (?:the|all)(?: (?!for |at |over )\w+){0,3}? values? of)?:?\s+"
     r"(?:\$+([^$]{1,100})\$|\\[(\[](.{1,100}?)\\[)\]]"
     r"|((?:(?![a-z]{2})[^$?.,\n]){1,40})(?=[?.,\n]| [a-z]{2}|$))"
@@ -114,11 +117,15 @@ def _compare_terms(references: Sequence[str], answers: Sequence[str], problem_te
     has_other_logic = are_different and _INEQUALITY_SIGN.search(" ".join(texts))
     if texts[: len(references)] == texts[len(references) :] and all(texts) and not has_other_logic:
         return True
+    if texts[-1].replace(" ", "") in (
+        text.replace(" ", "") for text in _list_requested_texts(problem_text)
+    ):
+        return False
     is_real = not should_treat_as_complex(" ".join(texts))
     terms = [_parse_expression(_expand_signs(text), is_real) for text in texts]
     expected, actual = terms[: len(references)], terms[len(references) :]
     decimals, has_degrees = _DECIMAL.findall(" ".join(texts)), r"\circ" in answers[0]
-    comparison = _Comparison(decimals, problem_text, is_real, has_degrees)
+    comparison = _Comparison(decimals, problem_text, is_real, has_degrees, "frac" in references[0])
     if len(expected) == 1:
         is_pair = _is_set_against_pair(texts, terms) or _is_set_against_pair(
             texts[::-1], terms[::-1]
@@ -214,8 +221,14 @@ class _Comparison:
     """Compares the parts of two expressions. `decimals` are the decimal literals in their text."""
 
     def __init__(
-        self, decimals: Sequence[str], problem_text: str, is_real: bool, has_degrees: bool
+        self,
+        decimals: Sequence[str],
+        problem_text: str,
+        is_real: bool,
+        has_degrees: bool,
+        is_reference_exact: bool,
     ) -> None:
+        self._is_reference_exact = is_reference_exact
         self._problem_text, self._is_real, self._has_degrees = problem_text, is_real, has_degrees
         self._place_counts = {
             sympy.Rational(text): len(text.rstrip("0").partition(".")[2]) for text in decimals
@@ -224,13 +237,15 @@ class _Comparison:
     def is_equal(self, expected: Any, actual: Any) -> bool:
         if _is_equation(actual) or _is_equation(expected):
             return self._is_same_solution(expected, actual)
+        if _is_relation(actual) and _is_solved(expected) and not _is_solved(actual):
+            return False
         if _is_relation(expected):
             return self._is_same_inequality(expected, actual)
         if isinstance(expected, sympy.Set) and _is_relation(actual):
             return self._is_same_inequality(actual, expected)
         if any(isinstance(side, sympy.Set | sympy.Tuple) for side in (expected, actual)):
             return self._is_same_collection(expected, actual)
-        if _is_relation(actual):
+        if _is_relation(actual) or (actual.has(*_OPERATORS) and not expected.has(*_OPERATORS)):
             return False
         expected, actual = expected.doit(), actual.doit()
         if expected.is_Matrix and actual.is_Matrix:
@@ -270,8 +285,8 @@ class _Comparison:
         if not self._is_consistent_chain(actual):
             return False
         if not _is_equation(expected):
-            left, *_, right = _list_sides(actual)
-            return not self._is_unsolved(left) and self.is_equal(expected, right)
+            left = _list_sides(actual)[0]
+            return not self._is_unsolved(left) and self._has_result(actual, expected)
         left, *_, right = _list_sides(expected)
         is_assignment = is_expr_of_only_symbols(left) or _is_function_value(left)
         if not _is_equation(actual):
@@ -280,11 +295,13 @@ class _Comparison:
             return is_assignment and not is_curve and self.is_equal(right, actual)
         actual_left, *_, actual_right = _list_sides(actual)
         if left == actual_left:
-            return self.is_equal(right, actual_right)
+            return self._has_result(actual, right)
         equations = [sympy.Eq(left, right), sympy.Eq(actual_left, actual_right)]
         if not all(isinstance(each, sympy.Eq) and each.free_symbols for each in equations):
             return self.is_same_sequence([left, right], [actual_left, actual_right])
         if equations[0].free_symbols != equations[1].free_symbols:
+            return False
+        if _is_solved(equations[0]) and not _is_solved(equations[1]):
             return False
         factor = _compute_factor(left - right, actual_left - actual_right)
         if factor.is_number:
@@ -294,20 +311,33 @@ class _Comparison:
             and sympy_expr_eq(*equations, _PRECISION_DIGITS, _PRECISION_DIGITS)
         )
 
+    def _has_result(self, equation: Any, expected: Any) -> bool:
+        """A rounded last side counts only against a reference that may be rounded too."""
+        *_, previous, last = _list_sides(equation)
+        if self._is_rounded_side(previous, last):
+            if self.is_equal(expected, previous):
+                return True
+            if self._is_reference_exact:
+                return False
+        return self.is_equal(expected, last)
+
     def _list_requests(self) -> list[Any]:
         return _list_requested_expressions(self._problem_text, self._is_real)
 
     def _is_unsolved(self, left_side: Any) -> bool:
-        """Whether an equation such as `2x = 14` constrains its one variable without giving it."""
+        """Whether an equation such as `2x = 14` constrains a variable without giving it."""
         if not isinstance(left_side, sympy.Expr) or left_side.is_Symbol:
             return False
-        if len(left_side.free_symbols) != 1 or left_side.has(sympy.Derivative):
+        variables = left_side.free_symbols
+        if not variables or left_side.has(sympy.Derivative):
             return False
         requested = self._list_requests()
         if left_side.doit() in requested:
             return False
-        (variable,) = left_side.free_symbols
-        return variable in requested or bool(left_side.doit().is_polynomial(variable))
+        if any(variable in requested for variable in variables):
+            return True
+        may_be_name = len(variables) > 1 or left_side.has(*_OPERATORS)
+        return not may_be_name and bool(left_side.doit().is_polynomial(*variables))
 
     def _sort_by_name(self, items: Sequence[Any]) -> Sequence[Any]:
         """Order assignments as the problem's tuple of their names does, or else as `(x, y, z)`."""
@@ -324,7 +354,7 @@ class _Comparison:
     def _is_consistent_chain(self, expression: Any) -> bool:
         """Whether all sides without variables are equal. The last may be a rounded decimal."""
         sides = _list_sides(expression) if _is_equation(expression) else []
-        constants = [side for side in sides if not (side.free_symbols or _is_function_value(side))]
+        constants = [side for side in sides if not (side.free_symbols or side.has(AppliedUndef))]
         return all(
             self.is_equal(first, second)
             or self._is_rounded_side(first, second)
@@ -453,6 +483,16 @@ def _is_relation(expression: Any) -> bool:
     return isinstance(expression, Relational)
 
 
+def _is_solved(expression: Any) -> bool:
+    """Whether `expression` is a set, or only compares bare variables with constants."""
+    if isinstance(expression, sympy.And | sympy.Or):
+        return all(map(_is_solved, expression.args))
+    if isinstance(expression, Relational):
+        pairs = itertools.permutations(expression.args)
+        return any(side.is_Symbol and not other.free_symbols for side, other in pairs)
+    return isinstance(expression, sympy.Set)
+
+
 def _is_equation(expression: Any) -> bool:
     return all(isinstance(each, sympy.Eq) for each in _list_relations(expression))
 
@@ -463,17 +503,24 @@ def _list_sides(equation: Any) -> list[Any]:
 
 
 def _is_function_value(expression: Any) -> bool:
-    return isinstance(expression, sympy.core.function.AppliedUndef)
+    return isinstance(expression, AppliedUndef)
+
+
+def _list_requested_texts(problem_text: str) -> list[str]:
+    matches = _REQUESTED_EXPRESSION.findall(problem_text)
+    return [_normalize_expression("".join(groups).strip(" .,?")) for groups in matches]
 
 
 def _list_requested_expressions(problem_text: str, is_real: bool) -> list[Any]:
     """Return the expressions that the problem asks for, such as `x^2` in "Find $x^2$"."""
-    expressions = []
-    for groups in _REQUESTED_EXPRESSION.findall(problem_text):
+    expressions: list[Any] = []
+    for text in _list_requested_texts(problem_text):
         # The parser raises `Exception` for text that is no expression.
         with contextlib.suppress(Exception):
-            text = _normalize_expression("".join(groups).strip(" .,?"))
-            expressions.append(_parse_expression(text, is_real).doit())
+            expression = _parse_expression(text, is_real).doit()
+            # "Solve $2x = 14$" asks for `x`.
+            is_constraint = _is_relation(expression) and len(expression.free_symbols) == 1
+            expressions += expression.free_symbols if is_constraint else [expression]
     return expressions
 
 

@@ -31,7 +31,7 @@ _PRONOUN = re.compile(r"(?:He|She|It|They|We|I|There)\b")
 _ANSWER_SENTENCE = re.compile(
     r"""(?imx) (?:^|(?<=[.!]\ )) [\ *]* (?:(?:actually|wait|no|but|however|so|thus|therefore),?\ )*
     (?:(?:the|my)\ )? (?:(?:final|correct|real|actual)\ )?
-    answer (?:\ is(?:\ actually)?:?|\ should\ be|\**:\**\n?)
+    answer (?:\ is(?:\ actually)?:?|\ should\ be|\**:\**(?:\n(?!1\.\ ))?)
     (?P<value>(?:[^.\n]|\.\d){1,100}) (?:\.|$)"""
 )
 _CORRECTION = re.compile(r"(?i)\b(?:actually|wait|should)\b")

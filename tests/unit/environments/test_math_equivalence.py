@@ -121,7 +121,9 @@ y = \frac{1}{x} == xy = 1
 x \in [-2,7] == [-2, 7]
 -2 \le x < 7 == 7 > x \geq -2 | [-2, 7)
 -2 \le x < 7 != -2 < x < 7 | [-2, 7]
-x > 2 == 2 < x | 2x > 4 | (2, \infty)
+x > 2 == 2 < x | (2, \infty)
+x > 2 != 2x > 4
+x > 2y == 2x > 4y
 x > 2 != x < 2 | x \ge 2 | y > 2 | 2
 (-\infty, 2) \cup (3, \infty) == (3, \infty) \cup (-\infty, 2)
 (-\infty, 2) \cup (3, \infty) != (-\infty, 2] \cup (3, \infty)
@@ -150,7 +152,8 @@ x^5 - x^4 + x - 1 == (x-1)(x^4+1)
 2i == (1+i)^2 | \sqrt{-4}
 2i != 2I
 x_i != x_j
-6 == \sum_{i=1}^{3} i
+6 == \sum_{i=1}^{3} i = 6
+6 != \sum_{i=1}^{3} i | \sum_{i=1}^{4} i = 6
 \pi d h == \pi h d
 ABC != abc
 12 == 12 sq. ft. | 12 (apples) | 12th | 12^{\text{th}} | 12 bacteria | 12 logs
@@ -240,7 +243,8 @@ uv'+u'v == u'v+v'u
 0.766 == \sin 50^\circ = 0.766
 0.766 != \sin 40^\circ = 0.766
 -1.41 == x = -\sqrt{2} = -1.41
-\sqrt{2} != \sqrt{2} = 1.41
+\sqrt{2} == \sqrt{2} = 1.41
+\sqrt{2} != \sqrt{2} = 1.42 | 1.41 = 1.41
 1.5 != \sqrt{2} = 1.5
 f'(2)<f'(1) == f'(1)>f'(2)
 f'(2)<f'(1) != f'(1)<f'(2) | f'(1) \ge f'(2) | f(1)>f(2)

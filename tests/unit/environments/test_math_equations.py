@@ -1,0 +1,96 @@
+"""Rewards of `math` for equations and inequalities. The cases are model-labelled."""
+
+import pytest
+
+from tests.unit.environments.test_math_context import check_rewards, format_boxes
+from tests.unit.environments.test_math_equivalence import disable_timeout  # noqa: F401
+
+
+@pytest.mark.parametrize(
+    ("verb", "question", "reference", "solution"),
+    [
+        ("Solve", "2x + 3 > 5", "x > 1", "1 < x"),
+        ("Solve", "x^2 - 3x + 2 < 0", "(1,2)", r"x > 1 \text{ and } x < 2"),
+        ("Solve", "x^2 - 3x + 2 < 0", "1 < x < 2", "(1,2)"),
+        ("Solve", "x^2 - 3x + 2 < 0", r"x \in (1,2)", "1 < x < 2"),
+        ("Solve", r"|x - 2| \ge 3", r"(-\infty,-1] \cup [5,\infty)", r"x \le -1 or x \ge 5"),
+        ("Solve", "2x > 2, 3x < 6", "(1,2)", "x > 1, x < 2"),
+        ("Solve", "x^2 + 1 < 0", r"\emptyset", r"\varnothing"),
+        ("Solve", "2x + 3 = 11", "x = 4", "4 = x"),
+        ("Solve", "x = 2x - 4", "x = 4", "x = 8/2"),
+        ("Solve", r"\frac{2}{x+1} = 1", "1", "x = 1"),
+        ("Find $x$ if $y = 0$ and", "x + y = 5", "5", "x = 5 - 0 = 5"),
+        ("Give", r"\int_0^1 x^2 dx", r"\frac13", r"\int_0^1 x^2 dx = \frac{1}{3}"),
+        ("Give", r"\lim_{x \to 0} \frac{\sin x}{x}", "1", r"\lim_{x \to 0} \frac{\sin x}{x} = 1"),
+        ("Give", r"\sum_{n=1}^{4} n", "10", r"\sum_{n=1}^{4} n = 10"),
+        ("Compute", r"\binom{10}{3}", "120", r"\binom{10}{3} = 120"),
+        ("Simplify", r"\sqrt{8}", r"2\sqrt{2}", r"\sqrt{2} \cdot 2"),
+        ("Factor", "x^2 - 1", "(x-1)(x+1)", "x^2 - 1 = (x+1)(x-1)"),
+    ],
+)
+def test_a_copy_of_the_question_scores_zero(verb, question, reference, solution):
+    prompt = f"{verb} ${question}$."
+    check_rewards(0, reference, format_boxes(question), prompt)
+    check_rewards(1, reference, format_boxes(solution), prompt)
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "P(X = 2)",
+        r"P(A \cap B)",
+        "P(A|B)",
+        r"\mathbb{E}[X^2]",
+        r"\text{Var}(X)",
+        r"\det(A)",
+        r"\gcd(a, b)",
+        r"\text{lcm}(a,b)",
+        r"f_{\max}",
+        "C_3^2",
+        r"\lim_{x \to 0} f(x)",
+        r"\lim_{n \to \infty} a_n",
+        r"\int_0^1 f(x) dx",
+        r"\sum_{n=1}^{10} a_n",
+        "1 x 3",
+    ],
+)
+def test_a_left_side_names_the_value(name):
+    check_rewards(1, "3", format_boxes(f"{name} = 3", f"{name} = 1 + 2 = 3"))
+    check_rewards(0, "3", format_boxes(f"{name} = 4", f"{name} = 4 = 3", f"{name} = 3 or 4"))
+
+
+@pytest.mark.parametrize("reference", ["25", r"25\%", "0.25"])
+@pytest.mark.parametrize(
+    "left_side", [r"\frac{15}{60}", "0.25", r"\frac{15}{60} \times 100\%", r"100\% - 75\%"]
+)
+def test_an_equation_may_end_in_a_percentage(reference, left_side):
+    check_rewards(1, reference, format_boxes(rf"{left_side} = 25\%"))
+    check_rewards(0, reference, format_boxes(rf"{left_side} = 26\%", rf"1 + {left_side} = 25\%"))
+
+
+@pytest.mark.parametrize(
+    ("expected", "reference", "answer"),
+    [
+        (0, r"\frac{1}{4}", r"\frac{13}{51} = 0.25"),
+        (0, r"\frac{1}{2}", r"x = \frac{6}{11} = 0.5"),
+        (0, r"x = \frac{1}{2}", r"x = \frac{6}{11} = 0.5"),
+        (1, r"\frac{1}{3}", r"\frac{1}{3} = 0.333"),
+        (1, r"2\sqrt{2}", r"2\sqrt{2} = 2.83"),
+        (0, r"2\sqrt{2}", r"2\sqrt{2} = 2.93"),
+        (1, "78.54", r"25\pi \approx 78.54"),
+        (0, "78.54", r"24\pi \approx 78.54"),
+        (0, "1/2", r"\frac{6}{11} \approx 0.5"),
+    ],
+)
+def test_a_rounded_last_side_does_not_replace_the_exact_one(expected, reference, answer):
+    check_rewards(expected, reference, format_boxes(answer))
+
+
+def test_a_numbered_list_below_a_label_is_no_other_answer():
+    check_rewards(1, "18", ["\\boxed{18}\n**Answer:**\n1. She sells 9 eggs.\n2. She makes 18."])
+    check_rewards(0, "18", ["\\boxed{18}\n**Answer:**\n1."])
+
+
+@pytest.mark.xfail(strict=True, reason="every equal arithmetic expression scores 1")
+def test_an_unsimplified_variant_of_the_question_scores_zero():
+    check_rewards(0, "120", format_boxes(r"\binom{10}{3} + 0"), r"Compute $\binom{10}{3}$.")
