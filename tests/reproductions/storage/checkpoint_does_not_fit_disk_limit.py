@@ -21,6 +21,11 @@ CASES = {
     "backlog": (4000, {"checkpoint_bytes": 80_000_000, "step_s": 30}),
     # A checkpoint whenever `is_checkpoint_due()`.
     "due": (64, {"checkpoint_bytes": 150_000_000, "checkpoint_interval": 10**6}),
+    # As "backlog", but checkpoint 0 has a third of the size, like one without Adam's moments.
+    "growth": (
+        4000,
+        {"checkpoint_bytes": 120_000_000, "initial_checkpoint_bytes": 40_000_000, "step_s": 30},
+    ),
     # One checkpoint fits in the limit, and two do not.
     "large": (64, {"checkpoint_bytes": 200_000_000}),
 }
@@ -59,7 +64,6 @@ async def run_test(cluster):
     await cluster.start_cluster(settings, token_count=8000)
     cluster.start_trainer(**options)
     cluster.start_workers(4, 32)
-    await cluster.wait_for_acknowledgements(64)
     has_progress = await wait_for_checkpoints(cluster)
     if not has_progress:
         print((await cluster.run_command("status", is_checked=False)).stdout)
