@@ -79,6 +79,7 @@ def exceeds_round_trips(tests: str, names: Sequence[str], max_count: int) -> boo
     counter = _RoundTripCounter(max_count)
     module = _TestRewriter().generic_visit(ast.parse(tests))
     variables: dict[str, object] = {
+        "__name__": "__main__",
         "_consume_items": collections.deque(maxlen=0).extend,
         "_ignored_errors": contextlib.suppress(Exception),
         **{name: _UnknownValue(counter, is_class=name[0].isupper()) for name in names},

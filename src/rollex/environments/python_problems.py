@@ -24,11 +24,7 @@ from rollex.environments.problem_files import (
 from rollex.environments.python_call_counts import estimate_round_trips
 from rollex.environments.python_excerpts import list_excerpted_names
 from rollex.environments.python_syntax import parse_module
-from rollex.environments.python_test_limits import (
-    find_uncalled_test,
-    find_unsupported_use,
-    find_unverified_use,
-)
+from rollex.environments.python_test_limits import find_unsupported_use, find_unverified_use
 from rollex.environments.python_test_names import (
     CLASS_SETTER_NAME,
     find_solution_imports,
@@ -59,6 +55,24 @@ _STOP_KEYWORD = re.compile(
     rf"(?<=\n)(?:{'|'.join(keyword.kwlist)}|async def|if __name__|@|print\() *\Z"
 )
 _FUTURE_IMPORT = re.compile(r"^from __future__ import [\w, ]+\n", re.MULTILINE)
+# A stub's attributes, items and results are new stubs. With length 0 it is false. With length 2
+# it is true, and yields a true and a false item.
+# The limit on their count ends a loop such as `while node: node = node.next`.
+_STUB_PROGRAM = """
+def _create_stubs(names):
+    remaining = [None] * 1000
+    def create_stub(*arguments, **keywords):
+        if not remaining:
+            raise SystemExit
+        remaining.pop()
+        return Stub()
+    class Stub:
+        __call__ = __getattr__ = __getitem__ = create_stub
+        __len__ = lambda self: {length}
+        __iter__ = lambda self: (item for item in [create_stub(), None][:{length}])
+    return {{name: Stub() for name in names}}
+globals().update(_create_stubs({names!r}))
+"""
 _Definition = ast.FunctionDef | ast.ClassDef
 
 
@@ -136,8 +150,6 @@ class PythonEnvironment:
         for statement in _list_required_imports(tests):
             if not self._can_execute(statement):
                 return f"`{statement}` fails in the sandbox, which has only the standard library"
-        if name := find_uncalled_test(tests):
-            return f"the tests define `{name}` and never call it, so a wrong program would pass"
         solution = row.get("canonical_solution") or row.get("code")
         has_solution = isinstance(solution, str) and bool(solution.strip())
         use = find_unsupported_use(tests, parse_module(reference.prefix), reference.names)
@@ -159,7 +171,18 @@ class PythonEnvironment:
             )
         if not has_solution and python_call_probe.has_loop(tests) and self._probe_calls(reference):
             return f"the tests need over {MAX_ROUND_TRIP_COUNT:,} round trips to the program"
+        if all(self._accepts_stub(reference, length) for length in (0, 2)):
+            return "a stub program passes the tests; check that they run and assert its results"
         return None
+
+    def _accepts_stub(self, reference: _Reference, length: int) -> bool:
+        """Return whether the tests pass if every value of the program is a stub of `length`."""
+        program = _STUB_PROGRAM.format(length=length, names=reference.names)
+        try:
+            return bool(self._sandbox.run_tests(program, reference.tests, reference.names).value)
+        except SandboxError:
+            # Tests that crash with a stub may still accept a correct program.
+            return False
 
     def _probe_calls(self, reference: _Reference) -> bool:
         """Return whether the tests exceed `MAX_ROUND_TRIP_COUNT` with every correct program."""

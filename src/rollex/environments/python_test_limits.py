@@ -54,20 +54,6 @@ def find_unsupported_use(tests: ast.Module, prefix: ast.Module, names: Sequence[
     return None
 
 
-def find_uncalled_test(tests: ast.Module) -> str | None:
-    """Find a function that only a test runner would call, or whose failure nothing would raise."""
-    used_names = _list_names([tests])
-    used_names |= {node.attr for node in ast.walk(tests) if isinstance(node, ast.Attribute)}
-    if "wasSuccessful" in used_names:
-        return None
-    for node in ast.walk(tests):
-        if isinstance(node, ast.FunctionDef) and node.name not in used_names:
-            is_test = node.name.startswith("test") or node.name == "check"
-            if is_test and "assert" in ast.unparse(node):
-                return node.name
-    return None
-
-
 def _find_prompt_state(tests: ast.Module, prefix: ast.Module, names: Sequence[str]) -> str | None:
     """Find a class or variable of `prefix` that the tests reach. Each process has its own."""
     prefix_sources = set(map(ast.dump, prefix.body))

@@ -11,7 +11,8 @@ from rollex.environments.sandbox_values import SCALAR_TYPES, ObjectTable
 
 # For the program's messages, beyond twice the tests' largest one, whose containers it may change.
 MAX_MESSAGE_BYTES = 8_000_000
-TEST_MODULE_NAME = "tests"
+# The tests run as a script, including those under `if __name__ == "__main__"`.
+TEST_MODULE_NAME = "__main__"
 # The tests' process writes one byte to its `progress_descriptor` for this many round trips.
 ROUND_TRIPS_PER_BYTE = 100
 

@@ -85,10 +85,65 @@ def test_a_run_keeps_the_problem_that_an_earlier_release_stored(tmp_path):
     [
         ("def test_f():\n    assert f(1) == 2", "test_f()"),
         ("class T(unittest.TestCase):\n    def test_f(s): s.assertEqual(f(1), 2)", "T().test_f()"),
+        ("def run_tests():\n    assert f(1) == 2", "run_tests()"),
+        ("def test_f():\n    assert f(1) == 2\ndef main():\n    test_f()", "main()"),
+        ("value = f(1).real\ndef test_f():\n    assert value == 2", "test_f()"),
     ],
 )
 def test_a_row_with_an_uncalled_test_is_skipped(tmp_path, definition, call):
-    with pytest.raises(ProblemFileError, match="define `test_f` and never call it"):
+    with pytest.raises(ProblemFileError, match=r"code\.jsonl:1: a stub program passes the tests"):
         score_programs(tmp_path, {"test_list": [definition]})
     row = {"test_list": [definition, call]}
     assert score_programs(tmp_path, row, "def f(x): return 2 * x", "f = abs") == [1, 0]
+
+
+@pytest.mark.parametrize(
+    "tests",
+    [
+        "f(1) == 2",
+        "list(f(1)) == [2]",
+        "assert [f(1) == 2, 'message']",
+        "try:\n    assert f(1) == 2\nexcept AssertionError:\n    print('failed')",
+    ],
+)
+def test_a_row_that_ignores_a_failed_comparison_is_skipped(tmp_path, tests):
+    with pytest.raises(ProblemFileError, match="a stub program passes the tests"):
+        score_programs(tmp_path, {"test_list": [tests]})
+
+
+@pytest.mark.parametrize(
+    "tests",
+    [
+        "if __name__ == '__main__':\n    assert f(1) == 2",
+        "assert f(0) == 0\nif __name__ == '__main__':\n    assert f(1) == 2",
+    ],
+)
+def test_tests_under_a_main_guard_run(tmp_path, tests):
+    assert score_programs(tmp_path, {"test_list": [tests]}, "f = lambda x: 2 * x", "f = abs") == [
+        1,
+        0,
+    ]
+
+
+@pytest.mark.parametrize(
+    ("tests", "expected"),
+    [
+        ("assert f(1)", [0, 1]),
+        ("assert not f(1)", [1, 0]),
+        ("node = f(1)\nwhile node is not None:\n    node = node.next", [1, 0]),
+    ],
+)
+def test_a_row_that_fails_one_stub_is_kept(tmp_path, tests, expected):
+    assert (
+        score_programs(tmp_path, {"test_list": [tests]}, "f = lambda x: None", "f = abs")
+        == expected
+    )
+
+
+def test_an_unused_helper_of_the_prompt_is_no_uncalled_test(tmp_path):
+    row = {
+        "prompt": "def test_int(x):\n    assert x == int(x)\ndef f(x):\n    'Double x.'",
+        "entry_point": "f",
+        "test": "def check(candidate):\n    assert candidate(1) == 2",
+    }
+    assert score_programs(tmp_path, row, "    return 2 * x", "    return x") == [1, 0]
