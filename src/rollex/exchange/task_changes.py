@@ -8,9 +8,10 @@ from msgspec.structs import replace
 
 from rollex.exchange.hosting import update_host_cell
 from rollex.exchange.root.learner import check_epoch
-from rollex.exchange.root.state import RootState, StartupWeightCall, TaskChangeCall
+from rollex.exchange.root.state import OpenStepCall, RootState, StartupWeightCall, TaskChangeCall
 from rollex.exchange.state import State
 from rollex.exchange.uploads import check_uploads, pin_uploads
+from rollex.protocol.blobs import compute_digest
 from rollex.protocol.commands import AddProblemSet, ChangeTask, SetProblemWeights
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.run import PluginSpec, ProblemSet
@@ -25,6 +26,7 @@ from rollex.protocol.task_changes import (
 
 _MAX_CHANGE_COUNT = 256
 _MAX_STARTUP_WEIGHT_CALL_COUNT = 4096
+_MAX_OPEN_STEP_CALL_COUNT = 4096
 # Each update of a cell has a copy of their descriptions.
 _MAX_SET_COUNT = 128
 # Each sample's record has a copy.
@@ -43,7 +45,13 @@ def change_task(state: State, command: ChangeTask) -> None:
     _check_change(root, change)
     schedule = root.task_schedule.changes
     repeated_call, later_changes = _find_repeated_call(root, command)
-    if command.is_replayed:
+    calls, digest = root.open_step_task_calls, compute_digest(msgspec.msgpack.encode(change))
+    # An operator's call, a replayed one and an entry of 0.5.0 repeat no call of the open step.
+    step_epoch = (
+        command.epoch if state.cell.rules_version >= 5 and not command.is_replayed else None
+    )
+    step_call = _find_open_step_call(calls, root.version, digest, step_epoch)
+    if command.is_replayed or step_call:
         changes = _merge_changes(root, (change, *schedule))
     else:
         changes = _merge_changes(root, (*schedule, change, *later_changes))
@@ -55,6 +63,8 @@ def change_task(state: State, command: ChangeTask) -> None:
         for task in tasks.values():
             _check_environment_sizes(root, task.list_environments(root.get_run()[0]))
     _update_schedule(state, changes, change.max_tokens or 0)
+    if step_call or repeated_call is None or repeated_call.step == root.version:
+        _record_open_step_call(calls, root.version, digest, step_epoch)
     startup_epoch = (command.epoch or 0) if command.is_startup else 0
     if repeated_call is not None:
         repeated_call.startup_epoch = max(repeated_call.startup_epoch, startup_epoch)
@@ -99,10 +109,15 @@ def set_problem_weights(state: State, command: SetProblemWeights) -> None:
         )
     weights = {index: quantize_weight(weight) for index, weight in command.weights.items()}
     is_repeated = _is_repeated_weight_call(root, command)
-    if command.is_replayed or is_repeated:
+    calls, digest = root.open_step_weight_calls, command.call_digest
+    step_epoch = command.epoch if digest and not command.is_replayed else None
+    step_call = _find_open_step_call(calls, root.version, digest, step_epoch)
+    if command.is_replayed or is_repeated or step_call:
         weights = {index: weights[index] for index in weights if index not in root.problem_weights}
     _check_drawable(state, _resolve_schedule(root, root.task_schedule.changes), weights)
     _record_weight_call(root, command, is_repeated)
+    if step_call or not is_repeated:
+        _record_open_step_call(calls, root.version, digest, step_epoch)
     for index, weight in weights.items():
         root.weight_sequence += 1
         root.problem_weights.pop(index, None)
@@ -142,6 +157,28 @@ def _check_environment_sizes(root: RootState, specs: list[PluginSpec]) -> None:
                 Reason.OVERSIZED,
                 f"the environment's options take {size} bytes; limit {_MAX_ENVIRONMENT_BYTES}",
             )
+
+
+def _find_open_step_call(
+    calls: list[OpenStepCall], step: int, digest: bytes, epoch: int | None
+) -> OpenStepCall | None:
+    """Return an earlier learner's equal call in `step` that `epoch` has not repeated yet."""
+    equal_calls = (call for call in calls if call.step == step and call.digest == digest)
+    return next((call for call in equal_calls if call.last_epoch < (epoch or 0)), None)
+
+
+def _record_open_step_call(
+    calls: list[OpenStepCall], step: int, digest: bytes, epoch: int | None
+) -> None:
+    """After a new call, `epoch` repeats no other: it may be returning to an earlier value."""
+    if epoch is None:
+        return
+    if repeated_call := _find_open_step_call(calls, step, digest, epoch):
+        repeated_call.last_epoch = epoch
+        return
+    calls[:] = [call for call in calls if call.step == step and call.last_epoch == epoch]
+    if len(calls) < _MAX_OPEN_STEP_CALL_COUNT:
+        calls.append(OpenStepCall(step, digest, epoch))
 
 
 def _is_repeated_weight_call(root: RootState, command: SetProblemWeights) -> bool:

@@ -182,6 +182,40 @@ async def test_only_a_repeated_startup_call_leaves_later_values(launches, expect
         assert harness.root.task_schedule.changes[-1].max_tokens == expected
 
 
+@pytest.mark.parametrize("is_weight", [False, True])
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+@pytest.mark.parametrize(
+    ("launches", "expected"),
+    [
+        ([[4, 2], [4]], 2),
+        ([[4, 2], [4], [], [4]], 2),
+        ([[4, 4, 2, 2], [4, 4]], 2),
+        ([[4], [4, 2], [4]], 2),
+        ([[4, 2, 4], [4, 2]], 4),
+        ([[4, 2], [4, 2, 4]], 4),
+        ([[4, 2], [3, 4]], 4),
+        ([[4], [2], [4]], 4),
+    ],
+)
+async def test_a_repeated_call_of_the_open_step_leaves_later_values(
+    launches, expected, has_checkpoint, is_weight
+):
+    harness = await create_learner_harness()
+    for values in launches:
+        await harness.restart_learner()
+        if harness.learner.step == 0:
+            await (harness.publish_version() if has_checkpoint else publish_weights(harness))
+        for value in values:
+            if is_weight:
+                await harness.learner.set_problem_weights({3: value})
+            else:
+                await harness.learner.change_task(max_tokens=value)
+    if is_weight:
+        assert harness.state.problem_weights.get_weight(3) == quantize_weight(expected)
+    else:
+        assert harness.root.task_schedule.changes[-1].max_tokens == expected
+
+
 @pytest.mark.parametrize("weights", [{3: 1}, {3: 1, 4: 2}])
 async def test_part_of_a_startup_call_is_a_new_call(weights, monkeypatch):
     monkeypatch.setattr("rollex.learner.task_changes.MAX_SAMPLES_PER_COMMAND", 1)

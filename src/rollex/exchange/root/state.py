@@ -92,6 +92,14 @@ class StartupWeightCall(Struct, frozen=True, array_like=True):
     last_epoch: int
 
 
+class OpenStepCall(Struct, array_like=True):
+    """A learner's call that took effect in `step`. `last_epoch` has made or repeated it last."""
+
+    step: int
+    digest: bytes
+    last_epoch: int
+
+
 class RootState(Struct):
     # The run.
     run: Run | None = None
@@ -174,6 +182,9 @@ class RootState(Struct):
     startup_weight_calls: dict[bytes, StartupWeightCall] = {}
     # By problem index, the latest `applied_epoch` of those calls.
     startup_weight_epochs: dict[int, int] = {}
+    # The calls of `ChangeTask` and `SetProblemWeights` in the last step with any, oldest first.
+    open_step_task_calls: list[OpenStepCall] = []
+    open_step_weight_calls: list[OpenStepCall] = []
 
     def is_account_stopped(self, name: str) -> bool:
         suspension = self.move_suspensions.get(name)

@@ -1,0 +1,18 @@
+# A repeated call of the open step undid a later one
+
+**Found by** an independent model tester of the clients (tests/reproductions/rewards/repeated_weights_undo_later_call.py).
+
+**How it showed.** In step 2, a trainer set a problem's weight to 1 and then to 0, and exited. Its restart repeated only the first call, and the
+problem was trained on again. `change_task` had the same fault.
+
+**Cause.** The root recognized a repeated `set_problem_weights` only in a replay or in the first step of both launches. `change_task` assumed
+that the restart would repeat the step's later calls too.
+
+**Fix.** The root keeps the digests of the open step's calls. Each later learner may repeat each of them once, without effect, until it makes a new call
+of that method. Ignoring every equal call was rejected: a trainer that sets A, B and A, and crashes before the third call, would stay at B.
+
+**Cost.** Two lists of at most 4,096 digests in the root's state.
+
+**Limit.** A new call ends the repeats even if it sets other keys, since a digest does not show the keys.
+
+**Test.** `test_a_repeated_call_of_the_open_step_leaves_later_values` in tests/integration/learner/test_replayed_calls.py.
