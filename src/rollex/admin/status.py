@@ -155,6 +155,8 @@ class ClusterStatus(Struct):
             return "the learner gets no answer from its replicas or stores"
         if not cell.run.verifier_count:
             return "no verifier is online"
+        if cell.run.are_audits_stalled:
+            return "its verifiers finish no audit; run `rollex health verifier` on their machines"
         return None
 
 

@@ -156,6 +156,8 @@ class Status(Struct):
     pending_changes: list[TaskChange] = []
     # In hexadecimal. Empty before the run is created.
     run_id: str = ""
+    # Every verifier of the cell holds audits, and none has reported one for unusually long.
+    are_audits_stalled: bool = False
 
 
 class GetStatus(Query[Status]):

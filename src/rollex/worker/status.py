@@ -39,7 +39,7 @@ _WAIT_DESCRIPTIONS: dict[IdleReason | WaitReason, str] = {
 }
 _LOSS_THROTTLE_DESCRIPTION = (
     "waiting: this machine is throttled for a while, because it returned or lost over a quarter "
-    "of its recent leases, as after frequent pauses"
+    "of its recent leases, as after frequent pauses, or because a check of its samples is late"
 )
 _LOSS_DESCRIPTIONS: dict[str, str] = {
     Reason.STALE: "the model had moved on too far",

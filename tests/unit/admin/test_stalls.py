@@ -2,12 +2,15 @@
 
 from unittest.mock import AsyncMock
 
+from msgspec.structs import replace
+
 from rollex.admin.stalls import explain_stall
 from rollex.admin.status import CellStatus, ClusterStatus, get_cell_status
 from rollex.exchange.machine import Exchange
 from rollex.ledger.client.replica_protocol import NodeStatus
+from rollex.protocol.commands import Outcome
 from rollex.protocol.queries import GetStatus
-from rollex.protocol.settings import RetentionSettings
+from rollex.protocol.settings import RetentionSettings, VerificationSettings
 from tests.support.exchange import Harness
 from tests.support.volunteers import MemoryLedger
 
@@ -29,6 +32,23 @@ def explain_after_waiting(harness, volunteer=None, version=None, has_verifier=Tr
 
 def test_run_within_its_usual_step_duration_has_no_cause():
     assert explain_stall(Harness().exchange.query(GetStatus())) is None
+
+
+def test_cell_whose_verifiers_finish_no_audit_is_named():
+    def find_problems():
+        run = replace(harness.exchange.query(GetStatus()), cell_count=2)
+        return ClusterStatus([CellStatus(run, [create_node_status()] * 3)] * 2).find_cell_problems()
+
+    harness = Harness(verification=VerificationSettings(min_audit_rate=1, max_audit_rate=1))
+    harness.add_volunteer().submit_samples(2)
+    audits = harness.take_checks().audits
+    for _ in range(15):
+        assert find_problems() == {}
+        harness.advance_time(4.1)
+        harness.take_checks()
+    assert "finish no audit" in find_problems()[1]
+    harness.report_verdicts(audits[:1], True, Outcome.PASS)
+    assert find_problems() == {}
 
 
 def test_missing_role_is_named():

@@ -4,6 +4,7 @@ from itertools import islice
 
 from rollex.exchange.cell.accounts import rank_accounts
 from rollex.exchange.cell.admission import count_free_bytes, find_admission_block
+from rollex.exchange.cell.assignments import compute_stall_timeout_ms
 from rollex.exchange.cell.scheduling import is_leasable_version
 from rollex.exchange.cell.state import CellState
 from rollex.protocol.queries import (
@@ -64,6 +65,7 @@ def get_status(state: CellState, _query: GetStatus) -> Status:
         cell_index=state.cell_index,
         cell_count=state.cell_count,
         run_id=state.run_id.hex(),
+        are_audits_stalled=_are_audits_stalled(state),
     )
 
 
@@ -102,6 +104,15 @@ def list_accounts(state: CellState, query: ListAccounts) -> list[Account]:
 
 def get_leaderboard(state: CellState, query: GetLeaderboard) -> list[Account]:
     return [state.accounts[name] for name in rank_accounts(state)[: query.limit]]
+
+
+def _are_audits_stalled(state: CellState) -> bool:
+    # Half of the timeout, so that operators hear of it before the ledger acts on it.
+    cutoff_ms = state.time_ms - compute_stall_timeout_ms(state, True) / 2
+    return bool(state.verifiers) and all(
+        verifier.audit_ids and verifier.progress[True].last_progress_ms < cutoff_ms
+        for verifier in state.verifiers.values()
+    )
 
 
 def _describe_open_step(state: CellState) -> StepProgress:
