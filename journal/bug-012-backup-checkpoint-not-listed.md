@@ -18,8 +18,17 @@ its kept checkpoints, which are the only copies that a ledger knows of once the 
 which the simulator found at seed 120.
 
 **Open.** A restore on a new machine omits the checkpoints of later backups that are in another directory.
-After the loss of a site no fix is possible: the restore's input is the same whether or not those backups exist, and the result is a finite set of URIs.
-A trainer that starts afresh and deletes a URI only once it has seen it leave the list, as docs/training.md says and the examples do, never deletes them.
+
+No fix is possible. Take two histories that are equal up to backup A. In one, a later backup B names the URI u and is carried off site. In the other, there is no B, and the next checkpoint
+supersedes u. Then cell 0's machines are lost, and A is restored on new ones. The restore and the trainer have the same inputs in both, so the list is the same. The trainer chooses u
+after A was written, so no finite list has it for every choice.
+
+The omission deletes nothing by the rule of docs/training.md, which the examples follow: u never enters the restored list, so it never leaves it.
+tests/reproductions/operator/restore_on_new_machines.py restores A, trains on, and then restores B and resumes from u. Only a trainer that deletes every unlisted file, or that
+remembers the list across the restore, loses u.
+
+If only the restoring machine is new, the other two nodes still have their lists, and the operator can restore there or copy one. Merging them after the nodes have started was rejected. As part of the
+query, u would leave the list whenever those nodes are down, and then the documented rule would delete it. As a log entry, it could arrive after the trainer's first query, so it would protect no further trainer for certain.
 
 **Rejected.** Recording each backup's path in the ledger: an older state knows only older paths, and backups are moved off site. Reading the discarded
 node directory: the operator may move it anywhere, and it is usually restored over because it is damaged.

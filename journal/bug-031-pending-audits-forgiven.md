@@ -20,7 +20,7 @@ and the fastest honest workers nearly always have an audit pending. The bound ne
 credit, step 4 of the proof holds when D ≥ c (1 - p) / p, which is at most 228. So a lost audit now takes that much from the credit that the worker had at the draw.
 
 **Left.** The forger is not banned, and `ban report` does not list its earlier samples. Once the payload is deleted, its record equals that of an honest worker.
-Waiting in `run new` would help only while the verifiers work and the learner is stopped, and then audits end by themselves. A restore cannot know of
+`run new` now [waits for the audits from before the command](bug-run-new-drops-pending-checks.md). A restore cannot know of
 audits that were drawn after its backup at all.
 
 **Cost.** About ten more audits for each worker that had one pending, and up to 25 if its credit was below 456 samples. A moving account can idle for four more versions, and `account move` waits while cell 0 has no verifier.

@@ -12,13 +12,12 @@ A new run may have another policy, so it cannot do that. `run new` therefore wai
 undecided after 60 s. `--discard-mismatches` is for a run whose verifiers cannot work at all.
 
 **Failed attempt.** `run new --from-version` waited too. An independent model tester of the fixes showed that training then deleted the chosen checkpoint, which is worse than a
-missed ban. It does not wait now (`test_start_from_a_checkpoint_waits_for_no_mismatch`).
+missed ban. It now [pins the checkpoint first](bug-run-new-drops-pending-checks.md).
 
 **Rejected.** Banning every suspected worker at the run's end would ban the honest ones that a faulty verifier suspects. A refusal by the ledger would let a
 forger with many keys prevent `run new`.
 
-**Left.** These forfeit the worker's trust, as before: a mismatch at `run new --from-version`, one in a cell that does not answer `run new`, one that is reported during the command and is
-still pending when it ends the run, and those of a backup's third or later attempt. Those attempts omit them because a decided check's payload can be deleted during the copy.
+**Left.** See [the later fixes](bug-run-new-drops-pending-checks.md), for a cell that is down and for a backup's third attempt.
 
 **Cost.** `run new` can wait 60 s, and 3 s more for a cell that is down. A backup can have one more snapshot for each old version that such a check needs.
 

@@ -22,7 +22,7 @@ from rollex.admin.superseded_backups import (
 from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
 from rollex.cluster.config.credentials import load_cell_id
 from rollex.cluster.config.schema import Config
-from rollex.exchange.backups import reconcile_cell, reduce_to_backup
+from rollex.exchange.backups import list_suspected_samples, reconcile_cell, reduce_to_backup
 from rollex.exchange.machine import Exchange
 from rollex.exchange.root.backups import record_backup
 from rollex.exchange.root.cells import check_no_cell_is_ahead
@@ -58,7 +58,6 @@ async def write_backup(
         attempt_backup = partial(_attempt_backup, config, clients, path, kept_count, previous)
         for index in range(MAX_ATTEMPTS - 1):
             try:
-                # Nothing pins the payload of a suspected sample once its check has a result.
                 return await attempt_backup(index < MAX_ATTEMPTS // 2)
             except SourceChangedError as error:
                 _logger.warning("starting again: %s", error)
@@ -103,16 +102,38 @@ async def _complete_backup(
         reconcile_cell(state, remote, index, cells[index].gateway_urls)
     # Its restore would continue the run with samples of the lost steps recorded as consumed.
     check_no_cell_is_ahead(state.root)
+    payloads, deleted_digests = await _read_suspected_payloads(clients, [state, *remote_states])
+    if deleted_digests and keeps_suspicions:
+        raise SourceChangedError("a pending mismatch was decided before its payload was read")
     # Before the completion, which drops the oldest backup: this one may yet fail.
     await write_checkpoint_record(config, clients.ledger, state.root)
     kept_count = kept_count or max(start.kept_count, state.root.kept_backup_count)
     completion = replace(start, kept_count=kept_count, is_complete=True)
     record_backup(state.root, completion)
-    reduce_to_backup(state, remote_states, keeps_suspicions=keeps_suspicions)
+    reduce_to_backup(state, remote_states, deleted_digests=deleted_digests)
     await asyncio.to_thread(preserve_superseded_backup, path, previous, state)
-    await copy_to_backup(clients, [state, *remote_states], path)
+    await copy_to_backup(clients, [state, *remote_states], path, payloads)
     await _record_completion(clients, completion)
     return [state, *remote_states]
+
+
+async def _read_suspected_payloads(
+    clients: Clients, states: list[State]
+) -> tuple[dict[bytes, bytes], set[bytes]]:
+    """Return them by digest, and the deleted ones. Nothing pins one once its check has a result."""
+    payloads, deleted_digests = {}, set()
+    for cell, state in zip(clients.cells, states, strict=True):
+        sizes = {s.payload_digest: s.payload_size for s in list_suspected_samples(state.cell)}
+        for digests in filter(None, _group_digests(sizes)):
+            found = await read_deletable_blobs(
+                cell.ledger, cell.blobs, digests, timeout_s=READ_TIMEOUT_S
+            )
+            for digest, data in zip(digests, found, strict=True):
+                if data is None:
+                    deleted_digests.add(digest)
+                else:
+                    payloads[digest] = data
+    return payloads, deleted_digests - payloads.keys()
 
 
 async def _record_completion(clients: Clients, completion: RecordBackup) -> None:
@@ -129,7 +150,10 @@ async def _record_completion(clients: Clients, completion: RecordBackup) -> None
         await clients.ledger.submit(completion, timeout_s=ADMIN_TIMEOUT_S)
 
 
-async def copy_to_backup(clients: Clients, states: list[State], path: Path) -> None:
+async def copy_to_backup(
+    clients: Clients, states: list[State], path: Path, payloads: dict[bytes, bytes] | None = None
+) -> None:
+    """`payloads` are private blobs that have already been read, by digest."""
     public_digests = await _list_public_digests(clients, states[0])
     listed_digests: set[bytes] = set()
     needed_digests = set[bytes]().union(
@@ -137,6 +161,9 @@ async def copy_to_backup(clients: Clients, states: list[State], path: Path) -> N
     )
     snapshots = (Exchange(state).encode_snapshot() for state in states)
     with open_backup_writer(path, *snapshots, needed_digests=needed_digests) as writer:
+        for digest, data in (payloads or {}).items():
+            await asyncio.to_thread(writer.add_blob, digest, data, is_public=False)
+            listed_digests.add(digest)
         # Checkpoints and batches are deleted soonest, and permanent blobs last.
         for list_blobs in (_list_pinned_blobs, _list_permanent_blobs):
             for cell, state in zip(clients.cells, states, strict=True):

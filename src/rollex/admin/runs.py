@@ -15,7 +15,7 @@ from rollex.admin.samples import create_file_source
 from rollex.admin.suspicions import wait_for_confirmations
 from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
 from rollex.ledger.client.run_watcher import check_run_id
-from rollex.ledger.client.staging import pin_artifacts
+from rollex.ledger.client.staging import pin_artifacts, pin_restart_point
 from rollex.policies import load_policy
 from rollex.protocol.commands import EndRun
 from rollex.protocol.errors import Reason, RefusedError, RollexError, UnavailableError
@@ -53,11 +53,16 @@ async def end_run(
     start = (
         None if start_version is None else _get_point(restart_points, start_version, start_run_id)
     )
-    # Training goes on during the wait, and its next checkpoint could delete `start`.
-    if view and start is None and not can_discard_mismatches:
-        await wait_for_confirmations(clients)
-    command = EndRun(view.manifest.run_id if view else b"", start)
-    await clients.ledger.submit(command, timeout_s=ADMIN_TIMEOUT_S)
+    async with contextlib.AsyncExitStack() as stack:
+        if view and start:
+            # Training goes on until `EndRun`, and its next checkpoint could delete `start`.
+            await stack.enter_async_context(
+                pin_restart_point(clients.ledger, start, ADMIN_TIMEOUT_S)
+            )
+        if view and not can_discard_mismatches:
+            await wait_for_confirmations(clients)
+        command = EndRun(view.manifest.run_id if view else b"", start)
+        await clients.ledger.submit(command, timeout_s=ADMIN_TIMEOUT_S)
     indexes = range(1, len(clients.cells))
     results = await asyncio.gather(*(_end_run_in_cell(clients, index) for index in indexes))
     return [index for index, has_ended in zip(indexes, results, strict=True) if not has_ended]

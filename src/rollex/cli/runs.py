@@ -7,7 +7,6 @@ import typer
 
 from rollex.cli.options import (
     ConfigOption,
-    call_cluster,
     call_cluster_until_signal,
     load_command_config,
 )
@@ -37,7 +36,8 @@ def start_new_run(
     can_discard_mismatches: Annotated[
         bool,
         typer.Option(
-            "--discard-mismatches", help="Do not wait for verifiers to confirm pending mismatches."
+            "--discard-mismatches",
+            help="Do not wait for verifiers to decide pending audits and mismatches.",
         ),
     ] = False,
     run_id: _RunIdOption = None,
@@ -55,13 +55,16 @@ def start_new_run(
             "no kept checkpoint. `rollex backup create` and `rollex export` save them. Continue?",
             abort=True,
         )
-    for index in call_cluster(
+    for index in call_cluster_until_signal(
         config,
         lambda clients: end_run(
             clients, from_version, can_discard_checkpoint, run_id, can_discard_mismatches
         ),
     ):
-        print(f"Cell {index} does not answer. It ends the run as soon as it reaches cell 0.")
+        print(
+            f"Cell {index} does not answer. It ends the run as soon as it reaches cell 0, "
+            "and discards the checks that it then has pending."
+        )
     origin = "scratch" if from_version is None else f"the checkpoint of version {from_version}"
     print(f"The run has ended. Start a learner: it creates the next one from {origin}.")
 

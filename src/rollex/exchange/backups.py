@@ -1,12 +1,15 @@
 """The changes that make a state a backup and a backup a new run."""
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 
 from blake3 import blake3
 from msgspec.structs import replace
 
 from rollex.exchange.cell.audit_retention import list_audit_versions
+from rollex.exchange.cell.audits import start_probation
 from rollex.exchange.cell.runs import end_work_in_flight
+from rollex.exchange.cell.state import CellState, Suspicion
+from rollex.exchange.cell.trust import forfeit_credit
 from rollex.exchange.clients import ClientTable
 from rollex.exchange.hosting import get_cell_update, report_cell, update_host_cell
 from rollex.exchange.root.artifacts import find_checkpoint_route, find_route, retain_artifacts
@@ -15,6 +18,7 @@ from rollex.exchange.state import State
 from rollex.protocol.cells import CellReport, RunSeries
 from rollex.protocol.commands import ReportCell
 from rollex.protocol.queries import GetCellUpdate
+from rollex.protocol.samples import Sample
 
 
 def reconcile_cell(state: State, remote: State, cell_index: int, gateway_urls: list[str]) -> None:
@@ -26,22 +30,33 @@ def reconcile_cell(state: State, remote: State, cell_index: int, gateway_urls: l
 
 
 def reduce_to_backup(
-    state: State, remote_states: Sequence[State] = (), *, keeps_suspicions: bool = True
+    state: State, remote_states: Sequence[State] = (), *, deleted_digests: Container[bytes] = ()
 ) -> None:
     """End all work in flight, and release every blob that resuming the run does not need.
 
-    What remains changes slowly enough to be copied while the cluster runs. With
-    `keeps_suspicions`, the restored run confirms or refutes each mismatch that is pending.
+    What remains changes slowly enough to be copied while the cluster runs. The restored run
+    confirms or refutes each pending mismatch, unless its payload is in `deleted_digests`.
     """
     cell, root = state.cell, state.root
     root.min_version = root.min_context_version = max(0, root.version)
     routes = [*find_checkpoint_route(root), *find_route(root, root.version)]
     for each in (state, *remote_states):
-        end_work_in_flight(each.cell, keeps_suspicions=keeps_suspicions)
+        _reduce_cell(each.cell, deleted_digests)
         for version in list_audit_versions(each.cell):
             routes += find_route(root, version)
     root.audit_versions = list_audit_versions(cell)
     retain_artifacts(root, cell, {pinned.artifact for pinned in routes})
+
+
+def list_suspected_samples(cell: CellState) -> list[Sample]:
+    """Return the samples of the checks whose mismatch awaits confirmation."""
+    checks = [(audit.sample, True) for audit in cell.audits.values()]
+    checks += [(sample, False) for sample in cell.suspected_rescores.values()]
+    return [
+        sample
+        for sample, is_audit in checks
+        if Suspicion(sample.sample_id, is_audit) in cell.suspicions.get(sample.worker_id, ())
+    ]
 
 
 def begin_restored_run(
@@ -72,6 +87,17 @@ def begin_restored_run(
     for index, remote in enumerate(remote_states, start=1):
         remote.cell.run, remote.cell.manifest_revision = root.run, 0
         _update_remote_cell(state, remote, index)
+
+
+def _reduce_cell(cell: CellState, deleted_digests: Container[bytes]) -> None:
+    samples = [s for s in list_suspected_samples(cell) if s.payload_digest in deleted_digests]
+    for sample in samples:
+        suspicions = cell.suspicions[sample.worker_id]
+        suspicions[:] = [each for each in suspicions if each.sample_id != sample.sample_id]
+    end_work_in_flight(cell, keeps_suspicions=True)
+    for sample in samples:
+        forfeit_credit(cell.workers[sample.worker_id])
+        start_probation(cell, cell.workers[sample.worker_id])
 
 
 def _detach_from_run(state: State, ended_runs: RunSeries) -> None:

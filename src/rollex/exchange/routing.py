@@ -20,8 +20,8 @@ from rollex.exchange.cell import (
 )
 from rollex.exchange.cell.state import CellState, get_run
 from rollex.exchange.released_rules import batches as released_batches
-from rollex.exchange.root import backups, cells, checkpoints, evidence, invites, learner
 from rollex.exchange.root import batches as root_batches
+from rollex.exchange.root import cells, evidence, invites, learner
 from rollex.exchange.root.state import RootState
 from rollex.exchange.state import State
 from rollex.protocol import commands, operations, queries, released_commands
@@ -146,7 +146,7 @@ _CELL_HANDLERS: _Handlers[CellState] = {
     queries.CheckCellUpdate: lambda state, query: updates.check_update(state, query.update),
     queries.GetRunPosition: lambda state, _query: updates.get_run_position(state),
     queries.HasPreparedSamples: bans.has_prepared_samples,
-    queries.ListSuspectedWorkers: lambda state, _query: list(state.suspicions),
+    queries.ListPendingAudits: lambda state, _query: list(state.audits),
     queries.ListBans: reports.list_bans,
     queries.ListBanChanges: bans.list_ban_changes,
     queries.ListAccounts: reports.list_accounts,
@@ -166,7 +166,6 @@ _ROOT_HANDLERS: _Handlers[RootState] = {
     queries.ListCellsAhead: lambda state, _query: cells.list_cells_ahead(state),
     queries.IsInviteIgnored: invites.is_invite_ignored,
     queries.ListInvites: invites.list_invites,
-    queries.ListNeededCheckpoints: backups.list_needed_checkpoints,
 }
 
 _HOST_HANDLERS: _Handlers[State] = {
@@ -183,9 +182,7 @@ _HOST_HANDLERS: _Handlers[State] = {
     commands.CommitBatch: hosting.commit_prepared_batch,
     commands.PublishVersion: hosting.publish_version,
     commands.AddSnapshot: hosting.add_snapshot,
-    commands.StageUploads: lambda state, command: uploads.stage_uploads(
-        state.cell, command, checkpoints.list_artifact_blobs(state.root, command.artifacts)
-    ),
+    commands.StageUploads: runs.stage_files,
     commands.AddCheckpoint: hosting.add_checkpoint,
     commands.RecordBackup: hosting.record_backup,
     commands.ImportAccounts: hosting.import_accounts,
@@ -207,6 +204,8 @@ _HOST_HANDLERS: _Handlers[State] = {
     ),
     queries.IsCheckpointDue: disk_limit.is_checkpoint_due,
     queries.ListRestartPoints: runs.list_restart_points,
+    queries.ListNeededCheckpoints: runs.list_needed_checkpoints,
+    queries.ListSuspectedWorkers: runs.list_suspected_workers,
     queries.ListWorkers: moves.list_workers,
     queries.LocateAccount: enrollment.locate_account,
     queries.ScreenApplicants: enrollment.screen_applicants,

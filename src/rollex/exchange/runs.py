@@ -7,17 +7,24 @@ from rollex.exchange.cell.audit_retention import list_audit_versions
 from rollex.exchange.cell.checkpoints import describe_disk_use
 from rollex.exchange.cell.runs import end_cell_run
 from rollex.exchange.cell.updates import apply_update, check_update, get_progress
-from rollex.exchange.root import checkpoints
+from rollex.exchange.root import backups, checkpoints
 from rollex.exchange.root.learner import list_ended_tokens
 from rollex.exchange.root.state import RemoteCell, RootState
 from rollex.exchange.state import ReleasedClaims, State
-from rollex.exchange.uploads import pin_blobs
+from rollex.exchange.uploads import pin_blobs, stage_uploads
 from rollex.protocol.batches import BatchId
 from rollex.protocol.cells import CellReport, CellUpdate, ReleasedCellReport, RunSeries
-from rollex.protocol.commands import EndRun
+from rollex.protocol.commands import EndRun, StageUploads
 from rollex.protocol.errors import Reason, RefusedError
-from rollex.protocol.queries import ListRestartPoints, RestartPoints
-from rollex.protocol.records import RestartPoint
+from rollex.protocol.queries import (
+    ListNeededCheckpoints,
+    ListRestartPoints,
+    ListSuspectedWorkers,
+    RestartPoints,
+)
+from rollex.protocol.records import Checkpoint, RestartPoint
+
+_MAX_REPORTED_SUSPICIONS = 16
 
 
 def list_restart_points(state: State, _query: ListRestartPoints) -> RestartPoints:
@@ -46,6 +53,30 @@ def _list_unattributed_points(state: State) -> list[RestartPoint]:
     return [point for point in checkpoints.list_all_points(state.root) if point not in run_points]
 
 
+def list_needed_checkpoints(state: State, query: ListNeededCheckpoints) -> list[Checkpoint]:
+    points = (staging.restart_point for staging in state.cell.stagings.values())
+    staged = (point.checkpoint for point in points if point)
+    return list(dict.fromkeys((*backups.list_needed_checkpoints(state.root, query), *staged)))
+
+
+def list_suspected_workers(state: State, _query: ListSuspectedWorkers) -> list[int]:
+    worker_ids = list(state.cell.suspicions)
+    for remote in state.root.remote_cells.values():
+        worker_ids += remote.report.suspected_worker_ids or []
+    return worker_ids
+
+
+def stage_files(state: State, command: StageUploads) -> None:
+    if command.restart_point is None:
+        blobs = checkpoints.list_artifact_blobs(state.root, command.artifacts)
+        stage_uploads(state.cell, command, blobs)
+    elif kept := checkpoints.find_checkpoint(state.root, command.restart_point):
+        stage_uploads(state.cell, command, kept.blobs)
+        state.cell.stagings[command.staging_id].restart_point = kept.point
+    else:
+        raise RefusedError(Reason.NOT_FOUND, "that checkpoint is no longer kept")
+
+
 def end_run(state: State, command: EndRun) -> None:
     root, cell = state.root, state.cell
     if command.run_id != cell.run_id:
@@ -56,12 +87,16 @@ def end_run(state: State, command: EndRun) -> None:
         points = checkpoints.list_run_points(root, cell.run_series) + unattributed_points
     else:
         points = checkpoints.list_all_points(root)
-    if command.start is not None and command.start not in points:
+    start = command.start
+    staged = checkpoints.find_staged_checkpoint(cell, start) if start and root.run else None
+    if start is not None and start not in points and staged is None:
         raise RefusedError(Reason.NOT_FOUND, "that checkpoint is no longer kept")
     if root.run is not None:
         checkpoints.keep_checkpoint(root, cell)
         if rules_version >= 5 and not unattributed_points:
             checkpoints.release_earlier_runs(root, cell)
+        if staged is not None:
+            start = checkpoints.keep_staged_checkpoint(root, cell, staged)
         series = RunSeries(cell.run_series.first_run_id, cell.run_series.ended_count + 1)
         state.cell, state.released_claims = end_cell_run(cell, series), ReleasedClaims()
         for kept in root.kept_checkpoints:
@@ -89,7 +124,7 @@ def end_run(state: State, command: EndRun) -> None:
             ended_fingerprint=root.run.description.fingerprint if rules_version >= 5 else b"",
             ended_learner_tokens=list_ended_tokens(root) if rules_version >= 5 else [],
         )
-    state.root.start_point = command.start
+    state.root.start_point = start
 
 
 def follow_series(state: State, update: CellUpdate) -> CellReport:
@@ -106,6 +141,7 @@ def follow_series(state: State, update: CellUpdate) -> CellReport:
         state.cell.reported_ban_count = max(state.cell.reported_ban_count, update.ban_count)
         report.audit_versions = list_audit_versions(state.cell)
         report.suspected_batch_ids = list_suspected_batch_ids(state.cell)
+        report.suspected_worker_ids = [*state.cell.suspicions][:_MAX_REPORTED_SUSPICIONS]
     if state.cell.rules_version >= 5 and state.cell.settings.retention.disk_limit_mb:
         report.disk_use = describe_disk_use(state.cell)
     return report

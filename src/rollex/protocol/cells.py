@@ -186,6 +186,8 @@ class CellReport(ReleasedCellReport):
     progress: CellProgress | UnsetType = UNSET
     # The prepared batches with a sample of a worker whose mismatch awaits confirmation.
     suspected_batch_ids: list[BatchId] | UnsetType = UNSET
+    # The first workers with such a mismatch, for a `run new` that cannot reach the cell.
+    suspected_worker_ids: list[int] | UnsetType = UNSET
 
 
 def get_worker_cell_index(worker_id: int) -> int:

@@ -512,6 +512,7 @@ class StageUploads(Command[None]):
 
     They are unpinned by `EndStaging`, or once `staging_id` is silent for a bulk receipt's lifetime.
     `artifacts` are pinned likewise, for a reader. It is refused if the root has released one.
+    The same holds for `restart_point`, from which `EndRun` can start while the staging lasts.
     """
 
     role = Role.LEARNER
@@ -519,6 +520,7 @@ class StageUploads(Command[None]):
     staging_id: int
     uploads: list[Upload]
     artifacts: list[Artifact] = []
+    restart_point: RestartPoint | None = None
 
 
 class EndStaging(Command[None]):

@@ -346,7 +346,16 @@ class HasPreparedSamples(Query[bool]):
 
 
 class ListSuspectedWorkers(Query[list[int]]):
-    """The IDs of the workers that have a mismatch which awaits confirmation."""
+    """The IDs of the workers that have a mismatch which awaits confirmation.
+
+    Cell 0 adds those in the last report of each other cell.
+    """
+
+    result_type = list[int]
+
+
+class ListPendingAudits(Query[list[int]]):
+    """The IDs of the samples whose re-execution has no result yet."""
 
     result_type = list[int]
 

@@ -234,10 +234,10 @@ async def test_a_second_backup_is_refused_once_the_first_has_copied_the_state(cl
     output_directory, errors = tmp_path / "backups", []
     (output_directory / "hourly").mkdir(parents=True)
 
-    async def copy_after_second_backup(clients, states, path):
+    async def copy_after_second_backup(clients, states, path, payloads):
         result = await run_rollex("backup", "create", path, "--index=0", *flags, exit_code=1)
         errors.append(result.stderr)
-        await copy_to_backup(clients, states, path)
+        await copy_to_backup(clients, states, path, payloads)
 
     config, clients = load_node_config(cluster, 0), Clients(cluster.ledger, cluster.blobs)
     with mock.patch.object(backup_module, "copy_to_backup", copy_after_second_backup):

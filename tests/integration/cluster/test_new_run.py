@@ -4,12 +4,15 @@ import itertools
 import pytest
 
 from rollex import TrainerState, connect_learner
-from rollex.admin import runs
+from rollex.admin import backup, runs
+from rollex.admin.backup_file import read_backup
 from rollex.admin.bans import ban_worker, fetch_ban_report
 from rollex.admin.export import export_samples
+from rollex.admin.replica_copy import SourceChangedError
 from rollex.admin.runs import end_run
 from rollex.admin.samples import SampleReporter
 from rollex.cluster.local.processes import LocalCluster
+from rollex.exchange.machine import Exchange
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.protocol.commands import Outcome, ReportVerdicts, TakeChecks, Verdict
 from rollex.protocol.errors import Reason, RefusedError, RollexError
@@ -193,3 +196,28 @@ async def test_run_ends_only_after_a_pending_mismatch_or_on_request(
         )
     assert await ledger.query(GetRun()) is None
     assert len(await ledger.query(ListBans())) == is_confirmed
+
+
+async def test_late_attempt_of_a_backup_keeps_a_pending_mismatch(cluster, monkeypatch, tmp_path):
+    ledger, sequences, attempt_numbers = cluster.ledger, itertools.count(), itertools.count(1)
+    copy_replica = backup.copy_replica
+
+    async def take_audits():
+        return (await ledger.submit(TakeChecks(1, next(sequences), 1, 0, 1))).audits
+
+    async def copy_in_late_attempt(*arguments):
+        if next(attempt_numbers) < backup.MAX_ATTEMPTS - 1:
+            raise SourceChangedError("the node stopped answering")
+        return await copy_replica(*arguments)
+
+    await cluster.stop_process("verifier-0")
+    await create_empty_run(cluster)
+    await start_worker(cluster, "forger", "mallory")
+    [sample] = await poll_until(take_audits)
+    verdict = Verdict(sample.sample_id, True, Outcome.SUSPECTED, evidence=sample)
+    await ledger.submit(ReportVerdicts(1, [verdict]))
+    monkeypatch.setattr(backup, "copy_replica", copy_in_late_attempt)
+    await backup.write_backup(cluster.config, cluster.clients, tmp_path / "backup.tar", None)
+    with read_backup(tmp_path / "backup.tar") as ([snapshot], blobs):
+        assert [*Exchange.decode_snapshot(snapshot).state.cell.audits] == [sample.sample_id]
+        assert sample.payload_digest in {blob.digest for blob in blobs}

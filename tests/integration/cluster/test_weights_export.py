@@ -202,14 +202,16 @@ async def test_slow_export_keeps_its_files_while_training_releases_them(tmp_path
         await poll_until(lambda: is_deleted(snapshot.file.index_digest))
 
 
-async def test_start_from_a_checkpoint_waits_for_no_mismatch(tmp_path, monkeypatch):
+async def test_start_outlasts_a_checkpoint_that_is_published_during_the_wait(tmp_path, monkeypatch):
     async def replace_checkpoint(_clients):
-        await publish_versions(cluster, 1, checkpoint_version=1)
+        await publish_versions(cluster, 1, checkpoint_version=1, offset=1)
 
     async with open_cluster(tmp_path / "run") as cluster:
         await publish_versions(cluster, 1, checkpoint_version=1)
         monkeypatch.setattr(runs, "wait_for_confirmations", replace_checkpoint)
         await runs.end_run(cluster.clients, 1)
+        assert await export_version(cluster, None) == build_trainer_state(2).weights
+        assert await export_version(cluster, 1) == build_trainer_state(1).weights
         async with connect_learner(cluster.config_path) as client:
             resume = await client.open_session(lambda: build_trainer_state(100))
         assert resume.checkpoint == build_trainer_state(1).checkpoint

@@ -225,7 +225,8 @@ def test_suspected_check_stays_while_its_only_verifier_may_not_confirm_it(scenar
 def test_end_of_work_does_not_forgive_a_suspected_check(scenario, is_backup):
     scenario.report_outcome(FIRST, Outcome.SUSPECTED)
     if is_backup:
-        reduce_to_backup(scenario.exchange.state, keeps_suspicions=False)
+        reduce_to_backup(scenario.exchange.state, deleted_digests={*scenario.state.blobs.pinned})
+        assert not (scenario.state.audits or scenario.state.suspected_rescores)
     else:
         scenario.apply(EndRun(bytes(16), None))
     assert scenario.worker.trust == Trust()

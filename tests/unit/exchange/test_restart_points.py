@@ -243,6 +243,30 @@ def test_staged_weights_of_a_kept_checkpoint_outlast_it_until_the_staging_expire
     assert digests.isdisjoint(harness.state.blobs.pinned)
 
 
+@pytest.mark.parametrize("is_external", [False, True])
+@pytest.mark.parametrize("has_expired", [False, True])
+def test_staged_point_outlasts_later_checkpoints(is_external, has_expired):
+    harness = CheckpointHarness(retention=RetentionSettings(keep_checkpoint_every_versions=60))
+    harness.is_external = is_external
+    harness.publish(70)
+    point = harness.list_points()[-1]
+    harness.apply(StageUploads(1, [], restart_point=point))
+    harness.publish(100)
+    if has_expired:
+        harness.advance_time(BULK_RECEIPT_LIFETIME_MS / 1000 + 1)
+        assert point.checkpoint not in harness.exchange.query(ListNeededCheckpoints())
+        for command in (StageUploads(2, [], restart_point=point), EndRun(bytes(16), point)):
+            with pytest.raises(RefusedError, match="no longer kept"):
+                harness.apply(command)
+        return
+    assert point.checkpoint in harness.exchange.query(ListNeededCheckpoints())
+    harness.end_run(point)
+    assert harness.list_point_versions() == [60, 70, 120, 170]
+    if not is_external:
+        check_points_are_pinned(harness)
+    harness.create_next_run(start=point)
+
+
 def test_backup_can_be_taken_between_two_runs_but_not_before_the_first():
     harness = CheckpointHarness()
     harness.is_external = True

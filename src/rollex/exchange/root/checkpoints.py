@@ -15,6 +15,40 @@ def list_all_points(state: RootState) -> list[RestartPoint]:
     return [kept.point for kept in candidates]
 
 
+def find_checkpoint(state: RootState, point: RestartPoint) -> KeptCheckpoint | None:
+    candidates = filter(None, [*state.kept_checkpoints, _describe_unkept_checkpoint(state)])
+    return next((kept for kept in candidates if _is_same_point(kept.point, point)), None)
+
+
+def find_staged_checkpoint(stores: StoreState, point: RestartPoint) -> KeptCheckpoint | None:
+    for staging in stores.stagings.values():
+        if staging.restart_point and _is_same_point(staging.restart_point, point):
+            return KeptCheckpoint(staging.restart_point, [*staging.blobs])
+    return None
+
+
+def keep_staged_checkpoint(
+    state: RootState, stores: StoreState, staged: KeptCheckpoint
+) -> RestartPoint:
+    """Keep `staged` again if training has released it, and return the kept point."""
+    if kept := find_checkpoint(state, staged.point):
+        return kept.point
+    later_indexes = (
+        index
+        for index, each in enumerate(state.kept_checkpoints)
+        if each.point.manifest.run_id == staged.point.manifest.run_id
+        and each.point.checkpoint.version > staged.point.checkpoint.version
+    )
+    pin_blobs(stores, staged.blobs)
+    state.kept_checkpoints.insert(next(later_indexes, 0), staged)
+    return staged.point
+
+
+def _is_same_point(first: RestartPoint, second: RestartPoint) -> bool:
+    """Ignore the artifacts, which change when a snapshot shortens the route."""
+    return (first.manifest.run_id, first.checkpoint) == (second.manifest.run_id, second.checkpoint)
+
+
 def list_run_points(state: RootState, series: RunSeries) -> list[RestartPoint]:
     """Return those of the run or, while there is none, of the last run."""
     if state.run is not None:

@@ -15,6 +15,7 @@ from rollex.protocol.blobs import BULK_RECEIPT_LIFETIME_MS, Upload
 from rollex.protocol.commands import Command, EndStaging, StageUploads
 from rollex.protocol.errors import Reason, RefusedError, RollexError
 from rollex.protocol.manifests import Artifact
+from rollex.protocol.records import RestartPoint
 from rollex.transport.backoff import Backoff
 
 # An upload that is faster than this costs no extra command.
@@ -89,6 +90,17 @@ async def pin_artifacts(
     staging_id = secrets.randbits(63)
     await ledger.submit(StageUploads(staging_id, [], artifacts), timeout_s=timeout_s)
     async with keep_staging(ledger, staging_id):
+        yield
+
+
+@contextlib.asynccontextmanager
+async def pin_restart_point(
+    ledger: LedgerClient, point: RestartPoint, timeout_s: float
+) -> AsyncIterator[None]:
+    """Let an `EndRun` in the block start from `point`, however far training has advanced."""
+    staging_id = secrets.randbits(63)
+    async with keep_staging(ledger, staging_id):
+        await ledger.submit(StageUploads(staging_id, [], restart_point=point), timeout_s=timeout_s)
         yield
 
 
