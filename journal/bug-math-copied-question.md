@@ -8,7 +8,10 @@ the fix of bug 17. In 0.5.0 too, a copied integral, limit or expression to simpl
 **Cause.** The comparison solved or evaluated the answer before it compared it.
 
 **Fix.** Against a set or a solved reference, each relation must compare a bare variable with a constant. An integral, limit, sum, product or derivative counts only if the
-reference has one. A copy of the requested expression scores 0, and "Solve" requests the equation's variable.
+reference has one. A copy of the requested expression or of a given equation scores 0.
+
+**Failed attempt.** A left side with any requested variable counted as unsolved. A second tester showed that `a + b = 7` then scored 0 for "Find $a$ and $b$. Enter their sum."
+The same tester found that the line `x - 3 = 0` and the range `f(x) \ge 2` were refused, and that copies with degrees or decimals were missed.
 
 **Cost.** `|x| > 2` no longer equals its two intervals. Other unsimplified arithmetic, such as `\sqrt{8} + 0`, still scores 1; it is a known issue.
 

@@ -10,6 +10,9 @@ with the reference, even if it was rounded. The list's `1.` was read as another 
 
 **Fix.** An equation is also read with its percent sign. Those names are recognized. The exact side is compared, and the rounded one only if the reference has no `\frac`.
 
+**Failed attempt.** Three significant digits after `\approx`, and any left side with a function's value, were accepted. A second tester got 1 for `\sqrt{157} \approx 12.5`
+against an exact 12.5, and for `2f(2) = 3` as the value of `f(2)`. It also found that `i` before `=` was read as a variable.
+
 **Cost.** A stored reference does not distinguish `1/4` from `0.25`, so a rounded side still counts against both.
 
 **Test.** tests/unit/environments/test_math_equations.py. One case of test_math_equivalence.py asserted 0 for `\sqrt{2} = 1.41` against `\sqrt{2}`; it now asserts 1, and 0 for a false rounding.

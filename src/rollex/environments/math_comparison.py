@@ -6,6 +6,7 @@ import threading
 from fractions import Fraction
 
 from rollex.environments.interface import Score, ScoreStatus
+from rollex.environments.math_boxes import MAX_ANSWER_LENGTH
 from rollex.environments.math_notation import (
     LONG_DECIMAL,
     PERCENT,
@@ -16,7 +17,10 @@ from rollex.environments.math_notation import (
 )
 from rollex.environments.math_prompts import (
     is_proportion_requested,
+    is_rounding_requested,
     is_tuple_requested,
+    list_given_equations,
+    list_requested_texts,
     split_labeled_choice,
     split_labeled_reference,
 )
@@ -41,14 +45,15 @@ _ASSIGNMENT = re.compile(
     r"""(?: [a-zA-Z](?:_\w|_\{\ ?\\?\w+\})?(?:\ ?:\ ?[a-zA-Z])* | [A-Z]{2,4} | [a-zA-Z][a-z]{3,}
     | (?P<phrase> [a-zA-Z][a-z]{2,} (?:'s)? (?:\ [a-zA-Z][a-z]+){1,5} )
     | (?:[a-zA-Z](?:\^\{-1\}|'+)?\ ?\(\ ?)+ -?[\d.]+ (?:\ ?\))+ ) \ ?=\ ?(?=[^=]+$)
-    # A probability, a moment, a function of variables, or a number of combinations.
-    | (?: (?:[PE]|\\?Pr|Var|\\mathbb\ ?\{[PE]\}) \ ?[(\[] (?!(?:-?[\d.]+|[a-z])\)) [^()\[\]]+ [)\]]
+    # A probability, a moment, a function of variables, or an extremum.
+    | (?: (?:[PE]|\\?Pr|Var|\\mathbb\ ?\{[PE]\}) \ ?[(\[] (?!(?:[\W\d]+|[a-z])\)) [^()\[\]]+ [)\]]
     | \\?(?:det|gcd|lcm|max|min|rank) \ ?\( [a-zA-Z] (?:,\ ?[a-zA-Z])* \)
-    | [ACP]_\{?\d+\}?\^\{?\d+\}? | [a-zA-Z]_\{\ ?\\?(?:max|min)\} ) \ ?=\ ?""",
+    | [a-zA-Z]_\{\ ?\\?(?:max|min)\} ) \ ?=\ ?""",
     re.VERBOSE,
 )
-# With fewer than three significant digits, a wrong value often rounds to the reference.
-_APPROXIMATION = re.compile(r"(?:\\approx|≈)(?= ?-?(?=\d*\.\d+$)[0.]*[1-9](?:\.?\d)+\.?[1-9]0*$)")
+_APPROXIMATION = re.compile(r"(?:\\approx|≈) ?(-?[\d.]+)$")
+# With fewer digits, a wrong value often rounds to an exact reference.
+_MIN_SIGNIFICANT_DIGITS = 4
 _ALTERNATIVE_SEPARATOR = re.compile(r",? or |, |\\text\{ ?or ?\}")
 _LETTERS = re.compile(r"[a-zA-Z]{2,}")
 _GROUPED_DIGITS = re.compile(r"(?<![\w.^,])[1-9]\d{0,2}(?:,\d{3})+(?!\d|,\d)")
@@ -58,6 +63,8 @@ _TEX_ARGUMENT = r"(?:\{([^{}]*)\}|(\w|\\[a-z]+\b(?!\{)))"
 _REWRITES = [
     (re.compile(pattern), replacement)
     for pattern, replacement in (
+        (r"(?<=\d) ?x ?(?=\.?\d[^a-wyzA-Z]*=)", r"\\cdot "),
+        (r"^C_\{?(\d+)\}?\^\{?(\d+)\}?(?= ?=)", r"\\binom{\1}{\2}"),
         (r"(?<![\w.^/])(\d+) (\d+)/(\d+)(?![\d.])", r"\1\\frac{\2}{\3}"),
         # With the space, a factor is outside the denominator.
         (r"(?<![\w.^/])(\d+)/(\d+) (?=[a-zA-Z]\b|[(√]|\\?sqrt|\\pi)", r"\\frac{\1}{\2}"),
@@ -66,7 +73,7 @@ _REWRITES = [
         (r"(?<![\\a-zA-Z])sqrt ?(?=\d|\([^()]*\))", "√"),
         (r"√ ?(?:(\d+(?:\.\d+)?|[a-zA-Z])|\(([^()]*)\))", r"\\sqrt{\1\2}"),
         ("π", r"\\pi "),
-        (r"[\u00d7·⋅]|(?<=\d) x (?=\d.*=)", r"\\cdot "),
+        (r"[\u00d7·⋅]", r"\\cdot "),
         (r"²", "^{2}"),
         (r"³", "^{3}"),
         (r"(?<=\^)(\d) (?=\d)", r"\1 \\cdot "),
@@ -156,13 +163,28 @@ def _compare_texts(reference: str, answer: str, context: str, use_math_verify: b
         actual = right_side._replace(unit=actual.unit, text=actual.text[assignment.end() :])
         if _is_same_answer(expected, actual):
             return Score(1.0)
+    if _is_copied_question(expected, actual, context):
+        return Score(0.0)
     if _are_letter_sequences(expected.value, actual.value, reference + answer):
         return Score(0.0)
     score = Score(0.0)
-    for expected_text, actual_text in _list_readings(expected, actual):
+    for expected_text, actual_text in _list_readings(expected, actual, context):
         if (score := _compare_expressions(expected_text, actual_text, context)).value:
             break
     return score
+
+
+def _is_copied_question(expected: Answer, actual: Answer, context: str) -> bool:
+    """A question that only reorders the reference's terms is its own answer."""
+    reference, answer = _normalize_text(expected.value), _normalize_text(actual.value)
+    questions = list_requested_texts(context)
+    if "=" in answer and "=" not in reference:
+        questions += list_given_equations(context)
+    return sorted(answer) != sorted(reference) and any(
+        answer == _normalize_text(parse_answer(text).value)
+        for text in questions
+        if len(text) <= MAX_ANSWER_LENGTH
+    )
 
 
 def _may_be_rounded(*numbers: Answer) -> bool:
@@ -179,6 +201,8 @@ def _resolve_percentage(expected: Answer, actual: Answer, context: str) -> Answe
         return actual
     if actual.number is not None:
         return parse_answer(str(actual.number / 100))
+    if approximation := _APPROXIMATION.search(actual.value):
+        return parse_answer(actual.value[: approximation.start()])
     left_side, equals, value = actual.value.rpartition("=")
     return parse_answer(rf"{left_side}{equals}\frac{{{value}}}{{100}}")
 
@@ -221,7 +245,7 @@ def _normalize_text(text: str) -> str:
     return text.casefold() if is_word and text.isalpha() and len(text) > 1 else text
 
 
-def _list_readings(expected: Answer, actual: Answer) -> list[tuple[str, str]]:
+def _list_readings(expected: Answer, actual: Answer, context: str) -> list[tuple[str, str]]:
     """Return pairs of expressions. The answer is correct if one pair is equal."""
     expected_value, actual_value = _format_value(expected), _format_value(actual)
     readings = [(expected_value, actual_value)]
@@ -237,13 +261,16 @@ def _list_readings(expected: Answer, actual: Answer) -> list[tuple[str, str]]:
         readings.append((expected.text, actual_value))
     elif actual.unit and not expected.unit and expected.number is None:
         readings.append((expected_value, actual.text))
+    approximation = _APPROXIMATION.search(actual_value)
     # The sides of `1/4 = 25\%` are equal only with the percent sign.
-    if actual.unit == PERCENT and "=" in actual_value:
+    if actual.unit == PERCENT and ("=" in actual_value or approximation):
         readings.append((f"({expected_value})/100", actual_value + PERCENT))
         if not expected.unit:
             readings.append((expected_value, actual_value + PERCENT))
-    if expected.number is not None and _APPROXIMATION.search(actual_value):
-        readings.append((expected_value, _APPROXIMATION.sub("=", actual_value)))
+    if expected.number is not None and approximation:
+        digit_count = len(approximation[1].replace(".", "").strip("-0"))
+        if digit_count >= _MIN_SIGNIFICANT_DIGITS or is_rounding_requested(context):
+            readings.append((expected_value, _APPROXIMATION.sub(r"= \1", actual_value)))
     return readings
 
 

@@ -22,6 +22,7 @@ from sympy.core.function import AppliedUndef
 from sympy.core.relational import Relational
 
 from rollex.environments.interface import Score, ScoreStatus
+from rollex.environments.math_prompts import is_equation_requested, list_requested_texts
 
 # Irrational values are equal if their difference vanishes at this precision.
 _PRECISION_DIGITS = 600
@@ -50,21 +51,15 @@ _REWRITES = [
 ]
 # The parser reads the product `d h` as a differential, and `i` as a variable.
 _DIFFERENTIAL = re.compile(r"(?<![a-zA-Z\\])([a-zA-Z]?)d ?(?=[a-zA-Z]\b)")
-_IMAGINARY_UNIT = re.compile(r"(?<![a-zA-Z\\_])(?<!_\{)i(?![a-zA-Z_]| ?=)")
+_IMAGINARY_UNIT = re.compile(
+    r"(?<![a-zA-Z\\_])(?<!_\{)i(?![a-zA-Z_]| ?=)|(?:(?<=[-+\d)}])|(?<=[-+] ))i(?= ?=)"
+)
 _BOUND_VARIABLE = re.compile(r"\\(?:int|sum|prod)|\\frac\{d[^{}]*\}\{d")
 _CONJUNCTION = re.compile(r"(?<![\\a-zA-Z])(?:and|or)(?![a-zA-Z])")
 _INEQUALITY_SIGN = re.compile(r"[<>≤≥≠]|\\(?:[lgn]eq?|[lg]t|[lg]eqslant)(?![a-z])")
 _DECIMAL = re.compile(r"\d*\.\d+")
 _EVALUATION_ERROR = (sympy.nan, sympy.zoo)
 _OPERATORS = (sympy.Integral, sympy.Limit, sympy.Sum, sympy.Product, sympy.Derivative)
-# A request, and then a formula or the plain text up to the next word.
-_REQUESTED_EXPRESSION = re.compile(
-    r"\b(?:(?i:find|compute|determine|evaluate|calculate|what is|solve(?: for)?|simplify|expand)"
-    r"|Factor)"
-    r"(?: (?:the|all)(?: (?!for |at |over )\w+){0,3}? values? of)?:?\s+"
-    r"(?:\$+([^$]{1,100})\$|\\[(\[](.{1,100}?)\\[)\]]"
-    r"|((?:(?![a-z]{2})[^$?.,\n]){1,40})(?=[?.,\n]| [a-z]{2}|$))"
-)
 
 
 class _Parser(_Latex2Sympy):  # type: ignore[misc]
@@ -117,10 +112,6 @@ def _compare_terms(references: Sequence[str], answers: Sequence[str], problem_te
     has_other_logic = are_different and _INEQUALITY_SIGN.search(" ".join(texts))
     if texts[: len(references)] == texts[len(references) :] and all(texts) and not has_other_logic:
         return True
-    if texts[-1].replace(" ", "") in (
-        text.replace(" ", "") for text in _list_requested_texts(problem_text)
-    ):
-        return False
     is_real = not should_treat_as_complex(" ".join(texts))
     terms = [_parse_expression(_expand_signs(text), is_real) for text in texts]
     expected, actual = terms[: len(references)], terms[len(references) :]
@@ -301,7 +292,8 @@ class _Comparison:
             return self.is_same_sequence([left, right], [actual_left, actual_right])
         if equations[0].free_symbols != equations[1].free_symbols:
             return False
-        if _is_solved(equations[0]) and not _is_solved(equations[1]):
+        is_unsolved = _is_solved(equations[0]) and not _is_solved(equations[1])
+        if is_unsolved and not is_equation_requested(self._problem_text):
             return False
         factor = _compute_factor(left - right, actual_left - actual_right)
         if factor.is_number:
@@ -312,32 +304,32 @@ class _Comparison:
         )
 
     def _has_result(self, equation: Any, expected: Any) -> bool:
-        """A rounded last side counts only against a reference that may be rounded too."""
-        *_, previous, last = _list_sides(equation)
-        if self._is_rounded_side(previous, last):
-            if self.is_equal(expected, previous):
-                return True
-            if self._is_reference_exact:
-                return False
-        return self.is_equal(expected, last)
+        """A rounded side counts only against a reference that may be rounded too."""
+        sides = _list_sides(equation)
+        for previous, side in itertools.pairwise(sides):
+            if self._is_rounded_side(previous, side):
+                if self.is_equal(expected, previous):
+                    return True
+                if self._is_reference_exact:
+                    return False
+        return self.is_equal(expected, sides[-1])
 
     def _list_requests(self) -> list[Any]:
         return _list_requested_expressions(self._problem_text, self._is_real)
 
     def _is_unsolved(self, left_side: Any) -> bool:
-        """Whether an equation such as `2x = 14` constrains a variable without giving it."""
+        """Whether an equation such as `2x = 14` constrains its one variable without giving it."""
         if not isinstance(left_side, sympy.Expr) or left_side.is_Symbol:
             return False
-        variables = left_side.free_symbols
-        if not variables or left_side.has(sympy.Derivative):
+        if len(left_side.free_symbols) != 1 or left_side.has(sympy.Derivative):
             return False
         requested = self._list_requests()
         if left_side.doit() in requested:
             return False
-        if any(variable in requested for variable in variables):
+        (variable,) = left_side.free_symbols
+        if variable in requested:
             return True
-        may_be_name = len(variables) > 1 or left_side.has(*_OPERATORS)
-        return not may_be_name and bool(left_side.doit().is_polynomial(*variables))
+        return not left_side.has(*_OPERATORS) and bool(left_side.doit().is_polynomial(variable))
 
     def _sort_by_name(self, items: Sequence[Any]) -> Sequence[Any]:
         """Order assignments as the problem's tuple of their names does, or else as `(x, y, z)`."""
@@ -354,12 +346,20 @@ class _Comparison:
     def _is_consistent_chain(self, expression: Any) -> bool:
         """Whether all sides without variables are equal. The last may be a rounded decimal."""
         sides = _list_sides(expression) if _is_equation(expression) else []
-        constants = [side for side in sides if not (side.free_symbols or side.has(AppliedUndef))]
+        constants = [side for side in sides if not (side.free_symbols or self._is_name(side))]
         return all(
             self.is_equal(first, second)
             or self._is_rounded_side(first, second)
             or (self._has_degrees and self._is_same_angle(first, second))
             for first, second in itertools.pairwise(constants)
+        )
+
+    def _is_name(self, side: Any) -> bool:
+        """`f(2)` and a limit of `f` name a value. `2f(2)` does so only if it is requested."""
+        return bool(side.has(AppliedUndef)) and (
+            _is_function_value(side)
+            or side.has(*_OPERATORS)
+            or side.doit() in self._list_requests()
         )
 
     def _is_rounded_side(self, value: Any, decimal: Any) -> bool:
@@ -484,12 +484,15 @@ def _is_relation(expression: Any) -> bool:
 
 
 def _is_solved(expression: Any) -> bool:
-    """Whether `expression` is a set, or only compares bare variables with constants."""
+    """Whether `expression` is a set, or only compares names such as `x` with constants."""
     if isinstance(expression, sympy.And | sympy.Or):
         return all(map(_is_solved, expression.args))
     if isinstance(expression, Relational):
         pairs = itertools.permutations(expression.args)
-        return any(side.is_Symbol and not other.free_symbols for side, other in pairs)
+        return any(
+            (side.is_Symbol or _is_function_value(side)) and not other.free_symbols
+            for side, other in pairs
+        )
     return isinstance(expression, sympy.Set)
 
 
@@ -506,21 +509,13 @@ def _is_function_value(expression: Any) -> bool:
     return isinstance(expression, AppliedUndef)
 
 
-def _list_requested_texts(problem_text: str) -> list[str]:
-    matches = _REQUESTED_EXPRESSION.findall(problem_text)
-    return [_normalize_expression("".join(groups).strip(" .,?")) for groups in matches]
-
-
 def _list_requested_expressions(problem_text: str, is_real: bool) -> list[Any]:
     """Return the expressions that the problem asks for, such as `x^2` in "Find $x^2$"."""
-    expressions: list[Any] = []
-    for text in _list_requested_texts(problem_text):
+    expressions = []
+    for text in list_requested_texts(problem_text):
         # The parser raises `Exception` for text that is no expression.
         with contextlib.suppress(Exception):
-            expression = _parse_expression(text, is_real).doit()
-            # "Solve $2x = 14$" asks for `x`.
-            is_constraint = _is_relation(expression) and len(expression.free_symbols) == 1
-            expressions += expression.free_symbols if is_constraint else [expression]
+            expressions.append(_parse_expression(_normalize_expression(text), is_real).doit())
     return expressions
 
 

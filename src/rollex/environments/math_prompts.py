@@ -17,6 +17,16 @@ _TUPLE_REQUEST = re.compile(
     (?: (?:the|an)\ (?:ordered\ (?:pair|triple|[\w-]+uple)|coordinates)\b
     | (?:the\ point\ )? (?:\$|\\\()? (?:\\left)? \( [a-z]\w* (?:,\ ?[a-z]\w*)+ (?:\\right)? \) )"""
 )
+_EQUATION_REQUEST = re.compile(r"(?i)\bequations? (?:of|for) (?:the|an?|its)\b|\basymptotes?\b")
+_ROUNDING_REQUEST = re.compile(r"(?i)\b(?:to the nearest|decimal places?|significant \w+s)\b")
+# A request, and then a formula or the plain text up to the next word.
+_REQUESTED_EXPRESSION = re.compile(
+    r"\b(?:(?i:find|compute|determine|evaluate|calculate|what is|solve(?: for)?|simplify|expand)"
+    r"|Factor)(?: (?:the|all)(?: (?!for |at |over )\w+){0,3}? values? of)?"
+    r"(?: the(?: following)?(?: (?:expression|product|sum|equation))?)?:?\s+"
+    r"(?:\$+([^$]{1,100})\$|\\[(\[](.{1,100}?)\\[)\]]"
+    r"|((?:(?![a-z]{2})[^$?.,\n]|[.,](?=\d)){1,40})(?=[?.,\n]| [a-z]{2}|$))"
+)
 
 
 def split_labeled_choice(answer: str, problem_text: str) -> list[str]:
@@ -48,3 +58,19 @@ def is_proportion_requested(problem_text: str) -> bool:
 
 def is_tuple_requested(problem_text: str) -> bool:
     return _TUPLE_REQUEST.search(problem_text) is not None
+
+
+def is_equation_requested(problem_text: str) -> bool:
+    return _EQUATION_REQUEST.search(problem_text) is not None
+
+
+def is_rounding_requested(problem_text: str) -> bool:
+    return _ROUNDING_REQUEST.search(problem_text) is not None
+
+
+def list_requested_texts(problem_text: str) -> list[str]:
+    return ["".join(groups).strip(" .,?") for groups in _REQUESTED_EXPRESSION.findall(problem_text)]
+
+
+def list_given_equations(problem_text: str) -> list[str]:
+    return [text.strip(" .,?") for text in problem_text.split("$") if "=" in text]

@@ -25,6 +25,10 @@ from tests.unit.environments.test_math_equivalence import disable_timeout  # noq
         ("Give", r"\sum_{n=1}^{4} n", "10", r"\sum_{n=1}^{4} n = 10"),
         ("Compute", r"\binom{10}{3}", "120", r"\binom{10}{3} = 120"),
         ("Simplify", r"\sqrt{8}", r"2\sqrt{2}", r"\sqrt{2} \cdot 2"),
+        ("Compute", r"\sin 30^\circ", r"\frac12", "0.5"),
+        ("What is", "1,000 + 250", "1250", "1000 + 250 = 1250"),
+        ("Expand the product", "(x+1)(x+2)", "x^2+3x+2", "2 + 3x + x^2"),
+        ("Evaluate", "(1+2i)6-3i", "6+9i", "(1+2i)6-3i = 6+9i"),
         ("Factor", "x^2 - 1", "(x-1)(x+1)", "x^2 - 1 = (x+1)(x-1)"),
     ],
 )
@@ -79,11 +83,36 @@ def test_an_equation_may_end_in_a_percentage(reference, left_side):
         (0, r"2\sqrt{2}", r"2\sqrt{2} = 2.93"),
         (1, "78.54", r"25\pi \approx 78.54"),
         (0, "78.54", r"24\pi \approx 78.54"),
+        (0, "12.5", r"\sqrt{157} \approx 12.5"),
+        (0, r"\frac14", r"\frac{13}{51} = 0.25 = 25\%"),
+        (1, r"\frac13", r"\frac{1}{3} \approx 33.3\%"),
         (0, "1/2", r"\frac{6}{11} \approx 0.5"),
     ],
 )
 def test_a_rounded_last_side_does_not_replace_the_exact_one(expected, reference, answer):
     check_rewards(expected, reference, format_boxes(answer))
+
+
+@pytest.mark.parametrize(
+    ("expected", "reference", "answer", "prompt"),
+    [
+        (1, "7", "a + b = 7", "Find $a$ and $b$. Enter their sum."),
+        (1, "27", "3^x = 27", "Solve $2^x = 8$. Then give the value of $3^x$."),
+        (0, "3", "2f(2) = 3", "Find $f(2)$."),
+        (1, "3", "f(1) + f(2) = 3", "Find $f(1) + f(2)$."),
+        (0, "11", "C_5^2 = 11", "Count them."),
+        (0, "1100", "P(1+0.1) = 1100", "Find the principal $P$."),
+        (1, "x = 3", "x - 3 = 0", "Find the equation of the tangent line."),
+        (1, r"[2,\infty)", r"f(x) \ge 2", "Find the range."),
+        (0, "5.1", "1.5 + 3.6", "What is 1.5 + 3.6?"),
+        (1, "2y+3x", "3x+2y", "Simplify $3x + 2y$, if possible."),
+        (1, "25", r"15/60 x 100 = 25\%", "Find the percentage."),
+        (1, r"\frac13", r"\frac{1}{3} \approx 33.3\%", "Find the probability."),
+        (1, "12.5", r"\sqrt{157} \approx 12.5", "Give the length to the nearest tenth."),
+    ],
+)
+def test_the_prompt_decides_which_form_is_an_answer(expected, reference, answer, prompt):
+    check_rewards(expected, reference, format_boxes(answer), prompt)
 
 
 def test_a_numbered_list_below_a_label_is_no_other_answer():
