@@ -178,13 +178,13 @@ def _parse_record(record: Mapping[str, object]) -> AccountRow:
     )
 
 
+def normalize_account_name(text: str) -> str:
+    return unicodedata.normalize("NFC", " ".join(text.split()))
+
+
 def parse_account_name(value: object) -> str:
     """Return the name in the one Unicode form under which the ledger stores it."""
-    name = (
-        unicodedata.normalize("NFC", " ".join(str(value).split()))
-        if type(value) in (str, int)
-        else ""
-    )
+    name = normalize_account_name(str(value)) if type(value) in (str, int) else ""
     try:
         msgspec.convert(name.encode().decode(), AccountName)
     except (msgspec.ValidationError, UnicodeError) as error:

@@ -13,7 +13,7 @@ from rollex.admin.cells import (
     wait_for_version,
 )
 from rollex.admin.history import find_pages, read_page
-from rollex.admin.listing import get_worker, list_all, list_machine_records
+from rollex.admin.listing import get_worker, list_all, list_machine_records, resolve_account_name
 from rollex.admin.runs import list_restart_points
 from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
 from rollex.ledger.client.cells import CellClients
@@ -140,6 +140,7 @@ async def ban_worker(clients: Clients, worker_id: int, reason: str) -> Ban:
 
 async def ban_account(clients: Clients, name: str, reason: str) -> list[Ban]:
     """Stop enrollment, and then ban each machine with a command of its own. Safe to repeat."""
+    name = await resolve_account_name(clients, name)
     await _set_enrollment_ban(clients, name, is_banned=True)
     ledger = (await find_account_cell(clients, name)).ledger
     account = await ledger.submit(SetAccountBan(name, is_banned=True), timeout_s=ADMIN_TIMEOUT_S)
@@ -149,6 +150,7 @@ async def ban_account(clients: Clients, name: str, reason: str) -> list[Ban]:
 
 async def lift_account_ban(clients: Clients, name: str) -> list[Ban]:
     """Undo `ban_account`. A machine that was banned for a reason of its own stays banned."""
+    name = await resolve_account_name(clients, name)
     ledger = (await find_account_cell(clients, name)).ledger
     await ledger.submit(SetAccountBan(name, is_banned=False), timeout_s=ADMIN_TIMEOUT_S)
     await _set_enrollment_ban(clients, name, is_banned=False)

@@ -8,7 +8,8 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from rollex.admin.cells import call_cells, find_cell, find_worker_cell
+from rollex.admin.account_files import normalize_account_name
+from rollex.admin.cells import call_cells, find_account_cell, find_cell, find_worker_cell
 from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
 from rollex.ledger.client.cells import CellClients
 from rollex.ledger.client.replicas import LedgerClient
@@ -48,6 +49,15 @@ async def list_accounts(clients: Clients) -> list[Account]:
     return merge_accounts(await call_cells(clients, lambda c: list_all(c.ledger, ListAccounts)))
 
 
+async def resolve_account_name(clients: Clients, text: str) -> str:
+    """Return `text` as `invite create` stores it, unless an account has exactly that name."""
+    if (name := normalize_account_name(text)) == text:
+        return name
+    # The names that volunteers choose are not normalized.
+    accounts = await list_all((await find_account_cell(clients, text)).ledger, ListAccounts)
+    return text if any(account.name == text for account in accounts) else name
+
+
 async def read_time_origin_ms(ledger: LedgerClient) -> int:
     """Return ledger time 0 on the local monotonic clock. Each cell has another origin."""
     status = await ledger.query(GetStatus(), timeout_s=ADMIN_TIMEOUT_S)
@@ -67,6 +77,8 @@ async def list_bans(clients: Clients) -> list[Ban]:
 
 async def list_workers(clients: Clients, account: str | None) -> list[WorkerSummary]:
     """Return the workers of `account`, which must exist, or all workers if it is None."""
+    if account is not None:
+        account = await resolve_account_name(clients, account)
     workers_by_cell = await call_cells(clients, _list_cell_workers)
     workers = _share_bans([w for w in chain(*workers_by_cell) if account in (None, w.account)])
     if workers or account is None:

@@ -21,12 +21,14 @@ def move_accounts(
 ) -> None:
     """Move accounts from cell 0 to another cell. It takes a few steps, in which they idle."""
     from rollex.admin import moves
+    from rollex.admin.listing import resolve_account_name
 
     if bool(names) == bool(machine_count):
         raise typer.BadParameter("give either account names or --machines")
 
     async def complete_moves(clients: "Clients") -> list[str]:
-        chosen = names or await moves.choose_accounts(clients.ledger, machine_count or 0)
+        chosen = [await resolve_account_name(clients, name) for name in names or ()]
+        chosen = chosen or await moves.choose_accounts(clients.ledger, machine_count or 0)
         print(f"Moving {len(chosen)} accounts to cell {cell_index}.", flush=True)
         return await moves.move_accounts(clients.ledger, chosen, cell_index)
 

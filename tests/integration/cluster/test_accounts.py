@@ -47,3 +47,23 @@ async def test_an_account_is_listed_by_release_banned_and_readmitted(cluster):
     assert await list_ban_flags("--release=other 1.0") == [True, False, False]
     await run_rollex("ban", "add", "--account=nobody", "--reason=abuse", *flags, exit_code=1)
     await run_rollex("ban", "add", 0, "--account=lab", "--reason=abuse", *flags, exit_code=2)
+
+
+async def test_commands_normalize_an_account_name_unless_it_exists(cluster):
+    flags, text, name = ["--config", cluster.directory], "Jose\u0301  Luis", "Jos\xe9 Luis"
+
+    async def enroll_machine(number, account):
+        key = bytes([number]) * 32
+        await cluster.ledger.submit(CreateInvite(key, "label", account))
+        await cluster.ledger.submit(Intake([AttachSession(key, number, key, "desktop", 1, [])]))
+
+    await train_steps(cluster.config_path, 0)
+    for number, account in enumerate((name, text), start=1):
+        await enroll_machine(number, account)
+        for arguments in (
+            ("account", "machines", text),
+            ("ban", "add", "--account", text, "--reason=abuse"),
+            ("ban", "remove", "--account", text),
+        ):
+            rows = await run_rollex_json(*arguments, *flags)
+            assert [row["account"] for row in rows] == [account]
