@@ -10,6 +10,7 @@ import math
 import struct
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
+from functools import cached_property
 from itertools import accumulate, pairwise
 
 import msgspec
@@ -28,7 +29,7 @@ MAX_SUSPENSION_COUNT = 3
 # A forfeit of credit shows as this many audits above the floor among so many consecutive samples.
 FORFEIT_AUDIT_COUNT, FORFEIT_SAMPLE_COUNT = 16, 60
 # After an audit that never ran, its worker has this audit rate for a secret number of samples.
-RAISED_AUDIT_RATE = 0.25
+RAISED_AUDIT_RATE, MEAN_RAISED_RATE_SAMPLES = 0.25, 48
 
 
 def encode_weights(chain):
@@ -92,6 +93,12 @@ def find_overlap(intervals, start, end):
     return next((i for i, each in enumerate(intervals) if each[0] < end and start < each[1]), None)
 
 
+def find_audit_burst(indexes, audit_count):
+    """Return the first of `audit_count` `indexes` within `FORFEIT_SAMPLE_COUNT` samples."""
+    pairs = zip(indexes, indexes[audit_count - 1 :], strict=False)
+    return next((first for first, last in pairs if last - first < FORFEIT_SAMPLE_COUNT), None)
+
+
 class VersionWindow:
     """The running maximum of (minimum last version, minimum first version, version) over time."""
 
@@ -133,8 +140,10 @@ class History:
         for event in events:
             if run_id := event.get("run_id") or run_ids.get(event.get("token")):
                 events_by_run[run_id].append(event)
-        for run_id, run_events in events_by_run.items():
-            self.runs[run_id] = Run(self, run_id, run_events)
+        # A run is checked after the one that it continues, also if a planted event precedes both.
+        start_times = {e["run_id"]: e["time"] for e in by_kind["restore"] + by_kind["new_run"]}
+        for run_id in sorted(events_by_run, key=lambda key: start_times.get(key, -math.inf)):
+            self.runs[run_id] = Run(self, run_id, events_by_run[run_id])
         self.index_bans()
 
     def report_violation(self, predicate, detail):
@@ -601,9 +610,9 @@ class Run:
                     if all(can_wait for _, can_wait in same_step) and not has_disk_limit:
                         self.report_violation("R20", f"group {group_id}: {dict(group)}")
 
-    def draw_uniform(self, sample_id):
+    def draw_uniform(self, sample_id, purpose=b"audit"):
         """The documents say "a keyed hash of the sample's ID"; this follows cell/state.py."""
-        digest = blake3(b"audit/%d/0" % sample_id, key=self.secret).digest(8)
+        digest = blake3(b"%b/%d/0" % (purpose, sample_id), key=self.secret).digest(8)
         return (int.from_bytes(digest, "little") >> 11) * 2.0**-53
 
     def list_account_bans(self, account):
@@ -718,61 +727,129 @@ class Run:
                         self.report_violation("V10", f"no audit of {later} after {sample_id}")
 
     def count_owed_audits(self):
-        """By worker name, the drawn audits that the end of an earlier run may have left pending."""
+        """By worker name, the most audits that it can owe when this run starts.
+
+        A worker with a count of 0 may still have the raised rate.
+        """
         if not (self.restore or self.creation):
-            return Counter()
+            return {}
         run = self.parent or self.history.runs[self.creation["ended_id"]]
         event = self.restore["backup"] if self.restore else self.creation
-        floor = self.history.settings.get("verification.min_audit_rate", 0.05)
-        counts = run.count_owed_audits()
-        min_draws = dict.fromkeys(counts, RAISED_AUDIT_RATE)
-        for sample_id, reveal in run.reveals.items():
-            counts[reveal["name"]] += (
+        earlier_counts, counts, end = run.count_owed_audits(), {}, event["invoked_at"]
+        for name in {*earlier_counts, *run.reveals_by_name}:
+            owed_count = earlier_counts.get(name)
+            paid_at, lowered_at = run.find_rate_deadlines(name, owed_count)
+            count = sum(
                 reveal["time"] < event["returned_at"]
-                and run.draw_uniform(sample_id) < min_draws.get(reveal["name"], floor)
+                and (key := reveal["sample_id"]) not in run.unaudited_ids
+                and (reveal["time"] < paid_at or run.may_be_drawn(reveal, lowered_at))
                 # A report takes effect some time after its invocation.
-                and run.find_verdict_time(sample_id, True) > event["invoked_at"] - 1
-                and not run.certain_window.is_stale(
-                    reveal, event["invoked_at"], AUDIT_GRACE_VERSIONS
-                )
+                and run.find_verdict_time(key, True) > end - 1
+                and not run.certain_window.is_stale(reveal, end, AUDIT_GRACE_VERSIONS)
+                for reveal in run.reveals_by_name[name]
             )
-        return +counts
+            if paid_at > end:
+                count += owed_count - sum(time < end for time, _ in run.list_audit_draws(name))
+            if count or lowered_at > end:
+                counts[name] = count
+        return counts
 
-    def check_kept_trust(self):
-        """An honest worker with a high reputation stays at the floor, if its account has no ban."""
-        history, extra_ids = self.history, set()
-        for event in self.events["audits_assigned"]:
-            sample_ids = event["sample_ids"]
-            extra_ids.update(sample_ids[: len(sample_ids) - event.get("spare_count", 0)])
-        extra_ids -= {key for event in self.events["seal_invoked"] for key in event["withheld_ids"]}
+    @cached_property
+    def reveals_by_name(self):
+        return group_events(self.reveals.values(), "name")
+
+    @cached_property
+    def unaudited_ids(self):
+        """The samples that were sealed without an audit, and so were not drawn."""
+        assigned_ids = {key for e in self.events["audits_assigned"] for key in e["sample_ids"]}
+        samples = (sample for batch in self.events["batch"] for sample in batch["samples"])
+        return {each["sample_id"] for each in samples if not each["is_reexecuted"]} - assigned_ids
+
+    def list_audit_draws(self, name):
+        """Return (acknowledgement time, ID) of the worker's samples that certainly had a draw."""
+        sample_ids = (reveal["sample_id"] for reveal in self.reveals_by_name[name])
+        return sorted(
+            (self.acknowledged_at[key], key)
+            for key in sample_ids
+            if key in self.acknowledged_at and self.verdicts.get(key)
+        )
+
+    def find_rate_deadlines(self, name, owed_count):
+        """Return the times by which the worker owed no audit, and had no raised rate."""
+        if owed_count is None:
+            return -math.inf, -math.inf
+        paid_at = math.inf if owed_count else -math.inf
+        for count, (time, key) in enumerate(self.list_audit_draws(name), start=1):
+            is_unaudited = key in self.unaudited_ids
+            if count == owed_count or is_unaudited:
+                paid_at = min(paid_at, time)
+            if (is_unaudited and self.draw_uniform(key) < RAISED_AUDIT_RATE) or (
+                self.reveals[key]["time"] > paid_at
+                and self.draw_uniform(key, b"raised rate") < 1 / MEAN_RAISED_RATE_SAMPLES
+            ):
+                return paid_at, time
+        return paid_at, math.inf
+
+    def may_be_drawn(self, reveal, lowered_at):
+        """Whether the floor, or a raised rate until `lowered_at`, explains an audit of `reveal`."""
+        floor = self.history.settings.get("verification.min_audit_rate", 0.05)
+        rate = max(floor, RAISED_AUDIT_RATE) if reveal["time"] < lowered_at else floor
+        return self.draw_uniform(reveal["sample_id"]) < rate
+
+    def list_trusted_reveals(self):
+        """By name, the reveals of honest workers with a high reputation and no account ban."""
+        history, run, reveals_by_name = self.history, self, {}
         floor = history.settings.get("verification.min_audit_rate", 0.05)
         min_reputation = history.settings["verification.probation_count"] / floor
-        owed_counts = self.count_owed_audits()
+        # Each end of a run with a pending audit deducts less than `min_reputation`.
+        deduction_counts = Counter()
+        while run.restore or run.creation:
+            deduction_counts.update(name for name, n in run.count_owed_audits().items() if n)
+            run = run.parent or history.runs[run.creation["ended_id"]]
         forger_names = {e["name"] for e in history.events["reveal"] if e["forgery_kind"]}
         for (name, account), reveals in group_events(
             self.events["reveal"], "name", "account"
         ).items():
-            if name in forger_names or history.reputations.get(account, 0) <= min_reputation:
+            reputation = history.reputations.get(account, 0)
+            if name in forger_names or reputation <= min_reputation * (1 + deduction_counts[name]):
                 continue
             causes = [t for n in history.names_by_account[account] for t in history.ban_causes[n]]
             end = min(causes, default=math.inf) - 30
-            self.counts["trusted_workers"] += reveals[0]["time"] < end
-            min_draw = RAISED_AUDIT_RATE if owed_counts[name] else floor
-            # After a forfeit, only about eight audits have a draw above the raised rate.
-            audit_count = FORFEIT_AUDIT_COUNT // 4 if owed_counts[name] else FORFEIT_AUDIT_COUNT
+            if reveals[0]["time"] < end:
+                reveals_by_name[name] = [reveal for reveal in reveals if reveal["time"] < end]
+        return reveals_by_name
+
+    def check_kept_trust(self):
+        """An honest worker with a high reputation stays at the floor, if its account has no ban."""
+        owed_counts, extra_ids = self.count_owed_audits(), set()
+        for event in self.events["audits_assigned"]:
+            sample_ids = event["sample_ids"]
+            extra_ids.update(sample_ids[: len(sample_ids) - event.get("spare_count", 0)])
+        extra_ids -= {key for event in self.events["seal_invoked"] for key in event["withheld_ids"]}
+        for name, reveals in self.list_trusted_reveals().items():
+            self.counts["trusted_workers"] += 1
+            paid_at, lowered_at = self.find_rate_deadlines(name, owed_counts.get(name))
             indexes = [
                 index
                 for index, reveal in enumerate(reveals)
                 if reveal["sample_id"] in extra_ids
-                and reveal["time"] < end
-                and self.draw_uniform(reveal["sample_id"]) >= min_draw
-                and index >= owed_counts[name]
+                and not self.may_be_drawn(reveal, lowered_at)
+                and (index >= owed_counts.get(name, 0) or reveal["time"] > paid_at)
             ]
-            for first, last in zip(indexes, indexes[audit_count - 1 :], strict=False):
-                if last - first < FORFEIT_SAMPLE_COUNT:
-                    detail = f"{name} is audited like a newcomer from {reveals[first]}"
-                    self.report_violation("lost_trust", detail)
-                    break
+            first_index = find_audit_burst(indexes, FORFEIT_AUDIT_COUNT)
+            if first_index is None and name in owed_counts:
+                # After a forfeit, only about eight audits have a draw above the raised rate.
+                # Outside cell 0, an outage of the cell may have raised the rate again.
+                indexes = [
+                    index
+                    for index in indexes
+                    if reveals[index]["sample_id"] < SAMPLE_IDS_PER_CELL
+                    or not self.may_be_drawn(reveals[index], math.inf)
+                ]
+                first_index = find_audit_burst(indexes, FORFEIT_AUDIT_COUNT // 4)
+            if first_index is not None:
+                detail = f"{name} is audited above its rate from {reveals[first_index]}"
+                self.report_violation("lost_trust", detail)
 
     def is_state_justified(self, run, reveal, record, read):
         sample_id, state = reveal["sample_id"], record["state"]

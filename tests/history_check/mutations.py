@@ -1,8 +1,9 @@
 """Plants one violation at a time in a recorded history, and requires the checker to report it."""
 
+import copy
 import math
 
-from checker import SAMPLE_IDS_PER_CELL, History, check_history
+from checker import RAISED_AUDIT_RATE, SAMPLE_IDS_PER_CELL, History, check_history
 
 
 class MutationBuilder:
@@ -292,17 +293,45 @@ class MutationBuilder:
         added = [event | {"run_id": key, "sample_ids": [*run.reveals]} for key, run in runs]
         return "lost_trust", [], added
 
-    def plant_lost_trust_after_owed_audit(self):
-        """Audit the workers that owe an audit at a newcomer's rate, which falls as 12/(12+n)."""
+    def add_audits_after_owed_audit(self, select_ids):
+        """`select_ids(run, reveals, owed_count)` chooses among one trusted worker's samples."""
         event, added = self.create_event("audits_assigned", self.end_time, spare_count=0), []
         for run_id, run in self.history.runs.items():
-            for name in run.count_owed_audits():
-                keys = [key for key, reveal in run.reveals.items() if reveal["name"] == name]
-                drawn = [k for n, k in enumerate(keys) if run.draw_uniform(k) < 12 / (12 + n)]
-                added.append(event | {"run_id": run_id, "sample_ids": drawn})
-        if not (added and self.history.counts["trusted_workers"]):
+            owed_counts = run.count_owed_audits()
+            for name, reveals in run.list_trusted_reveals().items():
+                if name in owed_counts and (keys := select_ids(run, reveals, owed_counts[name])):
+                    added.append(event | {"run_id": run_id, "sample_ids": keys})
+        if not added:
             raise StopIteration
         return "lost_trust", [], added
+
+    def plant_lost_trust_after_owed_audit(self):
+        """Audit the workers that owe an audit at a newcomer's rate, which falls as 12/(12+n)."""
+
+        def select_ids(run, reveals, owed_count):
+            draws = [(each["sample_id"], run.draw_uniform(each["sample_id"])) for each in reveals]
+            drawn = [(n, key, draw) for n, (key, draw) in enumerate(draws) if draw < 12 / (12 + n)]
+            # With fewer than four such audits, the history does not show the forfeit.
+            count = sum(n >= owed_count and draw >= RAISED_AUDIT_RATE for n, _, draw in drawn)
+            return [key for _, key, _ in drawn] if count >= 4 else []
+
+        return self.add_audits_after_owed_audit(select_ids)
+
+    def plant_endless_raised_rate(self):
+        """It needs a worker of cell 0 with 60 samples after the draw that ends the raised rate."""
+
+        def select_ids(run, reveals, owed_count):
+            run = copy.copy(run)
+            run.unaudited_ids = set()
+            _, lowered_at = run.find_rate_deadlines(reveals[0]["name"], owed_count)
+            keys = [
+                each["sample_id"] for each in reveals if each["sample_id"] < SAMPLE_IDS_PER_CELL
+            ]
+            if sum(run.reveals[key]["time"] > lowered_at for key in keys) < 60:
+                return []
+            return [key for key in keys if run.draw_uniform(key) < RAISED_AUDIT_RATE]
+
+        return self.add_audits_after_owed_audit(select_ids)
 
     def plant_false_move(self):
         welcome = self.events["welcome"][-1]
