@@ -22,7 +22,13 @@ from rollex.protocol.cells import get_worker_cell_index
 from rollex.protocol.commands import AddBan, RemoveBan, SetAccountBan
 from rollex.protocol.errors import Reason, RefusedError, RollexError, UnavailableError
 from rollex.protocol.limits import MAX_BAN_DETAIL_LENGTH, SAMPLES_PER_SHORT_COMMAND
-from rollex.protocol.queries import GetPosition, HasPreparedSamples, ListBans, WorkerSummary
+from rollex.protocol.queries import (
+    GetPosition,
+    HasPreparedSamples,
+    ListBans,
+    ListRestartPoints,
+    WorkerSummary,
+)
 from rollex.protocol.records import ACCOUNT_BAN_PREFIX, Ban, BanCause, is_account_ban
 from rollex.protocol.samples import SampleState
 
@@ -52,6 +58,8 @@ class WorkerImpact(Struct):
     unchecked_counts: dict[int, int]
     # The worker's consumed samples that are not listed, since they precede the steps read.
     earlier_consumed_count: int
+    # Its consumed samples of earlier runs, if this run started from an earlier run's checkpoint.
+    inherited_consumed_count: int = 0
 
     def add_impact(self, other: "WorkerImpact") -> None:
         """Add that of another ID of the same machine."""
@@ -67,6 +75,10 @@ class WorkerImpact(Struct):
 
     def find_last_clean_version(self, versions: list[int]) -> int | None:
         """Return the last of `versions` that none of the worker's samples can have gone into."""
+        return None if self.inherited_consumed_count else self.find_last_run_clean_version(versions)
+
+    def find_last_run_clean_version(self, versions: list[int]) -> int | None:
+        """Like `find_last_clean_version`, for the samples of the current run only."""
         first_version = (
             1 if self.earlier_consumed_count else min(self.consumed_counts, default=sys.maxsize)
         )
@@ -193,6 +205,8 @@ async def fetch_ban_report(
         cell = await find_worker_cell(clients, worker.worker_id)
         await _wait_for_outcomes(cell, worker, max(kept_versions, default=0))
         impact.add_impact(await trace_worker(cell, bans, step_count, worker.worker_id))
+    if (await clients.ledger.query(ListRestartPoints(), timeout_s=ADMIN_TIMEOUT_S)).start:
+        impact.inherited_consumed_count = sum(each.ended_runs_consumed_count for each in workers)
     # Cell 0 ends a run before any other cell does.
     await check_run_id(clients.ledger, position.run_id, ADMIN_TIMEOUT_S)
     ban = bans[-1]

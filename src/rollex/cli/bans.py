@@ -114,11 +114,18 @@ def report_ban(
     )
     fields = asdict(summarize_ban(ban))
     fields["last_clean_checkpoint"] = impact.find_last_clean_version(kept_versions)
+    if is_json or impact.inherited_consumed_count:
+        fields["last_checkpoint_clean_in_run"] = impact.find_last_run_clean_version(kept_versions)
     if is_json:
         print_json(fields | asdict(impact))
         return
     print_fields(fields | {"excluded_sample_ids": impact.excluded_sample_ids})
     print()
+    if impact.inherited_consumed_count:
+        print(
+            f"Earlier runs trained on {impact.inherited_consumed_count} of the worker's samples, "
+            "which the checkpoint that this run started from may include."
+        )
     if impact.earlier_consumed_count:
         print(f"{impact.earlier_consumed_count} earlier samples are not listed; raise --steps.")
     elif not impact.consumed_counts:

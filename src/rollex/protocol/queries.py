@@ -421,6 +421,7 @@ class WorkerSummary(Struct):
     release: str
     # Set if this is the ID that a machine had before its account was moved.
     moved_to_cell: int | None = None
+    ended_runs_consumed_count: int = 0
 
 
 class ListWorkers(Query[list[WorkerSummary]]):

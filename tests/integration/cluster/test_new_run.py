@@ -95,6 +95,25 @@ async def test_new_run_undoes_a_poisoner_and_keeps_workers_credit_and_bans(tmp_p
         await run_rollex("backup", "create", tmp_path / "backup.tar", "--index=0", *flags)
 
 
+@pytest.mark.parametrize("is_inherited", [False, True])
+async def test_report_names_no_clean_checkpoint_that_inherits_the_samples(tmp_path, is_inherited):
+    async with LocalCluster(
+        tmp_path / "run", overrides=SYNTHETIC_RUN, is_restarted=True
+    ) as cluster:
+        flags = ["--config", cluster.directory]
+        await start_worker(cluster, "poisoner", "mallory")
+        trained = await train_steps(cluster.config_path, 1)
+        await run_rollex("run", "new", "--yes", *["--from-version=1"] * is_inherited, *flags)
+        async with connect_learner(cluster.config_path) as client:
+            await client.open_session(lambda: build_trainer_state(0))
+        worker_id = trained[0].record.worker_id
+        await run_rollex("ban", "add", worker_id, "--reason=poison", *flags)
+        report = await run_rollex_json("ban", "report", worker_id, *flags)
+        assert report["last_clean_checkpoint"] == (None if is_inherited else 0)
+        assert report["inherited_consumed_count"] == len(trained) * is_inherited
+        assert report["last_checkpoint_clean_in_run"] == 0
+
+
 async def test_exported_directory_loads_with_from_pretrained(tmp_path):
     transformers = pytest.importorskip("transformers")
     from rollex.policies.huggingface import export_weights

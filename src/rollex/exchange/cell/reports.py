@@ -89,6 +89,7 @@ def list_workers(state: CellState, query: ListWorkers) -> list[WorkerSummary]:
             passed_audit_count=worker.passed_audit_count,
             consumed_count=worker.consumed_count,
             release=worker.release,
+            ended_runs_consumed_count=worker.ended_runs_consumed_count,
         )
         for worker in map(state.workers.__getitem__, worker_ids)
     ]
