@@ -32,6 +32,11 @@ CASES = [
     ("What is 1.5 + 3.6?", "5.1", "1.5 + 3.6", "5.2", 0),
     ("Expand the product $(x+2)(x+5)$.", "x^2+7x+10", "(x+2)(x+5)", "x^2+10", 0),
     ("Factor the following expression: $45x+30$.", "15(3x+2)", "45x+30", "15(3x+1)", 0),
+    ("Find $f(3)$.", "7", "f(3) = 2f(2) + 1 = 7", "f(3) = 7", 1),
+    ("What is the sum of $f(1)$ and $f(2)$?", "7", "f(1)+f(2) = 7", "7", 1),
+    ("Find the tangent line.", "y = -1", "y + 1 = 0", "y = -1", 1),
+    ("Find $P(X = 2)$.", r"\frac38", r"P(X \le 2) = \frac38", r"\frac78", 0),
+    (r"Simplify $\dfrac{1}{\sqrt{2}}$.", r"\frac{\sqrt2}{2}", r"\frac{1}{\sqrt{2}}", "1", 0),
 ]
 
 
