@@ -22,7 +22,11 @@ Also, a store's packs had 32 MiB whatever the limit, and empty ones stayed for 6
 
 **Failed attempt.** Counting the next snapshot as required too refused runs in which two snapshots fit.
 
-**Not covered.** The reserve is an estimate from the last sizes. A first checkpoint, or one that has grown, is checked only after its upload, which waits if the disk cannot hold it.
+**A second form.** The core's tester then showed the same stall with a checkpoint 0 of a third of the later size, as with Adam. Admission now reserves four times checkpoint 0,
+up to the largest size that the limit allows, and the learner refuses a larger checkpoint before its upload. Reserving that growth once failed at version 2, since the backlog outlasts
+the first grown checkpoint. So admission reserves it twice, and steps before the first checkpoint may be minimal.
+
+**Not covered.** The reserve is an estimate. The upload of a checkpoint that grows by much more waits if the disk cannot hold it.
 A running backup's files and the log are not bounded by the limit.
 
 **Cost.** A limit under about 2.5 times a checkpoint's size is refused, and near it fewer samples are admitted. A full store may copy up to twice as much in compaction, which was not measured.

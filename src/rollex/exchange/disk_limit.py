@@ -5,6 +5,7 @@ before leases have to stop. See journal/bug-052-disk-limit-deadlock.md.
 """
 
 import math
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -21,6 +22,7 @@ from rollex.exchange.uploads import list_uploaded_blobs
 from rollex.protocol.cells import CellReport
 from rollex.protocol.commands import CreateRun, Publication
 from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.limits import MAX_CHECKPOINT_SHARE_OF_DISK
 from rollex.protocol.queries import IsCheckpointDue
 from rollex.protocol.settings import RunSettings
 
@@ -30,6 +32,8 @@ _EVIDENCE_SHARE_OF_DISK = 0.25
 _FILE_SHARE_OF_DISK = 0.5
 # An upload in progress may take this share of `disk_limit_mb` beyond BLOB_SHARE_OF_DISK.
 _UPLOAD_SHARE_OF_DISK = 0.06
+# Checkpoint 0 often lacks the optimizer's state, which for Adam triples its size.
+_INITIAL_CHECKPOINT_GROWTH_FACTOR = 4
 
 
 def check_new_run(command: CreateRun) -> None:
@@ -81,7 +85,7 @@ def is_checkpoint_due(state: State, _query: IsCheckpointDue) -> bool:
 def release_excess_files(state: State) -> None:
     """Apply the limits to kept checkpoints, to evidence and to artifacts that no version needs."""
     root, limit_bytes = state.root, get_blob_limit_bytes(state.cell)
-    state.cell.upload_reserve_bytes = _estimate_upload_reserve(root, has_snapshot=True)
+    _update_reserves(state)
     release_excess_checkpoints(root, state.cell, limit_bytes * CHECKPOINT_SHARE_OF_DISK)
     limit_evidence(state)
     if limit_bytes == math.inf:
@@ -152,7 +156,9 @@ def _list_latest_artifacts(root: RootState) -> list[PinnedArtifact]:
     return [*{pinned.artifact.base_version is None: pinned for pinned in root.artifacts}.values()]
 
 
-def _estimate_upload_reserve(root: RootState, *, has_snapshot: bool = False) -> int:
+def _estimate_upload_reserve(
+    root: RootState, growth_bytes: int = 0, *, has_snapshot: bool = False
+) -> int:
     """A checkpoint and weights are on disk before their commit releases what they supersede.
 
     A snapshot's commit releases nothing, so the required bytes count it only from then on.
@@ -163,7 +169,28 @@ def _estimate_upload_reserve(root: RootState, *, has_snapshot: bool = False) -> 
     for pinned in _list_latest_artifacts(root):
         if has_snapshot or pinned.artifact.base_version is not None:
             sizes.update(pinned.blobs)
-    return max(0, sum(sizes.values()) - int(limit_mb * 1e6 * _UPLOAD_SHARE_OF_DISK))
+    upload_bytes = sum(sizes.values()) + growth_bytes
+    return max(0, upload_bytes - int(limit_mb * 1e6 * _UPLOAD_SHARE_OF_DISK))
+
+
+def _estimate_checkpoint_growth(root: RootState) -> int:
+    limit_mb = root.settings.retention.disk_limit_mb
+    if limit_mb is None or root.checkpoint is None or root.checkpoint.version > 0:
+        return 0
+    # Equal chunks, such as an optimizer's zeros, are stored once and will then differ.
+    grown_bytes = min(
+        _INITIAL_CHECKPOINT_GROWTH_FACTOR * sum(size for _, size in root.checkpoint_blobs),
+        int(limit_mb * 1e6 * MAX_CHECKPOINT_SHARE_OF_DISK),
+    )
+    return max(0, grown_bytes - sum(dict(root.checkpoint_blobs).values()))
+
+
+def _update_reserves(state: State) -> None:
+    """Unconsumed samples outlast a grown checkpoint, so they must leave room for two of them."""
+    estimate_reserve = partial(_estimate_upload_reserve, state.root, has_snapshot=True)
+    cell, growth_bytes = state.cell, _estimate_checkpoint_growth(state.root)
+    cell.upload_reserve_bytes = estimate_reserve(growth_bytes)
+    cell.growth_reserve_bytes = estimate_reserve(2 * growth_bytes) - cell.upload_reserve_bytes
 
 
 def _count_file_bytes(root: RootState, *extra: PinnedArtifact) -> int:

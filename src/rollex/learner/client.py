@@ -119,7 +119,13 @@ class LearnerClient(LoopOwner):
         self._ledger = ledger
         self._cells = [CellClients(ledger, blobs), *remote_cells]
         self._source = BlobSource(partial(blobs.get_blobs, is_bulk=True))
-        self._publisher = Publisher(ledger, blobs, settings.policy, options or PublisherOptions())
+        self._publisher = Publisher(
+            ledger,
+            blobs,
+            settings.policy,
+            options or PublisherOptions(),
+            lambda: self.settings.retention.disk_limit_mb,
+        )
         self._versions = VersionChain(ledger, self._source, self._publisher)
         self._buffer: ClaimBuffer | None = None
         self._seal_sequences = itertools.count()

@@ -2,7 +2,9 @@
 
 import asyncio
 import logging
+import math
 import secrets
+from collections.abc import Callable
 from functools import cached_property, partial
 
 from msgspec import Struct
@@ -24,6 +26,7 @@ from rollex.protocol.commands import (
     StoredArtifact,
 )
 from rollex.protocol.errors import Reason, RefusedError, RollexError
+from rollex.protocol.limits import MAX_CHECKPOINT_SHARE_OF_DISK
 from rollex.protocol.manifests import Manifest, Weights
 from rollex.protocol.records import Checkpoint, RestartPoint, Run, RunDescription
 from rollex.protocol.run import PluginSpec, Problem, encode_problems
@@ -43,8 +46,14 @@ class PublisherOptions(Struct, frozen=True):
 
 class Publisher:
     def __init__(
-        self, ledger: LedgerClient, blobs: BlobClient, policy: PluginSpec, options: PublisherOptions
+        self,
+        ledger: LedgerClient,
+        blobs: BlobClient,
+        policy: PluginSpec,
+        options: PublisherOptions,
+        get_disk_limit_mb: Callable[[], float | None] = lambda: None,
     ) -> None:
+        self._get_disk_limit_mb = get_disk_limit_mb
         self._ledger = ledger
         self._blobs = blobs
         self._options = options
@@ -187,5 +196,18 @@ class Publisher:
             return Checkpoint(version, checkpoint.digest, checkpoint.uri), []
         # A view's length and slices count its elements, which need not be bytes.
         data = checkpoint.tobytes() if isinstance(checkpoint, memoryview) else checkpoint
+        _check_checkpoint_size(self._get_disk_limit_mb(), len(data))
         file, uploads = await store_file(uploader.put_private, data)
         return Checkpoint(version, file.index_digest, file), uploads
+
+
+def _check_checkpoint_size(limit_mb: float | None, checkpoint_bytes: int) -> None:
+    """The ledger checks only finished uploads, and this one could fill the disks first."""
+    required_mb = checkpoint_bytes / MAX_CHECKPOINT_SHARE_OF_DISK / 1e6
+    if limit_mb is not None and required_mb > limit_mb:
+        raise RefusedError(
+            Reason.CONFLICT,
+            f"run.retention.disk_limit_mb is {limit_mb:g}, but cell 0 needs at least "
+            f"{math.ceil(required_mb)} MB for two checkpoints alone; raise it with a margin for "
+            "weights and samples, and restart the learner",
+        )

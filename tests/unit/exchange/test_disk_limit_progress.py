@@ -155,6 +155,18 @@ def test_new_run_is_refused_unless_two_checkpoints_fit():
         harness.create_next_run()
 
 
+def test_backlog_leaves_room_for_the_growth_of_checkpoint_0():
+    harness, _ = create_limited_run(max_batch_samples=1000)
+    harness.end_run()
+    harness.checkpoint_bytes = 80_000
+    harness.create_next_run()
+    assert deliver_samples(harness, harness.add_volunteer(), 1000) > STEP_SAMPLE_COUNT
+    harness.checkpoint_bytes = 320_000
+    for _ in range(2):
+        assert harness.state.blobs.pinned_bytes + 320_000 <= 0.87e6 * DISK_LIMIT_MB
+        harness.publish()
+
+
 def test_late_rank_gets_its_share_after_another_has_taken_the_whole_backlog():
     harness, volunteer = create_limited_run(max_batch_samples=1000)
     assert deliver_samples(harness, volunteer, 1000) == 100

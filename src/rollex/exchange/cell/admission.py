@@ -116,7 +116,8 @@ def count_free_bytes(state: CellState) -> float:
     lease_count = state.state_counts[LEASED] + state.state_counts[COMMITTED]
     blobs = state.blobs
     used_bytes = blobs.pinned_bytes + blobs.permanent_bytes + lease_count * state.mean_payload_size
-    return get_blob_limit_bytes(state) - used_bytes - state.upload_reserve_bytes
+    reserved_bytes = state.upload_reserve_bytes + state.growth_reserve_bytes
+    return get_blob_limit_bytes(state) - used_bytes - reserved_bytes
 
 
 def _has_assigned_backlog(state: CellState, cutoff_ms: int) -> bool:

@@ -62,4 +62,4 @@ def _estimate_spare_bytes(state: CellState) -> float:
     live_count = sum(state.state_counts[: SampleState.CONSUMED]) - len(state.prepared_ids)
     excess_count = covered_count + live_count - state.settings.min_batch_samples
     free_bytes = count_free_bytes(state) + count_backup_only_bytes(state)
-    return free_bytes + excess_count * state.mean_payload_size
+    return free_bytes + state.growth_reserve_bytes + excess_count * state.mean_payload_size
