@@ -24,7 +24,11 @@ from rollex.environments.problem_files import (
 from rollex.environments.python_call_counts import estimate_round_trips
 from rollex.environments.python_excerpts import list_excerpted_names
 from rollex.environments.python_syntax import parse_module
-from rollex.environments.python_test_limits import find_unsupported_use, find_unverified_use
+from rollex.environments.python_test_limits import (
+    find_uncalled_test,
+    find_unsupported_use,
+    find_unverified_use,
+)
 from rollex.environments.python_test_names import (
     CLASS_SETTER_NAME,
     find_solution_imports,
@@ -54,6 +58,7 @@ _FUNCTION_BODY = re.compile(r"\n* (?:.*\n)*?[^#\n]*\breturn\b")
 _STOP_KEYWORD = re.compile(
     rf"(?<=\n)(?:{'|'.join(keyword.kwlist)}|async def|if __name__|@|print\() *\Z"
 )
+_MAIN_GUARD = re.compile(r"""^if __name__ *== *["']__main__["']""", re.MULTILINE)
 _FUTURE_IMPORT = re.compile(r"^from __future__ import [\w, ]+\n", re.MULTILINE)
 # A stub's attributes, items and results are new stubs. With length 0 it is false. With length 2
 # it is true, and yields a true and a false item.
@@ -87,6 +92,14 @@ class _Reference(msgspec.Struct, omit_defaults=True):
 
     def build_program(self, code: str) -> str:
         return _hoist_future_imports(self.header + self.prefix + code)
+
+    def build_tests(self) -> str:
+        """0.5.0 ran no `__main__` block, and stored rows whose block would fail every program."""
+        if "__main__" in self.tests and find_unsupported_use(
+            parse_module(self.tests), parse_module(self.prefix), self.names
+        ):
+            return _MAIN_GUARD.sub("if False", self.tests)
+        return self.tests
 
 
 class PythonEnvironment:
@@ -142,7 +155,7 @@ class PythonEnvironment:
         if not code.strip():
             return Score(0.0, ScoreStatus.UNPARSED)
         program = reference.build_program(code)
-        return self._sandbox.run_tests(program, reference.tests, reference.names)
+        return self._sandbox.run_tests(program, reference.build_tests(), reference.names)
 
     def _find_defect(self, row: Row, problem: Problem) -> str | None:
         reference = msgspec.convert(problem.reference, _Reference)
@@ -150,6 +163,8 @@ class PythonEnvironment:
         for statement in _list_required_imports(tests):
             if not self._can_execute(statement):
                 return f"`{statement}` fails in the sandbox, which has only the standard library"
+        if name := find_uncalled_test(tests, parse_module(reference.prefix)):
+            return f"the tests define `{name}` and never call it, so a wrong program would pass"
         solution = row.get("canonical_solution") or row.get("code")
         has_solution = isinstance(solution, str) and bool(solution.strip())
         use = find_unsupported_use(tests, parse_module(reference.prefix), reference.names)

@@ -18,7 +18,10 @@ _UNSUPPORTED_MEMBERS = (
     *("dataclasses.is_dataclass", "decimal.getcontext", "decimal.localcontext"),
     *("decimal.setcontext", "random.getstate", "random.setstate", "unittest.main", "unittest.mock"),
 )
-_UNSUPPORTED_BUILTINS = ("__builtins__", "__import__", "dir", "globals", "memoryview")
+_UNSUPPORTED_BUILTINS = (
+    *("__builtins__", "__import__", "dir", "globals", "memoryview"),
+    *("exit", "input", "quit"),
+)
 # The program can neither raise these exceptions in the tests nor send these attributes of one.
 _LOCAL_EXCEPTION_NAMES = frozenset(
     {
@@ -51,6 +54,21 @@ def find_unsupported_use(tests: ast.Module, prefix: ast.Module, names: Sequence[
             return "await the program"
     if state_name := _find_prompt_state(tests, prefix, names):
         return f"use the prompt's class or variable `{state_name}`"
+    return None
+
+
+def find_uncalled_test(tests: ast.Module, prefix: ast.Module) -> str | None:
+    """Find a function that only a test runner would call. Those of `prefix` are no tests."""
+    used_names = _list_names([tests])
+    used_names |= {node.attr for node in ast.walk(tests) if isinstance(node, ast.Attribute)}
+    if "wasSuccessful" in used_names:
+        return None
+    used_names |= {node.name for node in ast.walk(prefix) if isinstance(node, ast.FunctionDef)}
+    for node in ast.walk(tests):
+        if isinstance(node, ast.FunctionDef) and node.name not in used_names:
+            is_test = node.name.startswith("test") or node.name == "check"
+            if is_test and "assert" in ast.unparse(node):
+                return node.name
     return None
 
 

@@ -85,13 +85,11 @@ def test_a_run_keeps_the_problem_that_an_earlier_release_stored(tmp_path):
     [
         ("def test_f():\n    assert f(1) == 2", "test_f()"),
         ("class T(unittest.TestCase):\n    def test_f(s): s.assertEqual(f(1), 2)", "T().test_f()"),
-        ("def run_tests():\n    assert f(1) == 2", "run_tests()"),
-        ("def test_f():\n    assert f(1) == 2\ndef main():\n    test_f()", "main()"),
-        ("value = f(1).real\ndef test_f():\n    assert value == 2", "test_f()"),
+        ("assert f(0) == 0\ndef test_f():\n    assert f(1) == 2", "test_f()"),
     ],
 )
 def test_a_row_with_an_uncalled_test_is_skipped(tmp_path, definition, call):
-    with pytest.raises(ProblemFileError, match=r"code\.jsonl:1: a stub program passes the tests"):
+    with pytest.raises(ProblemFileError, match="define `test_f` and never call it"):
         score_programs(tmp_path, {"test_list": [definition]})
     row = {"test_list": [definition, call]}
     assert score_programs(tmp_path, row, "def f(x): return 2 * x", "f = abs") == [1, 0]
@@ -100,14 +98,17 @@ def test_a_row_with_an_uncalled_test_is_skipped(tmp_path, definition, call):
 @pytest.mark.parametrize(
     "tests",
     [
+        "def run_tests():\n    assert f(1) == 2",
+        "def test_f():\n    assert f(1) == 2\ndef main():\n    test_f()",
+        "value = f(1).real\ndef run_tests():\n    assert value == 2",
         "f(1) == 2",
         "list(f(1)) == [2]",
         "assert [f(1) == 2, 'message']",
         "try:\n    assert f(1) == 2\nexcept AssertionError:\n    print('failed')",
     ],
 )
-def test_a_row_that_ignores_a_failed_comparison_is_skipped(tmp_path, tests):
-    with pytest.raises(ProblemFileError, match="a stub program passes the tests"):
+def test_a_row_that_both_stubs_pass_is_skipped(tmp_path, tests):
+    with pytest.raises(ProblemFileError, match="jsonl:1: a stub program passes the tests"):
         score_programs(tmp_path, {"test_list": [tests]})
 
 
@@ -147,3 +148,16 @@ def test_an_unused_helper_of_the_prompt_is_no_uncalled_test(tmp_path):
         "test": "def check(candidate):\n    assert candidate(1) == 2",
     }
     assert score_programs(tmp_path, row, "    return 2 * x", "    return x") == [1, 0]
+
+
+@pytest.mark.parametrize("statement", ["unittest.main()", "sys.exit(0)", "exit()", "input()"])
+def test_an_unsupported_main_block_is_skipped_or_does_not_run(tmp_path, statement):
+    tests = f"import sys, unittest\nassert f(1) == 2\nif __name__ == '__main__':\n    {statement}"
+    environment = PythonEnvironment(
+        write_rows(tmp_path / "code.jsonl", [{"text": "Do.", "test_list": [tests]}])
+    )
+    with pytest.raises(ProblemFileError, match="the tests use"):
+        environment.load_problems()
+    stored = Problem("Do.", {"prefix": "", "tests": tests, "names": ["f"]})
+    programs = "f = lambda x: 2 * x", "f = abs"
+    assert [environment.score_completion(stored, each).value for each in programs] == [1, 0]
