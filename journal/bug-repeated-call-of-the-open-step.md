@@ -10,6 +10,8 @@ that the restart would repeat the step's later calls too.
 
 **Fix.** The root keeps the digests of the open step's calls. Each later learner may repeat each of them once, without effect, until it makes a new call
 of that method. Ignoring every equal call was rejected: a trainer that sets A, B and A, and crashes before the third call, would stay at B.
+Another tester showed that startup calls of `set_problem_weights` did just that (tests/reproductions/rewards/restored_startup_weight_is_dropped.py).
+Such a call is now new once its learner has set those weights otherwise, or has repeated each equal call of the open step.
 
 **Cost.** Two lists of at most 4,096 digests in the root's state.
 

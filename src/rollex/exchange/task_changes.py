@@ -112,6 +112,9 @@ def set_problem_weights(state: State, command: SetProblemWeights) -> None:
     calls, digest = root.open_step_weight_calls, command.call_digest
     step_epoch = command.epoch if digest and not command.is_replayed else None
     step_call = _find_open_step_call(calls, root.version, digest, step_epoch)
+    if not step_call and any(each.step == root.version and each.digest == digest for each in calls):
+        # This learner has already repeated each equal call of the open step.
+        is_repeated = False
     if command.is_replayed or is_repeated or step_call:
         weights = {index: weights[index] for index in weights if index not in root.problem_weights}
     _check_drawable(state, _resolve_schedule(root, root.task_schedule.changes), weights)
@@ -186,7 +189,8 @@ def _is_repeated_weight_call(root: RootState, command: SetProblemWeights) -> boo
     call = root.startup_weight_calls.get(command.call_digest)
     if not command.is_startup or call is None or call.applied_epoch == command.epoch:
         return False
-    return all(root.startup_weight_epochs.get(key, 0) <= call.last_epoch for key in command.weights)
+    max_epoch = min(call.last_epoch, command.epoch - 1)
+    return all(root.startup_weight_epochs.get(key, 0) <= max_epoch for key in command.weights)
 
 
 def _record_weight_call(root: RootState, command: SetProblemWeights, is_repeated: bool) -> None:
@@ -223,7 +227,7 @@ def _record_call(root: RootState, new_call: TaskChangeCall) -> None:
 def _find_original_change(root: RootState, command: ChangeTask) -> TaskChange:
     """Return the change of an immediate startup call with the `from_version` of its first launch.
 
-    The call is new if a learner in between started with other values.
+    The call is new if this learner, or one in between, started with other values.
     """
     values, other_startup_epoch = command.change.get_values(), 1
     for call in reversed(root.step_changes):
@@ -233,6 +237,8 @@ def _find_original_change(root: RootState, command: ChangeTask) -> TaskChange:
         if call_values == values and call.startup_epoch >= other_startup_epoch:
             return call.change
         if _omit_overridden(values, call_values) != values:
+            if call.epoch == command.epoch:
+                break
             other_startup_epoch = max(other_startup_epoch, call.startup_epoch)
     return command.change
 

@@ -159,6 +159,7 @@ async def test_startup_change_outlasts_a_pending_change_in_every_step():
         ([[[4]], [[3]], [[4]]], 4),
         ([[[4]], [[3]], [[4]], [[3]]], 3),
         ([[[4, 3, 4]]], 4),
+        ([[[4], [2]], [[4, 3, 4]]], 4),
         ([[[4], [2]], [[5, 4]]], 4),
         ([[[4], [2]], [[4, 3]], [[4]]], 3),
         ([[[4], [2]], [[4] * 20]], 2),
@@ -183,7 +184,7 @@ async def test_only_a_repeated_startup_call_leaves_later_values(launches, expect
 
 
 @pytest.mark.parametrize("is_weight", [False, True])
-@pytest.mark.parametrize("has_checkpoint", [False, True])
+@pytest.mark.parametrize(("step", "has_checkpoint"), [(0, True), (1, False), (1, True)])
 @pytest.mark.parametrize(
     ("launches", "expected"),
     [
@@ -193,17 +194,18 @@ async def test_only_a_repeated_startup_call_leaves_later_values(launches, expect
         ([[4], [4, 2], [4]], 2),
         ([[4, 2, 4], [4, 2]], 4),
         ([[4, 2], [4, 2, 4]], 4),
+        ([[4], [4, 2, 4]], 4),
         ([[4, 2], [3, 4]], 4),
         ([[4], [2], [4]], 4),
     ],
 )
 async def test_a_repeated_call_of_the_open_step_leaves_later_values(
-    launches, expected, has_checkpoint, is_weight
+    launches, expected, step, has_checkpoint, is_weight
 ):
     harness = await create_learner_harness()
     for values in launches:
         await harness.restart_learner()
-        if harness.learner.step == 0:
+        if harness.learner.step < step:
             await (harness.publish_version() if has_checkpoint else publish_weights(harness))
         for value in values:
             if is_weight:
