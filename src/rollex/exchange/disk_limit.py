@@ -5,7 +5,6 @@ before leases have to stop. See journal/bug-052-disk-limit-deadlock.md.
 """
 
 import math
-from functools import partial
 
 from msgspec.structs import replace
 
@@ -75,7 +74,10 @@ def check_publication(state: State, publication: Publication) -> None:
 
 def is_checkpoint_due(state: State, _query: IsCheckpointDue) -> bool:
     root = state.root
-    artifact_bytes = sum(pinned.artifact.file.size for pinned in _list_latest_artifacts(root))
+    # The next version adds a delta, and a snapshot may arrive in the background at any time.
+    latest = {pinned.artifact.base_version is None: pinned for pinned in root.artifacts}
+    artifact_bytes = sum(pinned.artifact.file.size for pinned in latest.values())
+    artifact_bytes += state.cell.growth_reserve_bytes // 2
     route_bytes = sum(p.artifact.file.size for p in artifacts.list_checkpoint_only_artifacts(root))
     return checkpoints.is_checkpoint_due(state.cell, artifact_bytes, route_bytes) or any(
         report.is_checkpoint_due for report in _list_reports(root)
@@ -93,13 +95,9 @@ def release_excess_files(state: State) -> None:
     required = artifacts.find_required_artifacts(root)
     optional = [pinned for pinned in root.artifacts if pinned.artifact not in required]
     used_bytes = _count_required_bytes(state, root, *root.evidence_artifacts.values())
-    used_bytes -= state.cell.upload_reserve_bytes
-    max_bytes = min(
-        limit_bytes * _FILE_SHARE_OF_DISK, limit_bytes - state.cell.upload_reserve_bytes
-    )
     for pinned in sorted(optional, key=lambda pinned: -pinned.artifact.version):
         used_bytes += pinned.artifact.file.size
-        if used_bytes <= max_bytes:
+        if used_bytes <= limit_bytes * _FILE_SHARE_OF_DISK:
             required.add(pinned.artifact)
     if len(required) < len(root.artifacts):
         artifacts.retain_artifacts(root, state.cell, required)
@@ -151,25 +149,11 @@ def _count_required_bytes(state: State, root: RootState, *extra: PinnedArtifact)
     return cell_bytes + _count_file_bytes(root, *extra) + _estimate_upload_reserve(root)
 
 
-def _list_latest_artifacts(root: RootState) -> list[PinnedArtifact]:
-    """The next version adds a delta, and a snapshot may arrive in the background at any time."""
-    return [*{pinned.artifact.base_version is None: pinned for pinned in root.artifacts}.values()]
-
-
-def _estimate_upload_reserve(
-    root: RootState, growth_bytes: int = 0, *, has_snapshot: bool = False
-) -> int:
-    """A checkpoint and weights are on disk before their commit releases what they supersede.
-
-    A snapshot's commit releases nothing, so the required bytes count it only from then on.
-    """
+def _estimate_upload_reserve(root: RootState, growth_bytes: int = 0) -> int:
+    """A checkpoint is on disk before its commit releases the previous one."""
     if (limit_mb := root.settings.retention.disk_limit_mb) is None:
         return 0
-    sizes = dict(root.checkpoint_blobs)
-    for pinned in _list_latest_artifacts(root):
-        if has_snapshot or pinned.artifact.base_version is not None:
-            sizes.update(pinned.blobs)
-    upload_bytes = sum(sizes.values()) + growth_bytes
+    upload_bytes = sum(dict(root.checkpoint_blobs).values()) + growth_bytes
     return max(0, upload_bytes - int(limit_mb * 1e6 * _UPLOAD_SHARE_OF_DISK))
 
 
@@ -187,10 +171,10 @@ def _estimate_checkpoint_growth(root: RootState) -> int:
 
 def _update_reserves(state: State) -> None:
     """Unconsumed samples outlast a grown checkpoint, so they must leave room for two of them."""
-    estimate_reserve = partial(_estimate_upload_reserve, state.root, has_snapshot=True)
-    cell, growth_bytes = state.cell, _estimate_checkpoint_growth(state.root)
-    cell.upload_reserve_bytes = estimate_reserve(growth_bytes)
-    cell.growth_reserve_bytes = estimate_reserve(2 * growth_bytes) - cell.upload_reserve_bytes
+    root, cell = state.root, state.cell
+    total_bytes = _estimate_upload_reserve(root, 2 * _estimate_checkpoint_growth(root))
+    cell.upload_reserve_bytes = _estimate_upload_reserve(root)
+    cell.growth_reserve_bytes = total_bytes - cell.upload_reserve_bytes
 
 
 def _count_file_bytes(root: RootState, *extra: PinnedArtifact) -> int:

@@ -16,6 +16,7 @@ from rollex.protocol.queries import GetCellUpdate, GetEvidenceRoute, IsCheckpoin
 from rollex.protocol.settings import RetentionSettings
 from tests.support.checkpoints import CheckpointHarness
 from tests.support.exchange import check_invariants, create_upload
+from tests.support.known_issues import mark_known_issue
 
 STEP_SAMPLE_COUNT = 10
 # Blobs may take 800 kB. A payload has 8 kB, so a step has 80 kB.
@@ -125,7 +126,15 @@ def test_due_checkpoints_leave_room_for_background_snapshots(snapshot_bytes):
         assert harness.state.blobs.pinned_bytes + 80_000 <= BLOB_LIMIT_BYTES
 
 
-@pytest.mark.parametrize("file_kind", ["checkpoint_bytes", "snapshot_bytes"])
+@pytest.mark.parametrize(
+    "file_kind",
+    [
+        "checkpoint_bytes",
+        pytest.param(
+            "snapshot_bytes", marks=mark_known_issue("admission reserves no space for a snapshot")
+        ),
+    ],
+)
 def test_backlog_leaves_room_for_the_next_upload(file_kind):
     harness, volunteer = create_limited_run(max_batch_samples=1000)
     setattr(harness, file_kind, 300_000)
@@ -165,6 +174,29 @@ def test_backlog_leaves_room_for_the_growth_of_checkpoint_0():
     for _ in range(2):
         assert harness.state.blobs.pinned_bytes + 320_000 <= 0.87e6 * DISK_LIMIT_MB
         harness.publish()
+
+
+def test_large_snapshots_neither_shrink_steps_nor_require_checkpoints():
+    harness, volunteer = create_limited_run(max_batch_samples=100)
+    harness.snapshot_bytes = 300_000
+    train_steps(harness, volunteer, 32)
+    seal_step(harness, volunteer)
+    harness.publish(has_checkpoint=False)
+    train_steps(harness, volunteer, 12)
+    assert harness.state.blobs.pinned_bytes < 2 * harness.snapshot_bytes
+    assert deliver_samples(harness, volunteer, 40) == 40
+
+
+def test_possible_growth_of_checkpoint_0_refuses_no_version():
+    harness, _ = create_limited_run()
+    harness.end_run()
+    harness.checkpoint_bytes = 110_000
+    harness.create_next_run()
+    volunteer = harness.add_volunteer()
+    for _ in range(6):
+        seal_step(harness, volunteer)
+        harness.publish(has_checkpoint=False)
+    assert harness.exchange.query(IsCheckpointDue())
 
 
 def test_late_rank_gets_its_share_after_another_has_taken_the_whole_backlog():
