@@ -12,6 +12,7 @@ that the restart would repeat the step's later calls too.
 of that method. Ignoring every equal call was rejected: a trainer that sets A, B and A, and crashes before the third call, would stay at B.
 Another tester showed that startup calls of `set_problem_weights` did just that (tests/reproductions/rewards/restored_startup_weight_is_dropped.py).
 Such a call is now new once its learner has set those weights otherwise, or has repeated each equal call of the open step.
+That tester also noticed that startup calls A, B, A of `change_task` overrode a later change when repeated: the learner's own repeat of A counted as a launch in between.
 
 **Cost.** Two lists of at most 4,096 digests in the root's state.
 

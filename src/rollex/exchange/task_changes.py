@@ -224,6 +224,11 @@ def _record_call(root: RootState, new_call: TaskChangeCall) -> None:
         del calls[ranks.index(min(ranks))]
 
 
+def _get_startup_epoch(call: TaskChangeCall, command: ChangeTask) -> int:
+    """A repeat by the learner of `command` itself is no start of a learner in between."""
+    return (call.epoch or 0) if call.startup_epoch == command.epoch else call.startup_epoch
+
+
 def _find_original_change(root: RootState, command: ChangeTask) -> TaskChange:
     """Return the change of an immediate startup call with the `from_version` of its first launch.
 
@@ -239,7 +244,7 @@ def _find_original_change(root: RootState, command: ChangeTask) -> TaskChange:
         if _omit_overridden(values, call_values) != values:
             if call.epoch == command.epoch:
                 break
-            other_startup_epoch = max(other_startup_epoch, call.startup_epoch)
+            other_startup_epoch = max(other_startup_epoch, _get_startup_epoch(call, command))
     return command.change
 
 
@@ -264,7 +269,7 @@ def _find_repeated_call(
         if call.epoch is None or (is_earlier_learner and call.step < root.version):
             later_changes.insert(0, call.change)
             if _omit_overridden(values, call.change.get_values()) != values:
-                other_startup_epoch = max(other_startup_epoch, call.startup_epoch)
+                other_startup_epoch = max(other_startup_epoch, _get_startup_epoch(call, command))
     return None, []
 
 
