@@ -159,6 +159,8 @@ def _compare_texts(reference: str, answer: str, context: str, use_math_verify: b
         return Score(0.0)
     assignment = _ASSIGNMENT.match(actual.value)
     if assignment and "=" not in expected.value and not has_qualifier(assignment["phrase"] or ""):
+        if _is_other_probability(assignment[0], context):
+            return Score(0.0, is_reproducible=False)
         right_side = parse_answer(actual.value[assignment.end() :], context)
         actual = right_side._replace(unit=actual.unit, text=actual.text[assignment.end() :])
         if _is_same_answer(expected, actual):
@@ -176,15 +178,26 @@ def _compare_texts(reference: str, answer: str, context: str, use_math_verify: b
 
 def _is_copied_question(expected: Answer, actual: Answer, context: str) -> bool:
     """A question that only reorders the reference's terms is its own answer."""
-    reference, answer = _normalize_text(expected.value), _normalize_text(actual.value)
+    reference, answer = _normalize_formula(expected.value), _normalize_formula(actual.value)
     questions = list_requested_texts(context)
     if "=" in answer and "=" not in reference:
         questions += list_given_equations(context)
     return sorted(answer) != sorted(reference) and any(
-        answer == _normalize_text(parse_answer(text).value)
+        answer == _normalize_formula(parse_answer(text).value)
         for text in questions
         if len(text) <= MAX_ANSWER_LENGTH
     )
+
+
+def _is_other_probability(name: str, context: str) -> bool:
+    """Whether the prompt requests probabilities such as `P(X = 2)`, and `name` is another one."""
+    name, *requested = map(_normalize_formula, [name.rstrip("= "), *list_requested_texts(context)])
+    requested = [text for text in requested if re.fullmatch(r"P\([^()]+\)", text)]
+    return name.startswith("P(") and bool(requested) and name not in requested
+
+
+def _normalize_formula(text: str) -> str:
+    return _normalize_text(re.sub(r"(?<=\\)[dt](?=frac|binom)|(?<=\\[lgn]e)q", "", text))
 
 
 def _may_be_rounded(*numbers: Answer) -> bool:

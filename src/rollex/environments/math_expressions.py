@@ -321,10 +321,12 @@ class _Comparison:
         """Whether an equation such as `2x = 14` constrains its one variable without giving it."""
         if not isinstance(left_side, sympy.Expr) or left_side.is_Symbol:
             return False
-        if len(left_side.free_symbols) != 1 or left_side.has(sympy.Derivative):
-            return False
         requested = self._list_requests()
-        if left_side.doit() in requested:
+        if left_side.has(sympy.Derivative) or left_side.doit() in requested:
+            return False
+        if any(value in requested for value in left_side.atoms(AppliedUndef)):
+            return True
+        if len(left_side.free_symbols) != 1:
             return False
         (variable,) = left_side.free_symbols
         if variable in requested:
@@ -346,20 +348,12 @@ class _Comparison:
     def _is_consistent_chain(self, expression: Any) -> bool:
         """Whether all sides without variables are equal. The last may be a rounded decimal."""
         sides = _list_sides(expression) if _is_equation(expression) else []
-        constants = [side for side in sides if not (side.free_symbols or self._is_name(side))]
+        constants = [side for side in sides if not (side.free_symbols or side.has(AppliedUndef))]
         return all(
             self.is_equal(first, second)
             or self._is_rounded_side(first, second)
             or (self._has_degrees and self._is_same_angle(first, second))
             for first, second in itertools.pairwise(constants)
-        )
-
-    def _is_name(self, side: Any) -> bool:
-        """`f(2)` and a limit of `f` name a value. `2f(2)` does so only if it is requested."""
-        return bool(side.has(AppliedUndef)) and (
-            _is_function_value(side)
-            or side.has(*_OPERATORS)
-            or side.doit() in self._list_requests()
         )
 
     def _is_rounded_side(self, value: Any, decimal: Any) -> bool:

@@ -17,7 +17,9 @@ _TUPLE_REQUEST = re.compile(
     (?: (?:the|an)\ (?:ordered\ (?:pair|triple|[\w-]+uple)|coordinates)\b
     | (?:the\ point\ )? (?:\$|\\\()? (?:\\left)? \( [a-z]\w* (?:,\ ?[a-z]\w*)+ (?:\\right)? \) )"""
 )
-_EQUATION_REQUEST = re.compile(r"(?i)\bequations? (?:of|for) (?:the|an?|its)\b|\basymptotes?\b")
+_EQUATION_REQUEST = re.compile(
+    r"(?i)\bequations? (?:of|for) (?:the|an?|its)\b|\b(?:asymptote|line)s?\b"
+)
 _ROUNDING_REQUEST = re.compile(r"(?i)\b(?:to the nearest|decimal places?|significant \w+s)\b")
 # A request, and then a formula or the plain text up to the next word.
 _REQUESTED_EXPRESSION = re.compile(
