@@ -219,6 +219,19 @@ async def test_a_repeated_call_of_the_open_step_leaves_later_values(
         assert harness.root.task_schedule.changes[-1].max_tokens == expected
 
 
+@pytest.mark.xfail(strict=True, reason="a new call ends the repeats of the open step")
+async def test_a_new_call_for_another_problem_does_not_end_the_repeats():
+    harness = await create_learner_harness()
+    await publish_weights(harness)
+    for weight in (1, 0):
+        await harness.learner.set_problem_weights({3: weight})
+    await harness.restart_learner()
+    await publish_weights(harness)
+    for weights in ({4: 2}, {3: 1}):
+        await harness.learner.set_problem_weights(weights)
+    assert harness.state.problem_weights.get_weight(3) == 0
+
+
 @pytest.mark.parametrize("weights", [{3: 1}, {3: 1, 4: 2}])
 async def test_part_of_a_startup_call_is_a_new_call(weights, monkeypatch):
     monkeypatch.setattr("rollex.learner.task_changes.MAX_SAMPLES_PER_COMMAND", 1)
