@@ -32,7 +32,9 @@ _GROUPED_PATTERN = re.compile(r"([1-9][0-9]{0,2}(?:[,.'\u2019 ][0-9]{3})+)(?:[.,
 _FORMULA_PATTERN = re.compile(r"=|[-+@].*[(|!]")
 _TOTAL_PATTERN = re.compile(r"(grand )?totals?:?|sum", re.IGNORECASE)
 # The comma of a date such as "January 9, 2027" is no delimiter.
-_YEAR_PATTERN = re.compile(r", 20[0-9]{2}\b")
+_DATE_PATTERN = re.compile(
+    r"(?i)\b(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\.? [0-9]\w{0,3}, 20[0-9]{2}\b"
+)
 
 _NumberedRecords = Iterator[tuple[int, Mapping[str, object]]]
 
@@ -128,7 +130,7 @@ def _check_title_lines(lines: list[str], delimiter: str, columns: list[str]) -> 
     """Refuse a row that a sort has moved above the header, which would be skipped as a title."""
     for line_number, line in enumerate(lines, 1):
         with contextlib.suppress(csv.Error):
-            text = _YEAR_PATTERN.sub("", line, count=1)
+            text = _DATE_PATTERN.sub("", line, count=1)
             cells = next(csv.reader([text], delimiter=delimiter, skipinitialspace=True))
             account_index = columns.index("account")
             if any(map(_is_count, cells[:account_index] + cells[account_index + 1 :])):

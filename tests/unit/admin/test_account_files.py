@@ -48,6 +48,7 @@ def test_files_as_people_save_them_read_the_same(tmp_path, text):
         ("Registry,,\n42lab,2,300\n" + HEADER + "b,1,2\n", ":2: this row is above the header"),
         ("Alice,3\n" + HEADER + "b,1,2\n", ":1: this row is above the header"),
         ("Alice,1.000,2.000\n" + HEADER + "b,1,2\n", ":1: this row is above the header"),
+        ("Alice, 2000,\n" + HEADER + "b,1,2\n", ":1: this row is above the header"),
         ("Alice, 2000, 2000\n" + HEADER + "b,1,2\n", ":1: this row is above the header"),
         ("Smith, John, Jr,3,300\n" + HEADER + "b,1,2\n", ":1: this row is above the header"),
         ("Alice,3,\n" + HEADER + "b,1,2\n", ":1: this row is above the header"),
