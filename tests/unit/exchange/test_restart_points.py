@@ -164,6 +164,21 @@ def test_failed_backups_evict_only_a_backup_that_is_not_running():
         harness.apply(RecordBackup(2, 24, is_complete=True))
 
 
+@pytest.mark.xfail(strict=True, raises=RefusedError, reason="a new run ends the backup's staging")
+def test_failed_backups_do_not_evict_one_that_a_new_run_overtakes():
+    harness = CheckpointHarness()
+    harness.is_external = True
+    harness.publish()
+    harness.apply(RecordBackup(1, 24, is_complete=False))
+    harness.end_run()
+    harness.create_next_run()
+    for backup_id in range(2, 10):
+        harness.apply(RecordBackup(backup_id, 24, is_complete=False))
+        harness.apply(EndStaging(backup_id))
+    harness.apply(RecordBackup(1, 24, is_complete=True))
+    assert "checkpoint 0-1" in list_needed_uris(harness)
+
+
 def test_kept_checkpoints_of_a_backup_are_needed_while_it_is_recent():
     harness = CheckpointHarness(retention=RetentionSettings(keep_checkpoint_every_versions=10))
     harness.is_external = True
