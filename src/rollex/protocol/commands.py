@@ -179,7 +179,7 @@ class TakeChecks(Command[AssignedChecks]):
 
     `verifier_id` is random per process. Repeating `sequence` repeats the assignment. The checks of
     a verifier that sends nothing for a few seconds are assigned again. `capacity` is the number
-    of samples that it can check at once, in `slot_count` batches; by default each has one sample.
+    of samples that it can check at once.
     """
 
     role = Role.VERIFIER
@@ -190,7 +190,6 @@ class TakeChecks(Command[AssignedChecks]):
     capacity: Natural
     rescore_count: _BatchCount
     audit_count: _BatchCount
-    slot_count: Natural | None = None
 
 
 class Outcome(StrEnum):

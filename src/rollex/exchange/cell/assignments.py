@@ -166,10 +166,9 @@ def requeue_overdue_checks(state: CellState) -> None:
         cutoff_ms = state.time_ms - compute_check_timeout_ms(state, is_audit)
         for verifier in state.verifiers.values():
             times_ms = verifier.progress[is_audit].assignment_times_ms
-            exempt_ids = _list_uncopied_audits(state, verifier) if is_audit else []
             for sample_id in [key for key, time_ms in times_ms.items() if time_ms < cutoff_ms]:
                 # Nobody could take it from the queue, where it would stop admission.
-                if sample_id in exempt_ids or _is_held_by_all(state, is_audit, sample_id):
+                if _is_held_by_all(state, is_audit, sample_id):
                     continue
                 del times_ms[sample_id]
                 if (queue := find_check_queue(state, is_audit, sample_id)) is not None:
@@ -185,24 +184,6 @@ def dequeue_held_checks(state: CellState) -> None:
                 queue = find_check_queue(state, is_audit, sample_id) or {}
                 if sample_id in queue and _is_held_by_all(state, is_audit, sample_id):
                     times_ms.setdefault(sample_id, queue.pop(sample_id))
-
-
-def _list_uncopied_audits(state: CellState, verifier: Verifier) -> list[int]:
-    """Return the audits of the verifier's oldest assignment if a copy would take the last slot.
-
-    They may only be long. If they hold most workers, that slot has nothing better to do.
-    """
-    times_ms = verifier.progress[True].assignment_times_ms
-    oldest_ms = times_ms.get(next(iter(verifier.audit_ids), 0))
-    if oldest_ms is None or state.time_ms - oldest_ms > compute_stall_timeout_ms(state, True):
-        return []
-    sample_ids = [key for key, time_ms in times_ms.items() if time_ms == oldest_ms]
-    worker_ids = {state.audits[key].sample.worker_id for key in sample_ids if key in state.audits}
-    other_slot_count = sum(
-        each.slot_count - (sample_ids[0] in each.audit_ids) for each in state.verifiers.values()
-    )
-    holds_few_workers = len(worker_ids) <= max(1, state.online_worker_count // 2)
-    return sample_ids if other_slot_count <= 1 and holds_few_workers else []
 
 
 def _is_held_by_all(state: CellState, is_audit: bool, sample_id: int) -> bool:

@@ -110,7 +110,6 @@ def take_checks(state: CellState, command: TakeChecks) -> Checks:
     if command.sequence > verifier.sequence:
         verifier.sequence = command.sequence
         if state.rules_version >= 5:
-            verifier.slot_count = command.slot_count or command.capacity
             verifier.last_rescore_ids = _assign_checks(
                 state, verifier_id, False, command.rescore_count
             )
