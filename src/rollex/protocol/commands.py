@@ -168,8 +168,8 @@ class AssignedChecks(Checks):
     weights_hashes: dict[int, bytes] = {}
     # Whether no audit has passed since a report with `has_failed_controls`.
     has_failed_controls: bool = False
-    # Whether no rescore has passed with a reward above a report's `failed_control_score`.
-    has_failed_score_controls: bool = False
+    # The highest `failed_control_score` reported, until a rescore passes with a higher reward.
+    failed_control_score: float | None = None
     # The confirming IDs whose FAIL the verifier reports only after it has run control samples.
     control_required_ids: list[int] = []
 
@@ -233,6 +233,8 @@ class ReportVerdicts(Command[None]):
     has_failed_controls: bool = False
     # Likewise for rescores: the score that it gave the sample for which it ran the controls.
     failed_control_score: float | None = None
+    # With either of those: it exits only because it found no control, which shows no new fault.
+    has_no_controls: bool = False
 
 
 # The learner.

@@ -20,7 +20,6 @@ from rollex.ledger.client.replicas import LedgerClient
 from rollex.ledger.client.samples import read_check_payloads, read_retained_payloads, read_samples
 from rollex.protocol.commands import AssignedChecks, Outcome, ReportVerdicts, Verdict
 from rollex.protocol.errors import RollexError
-from rollex.protocol.limits import MAX_ABSOLUTE_SCORE
 from rollex.protocol.payloads import decode_accepted_payload
 from rollex.protocol.queries import ListDeletedBlobs
 from rollex.protocol.run import Problem
@@ -133,6 +132,11 @@ class Controls:
 
     async def check_scorer(self, failed: Sample, score: float, checks: AssignedChecks) -> None:
         """`score` is the one that this verifier has given `failed`."""
+        failed_score = checks.failed_control_score
+        is_required = failed_score is not None and self._max_passed_score <= score <= failed_score
+        if failed_score is not None and self._max_passed_score <= failed_score < score:
+            # `score` may be the maximum, so a control above `failed_score` must prove the repair.
+            await self.check_scorer(failed, failed_score, checks)
 
         def rank_sample(sample: Sample) -> float | None:
             """Only a score that is too low bans, so only higher rewards can show the fault."""
@@ -163,7 +167,6 @@ class Controls:
             )
         rescore = partial(rescore_samples, self._runner, self._problems)
         report = ReportVerdicts(self._verifier_id, [], failed_control_score=score)
-        is_required = checks.has_failed_score_controls and self._max_passed_score <= score
         await self._check_controls(controls, rescore, report, is_required)
 
     async def check_refutation(self, disputed: Sample, passed: Verdict) -> Verdict:
@@ -206,9 +209,8 @@ class Controls:
                 await self._ledger.submit(failure_report, timeout_s=_REPORT_TIMEOUT_S)
             raise
         if is_required and not has_passed_control:
-            # The ledger must not attribute this exit to a sample. No control has shown a score.
-            if failure_report.failed_control_score is not None:
-                failure_report = replace(failure_report, failed_control_score=-MAX_ABSOLUTE_SCORE)
+            # The ledger must not attribute this exit to a sample.
+            failure_report = replace(failure_report, has_no_controls=True)
             with suppress(RollexError):
                 await self._ledger.submit(failure_report, timeout_s=_REPORT_TIMEOUT_S)
             raise MachineFaultError(

@@ -369,4 +369,4 @@ def test_only_a_pass_above_every_failed_control_score_ends_the_need_for_controls
     for reward in (0.25, 0.75):
         harness.add_volunteer().submit_samples(1)
         harness.rescore_all(reward)
-        assert harness.take_checks().has_failed_score_controls == (reward < 0.5)
+        assert harness.take_checks().failed_control_score == XXX

@@ -43,7 +43,7 @@ def test_controls_fail_despite_a_slow_link_or_unclaimed_scores(
 
     world = World(seed=0)
     world.ms_per_tick = 1
-    checks = Mock(has_failed_score_controls=False)
+    checks = Mock(failed_control_score=None)
     VirtualLoop(world).create_task(subject.check_scorer(samples[-1], 0.0, checks))
 
     with pytest.raises(MachineFaultError, match="passed their checks"):
@@ -70,7 +70,7 @@ async def test_overclaims_share_a_recent_search_for_controls(
     idle_s = 0
     monkeypatch.setattr(controls, "time", Mock(monotonic=lambda: read_samples.await_count + idle_s))
     subject = controls.Controls(Mock(), Mock(), Mock(), [], verifier_id=1)
-    failed, checks = Mock(sample_id=1), Mock(has_failed_score_controls=False)
+    failed, checks = Mock(sample_id=1), Mock(failed_control_score=None)
     await subject.check_scorer(failed, 0.5, checks)
     idle_s = interval_s
     await subject.check_scorer(failed, score, checks)

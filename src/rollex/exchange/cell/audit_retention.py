@@ -25,7 +25,6 @@ def retain_stalled_audits(state: CellState) -> None:
 
 def record_failed_controls(state: CellState, verifier: Verifier) -> None:
     """No pending payload has caused this exit, so the assignments so far do not count."""
-    state.has_failed_controls = True
     for sample_id, audit in state.audits.items():
         audit.assignment_count = min(audit.assignment_count, 1)
         if sample_id in verifier.audit_ids:

@@ -139,8 +139,9 @@ def report_verdicts(state: CellState, command: ReportVerdicts) -> None:
     if command.has_failed_controls or command.failed_control_score is not None:
         state.rescore_exits.clear()
     if command.has_failed_controls:
+        state.has_failed_controls |= not command.has_no_controls
         record_failed_controls(state, verifier)
-    if (score := command.failed_control_score) is not None:
+    if (score := command.failed_control_score) is not None and not command.has_no_controls:
         last_score = state.failed_control_score
         state.failed_control_score = score if last_score is None else max(score, last_score)
     for verdict in command.verdicts:
@@ -330,7 +331,7 @@ def _describe_checks(state: CellState, verifier_id: int, checks: Checks) -> Assi
         is_sole_verifier(state, verifier_id, True),
         dict(state.weights_hashes) if checks.audits else {},
         state.has_failed_controls,
-        state.failed_control_score is not None,
+        state.failed_control_score,
         [
             key
             for is_audit, sample_ids in confirming_ids.items()
