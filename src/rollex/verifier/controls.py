@@ -7,7 +7,7 @@ import asyncio
 import math
 import time
 from collections.abc import Awaitable, Callable, Sequence
-from contextlib import suppress
+from contextlib import AbstractAsyncContextManager, nullcontext, suppress
 from dataclasses import dataclass
 from functools import partial
 from typing import TypeVar
@@ -97,6 +97,7 @@ class Controls:
         self._next_refutation_check_at = 0.0
         # By encoded environment.
         self._last_searches: dict[bytes, _SearchResult] = {}
+        self._search_lock = asyncio.Lock()
         self._ledger = ledger
         self._blobs = blobs
         self._runner = runner
@@ -130,13 +131,19 @@ class Controls:
         is_required = checks.has_failed_controls and not self._has_passed_audit
         return await self._check_controls(controls, reexecute, report, is_required)
 
-    async def check_scorer(self, failed: Sample, score: float, checks: AssignedChecks) -> None:
-        """`score` is the one that this verifier has given `failed`."""
+    async def check_scorer(
+        self,
+        failed: Sample,
+        score: float,
+        checks: AssignedChecks,
+        slot: AbstractAsyncContextManager[None] | None = None,
+    ) -> None:
+        """`score` is this verifier's for `failed`. `slot` is acquired only after the search."""
         failed_score = checks.failed_control_score
         is_required = failed_score is not None and self._max_passed_score <= score <= failed_score
         if failed_score is not None and self._max_passed_score <= failed_score < score:
             # `score` may be the maximum, so a control above `failed_score` must prove the repair.
-            await self.check_scorer(failed, failed_score, checks)
+            await self.check_scorer(failed, failed_score, checks, slot)
 
         def rank_sample(sample: Sample) -> float | None:
             """Only a score that is too low bans, so only higher rewards can show the fault."""
@@ -150,24 +157,26 @@ class Controls:
             is_comparable = sample.encoded_environment == failed.encoded_environment
             return is_comparable and claim is not None and claim > score
 
-        started_at = time.monotonic()
-        last = self._last_searches.get(failed.encoded_environment)
-        if last and started_at < last.expires_at and last.can_serve_score(score):
-            controls = [each for each in last.controls if rank_sample(each[0]) is not None]
-        else:
-            search = _Search(rank_sample, _has_agreed_score)
-            controls = await self._find_controls(failed, search)
-            if not controls and search.has_deleted_payloads and self._max_passed_score <= score:
-                search = _Search(lambda _: 0.0, has_higher_claim)
-                controls = await self._find_pending_controls(failed, search)
-            reuse_ratio = 0 if search.has_failed_read else _SEARCH_REUSE_RATIO
-            expires_at = started_at + reuse_ratio * (time.monotonic() - started_at)
-            self._last_searches[failed.encoded_environment] = _SearchResult(
-                score, controls, expires_at
-            )
+        async with self._search_lock:
+            started_at = time.monotonic()
+            last = self._last_searches.get(failed.encoded_environment)
+            if last and started_at < last.expires_at and last.can_serve_score(score):
+                controls = [each for each in last.controls if rank_sample(each[0]) is not None]
+            else:
+                search = _Search(rank_sample, _has_agreed_score)
+                controls = await self._find_controls(failed, search)
+                if not controls and search.has_deleted_payloads and self._max_passed_score <= score:
+                    search = _Search(lambda _: 0.0, has_higher_claim)
+                    controls = await self._find_pending_controls(failed, search)
+                reuse_ratio = 0 if search.has_failed_read else _SEARCH_REUSE_RATIO
+                expires_at = started_at + reuse_ratio * (time.monotonic() - started_at)
+                self._last_searches[failed.encoded_environment] = _SearchResult(
+                    score, controls, expires_at
+                )
         rescore = partial(rescore_samples, self._runner, self._problems)
         report = ReportVerdicts(self._verifier_id, [], failed_control_score=score)
-        await self._check_controls(controls, rescore, report, is_required)
+        async with slot or nullcontext():
+            await self._check_controls(controls, rescore, report, is_required)
 
     async def check_refutation(self, disputed: Sample, passed: Verdict) -> Verdict:
         """Return `passed`, which contradicts an overclaim, or an error if low scores rise too."""

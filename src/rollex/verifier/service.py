@@ -242,16 +242,30 @@ class _Verifier:
             is_audit = version is not None
             verdicts = [create_verdict(s, is_audit, Outcome.ERROR, str(error)) for s in samples]
         verdicts = await self._recheck_sole_failures(checks, version is not None, verdicts)
-        prefix_audits = []
+        prefix_audits, confirmations = [], []
         for (sample, payload), verdict in zip(items, verdicts, strict=True):
             is_eligible = version is None and verdict.outcome is Outcome.PASS
             if is_eligible and not sample.is_reexecuted and self._prefix_budget.is_audit_due:
                 token_count = self._prefix_budget.start_audit(sample)
                 prefix_audits.append(self._audit_prefix(sample, payload, token_count, verdict))
+            elif (
+                version is None
+                and not checks.is_sole_scorer
+                and _find_unconfirmed_failure(checks, False, [verdict])
+            ):
+                confirmations.append(self._confirm_overclaim(checks, sample, verdict))
             else:
                 self._finish_check(verdict)
-        if prefix_audits:
-            await asyncio.gather(*prefix_audits)
+        if prefix_audits or confirmations:
+            await asyncio.gather(*prefix_audits, *confirmations)
+
+    async def _confirm_overclaim(
+        self, checks: AssignedChecks, sample: Sample, failure: Verdict
+    ) -> None:
+        """Report `failure` after its controls. Their search must not delay other checks."""
+        self._open_counts[False] -= 1
+        await self._controls.check_scorer(sample, failure.reward, checks, self._slots.semaphore)
+        self._add_verdict(failure)
 
     async def _recheck_sole_failures(
         self, checks: AssignedChecks, is_audit: bool, verdicts: list[Verdict]
@@ -297,7 +311,10 @@ class _Verifier:
                 )
             await self._self_test.check_scorer(samples, payloads, verdicts, duration_s)
             self._controls.record_passes(verdicts)
-            if failed := _find_unconfirmed_failure(checks, False, verdicts):
+            # A sole verifier keeps the slot: no other one has supported its score.
+            if checks.is_sole_scorer and (
+                failed := _find_unconfirmed_failure(checks, False, verdicts)
+            ):
                 # The worker's samples are held during the controls and the next poll.
                 for verdict in verdicts:
                     is_first = verdict.sample_id not in checks.confirming_rescore_ids
