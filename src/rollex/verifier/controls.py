@@ -8,7 +8,7 @@ import math
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import AbstractAsyncContextManager, nullcontext, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from typing import TypeVar
 
@@ -34,6 +34,8 @@ from rollex.verifier.verdicts import (
 # Of different workers, so that one forgery that a faulty verifier passed cannot stop this one.
 _MAX_CONTROL_COUNT = 4
 _MIN_PENDING_CONTROL_COUNT = 2
+# Any pending sample may be forged, so more of them must fail.
+_MAX_PENDING_CONTROL_COUNT = 32
 # A search can read thousands of payloads, so its result is used for this multiple of its duration.
 _SEARCH_REUSE_RATIO = 10
 _IDS_PER_READ = 512
@@ -62,7 +64,9 @@ class _Search:
     # Samples of low rank are preferred, and those of rank None are omitted.
     rank_sample: Callable[[Sample], float | None]
     is_usable: Callable[[Sample, bytes], bool] = lambda *_: True
-    has_deleted_payloads: bool = False
+    max_control_count: int = _MAX_CONTROL_COUNT
+    # The workers of the candidates whose payloads are deleted.
+    deleted_worker_ids: set[int] = field(default_factory=set)
     has_failed_read: bool = False
 
 
@@ -124,8 +128,9 @@ class Controls:
 
         search = _Search(lambda sample: rank_sample(sample) if sample.is_reexecuted else None)
         controls = await self._find_controls(failed, search)
-        if not controls and search.has_deleted_payloads and not self._has_passed_audit:
-            controls = await self._find_pending_controls(failed, _Search(rank_sample))
+        if not controls and search.deleted_worker_ids and not self._has_passed_audit:
+            search.rank_sample = rank_sample
+            controls = await self._find_pending_controls(failed, search)
         reexecute = partial(reexecute_samples, self._runner, use_version, self._problems)
         report = ReportVerdicts(self._verifier_id, [], has_failed_controls=True)
         is_required = checks.has_failed_controls and not self._has_passed_audit
@@ -165,8 +170,8 @@ class Controls:
             else:
                 search = _Search(rank_sample, _has_agreed_score)
                 controls = await self._find_controls(failed, search)
-                if not controls and search.has_deleted_payloads and self._max_passed_score <= score:
-                    search = _Search(lambda _: 0.0, has_higher_claim)
+                if not controls and search.deleted_worker_ids and self._max_passed_score <= score:
+                    search.rank_sample, search.is_usable = lambda _: 0.0, has_higher_claim
                     controls = await self._find_pending_controls(failed, search)
                 reuse_ratio = 0 if search.has_failed_read else _SEARCH_REUSE_RATIO
                 expires_at = started_at + reuse_ratio * (time.monotonic() - started_at)
@@ -236,9 +241,24 @@ class Controls:
             is_eligible = is_pending and sample.worker_id != failed.worker_id
             return search.rank_sample(sample) if is_eligible else None
 
-        pending_search = _Search(rank_sample, search.is_usable)
-        controls = await self._find_controls(failed, pending_search)
-        search.has_failed_read = pending_search.has_failed_read
+        # Forgeries may fill the IDs on both sides of `failed`.
+        candidates: list[Sample] = []
+        radius = _IDS_PER_READ * _MAX_READ_COUNT // 2
+        end_ids = range(failed.sample_id + radius, 1, -_IDS_PER_READ)[:_MAX_READ_COUNT]
+        for end_id in end_ids:
+            try:
+                candidates += await self._find_samples(end_id, rank_sample)
+            except (TimeoutError, RollexError):
+                search.has_failed_read = True
+        # Workers that have passed this check come first.
+        passed_ids = search.deleted_worker_ids
+        candidates.sort(key=lambda s: (s.worker_id not in passed_ids, rank_sample(s)))
+        pending_search = _Search(rank_sample, search.is_usable, _MAX_PENDING_CONTROL_COUNT)
+        try:
+            controls = await self._select_controls(candidates, pending_search)
+        except (TimeoutError, RollexError):
+            search.has_failed_read = True
+            return []
         return controls if len(controls) >= _MIN_PENDING_CONTROL_COUNT else []
 
     async def _find_controls(self, failed: Sample, search: _Search) -> list[_Control]:
@@ -258,7 +278,7 @@ class Controls:
         for sample in candidates:
             first_samples.setdefault(sample.worker_id, sample)
         samples, is_first_read = [*first_samples.values()][:_MAX_CONTROL_COUNT], True
-        while samples and len(controls) < _MAX_CONTROL_COUNT:
+        while samples and len(controls) < search.max_control_count:
             for sample, payload in await self._read_payloads(samples, search, is_first_read):
                 if search.is_usable(sample, payload):
                     controls.setdefault(sample.worker_id, (sample, payload))
@@ -269,14 +289,16 @@ class Controls:
                 if sample.sample_id not in read_ids and sample.worker_id not in controls
             ]
             samples, is_first_read = candidates[:_PAYLOADS_PER_READ], False
-        return [*controls.values()][:_MAX_CONTROL_COUNT]
+        return [*controls.values()][: search.max_control_count]
 
     async def _read_payloads(
         self, samples: list[Sample], search: _Search, can_read_bundles: bool
     ) -> list[_Control]:
         digests = [sample.payload_digest for sample in samples]
         deleted_digests = await _limit_wait(self._ledger.query(ListDeletedBlobs(digests)))
-        search.has_deleted_payloads |= bool(deleted_digests)
+        search.deleted_worker_ids.update(
+            s.worker_id for s in samples if s.payload_digest in deleted_digests
+        )
         if kept := [s for s in samples if s.payload_digest not in deleted_digests]:
             samples = kept
             payloads = await _limit_wait(read_check_payloads(self._ledger, self._blobs, samples))
