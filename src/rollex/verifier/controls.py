@@ -254,11 +254,8 @@ class Controls:
         passed_ids = search.deleted_worker_ids
         candidates.sort(key=lambda s: (s.worker_id not in passed_ids, rank_sample(s)))
         pending_search = _Search(rank_sample, search.is_usable, _MAX_PENDING_CONTROL_COUNT)
-        try:
-            controls = await self._select_controls(candidates, pending_search)
-        except (TimeoutError, RollexError):
-            search.has_failed_read = True
-            return []
+        controls = await self._select_controls(candidates, pending_search)
+        search.has_failed_read |= pending_search.has_failed_read
         return controls if len(controls) >= _MIN_PENDING_CONTROL_COUNT else []
 
     async def _find_controls(self, failed: Sample, search: _Search) -> list[_Control]:
@@ -266,7 +263,8 @@ class Controls:
         try:
             for end_id in end_ids:
                 candidates = await self._find_samples(end_id, search.rank_sample)
-                if controls := await self._select_controls(candidates, search):
+                controls = await self._select_controls(candidates, search)
+                if controls or search.has_failed_read:
                     return controls
         except (TimeoutError, RollexError):
             search.has_failed_read = True
@@ -279,7 +277,12 @@ class Controls:
             first_samples.setdefault(sample.worker_id, sample)
         samples, is_first_read = [*first_samples.values()][:_MAX_CONTROL_COUNT], True
         while samples and len(controls) < search.max_control_count:
-            for sample, payload in await self._read_payloads(samples, search, is_first_read):
+            try:
+                pairs = await self._read_payloads(samples, search, is_first_read)
+            except (TimeoutError, RollexError):
+                search.has_failed_read = True
+                break
+            for sample, payload in pairs:
                 if search.is_usable(sample, payload):
                     controls.setdefault(sample.worker_id, (sample, payload))
             read_ids = {sample.sample_id for sample in samples}

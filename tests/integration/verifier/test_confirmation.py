@@ -395,6 +395,39 @@ async def test_new_fault_on_both_verifiers_bans_nobody(check, result):
         assert not state.bans
 
 
+async def test_search_for_controls_of_a_confirmation_delays_no_other_check(monkeypatch):
+    has_started, may_finish = asyncio.Event(), asyncio.Event()
+
+    async def find_no_controls(*_):
+        has_started.set()
+        await may_finish.wait()
+        return []
+
+    monkeypatch.setattr(Controls, "_find_controls", find_no_controls)
+    monkeypatch.setattr("rollex.verifier.service._RESCORES_PER_CAPACITY", 1)
+    scores = [Score(-1.0)] * 4
+    async with open_memory_cluster(verification=ALL_AUDITS) as cluster:
+        state = cluster.state
+        async with run_scripted_verifier(cluster, scores=scores):
+            await wait_until(lambda: state.verifiers)
+            async with run_scripted_verifier(cluster, scores=scores):
+                await wait_until(lambda: len(state.verifiers) == 2)
+                await cluster.add_volunteer().submit_samples()
+                await wait_until(has_started.is_set)
+                [searching_id] = [key for key, each in state.verifiers.items() if each.rescore_ids]
+                monkeypatch.setattr(
+                    "rollex.exchange.cell.verifiers.iterate_queued_checks",
+                    lambda _state, key, _is_audit, queue: iter(
+                        queue if key == searching_id else ()
+                    ),
+                )
+                await cluster.add_volunteer().submit_samples()
+                await wait_until(lambda: state.state_counts[SampleState.VERIFIED])
+                assert not state.bans
+                may_finish.set()
+                await wait_until(lambda: state.bans)
+
+
 async def test_mismatch_bans_nobody_if_the_controls_are_doubtful():
     async with (
         open_memory_cluster(verification=ALL_AUDITS) as cluster,

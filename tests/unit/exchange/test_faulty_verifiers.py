@@ -369,4 +369,12 @@ def test_only_a_pass_above_every_failed_control_score_ends_the_need_for_controls
     for reward in (0.25, 0.75):
         harness.add_volunteer().submit_samples(1)
         harness.rescore_all(reward)
-        assert harness.take_checks().failed_control_score == XXX
+        assert harness.take_checks().failed_control_score == (0.5 if reward < 0.5 else None)
+
+
+def test_exit_without_controls_records_no_new_failure_of_controls():
+    harness = Harness(verification=NO_AUDITS)
+    fields = {"has_failed_controls": True, "failed_control_score": 1.0, "has_no_controls": True}
+    harness.apply(ReportVerdicts(FAULTY, [], **fields))
+    checks = harness.take_checks()
+    assert (checks.has_failed_controls, checks.failed_control_score) == (False, None)

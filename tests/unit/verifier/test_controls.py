@@ -10,6 +10,7 @@ from rollex.protocol.samples import SampleState
 from rollex.verifier import controls
 from rollex.verifier.verdicts import MachineFaultError
 from tests.simulation.world import World
+from tests.support.known_issues import mark_known_issue
 from tests.support.virtual_time import VirtualLoop
 
 SAMPLE_COUNT = 1000
@@ -75,3 +76,73 @@ async def test_overclaims_share_a_recent_search_for_controls(
     idle_s = interval_s
     await subject.check_scorer(failed, score, checks)
     assert read_samples.await_count == expected_count
+
+
+async def is_scorer_accepted(monkeypatch, rows, score=0.0, failed_control_score=None):
+    """Check the scorer for the last of `rows`, each of which has the fields of one sample."""
+    defaults = {"problem_index": 0, "encoded_environment": b"", "is_deleted": False}
+    samples = [
+        Mock(sample_id=index, payload_digest=index, **defaults | {"worker_id": index} | row)
+        for index, row in enumerate(rows, 1)
+    ]
+
+    async def read_samples(_ledger, _blobs, sample_ids):
+        return [sample for sample in samples if sample.sample_id in sample_ids]
+
+    async def read_payloads(_ledger, _blobs, requested):
+        if any(sample.is_unreadable is True for sample in requested):
+            raise TimeoutError
+        return [None if sample.is_deleted else Mock(score=1.0) for sample in requested]
+
+    async def rescore_samples(_runner, _problems, requested, _payloads):
+        return [Mock(outcome=sample.outcome) for sample in requested]
+
+    async def list_deleted_blobs(query):
+        return [digest for digest in query.digests if samples[digest - 1].is_deleted]
+
+    monkeypatch.setattr(controls, "read_samples", read_samples)
+    monkeypatch.setattr(controls, "read_check_payloads", read_payloads)
+    monkeypatch.setattr(controls, "read_retained_payloads", read_payloads)
+    monkeypatch.setattr(controls, "decode_accepted_payload", lambda payload: payload)
+    monkeypatch.setattr(controls, "rescore_samples", rescore_samples)
+    subject = controls.Controls(AsyncMock(query=list_deleted_blobs), Mock(), Mock(), [Mock()], 1)
+    checks = Mock(failed_control_score=failed_control_score)
+    try:
+        await subject.check_scorer(samples[-1], score, checks)
+    except MachineFaultError:
+        return False
+    return True
+
+
+PASSED = {"state": SampleState.CONSUMED, "reward": 1.0, "outcome": Outcome.PASS}
+DELETED = PASSED | {"is_deleted": True}
+PENDING = {"state": SampleState.ACKNOWLEDGED, "reward": None, "outcome": Outcome.PASS}
+FORGED = PENDING | {"outcome": Outcome.FAIL}
+
+
+@pytest.mark.parametrize(
+    ("rows", "expected"),
+    [([PASSED], True), ([PASSED | {"outcome": Outcome.FAIL}], False), ([], False)],
+)
+async def test_control_above_the_failed_score_proves_a_repair(monkeypatch, rows, expected):
+    is_accepted = await is_scorer_accepted(
+        monkeypatch, [*rows, FORGED], score=1.0, failed_control_score=0.0
+    )
+    assert is_accepted == expected
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        [PENDING] + [FORGED] * 6,
+        [PENDING | {"worker_id": 1}] + [FORGED] * SAMPLE_COUNT,
+        pytest.param([FORGED] * 3, marks=mark_known_issue("no honest sample is pending")),
+    ],
+)
+async def test_pending_forgeries_do_not_end_a_healthy_verifier(monkeypatch, rows):
+    assert await is_scorer_accepted(monkeypatch, [DELETED, *rows])
+
+
+async def test_failed_read_keeps_the_controls_that_were_found(monkeypatch):
+    rows = [DELETED, PENDING | {"is_unreadable": True}] + [FORGED] * 5
+    assert not await is_scorer_accepted(monkeypatch, rows)
