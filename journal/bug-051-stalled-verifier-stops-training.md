@@ -14,6 +14,6 @@ that others have left waiting.
 
 **Cost.** A check that takes over four times the mean may run on several verifiers.
 
-It took all verifiers that have one slot, until [a later fix](bug-long-audit-takes-last-slot.md).
+**Left.** If each verifier has one slot, such a check [takes all of them](bug-long-audit-takes-last-slot.md).
 
 **Test.** `test_overdue_check_is_also_offered_to_another_verifier` in `tests/unit/exchange/test_faulty_verifiers.py`.

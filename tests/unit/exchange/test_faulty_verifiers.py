@@ -326,6 +326,18 @@ def test_check_that_awaits_another_verifier_does_not_stop_admission(scenario, ou
     assert scenario.state.long_audit_task_count == 1
 
 
+def test_last_slot_gets_the_audit_of_a_hung_verifier():
+    harness = Harness(verification=ALL_AUDITS)
+    harness.add_volunteer().submit_samples(1)
+    assert harness.take_checks(1, 1, FAULTY, capacity=1).audits
+    copied_audits = []
+    for _ in range(5):
+        harness.advance_time(1)
+        harness.take_checks(0, 0, FAULTY, capacity=1)
+        copied_audits += harness.take_checks(0, 1, HEALTHY, capacity=1).audits
+    assert copied_audits
+
+
 @mark_known_issue("the ledger cannot tell a long audit from a verifier that hangs")
 def test_long_audit_leaves_the_last_slot_of_the_cell_to_other_checks():
     harness = Harness(verification=ALL_AUDITS)
