@@ -21,8 +21,9 @@ from rollex.storage.pack_file import Location, Pack
 from rollex.storage.write_monitor import WriteMonitor
 
 PACK_BYTES = 32 * 2**20
-# The unused end of a large recycled file counts as garbage, and must not trigger compaction.
-MIN_FILL_SHARE = 0.9
+# The unused end of a large recycled file counts as garbage. It must stay under the minimum of
+# `GARBAGE_RATIO_RANGE`, or compaction copies the same blobs between recycled files without end.
+MIN_FILL_SHARE = 0.95
 # Bounds the time for which one queue's write can occupy the disk ahead of another's.
 MAX_GROUP_BYTES = 4 * 2**20
 MAX_QUEUED_BYTES = 64 * 2**20

@@ -1,10 +1,17 @@
+import asyncio
+from pathlib import Path
 from typing import cast
 from unittest.mock import Mock
 
 import pytest
 
 from rollex.ledger.blobstore.maintenance import select_pack_to_compact
+from rollex.storage.blob_batch import create_blob
+from rollex.storage.disk import Disk
+from rollex.storage.pack_directory import PackDirectory
 from rollex.storage.pack_file import Pack
+from rollex.storage.pack_writer import PackWriter
+from tests.support.waiting import wait_until
 
 GB = 10**9
 
@@ -32,3 +39,32 @@ def test_garbage_may_use_the_budget_within_a_range_of_ratios(
 ) -> None:
     packs = [create_pack(live_share * GB - index) for index in range(10)]
     assert select_pack_to_compact(packs, budget_bytes) is (packs[-1] if is_compacted else None)
+
+
+@pytest.mark.parametrize("blob_share", [0.91, 0.93, 0.95])
+async def test_unused_ends_of_recycled_packs_trigger_no_compaction(
+    tmp_path: Path, blob_share: float
+) -> None:
+    file_bytes, digests = 2**20, [bytes([index]) * 32 for index in range(8)]
+    directory = PackDirectory(Disk(), tmp_path)
+    directory.max_pack_bytes = file_bytes // 32
+    writer = PackWriter(directory, "bulk", 0)
+
+    async def write_blobs(size: int) -> None:
+        for digest in digests:
+            written = asyncio.get_running_loop().create_future()
+            writer.queue_blobs([create_blob(digest, 0, bytes(size))], written.set_result)
+            assert await written is None
+        await wait_until(lambda: not any(pack.user_count for pack in directory.packs))
+
+    task = asyncio.create_task(writer.run_commits())
+    try:
+        await write_blobs(file_bytes)
+        directory.remove_blobs(digests)
+        await directory.release_packs()
+        await write_blobs(int(blob_share * file_bytes))
+        assert select_pack_to_compact(list(directory.packs), 0, directory.max_pack_bytes) is None
+    finally:
+        task.cancel()
+        await asyncio.wait([task])
+        directory.close()
