@@ -17,7 +17,7 @@ from rollex.exchange.root.checkpoints import release_excess_checkpoints
 from rollex.exchange.root.evidence import release_excess_evidence
 from rollex.exchange.root.state import PinnedArtifact, RootState
 from rollex.exchange.state import HOST_CELL_INDEX, State
-from rollex.exchange.uploads import list_uploaded_blobs
+from rollex.exchange.uploads import count_upload_only_bytes, list_uploaded_blobs
 from rollex.protocol.cells import CellReport
 from rollex.protocol.commands import CreateRun, Publication
 from rollex.protocol.errors import Reason, RefusedError
@@ -104,6 +104,15 @@ def release_excess_files(state: State) -> None:
         root.revision += 1
 
 
+def update_staged_bytes(state: State) -> None:
+    """Call it when a staging has changed, so that the next checkpoint is not counted twice."""
+    root, cell = state.root, state.cell
+    cell.reserved_staged_bytes = 0
+    if cell.rules_version >= 5 and cell.stagings and root.settings.retention.disk_limit_mb:
+        upload_bytes = sum(dict(root.checkpoint_blobs).values()) + _estimate_checkpoint_growth(root)
+        cell.reserved_staged_bytes = min(upload_bytes, count_upload_only_bytes(cell))
+
+
 def limit_evidence(state: State) -> None:
     cell, root = state.cell, state.root
     blob_limit_bytes = get_blob_limit_bytes(cell)
@@ -175,6 +184,7 @@ def _update_reserves(state: State) -> None:
     total_bytes = _estimate_upload_reserve(root, 2 * _estimate_checkpoint_growth(root))
     cell.upload_reserve_bytes = _estimate_upload_reserve(root)
     cell.growth_reserve_bytes = total_bytes - cell.upload_reserve_bytes
+    update_staged_bytes(state)
 
 
 def _count_file_bytes(root: RootState, *extra: PinnedArtifact) -> int:

@@ -2,7 +2,7 @@
 
 from itertools import islice
 
-from rollex.exchange import disk_limit
+from rollex.exchange import disk_limit, uploads
 from rollex.exchange.cell import accounts, checkpoints, claims, ticks
 from rollex.exchange.cell.admission import get_blob_limit_bytes
 from rollex.exchange.cell.attempts import list_suspected_batch_ids
@@ -38,6 +38,7 @@ from rollex.protocol.commands import (
     AddSnapshot,
     CommitBatch,
     CreateRun,
+    EndStaging,
     ImportAccounts,
     OpenSession,
     PublishVersion,
@@ -72,10 +73,13 @@ def create_run(state: State, command: CreateRun) -> None:
 
 
 def open_session(state: State, command: OpenSession) -> Resumption:
-    if state.cell.rules_version >= 5 and command.token not in state.root.learner_tokens:
+    is_new = state.cell.rules_version >= 5 and command.token not in state.root.learner_tokens
+    if is_new:
         cells.check_no_cell_is_ahead(state.root)
         disk_limit.check_new_settings(state, command.settings)
     resumption = learner.open_session(state.root, state.cell, command)
+    if is_new:
+        uploads.end_upload_stagings(state.cell)
     update_step_phase(state.root)
     update_host_cell(state)
     _release_excess_files(state)
@@ -163,6 +167,11 @@ def add_snapshot(state: State, command: AddSnapshot) -> None:
     _release_excess_files(state)
 
 
+def end_staging(state: State, command: EndStaging) -> None:
+    uploads.end_staging(state.cell, command)
+    disk_limit.update_staged_bytes(state)
+
+
 def _release_excess_files(state: State) -> None:
     if state.cell.rules_version >= 5:
         disk_limit.release_excess_files(state)
@@ -229,7 +238,10 @@ def report_cell(state: State, command: ReportCell) -> None:
 
 
 def apply_tick(state: State, command: Tick) -> bool:
+    staging_count = len(state.cell.stagings)
     has_more_work = ticks.apply_tick(state.cell, command)
+    if len(state.cell.stagings) < staging_count:
+        disk_limit.update_staged_bytes(state)
     if state.cell.rules_version >= 5:
         has_more_work |= limit_evidence_payloads(state.cell, command.limit)
     finish_moves(state)

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import Any, TypeVar
 
-from rollex.exchange import disk_limit, enrollment, hosting, moves, runs, task_changes, uploads
+from rollex.exchange import disk_limit, enrollment, hosting, moves, runs, task_changes
 from rollex.exchange.blobs import BlobState
 from rollex.exchange.cell import (
     archive,
@@ -124,7 +124,6 @@ _CELL_HANDLERS: _Handlers[CellState] = {
     commands.TakeChecks: verifiers.take_checks,
     commands.ReportVerdicts: verifiers.report_verdicts,
     commands.ClaimSamples: claims.claim_samples,
-    commands.EndStaging: uploads.end_staging,
     commands.AddBan: bans.add_ban,
     commands.FenceCommands: lambda _state, _command: None,
     commands.ReleaseSamples: batches.release_samples,
@@ -183,6 +182,7 @@ _HOST_HANDLERS: _Handlers[State] = {
     commands.PublishVersion: hosting.publish_version,
     commands.AddSnapshot: hosting.add_snapshot,
     commands.StageUploads: runs.stage_files,
+    commands.EndStaging: hosting.end_staging,
     commands.AddCheckpoint: hosting.add_checkpoint,
     commands.RecordBackup: hosting.record_backup,
     commands.ImportAccounts: hosting.import_accounts,

@@ -7,6 +7,7 @@ from rollex.exchange.cell.audit_retention import list_audit_versions
 from rollex.exchange.cell.checkpoints import describe_disk_use
 from rollex.exchange.cell.runs import end_cell_run
 from rollex.exchange.cell.updates import apply_update, check_update, get_progress
+from rollex.exchange.disk_limit import update_staged_bytes
 from rollex.exchange.root import backups, checkpoints
 from rollex.exchange.root.learner import list_ended_tokens
 from rollex.exchange.root.state import RemoteCell, RootState
@@ -70,6 +71,7 @@ def stage_files(state: State, command: StageUploads) -> None:
     if command.restart_point is None:
         blobs = checkpoints.list_artifact_blobs(state.root, command.artifacts)
         stage_uploads(state.cell, command, blobs)
+        update_staged_bytes(state)
     elif kept := checkpoints.find_checkpoint(state.root, command.restart_point):
         stage_uploads(state.cell, command, kept.blobs)
         state.cell.stagings[command.staging_id].restart_point = kept.point

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import math
 import secrets
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import cached_property, partial
 
 from msgspec import Struct
@@ -34,6 +34,8 @@ from rollex.protocol.settings import RunSettings
 from rollex.weights.files import store_file
 from rollex.weights.parallel import Buffer
 from rollex.weights.publisher import load_weights, store_delta, store_snapshot
+
+_UNSTAGED_SHARE_OF_DISK = 0.01
 
 logger = logging.getLogger(__name__)
 
@@ -196,8 +198,15 @@ class Publisher:
             return Checkpoint(version, checkpoint.digest, checkpoint.uri), []
         # A view's length and slices count its elements, which need not be bytes.
         data = checkpoint.tobytes() if isinstance(checkpoint, memoryview) else checkpoint
-        _check_checkpoint_size(self._get_disk_limit_mb(), len(data))
-        file, uploads = await store_file(uploader.put_private, data)
+        limit_mb = self._get_disk_limit_mb()
+        _check_checkpoint_size(limit_mb, len(data))
+
+        async def put_chunks(chunks: Sequence[bytes]) -> Upload:
+            if limit_mb is not None:
+                await uploader.limit_unstaged_bytes(limit_mb * 1e6 * _UNSTAGED_SHARE_OF_DISK)
+            return await uploader.put_private(chunks)
+
+        file, uploads = await store_file(put_chunks, data)
         return Checkpoint(version, file.index_digest, file), uploads
 
 

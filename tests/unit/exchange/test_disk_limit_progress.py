@@ -5,6 +5,7 @@ import re
 
 import pytest
 
+from rollex.exchange.cell.admission import count_free_bytes
 from rollex.exchange.machine import Exchange
 from rollex.exchange.root.state import RootState
 from rollex.protocol import commands
@@ -154,6 +155,35 @@ def test_checkpoint_is_due_while_it_still_fits():
         seal_step(harness, volunteer)
         assert harness.state.blobs.pinned_bytes + 370_000 <= 0.87e6 * DISK_LIMIT_MB
         harness.publish(has_checkpoint=harness.exchange.query(IsCheckpointDue()))
+
+
+@pytest.mark.parametrize("outcome", ["commit", "end", "expiry"])
+def test_staged_checkpoint_takes_its_reserve_until_the_upload_ends(outcome):
+    harness, _ = create_limited_run()
+    harness.checkpoint_bytes = 300_000
+    harness.publish()
+    free_bytes = count_free_bytes(harness.state)
+    uploads = harness.build_publication(2, True, harness.state.run_id).checkpoint_uploads
+    harness.apply(commands.StageUploads(1, uploads))
+    assert count_free_bytes(harness.state) == free_bytes
+    if outcome == "commit":
+        harness.publish()
+        free_bytes -= harness.delta_bytes
+    elif outcome == "end":
+        harness.apply(commands.EndStaging(1))
+    else:
+        harness.advance_time(301)
+    assert count_free_bytes(harness.state) == free_bytes
+
+
+def test_staged_checkpoint_evicts_no_retained_payload():
+    harness, volunteer = create_limited_run()
+    harness.checkpoint_bytes = 200_000
+    train_steps(harness, volunteer, 2)
+    retained_bytes = harness.state.blobs.retained_bytes
+    harness.apply(commands.StageUploads(1, [create_upload("upload", harness.checkpoint_bytes)]))
+    harness.advance_time()
+    assert harness.state.blobs.retained_bytes == retained_bytes > 0
 
 
 def test_new_run_is_refused_unless_two_checkpoints_fit():

@@ -1,21 +1,25 @@
 """An upload may take longer than its receipts last."""
 
 import asyncio
+import os
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from rollex.exchange.uploads import check_uploads
+from rollex.learner.batches import TrainerState
 from rollex.learner.publishing import Publisher, PublisherOptions
 from rollex.ledger.client import staging
 from rollex.ledger.replica import compactor
 from rollex.protocol.blobs import BULK_RECEIPT_LIFETIME_MS, Receipt, Upload
-from rollex.protocol.commands import BundlePayloads, StageUploads
+from rollex.protocol.commands import BundlePayloads, OpenSession, RecordBackup, StageUploads
+from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.run import PluginSpec, Problem
 from rollex.protocol.samples import SampleState
-from rollex.protocol.settings import RunSettings
+from rollex.protocol.settings import RetentionSettings, RunSettings
 from tests.support.cluster import build_trainer_state
 from tests.support.exchange import Harness, create_upload, hash_text
+from tests.support.learners import create_learner_harness
 from tests.support.volunteers import MemoryLedger, MemoryStores
 
 LIFETIME_S = BULK_RECEIPT_LIFETIME_MS / 1000
@@ -58,6 +62,46 @@ def test_the_staged_blobs_of_a_learner_that_died_are_released():
     assert hash_text("part") in harness.state.blobs.pinned
     harness.advance_time(2)
     assert hash_text("part") not in harness.state.blobs.pinned
+
+
+async def test_next_session_releases_an_interrupted_checkpoint(monkeypatch):
+    harness = await create_learner_harness(retention=RetentionSettings(disk_limit_mb=100))
+    put_blobs, uploads, is_interrupted = harness.stores.put_blobs, [], asyncio.Event()
+    receipts = [Receipt(node_index, 1, BULK_RECEIPT_LIFETIME_MS) for node_index in range(2)]
+
+    async def put_first_part(blobs, *, is_public, **_options):
+        if is_public:
+            return await put_blobs(blobs)
+        if uploads:
+            is_interrupted.set()
+            await asyncio.Future()
+        uploads.append(Upload((await put_blobs(blobs)).blobs, receipts))
+        return uploads[0]
+
+    monkeypatch.setattr(harness.stores, "put_blobs", put_first_part)
+    state = TrainerState(build_trainer_state(1).weights, os.urandom(20 * 10**6))
+    task = asyncio.ensure_future(harness.learner.publish_version(state))
+    try:
+        await is_interrupted.wait()
+        await harness.ledger.advance_time(1)
+        await harness.ledger.submit(OpenSession(-1, harness.settings))
+        # The stores delete a blob whose receipts are revoked.
+        with pytest.raises(RefusedError, match=Reason.INVALID_RECEIPT):
+            check_uploads(harness.state, uploads)
+    finally:
+        task.cancel()
+        await asyncio.gather(task, return_exceptions=True)
+
+
+def test_session_ends_no_staging_of_a_reader_and_none_when_repeated():
+    harness = Harness()
+    harness.apply(StageUploads(1, [], [harness.root.artifacts[0].artifact]))
+    harness.apply(RecordBackup(2, is_complete=False, kept_count=1))
+    harness.apply(StageUploads(3, [create_upload("earlier")]))
+    harness.apply(OpenSession(-1, harness.settings))
+    harness.apply(StageUploads(4, [create_upload("later")]))
+    harness.apply(OpenSession(-1, harness.settings))
+    assert list(harness.state.stagings) == [1, 2, 4]
 
 
 async def test_bundles_of_one_page_may_outlast_their_receipts(monkeypatch):

@@ -76,7 +76,7 @@ def enforce_retention(state: CellState, limit: int) -> bool:
     max_age_ms = int(retention.payload_age_hours * 3_600_000)
     if state.has_released_rules:
         return released_retention.enforce_retention(state, free_bytes, max_age_ms, limit)
-    free_bytes -= state.blobs.permanent_bytes
+    free_bytes += state.reserved_staged_bytes - state.blobs.permanent_bytes
     max_bytes = int(max(0, min(retention.payload_limit_mb * 1e6, free_bytes)))
     return state.blobs.enforce_retention(state.time_ms, max_bytes, max_age_ms, limit)
 
@@ -117,7 +117,7 @@ def count_free_bytes(state: CellState) -> float:
     blobs = state.blobs
     used_bytes = blobs.pinned_bytes + blobs.permanent_bytes + lease_count * state.mean_payload_size
     reserved_bytes = state.upload_reserve_bytes + state.growth_reserve_bytes
-    return get_blob_limit_bytes(state) - used_bytes - reserved_bytes
+    return get_blob_limit_bytes(state) - used_bytes - reserved_bytes + state.reserved_staged_bytes
 
 
 def _has_assigned_backlog(state: CellState, cutoff_ms: int) -> bool:

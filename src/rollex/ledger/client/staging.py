@@ -43,6 +43,11 @@ class Uploader:
     async def put_private(self, blobs: Sequence[bytes]) -> Upload:
         return await self._upload_blobs(blobs, is_public=False)
 
+    async def limit_unstaged_bytes(self, max_bytes: float) -> None:
+        """The ledger can release an interrupted upload's blobs only if they are staged."""
+        if sum(size for upload in self.unstaged_uploads for _, size in upload.blobs) > max_bytes:
+            await self._stage_uploads()
+
     async def _upload_blobs(self, blobs: Sequence[bytes], *, is_public: bool) -> Upload:
         """Once a put has outlasted the receipt of its first blob, stage each blob separately."""
         if not self._is_link_slow or len(blobs) <= 1:

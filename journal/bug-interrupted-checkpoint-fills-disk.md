@@ -1,0 +1,21 @@
+# An interrupted checkpoint upload stopped training for five minutes
+
+**Found by** an independent model tester of storage.
+
+**How it showed.** With a disk and limit of 200 MB, a trainer was killed at 70% of a 76 MB checkpoint, which differed on replay. The stores filled, and training stopped for 302 s.
+
+**Cause.** A store keeps an uploaded blob until its receipt expires or is revoked. The ledger did not know the abandoned chunks, so parts of three checkpoints were on disk.
+
+**Fix.** Under `disk_limit_mb`, the learner stages what it has uploaded before a checkpoint's next put, once that exceeds 1% of the limit.
+A new session ends the stagings of all uploads, which revokes their receipts. The same case now reaches version 3 in 6 s.
+
+**Why it loses nothing.** The new session does only what the stagings' expiry does. A blob with another pin stays, and so do the stagings of backups and other readers.
+A command that names a released blob is refused with `invalid_receipt`, and its sender uploads again. The stores' rule for deletion is unchanged.
+
+**Not covered.** The put in flight (16 MiB), up to 1% of the limit, and unstaged weights stay for five minutes after each interruption. That can still fill a disk of about 100 MB
+whose checkpoint is near the largest allowed; this is from the sizes, and was not run.
+
+**Cost.** About one more log entry for each 1% of the limit that a checkpoint takes, and none for a checkpoint of 16 MiB or less.
+A new session makes the archiver repeat an upload that has run for over 30 s.
+
+**Tests.** `test_next_session_releases_an_interrupted_checkpoint`, `test_session_ends_no_staging_of_a_reader_and_none_when_repeated`, and tests/reproductions/storage/interrupted_checkpoint_fills_disk.py.
