@@ -29,8 +29,7 @@ up to the largest size that the limit allows, and the learner refuses a larger c
 the first grown checkpoint. So admission reserves it twice, and steps before the first checkpoint may be minimal.
 
 **Not covered.** The reserve is an estimate. The upload of a checkpoint that grows by much more waits if the disk cannot hold it.
-In the state machine, a backlog leaves no room for a large snapshot; that test is expected to fail. An interrupted upload stays until its receipts expire: with a disk and limit of 200 MB,
-a trainer that was killed at 70% of a 76 MB checkpoint, which differed on replay, stopped training for 302 s. No fix was tried for that.
+In the state machine, a backlog leaves no room for a large snapshot; that test is expected to fail. An interrupted upload is [another bug](bug-interrupted-checkpoint-fills-disk.md).
 A running backup's files and the log are not bounded by the limit.
 
 **Cost.** A limit under about 2.5 times a checkpoint's size is refused, and near it fewer samples are admitted. A full store may copy up to twice as much in compaction, which was not measured.

@@ -77,7 +77,7 @@ def is_checkpoint_due(state: State, _query: IsCheckpointDue) -> bool:
     # The next version adds a delta, and a snapshot may arrive in the background at any time.
     latest = {pinned.artifact.base_version is None: pinned for pinned in root.artifacts}
     artifact_bytes = sum(pinned.artifact.file.size for pinned in latest.values())
-    artifact_bytes += state.cell.growth_reserve_bytes // 2
+    artifact_bytes += state.cell.growth_reserve_bytes
     route_bytes = sum(p.artifact.file.size for p in artifacts.list_checkpoint_only_artifacts(root))
     return checkpoints.is_checkpoint_due(state.cell, artifact_bytes, route_bytes) or any(
         report.is_checkpoint_due for report in _list_reports(root)

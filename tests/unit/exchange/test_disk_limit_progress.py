@@ -229,6 +229,38 @@ def test_possible_growth_of_checkpoint_0_refuses_no_version():
     assert harness.exchange.query(IsCheckpointDue())
 
 
+def create_run_with_growth_reserve():
+    harness, _ = create_limited_run(max_batch_samples=1000)
+    harness.end_run()
+    harness.checkpoint_bytes = 110_000
+    harness.create_next_run()
+    assert count_free_bytes(harness.state) <= 0
+    return harness, harness.add_volunteer()
+
+
+def test_checkpoint_is_due_if_the_growth_reserve_stops_leases():
+    harness, volunteer = create_run_with_growth_reserve()
+    seal_step(harness, volunteer)
+    assert harness.exchange.query(IsCheckpointDue())
+    harness.publish()
+    seal_step(harness, volunteer)
+    assert not harness.exchange.query(IsCheckpointDue())
+
+
+def test_waiting_trainer_gets_samples_at_once_while_one_grown_checkpoint_fits():
+    harness, volunteer = create_run_with_growth_reserve()
+    sealed_count = 0
+    for _ in range(10):
+        harness.claim_samples(0, min_count=STEP_SAMPLE_COUNT)
+        deliver_samples(harness, volunteer, 1000)
+        sealed_count += len(harness.consume())
+    assert sealed_count == 40
+    harness.checkpoint_bytes = 380_000
+    for _ in range(2):
+        assert harness.state.blobs.pinned_bytes + 380_000 <= 0.87e6 * DISK_LIMIT_MB
+        harness.publish()
+
+
 def test_late_rank_gets_its_share_after_another_has_taken_the_whole_backlog():
     harness, volunteer = create_limited_run(max_batch_samples=1000)
     assert deliver_samples(harness, volunteer, 1000) == 100

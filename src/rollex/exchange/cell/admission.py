@@ -148,13 +148,14 @@ def _is_step_short_of_tasks(state: CellState) -> bool:
 def _is_claim_short_of_tasks(state: CellState) -> bool:
     """Return whether a trainer with its own batching may need more than `min_batch_samples`.
 
-    One whose steps end on a timer reports waiting too, so the step must be overdue.
+    One whose steps end on a timer reports waiting too, so the step must be overdue, unless one
+    grown checkpoint still fits: it releases the step's samples before the second is uploaded.
     """
     step, settings, task_count = state.step, state.settings, state.unfinished_task_count
     unclaimed_count = task_count - state.state_counts[CLAIMED]
     return (
         step.awaited_count > 0
-        and is_step_overdue(state)
+        and (is_step_overdue(state) or count_free_bytes(state) > -state.growth_reserve_bytes / 2)
         and unclaimed_count < max(step.awaited_count, settings.min_batch_samples)
         and sum(step.lag_counts) + task_count < settings.max_batch_samples
     )
