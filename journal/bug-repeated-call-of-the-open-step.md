@@ -11,7 +11,8 @@ that the restart would repeat the step's later calls too.
 **Fix.** The root keeps the digests of the open step's calls. Each later learner may repeat each of them once, without effect, until it makes a new call
 of that method. Ignoring every equal call was rejected: a trainer that sets A, B and A, and crashes before the third call, would stay at B.
 Another tester showed that startup calls of `set_problem_weights` did just that (tests/reproductions/rewards/restored_startup_weight_is_dropped.py).
-Such a call is now new once its learner has set those weights otherwise, or has repeated each equal call of the open step.
+Such a call now sets the keys that its own learner has set otherwise, and is new once that learner has repeated every call of the open step.
+A first attempt applied all of its keys. A third tester showed that a second rank's repeat then undid every later change (tests/reproductions/operator/second_rank_undoes_later_change.py).
 That tester also noticed that startup calls A, B, A of `change_task` overrode a later change when repeated: the learner's own repeat of A counted as a launch in between.
 
 **Cost.** Two lists of at most 4,096 digests in the root's state.

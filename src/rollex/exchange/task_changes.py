@@ -112,11 +112,18 @@ def set_problem_weights(state: State, command: SetProblemWeights) -> None:
     calls, digest = root.open_step_weight_calls, command.call_digest
     step_epoch = command.epoch if digest and not command.is_replayed else None
     step_call = _find_open_step_call(calls, root.version, digest, step_epoch)
-    if not step_call and any(each.step == root.version and each.digest == digest for each in calls):
-        # This learner has already repeated each equal call of the open step.
+    step_calls = [call for call in calls if call.step == root.version]
+    has_repeated_all = all(call.last_epoch == step_epoch for call in step_calls)
+    if has_repeated_all and any(call.digest == digest for call in step_calls):
         is_repeated = False
     if command.is_replayed or is_repeated or step_call:
-        weights = {index: weights[index] for index in weights if index not in root.problem_weights}
+        # A learner may undo its own startup call.
+        weights = {
+            index: weight
+            for index, weight in weights.items()
+            if index not in root.problem_weights
+            or (not step_call and root.startup_weight_epochs.get(index, 0) == step_epoch)
+        }
     _check_drawable(state, _resolve_schedule(root, root.task_schedule.changes), weights)
     _record_weight_call(root, command, is_repeated)
     if step_call or not is_repeated:
@@ -189,8 +196,7 @@ def _is_repeated_weight_call(root: RootState, command: SetProblemWeights) -> boo
     call = root.startup_weight_calls.get(command.call_digest)
     if not command.is_startup or call is None or call.applied_epoch == command.epoch:
         return False
-    max_epoch = min(call.last_epoch, command.epoch - 1)
-    return all(root.startup_weight_epochs.get(key, 0) <= max_epoch for key in command.weights)
+    return all(root.startup_weight_epochs.get(key, 0) <= call.last_epoch for key in command.weights)
 
 
 def _record_weight_call(root: RootState, command: SetProblemWeights, is_repeated: bool) -> None:
@@ -232,18 +238,24 @@ def _get_startup_epoch(call: TaskChangeCall, command: ChangeTask) -> int:
 def _find_original_change(root: RootState, command: ChangeTask) -> TaskChange:
     """Return the change of an immediate startup call with the `from_version` of its first launch.
 
-    The call is new if this learner, or one in between, started with other values.
+    The call is new if a learner in between started with other values. If this learner has set some
+    of its keys since, it is a new change of only those.
     """
+    own_values: dict[str, Any] = {}
     values, other_startup_epoch = command.change.get_values(), 1
     for call in reversed(root.step_changes):
         if not call.is_immediate:
             continue
         call_values = call.change.get_values()
         if call_values == values and call.startup_epoch >= other_startup_epoch:
-            return call.change
+            own_values = _omit_overridden(values, _omit_overridden(values, own_values))
+            return (
+                TaskChange(command.change.from_version, **own_values) if own_values else call.change
+            )
         if _omit_overridden(values, call_values) != values:
             if call.epoch == command.epoch:
-                break
+                own_values = merge_tables(own_values, call_values)
+                continue
             other_startup_epoch = max(other_startup_epoch, _get_startup_epoch(call, command))
     return command.change
 

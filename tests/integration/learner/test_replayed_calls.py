@@ -219,6 +219,40 @@ async def test_a_repeated_call_of_the_open_step_leaves_later_values(
         assert harness.root.task_schedule.changes[-1].max_tokens == expected
 
 
+async def test_second_rank_repeats_startup_calls_without_undoing_other_keys():
+    """The ledger sees the calls of two ranks as one learner's A, X, A, X."""
+    harness = await create_learner_harness()
+
+    async def make_startup_calls():
+        for _ in range(2):
+            await harness.learner.change_task(temperature=0.8, max_tokens=8)
+            await harness.learner.change_task(max_tokens=2 + harness.learner.step)
+            await harness.learner.set_problem_weights({3: 1, 4: 1})
+            await harness.learner.set_problem_weights({4: 2 + harness.learner.step})
+
+    await make_startup_calls()
+    await harness.publish_version()
+    await harness.learner.change_task(temperature=0.5)
+    await harness.learner.set_problem_weights({3: 0})
+    await harness.publish_version()
+    await harness.restart_learner()
+    await make_startup_calls()
+    values = {}
+    for change in harness.root.task_schedule.changes:
+        values |= change.get_values()
+    assert values == {"temperature": 0.5, "max_tokens": 4}
+    assert [*map(harness.state.problem_weights.get_weight, (3, 4))] == [0, quantize_weight(4)]
+
+
+async def test_added_rank_repeats_a_startup_call_of_the_open_step():
+    harness = await create_learner_harness()
+    for weights in ((1, 0), (1, 1)):
+        await harness.restart_learner()
+        for weight in weights:
+            await harness.learner.set_problem_weights({3: weight})
+    assert harness.state.problem_weights.get_weight(3) == 0
+
+
 @pytest.mark.xfail(strict=True, reason="a new call ends the repeats of the open step")
 async def test_a_new_call_for_another_problem_does_not_end_the_repeats():
     harness = await create_learner_harness()
