@@ -43,6 +43,8 @@ _MAX_READ_COUNT = 8
 _PAYLOADS_PER_READ = 32
 # A cell that is cut off from the root answers no read of samples, and must still ban.
 _READ_TIMEOUT_S = 3.0
+# Payloads are in the cell's own stores, and their read can take several round trips.
+_PAYLOAD_READ_TIMEOUT_S = 10.0
 _REPORT_TIMEOUT_S = 10.0
 # A faulty peer may suspect thousands of samples at once.
 _REFUTATION_CHECK_INTERVAL_S = 1.0
@@ -304,7 +306,8 @@ class Controls:
         )
         if kept := [s for s in samples if s.payload_digest not in deleted_digests]:
             samples = kept
-            payloads = await _limit_wait(read_check_payloads(self._ledger, self._blobs, samples))
+            async with asyncio.timeout(_PAYLOAD_READ_TIMEOUT_S):
+                payloads = await read_check_payloads(self._ledger, self._blobs, samples)
         elif can_read_bundles:
             # This first waits for the status of every node.
             payloads = await _limit_wait(read_retained_payloads(self._ledger, self._blobs, samples))

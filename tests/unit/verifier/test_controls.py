@@ -16,9 +16,12 @@ from tests.support.virtual_time import VirtualLoop
 SAMPLE_COUNT = 1000
 
 
-@pytest.mark.parametrize(("claimed_count", "latency_s"), [(SAMPLE_COUNT, 2), (2, 0)])
+@pytest.mark.parametrize(
+    ("claimed_count", "latency_s", "payload_latency_s"),
+    [(SAMPLE_COUNT, 2, 2), (SAMPLE_COUNT, 2, 6), (2, 0, 0)],
+)
 def test_controls_fail_despite_a_slow_link_or_unclaimed_scores(
-    monkeypatch, claimed_count, latency_s
+    monkeypatch, claimed_count, latency_s, payload_latency_s
 ):
     fields = {"state": SampleState.CONSUMED, "reward": 1.0, "encoded_environment": b""}
     samples = [
@@ -31,7 +34,7 @@ def test_controls_fail_despite_a_slow_link_or_unclaimed_scores(
 
     async def read_payloads(_ledger, _blobs, requested):
         claims = [Mock(score=1.0 if s.sample_id < claimed_count else None) for s in requested]
-        return await asyncio.sleep(latency_s, claims)
+        return await asyncio.sleep(payload_latency_s, claims)
 
     monkeypatch.setattr(controls, "read_samples", read_samples)
     monkeypatch.setattr(controls, "read_check_payloads", read_payloads)
