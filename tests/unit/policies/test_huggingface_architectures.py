@@ -9,6 +9,9 @@ from rollex.policies.interface import Agreement, GenerationRequest
 from rollex.protocol.errors import RefusedError
 from rollex.protocol.run import PluginSpec, SamplingParameters
 from tests.support.stepwise import check_stepwise_policy
+
+pytest.importorskip("rollex.policies.huggingface", exc_type=ImportError)
+
 from tests.unit.policies.test_huggingface import REQUESTS, create_policy, create_weights
 
 SMALL = {"num_key_value_heads": 2, "intermediate_size": 32, "pad_token_id": 0}

@@ -11,6 +11,9 @@ from rollex.policies.interface import GenerationRequest
 from rollex.protocol.payloads import FinishReason, Generation, Payload, encode_payload
 from rollex.protocol.run import PluginSpec, Problem, SamplingParameters
 from tests.support.plugins import ScriptedPolicy
+
+pytest.importorskip("rollex.policies.huggingface", exc_type=ImportError)
+
 from tests.unit.policies.test_huggingface import create_policy, tokenizers
 
 
