@@ -12,8 +12,9 @@ A new session ends the stagings of all uploads, which revokes their receipts. Th
 **Why it loses nothing.** The new session does only what the stagings' expiry does. A blob with another pin stays, and so do the stagings of backups and other readers.
 A command that names a released blob is refused with `invalid_receipt`, and its sender uploads again. The stores' rule for deletion is unchanged.
 
-**Not covered.** The put in flight (16 MiB), up to 1% of the limit, and unstaged weights stay for five minutes after each interruption. That can still fill a disk of about 100 MB
-whose checkpoint is near the largest allowed; this is from the sizes, and was not run.
+**Not covered.** The put in flight (16 MiB), up to 1% of the limit, and unstaged weights stay for five minutes after each interruption.
+With a disk and limit of 100 MB, a 38 MB checkpoint recovered in 5 s (3 runs), but one of 42 MB had not after 40 s (2 runs). The test's second case is expected to fail.
+The ledger does not know those blobs, so a fix must revoke receipts by session, which changes the stores' rule for deletion. It was not tried.
 
 **Cost.** About one more log entry for each 1% of the limit that a checkpoint takes, and none for a checkpoint of 16 MiB or less.
 A new session makes the archiver repeat an upload that has run for over 30 s.

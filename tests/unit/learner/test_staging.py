@@ -19,6 +19,7 @@ from rollex.protocol.samples import SampleState
 from rollex.protocol.settings import RetentionSettings, RunSettings
 from tests.support.cluster import build_trainer_state
 from tests.support.exchange import Harness, create_upload, hash_text
+from tests.support.known_issues import mark_known_issue
 from tests.support.learners import create_learner_harness
 from tests.support.volunteers import MemoryLedger, MemoryStores
 
@@ -64,7 +65,10 @@ def test_the_staged_blobs_of_a_learner_that_died_are_released():
     assert hash_text("part") not in harness.state.blobs.pinned
 
 
-async def test_next_session_releases_an_interrupted_checkpoint(monkeypatch):
+@pytest.mark.parametrize(
+    "put_index", [0, pytest.param(1, marks=mark_known_issue("the put in flight is never staged"))]
+)
+async def test_next_session_releases_an_interrupted_checkpoint(monkeypatch, put_index):
     harness = await create_learner_harness(retention=RetentionSettings(disk_limit_mb=100))
     put_blobs, uploads, is_interrupted = harness.stores.put_blobs, [], asyncio.Event()
     receipts = [Receipt(node_index, 1, BULK_RECEIPT_LIFETIME_MS) for node_index in range(2)]
@@ -72,10 +76,10 @@ async def test_next_session_releases_an_interrupted_checkpoint(monkeypatch):
     async def put_first_part(blobs, *, is_public, **_options):
         if is_public:
             return await put_blobs(blobs)
-        if uploads:
+        uploads.append(Upload((await put_blobs(blobs)).blobs, receipts))
+        if len(uploads) > 1:
             is_interrupted.set()
             await asyncio.Future()
-        uploads.append(Upload((await put_blobs(blobs)).blobs, receipts))
         return uploads[0]
 
     monkeypatch.setattr(harness.stores, "put_blobs", put_first_part)
@@ -86,8 +90,9 @@ async def test_next_session_releases_an_interrupted_checkpoint(monkeypatch):
         await harness.ledger.advance_time(1)
         await harness.ledger.submit(OpenSession(-1, harness.settings))
         # The stores delete a blob whose receipts are revoked.
+        assert not harness.state.blobs.list_unrevoked_receipts(uploads[put_index])
         with pytest.raises(RefusedError, match=Reason.INVALID_RECEIPT):
-            check_uploads(harness.state, uploads)
+            check_uploads(harness.state, [uploads[put_index]])
     finally:
         task.cancel()
         await asyncio.gather(task, return_exceptions=True)
