@@ -20,7 +20,7 @@ from rollex.protocol.commands import (
 )
 from rollex.protocol.envelopes import RULES_VERSION, Origin
 from rollex.protocol.errors import Reason, RefusedError
-from rollex.protocol.queries import ListNeededCheckpoints, ListRestartPoints
+from rollex.protocol.queries import ListNeededCheckpoints, ListRestartPoints, ListWorkers
 from rollex.protocol.settings import RetentionSettings
 from tests.support.checkpoints import CheckpointHarness
 from tests.support.volunteers import MemoryLedger
@@ -403,3 +403,21 @@ def test_upgrade_between_runs_offers_only_the_points_of_the_last_run(
     assert len(other_points) == earlier_run_count * is_checkpoint_lost
     for point in other_points:
         harness.end_run(start=point)
+
+
+@pytest.mark.parametrize(
+    "rules_version",
+    [
+        RULES_VERSION,
+        pytest.param(4, marks=pytest.mark.xfail(strict=True, reason="0.5.0 discarded the count")),
+    ],
+)
+def test_worker_keeps_the_count_of_its_samples_in_ended_runs(rules_version):
+    harness = CheckpointHarness(rules_version=rules_version)
+    harness.add_volunteer().submit_samples(2)
+    harness.verify_all()
+    harness.consume()
+    harness.publish()
+    harness.end_run()
+    [worker] = harness.exchange.query(ListWorkers())
+    assert worker.ended_runs_consumed_count == 2
