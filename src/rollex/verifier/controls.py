@@ -144,8 +144,11 @@ class Controls:
         score: float,
         checks: AssignedChecks,
         slot: AbstractAsyncContextManager[None] | None = None,
-    ) -> None:
-        """`score` is this verifier's for `failed`. `slot` is acquired only after the search."""
+    ) -> bool:
+        """Return whether a control passes.
+
+        `score` is this verifier's for `failed`. `slot` is acquired only after the search.
+        """
         failed_score = checks.failed_control_score
         is_required = failed_score is not None and self._max_passed_score <= score <= failed_score
         if failed_score is not None and self._max_passed_score <= failed_score < score:
@@ -183,7 +186,7 @@ class Controls:
         rescore = partial(rescore_samples, self._runner, self._problems)
         report = ReportVerdicts(self._verifier_id, [], failed_control_score=score)
         async with slot or nullcontext():
-            await self._check_controls(controls, rescore, report, is_required)
+            return await self._check_controls(controls, rescore, report, is_required)
 
     async def check_refutation(self, disputed: Sample, passed: Verdict) -> Verdict:
         """Return `passed`, which contradicts an overclaim, or an error if low scores rise too."""

@@ -253,18 +253,21 @@ class _Verifier:
                 and not checks.is_sole_scorer
                 and _find_unconfirmed_failure(checks, False, [verdict])
             ):
-                confirmations.append(self._confirm_overclaim(checks, sample, verdict))
+                confirmations.append(self._confirm_overclaim(checks, sample, payload, verdict))
             else:
                 self._finish_check(verdict)
         if prefix_audits or confirmations:
             await asyncio.gather(*prefix_audits, *confirmations)
 
     async def _confirm_overclaim(
-        self, checks: AssignedChecks, sample: Sample, failure: Verdict
+        self, checks: AssignedChecks, sample: Sample, payload: bytes, failure: Verdict
     ) -> None:
         """Report `failure` after its controls. Their search must not delay other checks."""
         self._open_counts[False] -= 1
-        await self._controls.check_scorer(sample, failure.reward, checks, self._slots.semaphore)
+        if await self._controls.check_scorer(sample, failure.reward, checks, self._slots.semaphore):
+            rescore = partial(rescore_samples, self._runner, self._problems)
+            async with self._slots.semaphore:
+                [failure] = await _repeat_failures([sample], [payload], [failure], rescore)
         self._add_verdict(failure)
 
     async def _recheck_sole_failures(
@@ -321,7 +324,9 @@ class _Verifier:
                     if verdict.outcome is Outcome.FAIL and is_first:
                         self._add_verdict(create_suspicion(verdict))
                 score = verdicts[samples.index(failed)].reward
-                await self._controls.check_scorer(failed, score, checks)
+                if await self._controls.check_scorer(failed, score, checks):
+                    rescore = partial(rescore_samples, self._runner, self._problems)
+                    verdicts = await _repeat_failures(samples, payloads, verdicts, rescore)
             for index, (sample, verdict) in enumerate(zip(samples, verdicts, strict=True)):
                 is_disputed = sample.sample_id in checks.confirming_rescore_ids
                 if is_disputed and verdict.outcome is Outcome.PASS:
@@ -395,8 +400,10 @@ class _Verifier:
                 self._add_verdict(verdicts[index])
             for index in repeated_indexes.values():
                 [verdicts[index]] = await run_audits([samples[index]], [payloads[index]])
-            if failed := _find_unconfirmed_failure(checks, True, verdicts):
-                await self._controls.check_policy(failed, use_version, checks)
+            failed = _find_unconfirmed_failure(checks, True, verdicts)
+            if failed and await self._controls.check_policy(failed, use_version, checks):
+                reexecute = partial(reexecute_samples, self._runner, use_version, self._problems)
+                verdicts = await _repeat_failures(samples, payloads, verdicts, reexecute)
         return verdicts
 
     async def _check_detects_forgery(
@@ -441,6 +448,25 @@ class _Verifier:
         tally = collections.Counter((verdict.is_audit, verdict.outcome) for verdict in verdicts)
         for (is_audit, outcome), verdict_count in tally.items():
             _VERDICTS.labels("audit" if is_audit else "rescore", outcome.value).inc(verdict_count)
+
+
+async def _repeat_failures(
+    samples: list[Sample],
+    payloads: list[bytes],
+    verdicts: list[Verdict],
+    run_check: Callable[[list[Sample], list[bytes]], Awaitable[list[Verdict]]],
+) -> list[Verdict]:
+    """Make errors of the failures that pass now: a fault may have ended before the controls."""
+    results = [*verdicts]
+    for index, (sample, payload) in enumerate(zip(samples, payloads, strict=True)):
+        if verdicts[index].outcome is Outcome.FAIL:
+            # The failure stands, or a forger could escape by making the check raise an error.
+            with suppress(RollexError):
+                [repeat] = await run_check([sample], [payload])
+                if repeat.outcome is Outcome.PASS:
+                    detail = "the check failed, and passed after the controls"
+                    results[index] = create_verdict(sample, repeat.is_audit, Outcome.ERROR, detail)
+    return results
 
 
 def _is_sole_verifier(checks: AssignedChecks, is_audit: bool) -> bool:

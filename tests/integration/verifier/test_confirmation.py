@@ -428,6 +428,35 @@ async def test_search_for_controls_of_a_confirmation_delays_no_other_check(monke
                 await wait_until(lambda: state.bans)
 
 
+@pytest.mark.parametrize("verifier_count", [1, 2])
+@pytest.mark.parametrize("check", ["audits", "scores"])
+async def test_fault_that_ends_before_the_controls_bans_nobody(
+    monkeypatch, caplog, check, verifier_count
+):
+    results, find_controls = [], Controls._find_controls
+
+    async def end_fault_and_find_controls(*arguments):
+        results.clear()
+        return await find_controls(*arguments)
+
+    monkeypatch.setattr(Controls, "_find_controls", end_fault_and_find_controls)
+    async with (
+        open_memory_cluster(verification=ALL_AUDITS) as cluster,
+        contextlib.AsyncExitStack() as stack,
+    ):
+        state, volunteer = cluster.state, cluster.add_volunteer()
+        for _ in range(verifier_count):
+            await stack.enter_async_context(run_scripted_verifier(cluster, **{check: results}))
+        await wait_until(lambda: len(state.verifiers) == verifier_count)
+        await volunteer.submit_samples()
+        await wait_until(lambda: count_decided_samples(state))
+        results += [MISMATCH] * 2 if check == "audits" else [Score(-1.0)] * 2 * verifier_count
+        await volunteer.submit_samples()
+        await wait_until(lambda: state.bans or "passed after the controls" in caplog.text)
+        await wait_until(lambda: state.bans or count_decided_samples(state) == 2)
+        assert not state.bans
+
+
 async def test_mismatch_bans_nobody_if_the_controls_are_doubtful():
     async with (
         open_memory_cluster(verification=ALL_AUDITS) as cluster,

@@ -326,16 +326,20 @@ def test_check_that_awaits_another_verifier_does_not_stop_admission(scenario, ou
     assert scenario.state.long_audit_task_count == 1
 
 
-def test_last_slot_gets_the_audit_of_a_hung_verifier():
+@pytest.mark.parametrize("worker_count", [1, 4])
+def test_last_slot_gets_the_audit_of_a_hung_verifier(worker_count):
     harness = Harness(verification=ALL_AUDITS)
-    harness.add_volunteer().submit_samples(1)
-    assert harness.take_checks(1, 1, FAULTY, capacity=1).audits
+    for _ in range(worker_count):
+        harness.add_volunteer().submit_samples(1)
+    harness.rescore_all()
+    assert len(harness.take_checks(0, 64, FAULTY, capacity=1).audits) == worker_count
     copied_audits = []
     for _ in range(5):
         harness.advance_time(1)
         harness.take_checks(0, 0, FAULTY, capacity=1)
-        copied_audits += harness.take_checks(0, 1, HEALTHY, capacity=1).audits
-    assert copied_audits
+        copied_audits += harness.take_checks(0, 64, HEALTHY, capacity=1).audits
+        assert not harness.state.is_verification_behind
+    assert len(copied_audits) == worker_count
 
 
 @mark_known_issue("the ledger cannot tell a long audit from a verifier that hangs")

@@ -81,6 +81,19 @@ async def test_overclaims_share_a_recent_search_for_controls(
     assert read_samples.await_count == expected_count
 
 
+@mark_known_issue("each confirmation repeats a search whose read has failed")
+async def test_queued_overclaims_wait_for_only_one_failed_search(monkeypatch):
+    async def time_out(*_):
+        await asyncio.sleep(0)
+        raise TimeoutError
+
+    monkeypatch.setattr(controls, "read_samples", read_samples := AsyncMock(side_effect=time_out))
+    subject = controls.Controls(Mock(), Mock(), Mock(), [], verifier_id=1)
+    failed, checks = Mock(sample_id=1), Mock(failed_control_score=None)
+    await asyncio.gather(*(subject.check_scorer(failed, 0.5, checks) for _ in range(3)))
+    assert read_samples.await_count == 1
+
+
 async def is_scorer_accepted(monkeypatch, rows, score=0.0, failed_control_score=None):
     """Check the scorer for the last of `rows`, each of which has the fields of one sample."""
     defaults = {"problem_index": 0, "encoded_environment": b"", "is_deleted": False}
