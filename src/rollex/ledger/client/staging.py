@@ -62,7 +62,8 @@ class Uploader:
             upload = await self._upload_blobs([blob], is_public=is_public)
             await self._stage_uploads()
             staged_blobs += upload.blobs
-        return Upload(staged_blobs, upload.receipts)
+        # No receipt covers all of them, so the ledger accepts them only while they are staged.
+        return Upload(staged_blobs, [])
 
 
 @contextlib.asynccontextmanager
