@@ -13,7 +13,8 @@ of that method. Ignoring every equal call was rejected: a trainer that sets A, B
 Another tester showed that startup calls of `set_problem_weights` did just that (tests/reproductions/rewards/restored_startup_weight_is_dropped.py).
 Such a call now sets the keys that its own learner has set otherwise, and is new once that learner has repeated every call of the open step.
 A first attempt applied all of its keys. A third tester showed that a second rank's repeat then undid every later change (tests/reproductions/operator/second_rank_undoes_later_change.py).
-That tester also noticed that startup calls A, B, A of `change_task` overrode a later change when repeated: the learner's own repeat of A counted as a launch in between.
+A fourth showed that a repeat without effect still counted as setting its keys, and that a learner's own call counted as a launch in between (repeated_startup_weights_undo_later_call.py, beside it).
+The second tester also noticed that startup calls A, B, A of `change_task` overrode a later change when repeated: the learner's own repeat of A counted as a launch in between.
 
 **Cost.** Two lists of at most 4,096 digests in the root's state.
 

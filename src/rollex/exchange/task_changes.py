@@ -125,7 +125,9 @@ def set_problem_weights(state: State, command: SetProblemWeights) -> None:
             or (not step_call and root.startup_weight_epochs.get(index, 0) == step_epoch)
         }
     _check_drawable(state, _resolve_schedule(root, root.task_schedule.changes), weights)
-    _record_weight_call(root, command, is_repeated)
+    _record_weight_call(
+        root, replace(command, weights=weights) if step_call else command, is_repeated
+    )
     if step_call or not is_repeated:
         _record_open_step_call(calls, root.version, digest, step_epoch)
     for index, weight in weights.items():
@@ -196,7 +198,8 @@ def _is_repeated_weight_call(root: RootState, command: SetProblemWeights) -> boo
     call = root.startup_weight_calls.get(command.call_digest)
     if not command.is_startup or call is None or call.applied_epoch == command.epoch:
         return False
-    return all(root.startup_weight_epochs.get(key, 0) <= call.last_epoch for key in command.weights)
+    epochs = (root.startup_weight_epochs.get(key, 0) for key in command.weights)
+    return not any(call.last_epoch < epoch < command.epoch for epoch in epochs)
 
 
 def _record_weight_call(root: RootState, command: SetProblemWeights, is_repeated: bool) -> None:

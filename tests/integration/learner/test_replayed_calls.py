@@ -244,6 +244,24 @@ async def test_second_rank_repeats_startup_calls_without_undoing_other_keys():
     assert [*map(harness.state.problem_weights.get_weight, (3, 4))] == [0, quantize_weight(4)]
 
 
+@pytest.mark.parametrize(
+    ("has_published", "calls"),
+    [(False, [{3: 1, 4: 1}, {3: 0}] * 2), (True, [{4: 2}, {3: 1, 4: 1}])],
+)
+async def test_other_startup_calls_do_not_make_a_repeat_undo_a_later_weight(has_published, calls):
+    harness = await create_learner_harness()
+    await harness.learner.set_problem_weights({3: 1, 4: 1})
+    await harness.publish_version()
+    for _ in range(2):
+        await harness.learner.set_problem_weights({3: 0})
+    if has_published:
+        await harness.publish_version()
+    await harness.restart_learner()
+    for weights in calls:
+        await harness.learner.set_problem_weights(weights)
+        assert harness.state.problem_weights.get_weight(3) == 0
+
+
 async def test_added_rank_repeats_a_startup_call_of_the_open_step():
     harness = await create_learner_harness()
     for weights in ((1, 0), (1, 1)):
