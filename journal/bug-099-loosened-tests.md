@@ -13,7 +13,12 @@ An independent model tester found these in the commit history. Checks had been r
 | The races had three rounds instead of five | They have five | `python -m tests.integration.promises.cell_races` |
 | `tests/history_check` accepted any exit code of a verifier with injected errors | It accepts only 1 | |
 
-Still open:
+`exhaustion` keeps batches of 4,200 and 512 releases per connection. The earlier 2,800 and 4,096 were tried once each on 11 to 14 cores of a busy machine:
 
-- `exhaustion` keeps batches of 4,200 and 512 releases per connection. One run with the earlier 2,800 and 4,096, on three
-  shared cores, was void: its scheduling delay was 1,221 ms. It needs about ten cores.
+| Run | Goodput per hour | Token efficiency |
+|---|---|---|
+| 0.6.0 with the attack | 923,949 | 0.712 |
+| 0.5.0 with the attack | 921,524 | 0.706 |
+| 0.6.0 with no adversary | 913,055 | 0.685 |
+
+So the attack costs no goodput at that size. The workload's efficiency criterion of 0.87 is missed in all three, because the learner's limit leaves 26% to 29% of the fleet's capacity idle.
