@@ -11,6 +11,7 @@ A new session ends the stagings of all uploads, which revokes their receipts. Th
 
 **Why it loses nothing.** The new session does only what the stagings' expiry does. A blob with another pin stays, and so do the stagings of backups and other readers.
 A command that names a released blob is refused with `invalid_receipt`, and its sender uploads again. The stores' rule for deletion is unchanged.
+That refusal at first [missed one kind of slow upload](bug-slow-upload-commits-deleted-chunks.md).
 
 **Not covered.** The put in flight (16 MiB), up to 1% of the limit, and unstaged weights stay for five minutes after each interruption.
 With a disk and limit of 100 MB, a 38 MB checkpoint recovered in 5 s (3 runs), but one of 42 MB had not after 40 s (2 runs). The test's second case is expected to fail.
