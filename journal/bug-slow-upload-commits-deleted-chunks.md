@@ -10,3 +10,5 @@ had released the earlier chunks, those newer receipts still passed the check. An
 **Fix.** Such an upload has no receipts, so the ledger accepts it only while all of its chunks are staged.
 
 **Test.** tests/unit/exchange/test_slow_upload_staging.py.
+`test_one_put_may_outlast_the_receipt_of_its_first_blob` had passed through this bug: it advanced ledger time without renewing the staging, which therefore expired.
+It now renews the staging, as a real upload does. Its assertion is unchanged.

@@ -134,6 +134,7 @@ async def test_bundles_of_one_page_may_outlast_their_receipts(monkeypatch):
 
 
 async def test_one_put_may_outlast_the_receipt_of_its_first_blob(monkeypatch):
+    monkeypatch.setattr(staging, "STAGING_INTERVAL_S", 0)
     ledger = MemoryLedger()
     stores = SlowStores(ledger)
     monkeypatch.setattr(staging, "time", Mock(monotonic=lambda: ledger.time_ms / 1000), False)
