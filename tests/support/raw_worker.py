@@ -112,7 +112,8 @@ class RawWorker:
     async def close(self) -> None:
         if self.socket is not None:
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self.socket.close(), RETRY_DELAY_S)
+                async with asyncio.timeout(RETRY_DELAY_S):
+                    await self.socket.close()
             self.socket = None
 
     async def send_message(self, message: object) -> None:

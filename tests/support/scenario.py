@@ -116,8 +116,9 @@ class Scenario:
 
     async def stop_load(self) -> None:
         tasks, self._load_tasks = self._load_tasks, []
-        for task in tasks:
-            task.cancel()
+        # A cancellation can be lost if it coincides with the end of a connection.
+        while pending_tasks := [task for task in tasks if task.cancel()]:
+            await asyncio.wait(pending_tasks, timeout=1)
         for task in tasks:
             with contextlib.suppress(asyncio.CancelledError):
                 await task

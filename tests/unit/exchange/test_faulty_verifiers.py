@@ -334,12 +334,12 @@ def test_last_slot_gets_the_audit_of_a_hung_verifier(worker_count):
     harness.rescore_all()
     assert len(harness.take_checks(0, 64, FAULTY, capacity=1).audits) == worker_count
     copied_audits = []
-    for _ in range(5):
+    for second in range(1, 126):
         harness.advance_time(1)
         harness.take_checks(0, 0, FAULTY, capacity=1)
         copied_audits += harness.take_checks(0, 64, HEALTHY, capacity=1).audits
         assert not harness.state.is_verification_behind
-    assert len(copied_audits) == worker_count
+        assert second < 5 or len(copied_audits) == worker_count
 
 
 @mark_known_issue("the ledger cannot tell a long audit from a verifier that hangs")
