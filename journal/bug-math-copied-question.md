@@ -13,7 +13,7 @@ reference has one. A copy of the requested expression or of a given equation sco
 **Failed attempt.** A left side with any requested variable counted as unsolved. A second tester showed that `a + b = 7` then scored 0 for "Find $a$ and $b$. Enter their sum."
 The same tester found that the line `x - 3 = 0` and the range `f(x) \ge 2` were refused, and that copies with degrees or decimals were missed.
 
-**Cost.** `|x| > 2` no longer equals its two intervals. Other unsimplified arithmetic, such as `\sqrt{8} + 0`, still scores 1; it is a known issue.
+**Cost.** `|x| > 2` no longer equals its two intervals. Other unsimplified arithmetic is [a bug of its own](bug-math-unevaluated-answer.md).
 
 **Test.** `tests/unit/environments/test_math_equations.py::test_a_copy_of_the_question_scores_zero`. Two cases of test_math_equivalence.py asserted the bug (`2x > 4` and
 an unevaluated sum). They now assert 0, beside new cases for a constant factor and for the summation index `i`.

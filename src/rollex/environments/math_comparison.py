@@ -59,6 +59,12 @@ _LETTERS = re.compile(r"[a-zA-Z]{2,}")
 _GROUPED_DIGITS = re.compile(r"(?<![\w.^,])[1-9]\d{0,2}(?:,\d{3})+(?!\d|,\d)")
 _TRIGONOMETRIC_FUNCTION = re.compile(r"(?<![a-z])(?:sin|cos|tan|cot|sec|csc)(?![a-z]| ?\^\{-1)")
 _DEGREES = re.compile(r"(?<![\d.^])(\d+(?:\.\d+)?) ?\^\\circ")
+_FRACTION = re.compile(r"-?\d*\\frac[-\d{}]+")
+# A number, a fraction, a power or scientific notation, with no other operation.
+_EVALUATED_NUMBER = re.compile(
+    r"(?:[\d.,{}^/:%]|(?<![\d)}])[-+(]|\)(?!\d)|(?:\\cdot|\\times|[*x])10\^|\+0i$"
+    r"|(?<=\d)[eE]|\\(?:[dt]?frac|overline|bar|dot|circ|%))+"
+)
 _TEX_ARGUMENT = r"(?:\{([^{}]*)\}|(\w|\\[a-z]+\b(?!\{)))"
 _REWRITES = [
     (re.compile(pattern), replacement)
@@ -173,7 +179,33 @@ def _compare_texts(reference: str, answer: str, context: str, use_math_verify: b
     for expected_text, actual_text in _list_readings(expected, actual, context):
         if (score := _compare_expressions(expected_text, actual_text, context)).value:
             break
+    if score.value and _is_unevaluated(expected, actual, context):
+        return Score(0.0, is_reproducible=False)
     return score
+
+
+def _is_unevaluated(expected: Answer, actual: Answer, context: str) -> bool:
+    """Whether the prompt's only task is to evaluate an expression, and `actual` has not done so."""
+    sides = [
+        _normalize_formula(_rewrite_as_latex(side)).replace(" ", "")
+        for side in re.split(r"=|\\approx|≈|,? or |, ", actual.value)
+    ]
+    reference = _normalize_formula(_rewrite_as_latex(expected.value))
+    for question in _parse_questions(list_requested_texts(context)):
+        formula = _normalize_formula(_rewrite_as_latex(question.value))
+        if question.number is not None or "=" in formula or sorted(formula) == sorted(reference):
+            continue
+        if expected.number is None and not _FRACTION.fullmatch(reference):
+            is_evaluated = not all(formula in side for side in sides)
+        else:
+            is_evaluated = actual.number is not None or any(map(_EVALUATED_NUMBER.fullmatch, sides))
+        if not is_evaluated and _compare_expressions(expected.value, question.value, "").value:
+            return True
+    return False
+
+
+def _parse_questions(texts: list[str]) -> list[Answer]:
+    return [parse_answer(text) for text in texts if len(text) <= MAX_ANSWER_LENGTH]
 
 
 def _is_copied_question(expected: Answer, actual: Answer, context: str) -> bool:
@@ -183,9 +215,7 @@ def _is_copied_question(expected: Answer, actual: Answer, context: str) -> bool:
     if "=" in answer and "=" not in reference:
         questions += list_given_equations(context)
     return sorted(answer) != sorted(reference) and any(
-        answer == _normalize_formula(parse_answer(text).value)
-        for text in questions
-        if len(text) <= MAX_ANSWER_LENGTH
+        answer == _normalize_formula(question.value) for question in _parse_questions(questions)
     )
 
 

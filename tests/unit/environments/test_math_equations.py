@@ -126,6 +126,39 @@ def test_a_numbered_list_below_a_label_is_no_other_answer():
     check_rewards(0, "18", ["\\boxed{18}\n**Answer:**\n1."])
 
 
-@pytest.mark.xfail(strict=True, reason="every equal arithmetic expression scores 1")
 def test_an_unsimplified_variant_of_the_question_scores_zero():
     check_rewards(0, "120", format_boxes(r"\binom{10}{3} + 0"), r"Compute $\binom{10}{3}$.")
+
+
+@pytest.mark.parametrize(
+    ("expected", "reference", "answer", "prompt"),
+    [
+        (0, "120", r"\binom{10}{7}", r"Compute $\binom{10}{3}$."),
+        (0, "120", r"\frac{10!}{3!7!}", r"Compute $\binom{10}{3}$."),
+        (0, "10", "3 + 3 + 4", "What is $1+2+3+4$?"),
+        (0, "391", r"23 \cdot 17", r"Calculate $17 \times 23$."),
+        (0, "391", "17(23)", r"Calculate $17 \times 23$."),
+        (0, "391", "400 - 9", r"Calculate $17 \times 23$."),
+        (0, r"\frac12", r"\cos 60^\circ", r"Evaluate $\sin 30^\circ$."),
+        (0, r"2\sqrt{2}", r"\sqrt{8} + 0", r"Simplify $\sqrt{8}$."),
+        (0, "x^2+2x+1", r"1 \cdot (x+1)^2", "Expand $(x+1)^2$."),
+        (1, "120", r"\binom{10}{3} = 120", r"Compute $\binom{10}{3}$."),
+        (1, "120", r"\binom{10}{3}", "How many triples of 10 people are there?"),
+        (1, "120", "5!", r"Find $n$ if $n = \binom{10}{3}$."),
+        (1, "32768", "2^{15}", r"Compute $2^{10} \cdot 2^5$."),
+        (1, "600000", r"6 \times 10^5", r"Compute $2000 \cdot 300$."),
+        (1, r"\frac{1}{8}", "2^{-3}", r"Compute $2^2 \cdot 2^{-5}$."),
+        (1, r"-\frac{5}{2}", r"-2\frac{1}{2}", r"Compute $\frac12 - 3$."),
+        (1, r"\frac{1}{3}", r"\frac{1}{3} \approx 0.33", r"Compute $\frac12 - \frac16$."),
+        (1, "5", "5 + 0i", "Compute $(2+i)(2-i)$."),
+        (1, r"\frac{\sqrt6+\sqrt2}{4}", r"\frac{\sqrt6}4+\frac{\sqrt2}4", r"Find $\sin 75^\circ$."),
+        (1, "50", r"0.5 \cdot 100", "What is 50 percent of 100?"),
+    ],
+)
+def test_a_request_to_evaluate_needs_an_evaluated_answer(expected, reference, answer, prompt):
+    check_rewards(expected, reference, format_boxes(answer), prompt)
+
+
+@pytest.mark.xfail(strict=True, reason="only a rational reference has a canonical form")
+def test_a_reordered_question_is_not_an_expansion():
+    check_rewards(0, "x^2+2x+1", format_boxes("(1+x)^2"), "Expand $(x+1)^2$.")
