@@ -567,6 +567,7 @@ class History:
                     * 3,
                     c.ReportUnreachableCell(self.epoch, self.rng.randrange(4)),
                     c.FenceCommands(),
+                    c.DrainChecks(500),
                     c.FinishStep(self.epoch, version, self.rng.randrange(2), self.rng.randrange(3)),
                     c.RecordBackup(self.rng.randrange(5), 2, self.draw_bool(0.5)),
                 ]

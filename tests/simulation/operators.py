@@ -92,6 +92,7 @@ def run_operator(cluster: Cluster) -> Process:
             yield from submit_command(commands.RevokeInvite(account.invite_id))
             yield from submit_command(commands.ResumeInvites([account.invite_id]))
             yield from submit_command(commands.FenceCommands())
+            yield from submit_command(commands.DrainChecks(500))
         if world.draw_chance(0.02):
             yield from submit_command(commands.SetAccountBan("imported", world.draw_chance(0.5)))
             yield from submit_command(commands.MoveAccounts([], 1))

@@ -39,7 +39,6 @@ async def end_run(
     start_version: int | None,
     can_discard_checkpoint: bool = False,
     start_run_id: bytes | None = None,
-    can_discard_mismatches: bool = False,
 ) -> list[int]:
     """Return the cells that did not answer. Each ends the run when it next reaches the root."""
     await check_cell_count(clients)
@@ -59,7 +58,7 @@ async def end_run(
             await stack.enter_async_context(
                 pin_restart_point(clients.ledger, start, ADMIN_TIMEOUT_S)
             )
-        if view and not can_discard_mismatches:
+        if view:
             await wait_for_confirmations(clients)
         command = EndRun(view.manifest.run_id if view else b"", start)
         await clients.ledger.submit(command, timeout_s=ADMIN_TIMEOUT_S)

@@ -1,90 +1,105 @@
-"""Wait for the verifiers to decide audits and mismatches, whose evidence a run's end deletes."""
+"""Wait for the verifiers to decide every pending check, whose evidence a run's end deletes."""
 
 import asyncio
 import logging
-import time
 from dataclasses import dataclass, field
+from time import monotonic
+
+from msgspec.structs import replace
 
 from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
 from rollex.protocol.cells import get_worker_cell_index
-from rollex.protocol.errors import RollexError
-from rollex.protocol.queries import ListPendingAudits, ListSilentCells, ListSuspectedWorkers
+from rollex.protocol.commands import DrainChecks, PendingChecks
+from rollex.protocol.errors import RollexError, UnavailableError
+from rollex.protocol.queries import GetCellUpdate, ListSilentCells, ListSuspectedWorkers
 
-# A verifier waits up to 30 s for another before it confirms its own mismatch.
+# For a cell in which no check is running. A verifier waits up to 30 s for another before it
+# confirms its own mismatch.
 CONFIRMATION_TIMEOUT_S = 60.0
 _POLL_INTERVAL_S = 0.2
-_QUERY_TIMEOUT_S = 3.0
+_REMOTE_TIMEOUT_S = 3.0
 
 _logger = logging.getLogger(__name__)
 
 
 @dataclass
-class _PendingChecks:
-    """What the wait knows of one cell."""
-
+class _CellWait:
     cell_index: int
-    # Of the audits in the cell's first answer, those without a result. None before that answer.
-    audit_ids: set[int] | None
-    suspected_worker_ids: set[int] = field(default_factory=set)
+    last_progress_at: float
+    last_running_at: float
+    checks: PendingChecks = field(default_factory=PendingChecks)
+    has_answered: bool = False
+    # Whether the cell reports to the root, but has not answered this command.
+    is_answer_due: bool = False
 
+    def record_checks(self, checks: PendingChecks) -> None:
+        last = self.checks
+        if (checks.count, checks.suspected_worker_ids) != (last.count, last.suspected_worker_ids):
+            self.last_progress_at = self.last_running_at = monotonic()
+        elif checks.is_running:
+            self.last_running_at = monotonic()
+        self.checks = checks
 
-async def wait_for_confirmations(clients: Clients) -> None:
-    """Return once the audits from before the call have results, and no mismatch is pending.
-
-    A stream of new mismatches delays that only until the timeout. A cell that does not report to
-    the root is awaited only for mismatches, since it nearly always has audits.
-    """
-    deadline = time.monotonic() + CONFIRMATION_TIMEOUT_S
-    silent_indexes = await clients.ledger.query(ListSilentCells(), timeout_s=ADMIN_TIMEOUT_S)
-    cells = [
-        _PendingChecks(index, set() if index in silent_indexes else None)
-        for index in range(len(clients.cells))
-    ]
-    worker_ids = initial_ids = await _update_pending_checks(clients, cells)
-    if description := _describe_pending_checks(cells):
-        _logger.warning("waiting for verifiers to decide %s", description)
-    while (worker_ids or any(cell.audit_ids for cell in cells)) and time.monotonic() < deadline:
-        await asyncio.sleep(_POLL_INTERVAL_S)
-        worker_ids = await _update_pending_checks(clients, cells)
-        initial_ids = initial_ids & worker_ids
-    if initial_ids or any(cell.audit_ids for cell in cells):
-        raise RollexError(
-            f"in {CONFIRMATION_TIMEOUT_S:g} s, no verifier has decided "
-            f"{_describe_pending_checks(cells)}; start that cell or another verifier in it and "
-            "repeat the command, or pass --discard-mismatches to end the run without their bans"
+    def is_finished(self) -> bool:
+        now = monotonic()
+        progress_timeout_s = max(CONFIRMATION_TIMEOUT_S, self.checks.timeout_ms / 1000)
+        return (
+            not (self.checks.count or self.checks.suspected_worker_ids or self.is_answer_due)
+            or now - self.last_running_at >= CONFIRMATION_TIMEOUT_S
+            or now - self.last_progress_at >= progress_timeout_s
         )
 
 
-async def _update_pending_checks(clients: Clients, cells: list[_PendingChecks]) -> set[int]:
-    """Return the suspected workers of all cells. A cell that does not answer decides nothing."""
+async def wait_for_confirmations(clients: Clients) -> None:
+    """Stop intake, and return once each cell has no pending check or makes no progress."""
+    cells = [_CellWait(index, monotonic(), monotonic()) for index in range(len(clients.cells))]
+    await _poll_cells(clients, cells)
+    if description := _describe_pending_checks(cells):
+        _logger.warning("waiting for verifiers to decide %s", description)
+    while not all(cell.is_finished() for cell in cells):
+        await asyncio.sleep(_POLL_INTERVAL_S)
+        await _poll_cells(clients, cells)
+    if description := _describe_pending_checks(cells):
+        _logger.warning(
+            "no verifier makes progress on %s. Their workers start the next run on probation if an "
+            "audit was pending, and suspected ones also without trust",
+            description,
+        )
 
-    async def query_cell(cell: _PendingChecks) -> None:
-        ledger = clients.cells[cell.cell_index].ledger
-        timeout_s = _QUERY_TIMEOUT_S if cell.cell_index else ADMIN_TIMEOUT_S
+
+async def _poll_cells(clients: Clients, cells: list[_CellWait]) -> None:
+    root = clients.ledger
+    silent_indexes = await root.query(ListSilentCells(), timeout_s=ADMIN_TIMEOUT_S)
+
+    async def poll_cell(cell: _CellWait) -> None:
+        index, cell.is_answer_due = cell.cell_index, False
+        timeout_s = _REMOTE_TIMEOUT_S if index else ADMIN_TIMEOUT_S
         try:
-            audit_ids = set(await ledger.query(ListPendingAudits(), timeout_s=timeout_s))
-            worker_ids = await ledger.query(ListSuspectedWorkers(), timeout_s=timeout_s)
-            cell.audit_ids = audit_ids if cell.audit_ids is None else audit_ids & cell.audit_ids
-        except RollexError:
-            if cell.cell_index == 0:
+            checks = await clients.cells[index].ledger.submit(DrainChecks(), timeout_s=timeout_s)
+            # The verifiers of a cell that is cut off hold checks while they wait for weights.
+            checks.is_running &= index not in silent_indexes
+            cell.has_answered = True
+        except RollexError as error:
+            if index == 0:
                 raise
-            worker_ids = await clients.ledger.query(
-                ListSuspectedWorkers(), timeout_s=ADMIN_TIMEOUT_S
-            )
-            worker_ids += cell.suspected_worker_ids
-        cell.suspected_worker_ids = {
-            key for key in worker_ids if get_worker_cell_index(key) == cell.cell_index
-        }
+            reported_ids = await root.query(ListSuspectedWorkers(), timeout_s=ADMIN_TIMEOUT_S)
+            worker_ids = {key for key in reported_ids if get_worker_cell_index(key) == index}
+            worker_ids.update(cell.checks.suspected_worker_ids)
+            checks = replace(cell.checks, suspected_worker_ids=sorted(worker_ids), is_running=False)
+            is_reporting = isinstance(error, UnavailableError) and index not in silent_indexes
+            if is_reporting and not cell.has_answered:
+                update = await root.query(GetCellUpdate(index), timeout_s=ADMIN_TIMEOUT_S)
+                cell.is_answer_due = update.worker_count > 0
+        cell.record_checks(checks)
 
-    await asyncio.gather(*map(query_cell, cells))
-    return {key for cell in cells for key in cell.suspected_worker_ids}
+    await asyncio.gather(*map(poll_cell, cells))
 
 
-def _describe_pending_checks(cells: list[_PendingChecks]) -> str:
+def _describe_pending_checks(cells: list[_CellWait]) -> str:
     parts = []
     for cell in cells:
-        if cell.audit_ids:
-            parts.append(f"{len(cell.audit_ids)} audits in cell {cell.cell_index}")
-        if worker_ids := cell.suspected_worker_ids:
-            parts.append(f"mismatches in cell {cell.cell_index} (first worker: {min(worker_ids)})")
+        if cell.checks.count:
+            parts.append(f"{cell.checks.count} checks in cell {cell.cell_index}")
+        if worker_ids := cell.checks.suspected_worker_ids:
+            parts.append(f"mismatches in cell {cell.cell_index} (suspected workers: {worker_ids})")
     return " and ".join(parts)

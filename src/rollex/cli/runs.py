@@ -33,13 +33,6 @@ def start_new_run(
             help="End the run although an earlier release has deleted its checkpoint's weights.",
         ),
     ] = False,
-    can_discard_mismatches: Annotated[
-        bool,
-        typer.Option(
-            "--discard-mismatches",
-            help="Do not wait for verifiers to decide pending audits and mismatches.",
-        ),
-    ] = False,
     run_id: _RunIdOption = None,
     config_path: ConfigOption = None,
 ) -> None:
@@ -57,9 +50,7 @@ def start_new_run(
         )
     for index in call_cluster_until_signal(
         config,
-        lambda clients: end_run(
-            clients, from_version, can_discard_checkpoint, run_id, can_discard_mismatches
-        ),
+        lambda clients: end_run(clients, from_version, can_discard_checkpoint, run_id),
     ):
         print(
             f"Cell {index} does not answer. It ends the run as soon as it reaches cell 0, "

@@ -2,8 +2,9 @@
 
 from msgspec.structs import astuple
 
+from rollex.exchange.cell.assignments import compute_stall_timeout_ms, find_pending_rescore
 from rollex.exchange.cell.attempts import list_suspected_batch_ids
-from rollex.exchange.cell.audit_retention import list_audit_versions
+from rollex.exchange.cell.audit_retention import is_audit_running, list_audit_versions
 from rollex.exchange.cell.checkpoints import describe_disk_use
 from rollex.exchange.cell.runs import end_cell_run
 from rollex.exchange.cell.updates import apply_update, check_update, get_progress
@@ -15,7 +16,7 @@ from rollex.exchange.state import ReleasedClaims, State
 from rollex.exchange.uploads import pin_blobs, stage_uploads
 from rollex.protocol.batches import BatchId
 from rollex.protocol.cells import CellReport, CellUpdate, ReleasedCellReport, RunSeries
-from rollex.protocol.commands import EndRun, StageUploads
+from rollex.protocol.commands import DrainChecks, EndRun, PendingChecks, StageUploads
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import (
     ListNeededCheckpoints,
@@ -26,6 +27,8 @@ from rollex.protocol.queries import (
 from rollex.protocol.records import Checkpoint, RestartPoint
 
 _MAX_REPORTED_SUSPICIONS = 16
+# The same time for which a run retains an assigned audit.
+_DRAIN_TO_STALL_RATIO = 5
 
 
 def list_restart_points(state: State, _query: ListRestartPoints) -> RestartPoints:
@@ -65,6 +68,27 @@ def list_suspected_workers(state: State, _query: ListSuspectedWorkers) -> list[i
     for remote in state.root.remote_cells.values():
         worker_ids += remote.report.suspected_worker_ids or []
     return worker_ids
+
+
+def drain_checks(state: State, command: DrainChecks) -> PendingChecks:
+    cell = state.cell
+    if cell.run is not None:
+        cell.drain_end_ms = cell.time_ms + command.duration_ms
+    running_rescore_ids = {
+        sample_id
+        for verifier in cell.verifiers.values()
+        for sample_id in verifier.rescore_ids
+        if sample_id in cell.ended_rescores or find_pending_rescore(cell, sample_id)
+    }
+    rescore_count = len(running_rescore_ids.union(cell.rescore_queue))
+    # A hold and an entry of `probation_queue` can each still become an audit.
+    audit_count = len(cell.audits) + len(cell.hold_deadlines) + len(cell.probation_queue)
+    return PendingChecks(
+        rescore_count + audit_count,
+        sorted(cell.suspicions),
+        bool(running_rescore_ids) or any(is_audit_running(cell, key) for key in cell.audits),
+        int(_DRAIN_TO_STALL_RATIO * compute_stall_timeout_ms(cell, True)),
+    )
 
 
 def stage_files(state: State, command: StageUploads) -> None:

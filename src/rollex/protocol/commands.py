@@ -560,6 +560,31 @@ class ResumeInvites(Command[int]):
     invite_ids: Annotated[list[Digest], _BatchLimit]
 
 
+class PendingChecks(Struct):
+    """A cell's rescores and audits that have no result yet."""
+
+    count: int = 0
+    suspected_worker_ids: list[int] = []
+    # Whether an online verifier holds one of them, and how long it may take for an audit.
+    is_running: bool = False
+    timeout_ms: int = 0
+
+
+class DrainChecks(Command[PendingChecks]):
+    """Has the cell acknowledge no sample for `duration_ms`, so that its checks can all end.
+
+    Each one replaces the previous one's duration, so intake resumes if its sender dies.
+    """
+
+    result_type = PendingChecks
+
+    duration_ms: Natural = 30_000
+
+    @property
+    def is_conditional(self) -> bool:
+        return False
+
+
 class EndRun(Command[None]):
     """Ends run `run_id`, and has the next one begin at `start`, if any.
 

@@ -354,12 +354,6 @@ class ListSuspectedWorkers(Query[list[int]]):
     result_type = list[int]
 
 
-class ListPendingAudits(Query[list[int]]):
-    """The IDs of the samples whose re-execution has no result yet."""
-
-    result_type = list[int]
-
-
 class GetPreviousWorkerId(Query[int]):
     """The ID that a moved worker had in cell 0, and otherwise `worker_id`."""
 

@@ -183,7 +183,7 @@ async def test_ban_report_is_refused_between_two_runs(cluster):
 
 
 @pytest.mark.parametrize("is_confirmed", [False, True])
-async def test_run_ends_only_after_a_pending_mismatch_or_on_request(
+async def test_run_ends_only_after_a_pending_mismatch_or_a_timeout(
     cluster, monkeypatch, caplog, is_confirmed
 ):
     ledger, sequences = cluster.ledger, itertools.count()
@@ -207,12 +207,8 @@ async def test_run_ends_only_after_a_pending_mismatch_or_on_request(
         await ending
     else:
         monkeypatch.setattr("rollex.admin.suspicions.CONFIRMATION_TIMEOUT_S", 0.5)
-        with pytest.raises(RollexError, match="--discard-mismatches"):
-            await end_run(cluster.clients, None)
-        assert await ledger.query(GetRun())
-        await run_rollex(
-            "run", "new", "--yes", "--discard-mismatches", "--config", cluster.directory
-        )
+        await end_run(cluster.clients, None)
+        assert f"workers: [{sample.worker_id}]). Their workers start the next run" in caplog.text
     assert await ledger.query(GetRun()) is None
     assert len(await ledger.query(ListBans())) == is_confirmed
 

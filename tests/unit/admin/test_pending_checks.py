@@ -5,74 +5,137 @@ import pytest
 from rollex.admin import suspicions
 from rollex.exchange.cell.audits import start_audit
 from rollex.exchange.cell.state import AuditKind
-from rollex.protocol.commands import Outcome, ReportVerdicts, Verdict
-from rollex.protocol.errors import RollexError, UnavailableError
+from rollex.protocol.commands import DrainChecks, EndRun, Outcome, ReportVerdicts, Verdict
+from rollex.protocol.errors import RefusedError, UnavailableError
+from rollex.protocol.records import Trust
+from tests.support.exchange import Harness
 from tests.unit.exchange.test_lost_cell_data import CellsWithRemoteWorker, create_clients
-from tests.unit.exchange.test_pending_audits import withhold_sample
+
+
+class WaitingCells(CellsWithRemoteWorker):
+    """Each poll takes one second. Cell 1 answers only while `is_remote_up`."""
+
+    elapsed_s, is_remote_up = 0, True
+
+    async def measure_wait(self, run_second=lambda: None):
+        async def sleep(_delay_s):
+            self.elapsed_s += 1
+            self.advance_time(1)
+            run_second()
+
+        async def submit_to_root(command, timeout_s):
+            return self.apply(command)
+
+        async def submit_to_remote(command, timeout_s):
+            if not self.is_remote_up:
+                raise UnavailableError("no reply")
+            return self.remote_harness.apply(command)
+
+        clients = create_clients(self)
+        clients.ledger.submit, clients.cells[1].ledger.submit = submit_to_root, submit_to_remote
+        with pytest.MonkeyPatch.context() as monkeypatch:
+            monkeypatch.setattr(suspicions, "monotonic", lambda: self.elapsed_s)
+            monkeypatch.setattr(suspicions.asyncio, "sleep", sleep)
+            await suspicions.wait_for_confirmations(clients)
+        return self.elapsed_s
+
+    def report_remote_outcome(self, sample_id, outcome):
+        [sample] = self.remote_harness.state.samples.find_all([sample_id])
+        verdict = Verdict(sample_id, False, outcome, evidence=sample)
+        self.remote_harness.apply(ReportVerdicts(1, [verdict]))
 
 
 @pytest.fixture
-def cells(monkeypatch):
-    monkeypatch.setattr(suspicions, "CONFIRMATION_TIMEOUT_S", 0.3)
-    monkeypatch.setattr(suspicions, "_POLL_INTERVAL_S", 0.01)
-    return CellsWithRemoteWorker()
-
-
-def report_remote_outcome(cells, sample_id, outcome):
-    [sample] = cells.remote_harness.state.samples.find_all([sample_id])
-    verdict = Verdict(sample_id, False, outcome, evidence=sample)
-    cells.remote_harness.apply(ReportVerdicts(1, [verdict]))
-
-
-def create_failing_clients(cells, answer_count):
-    """Cell 1 answers only its first `answer_count` queries."""
-    clients, answers = create_clients(cells), iter(range(answer_count))
-    run_query = clients.cells[1].ledger.query
-
-    async def run_limited_query(query, **options):
-        if next(answers, None) is None:
-            raise UnavailableError("no reply")
-        return await run_query(query, **options)
-
-    clients.cells[1].ledger.query = run_limited_query
-    return clients
+def cells():
+    return WaitingCells()
 
 
 @pytest.mark.parametrize("is_down_at_start", [False, True])
-async def test_known_mismatch_is_awaited_in_a_cell_that_does_not_answer(cells, is_down_at_start):
+async def test_mismatch_of_a_down_cell_is_awaited_and_then_costs_the_trust(
+    cells, caplog, is_down_at_start
+):
     [lease] = cells.volunteer.submit_samples(1)
-    report_remote_outcome(cells, lease.sample_id, Outcome.SUSPECTED)
+    cells.report_remote_outcome(lease.sample_id, Outcome.SUSPECTED)
     if is_down_at_start:
         cells.reconcile_cell()
-    clients = create_failing_clients(cells, 0 if is_down_at_start else 2)
-    with pytest.raises(RollexError, match="mismatches in cell 1"):
-        await suspicions.wait_for_confirmations(clients)
-    report_remote_outcome(cells, lease.sample_id, Outcome.PASS)
+    cells.is_remote_up = not is_down_at_start
+    assert await cells.measure_wait(lambda: setattr(cells, "is_remote_up", False)) == 60
+    assert f"[{cells.volunteer.worker_id}]). Their workers" in caplog.text
+    worker = cells.remote_harness.state.workers[cells.volunteer.worker_id]
+    assert worker.trust != Trust()
+    cells.apply(EndRun(bytes(16), None))
     cells.reconcile_cell()
-    await suspicions.wait_for_confirmations(clients)
+    assert worker.trust == Trust()
 
 
-async def test_audits_are_awaited_unless_their_cell_is_cut_off(cells):
+async def test_down_cell_without_a_known_mismatch_is_not_awaited(cells):
+    cells.is_remote_up = False
+    cells.advance_time(5)
+    assert await cells.measure_wait() == 0
+
+
+async def test_cell_that_reports_to_the_root_is_awaited_if_it_misses_the_first_poll(cells):
+    def run_second():
+        cells.reconcile_cell()
+        cells.is_remote_up = cells.elapsed_s >= 10
+        if cells.elapsed_s == 20:
+            cells.report_remote_outcome(lease.sample_id, Outcome.FAIL)
+
+    [lease] = cells.volunteer.submit_samples(1)
+    cells.is_remote_up = False
+    assert await cells.measure_wait(run_second) == 20
+
+
+@pytest.mark.parametrize(
+    ("is_assigned", "is_cut_off", "expected_s"),
+    [(False, False, 60), (True, True, 60), (True, False, 600)],
+)
+async def test_wait_without_progress_ends_without_an_error(
+    cells, is_assigned, is_cut_off, expected_s
+):
     [lease] = cells.volunteer.submit_samples(1)
     state = cells.remote_harness.state
     start_audit(state, state.samples[lease.sample_id], AuditKind.FLOOR)
-    with pytest.raises(RollexError, match="1 audits in cell 1"):
-        await suspicions.wait_for_confirmations(create_clients(cells))
+    if is_assigned:
+        assert cells.remote_harness.take_checks().audits
+    if is_cut_off:
+        cells.advance_time(5)
+    assert await cells.measure_wait(lambda: is_cut_off or cells.reconcile_cell()) == expected_s
+
+
+async def test_slow_audits_are_awaited_while_they_finish(cells):
+    def run_second():
+        cells.take_checks()
+        if cells.elapsed_s % 400 == 0:
+            cells.report_verdicts([audits.pop()], True, Outcome.FAIL)
+
     cells.advance_time(5)
-    await suspicions.wait_for_confirmations(create_clients(cells))
+    for account in "ab":
+        cells.import_account(account, 1)
+        [lease] = cells.add_volunteer(account=account).submit_samples(1)
+        cells.rescore_all()
+        start_audit(cells.state, cells.state.samples[lease.sample_id], AuditKind.FLOOR)
+    audits = cells.take_checks().audits
+    assert await cells.measure_wait(run_second) == 800
+    assert len(cells.state.bans) == 2
 
 
-async def test_only_audits_from_before_the_command_are_awaited(cells, monkeypatch):
-    async def finish_audit_and_draw_another(_delay_s):
-        assert [*cells.state.audits] == initial_ids
-        cells.report_verdicts(cells.take_checks().audits, True)
-        cells.consume()
-        withhold_sample(cells)
+async def test_no_sample_is_acknowledged_between_the_wait_and_the_end_of_the_run(cells):
+    lease = cells.volunteer.take_lease()
+    cells.volunteer.commit(lease)
+    await cells.measure_wait()
+    with pytest.raises(RefusedError, match="ending the run"):
+        cells.volunteer.reveal(lease)
 
-    cells.advance_time(5)
-    withhold_sample(cells)
-    initial_ids = [*cells.state.audits]
-    monkeypatch.setattr(suspicions, "CONFIRMATION_TIMEOUT_S", 600)
-    monkeypatch.setattr(suspicions.asyncio, "sleep", finish_audit_and_draw_another)
-    await suspicions.wait_for_confirmations(create_clients(cells))
-    assert cells.state.audits and cells.state.audits.keys().isdisjoint(initial_ids)
+
+def test_interrupted_drain_ends_by_itself_and_counts_no_lease_against_a_worker():
+    harness = Harness()
+    volunteer = harness.add_volunteer()
+    volunteer.take_lease()
+    harness.apply(DrainChecks(1000))
+    harness.publish(harness.settings.context_lag_limit + 1)
+    harness.advance_time(0)
+    assert harness.state.totals.lost_lease_counts
+    assert harness.state.workers[volunteer.worker_id].loss_rate == 0
+    harness.advance_time(1)
+    assert volunteer.submit_samples(1)

@@ -53,7 +53,7 @@ def lose_lease(state: CellState, sample: Sample, loss: LeaseLoss) -> None:
     state.totals.lost_slot_ms += elapsed_ms
     if loss is LeaseLoss.CANCELLED:
         session.cancelled_ids = (*session.cancelled_ids, sample.sample_id)[-MAX_LEASES_PER_SESSION:]
-    else:
+    elif state.time_ms >= state.drain_end_ms:
         failure_weight = attribute_loss(state, sample, loss)
         charge_failed_key(state, state.workers[sample.worker_id])
     if sample.repeated_sample_id is not None:
