@@ -102,8 +102,9 @@ async def _complete_backup(
         reconcile_cell(state, remote, index, cells[index].gateway_urls)
     # Its restore would continue the run with samples of the lost steps recorded as consumed.
     check_no_cell_is_ahead(state.root)
-    payloads, deleted_digests = await _read_suspected_payloads(clients, [state, *remote_states])
-    if deleted_digests and keeps_suspicions:
+    payloads, deleted_digests = await _read_check_payloads(clients, [state, *remote_states])
+    suspected = (s for each in (state, *remote_states) for s in list_suspected_samples(each.cell))
+    if keeps_suspicions and any(sample.payload_digest in deleted_digests for sample in suspected):
         raise SourceChangedError("a pending mismatch was decided before its payload was read")
     # Before the completion, which drops the oldest backup: this one may yet fail.
     await write_checkpoint_record(config, clients.ledger, state.root)
@@ -117,13 +118,15 @@ async def _complete_backup(
     return [state, *remote_states]
 
 
-async def _read_suspected_payloads(
+async def _read_check_payloads(
     clients: Clients, states: list[State]
 ) -> tuple[dict[bytes, bytes], set[bytes]]:
     """Return them by digest, and the deleted ones. Nothing pins one once its check has a result."""
     payloads, deleted_digests = {}, set()
     for cell, state in zip(clients.cells, states, strict=True):
-        sizes = {s.payload_digest: s.payload_size for s in list_suspected_samples(state.cell)}
+        audited = (audit.sample for audit in state.cell.audits.values())
+        samples = (*list_suspected_samples(state.cell), *audited)
+        sizes = {sample.payload_digest: sample.payload_size for sample in samples}
         for digests in filter(None, _group_digests(sizes)):
             found = await read_deletable_blobs(
                 cell.ledger, cell.blobs, digests, timeout_s=READ_TIMEOUT_S

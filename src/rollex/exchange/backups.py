@@ -5,7 +5,7 @@ from collections.abc import Container, Sequence
 from blake3 import blake3
 from msgspec.structs import replace
 
-from rollex.exchange.cell.audit_retention import list_audit_versions
+from rollex.exchange.cell.audit_retention import list_audit_versions, retain_audits
 from rollex.exchange.cell.audits import start_probation
 from rollex.exchange.cell.runs import end_work_in_flight
 from rollex.exchange.cell.state import CellState, Suspicion
@@ -13,6 +13,7 @@ from rollex.exchange.cell.trust import forfeit_credit
 from rollex.exchange.clients import ClientTable
 from rollex.exchange.hosting import get_cell_update, report_cell, update_host_cell
 from rollex.exchange.root.artifacts import find_checkpoint_route, find_route, retain_artifacts
+from rollex.exchange.root.state import RootState
 from rollex.exchange.runs import follow_series
 from rollex.exchange.state import State
 from rollex.protocol.cells import CellReport, RunSeries
@@ -35,13 +36,13 @@ def reduce_to_backup(
     """End all work in flight, and release every blob that resuming the run does not need.
 
     What remains changes slowly enough to be copied while the cluster runs. The restored run
-    confirms or refutes each pending mismatch, unless its payload is in `deleted_digests`.
+    decides each pending audit and mismatch, unless its payload is in `deleted_digests`.
     """
     cell, root = state.cell, state.root
     root.min_version = root.min_context_version = max(0, root.version)
     routes = [*find_checkpoint_route(root), *find_route(root, root.version)]
     for each in (state, *remote_states):
-        _reduce_cell(each.cell, deleted_digests)
+        _reduce_cell(root, each.cell, deleted_digests)
         for version in list_audit_versions(each.cell):
             routes += find_route(root, version)
     root.audit_versions = list_audit_versions(cell)
@@ -89,12 +90,21 @@ def begin_restored_run(
         _update_remote_cell(state, remote, index)
 
 
-def _reduce_cell(cell: CellState, deleted_digests: Container[bytes]) -> None:
+def _reduce_cell(root: RootState, cell: CellState, deleted_digests: Container[bytes]) -> None:
     samples = [s for s in list_suspected_samples(cell) if s.payload_digest in deleted_digests]
     for sample in samples:
         suspicions = cell.suspicions[sample.worker_id]
         suspicions[:] = [each for each in suspicions if each.sample_id != sample.sample_id]
-    end_work_in_flight(cell, keeps_suspicions=True)
+    # An audit that cannot run in the restored run would forfeit all of its worker's trust.
+    versions = {version for version in list_audit_versions(cell) if find_route(root, version)}
+    kept_audit_ids = {
+        sample.sample_id
+        for sample in (audit.sample for audit in cell.audits.values())
+        if sample.payload_digest not in deleted_digests
+        and versions >= {sample.version, *(segment.version for segment in sample.segments)}
+    }
+    end_work_in_flight(cell, kept_audit_ids=kept_audit_ids, keeps_suspicions=True)
+    retain_audits(cell, cell.audits.values())
     for sample in samples:
         forfeit_credit(cell.workers[sample.worker_id])
         start_probation(cell, cell.workers[sample.worker_id])

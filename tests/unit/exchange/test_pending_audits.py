@@ -1,8 +1,9 @@
 """A pending audit is not lost to an event that ends it, and a held volunteer check times out."""
 
 import pytest
+from msgspec.structs import replace
 
-from rollex.exchange.backups import reduce_to_backup
+from rollex.exchange.backups import begin_restored_run, reduce_to_backup
 from rollex.protocol import commands
 from rollex.protocol.queries import GetCellUpdate
 from rollex.protocol.samples import SampleState
@@ -23,11 +24,41 @@ def withhold_sample(harness, account="open"):
     return volunteer
 
 
+def back_up_without_payloads(harness):
+    reduce_to_backup(harness.exchange.state, deleted_digests={*harness.state.blobs.pinned})
+
+
+@pytest.mark.parametrize("is_assigned", [False, True])
+@pytest.mark.parametrize("outcome", [commands.Outcome.PASS, commands.Outcome.FAIL])
+def test_restored_run_decides_an_audit_that_was_pending_at_the_backup(outcome, is_assigned):
+    harness = Harness(verification=VerificationSettings(0, 0))
+    harness.import_account("veteran", 1, 10**9)
+    worker = harness.state.workers[withhold_sample(harness, "veteran").worker_id]
+    trust = replace(worker.trust)
+    harness.take_checks(audit_count=int(is_assigned))
+    reduce_to_backup(harness.exchange.state)
+    begin_restored_run(harness.exchange.state, b"restored run", epoch=1000)
+    check_invariants(harness.state)
+    harness.state.blobs.incarnations.update(dict.fromkeys(range(3), 1))
+    harness.epoch = harness.open_session().epoch
+    harness.publish(20)
+    harness.advance_time(6)
+
+    [sample] = harness.take_checks().audits
+    assert sample.payload_digest in harness.state.blobs.pinned
+    harness.report_verdicts([sample], True, outcome)
+    if outcome is commands.Outcome.PASS:
+        assert worker.trust == trust
+    else:
+        [ban] = harness.state.bans
+        assert ban.evidence.route and ban.evidence.earlier_run_id == bytes(16)
+
+
 def test_audit_that_a_backup_ends_is_replaced_by_one_of_the_next_sample():
     harness = Harness(verification=VerificationSettings(0, 0))
     harness.import_account("veteran", 1, 10**9)
     volunteer = withhold_sample(harness, "veteran")
-    reduce_to_backup(harness.exchange.state)
+    back_up_without_payloads(harness)
     worker = harness.state.workers[volunteer.worker_id]
     assert (worker.probation_remaining, worker.trust.reputation) == (1, 10**9)
 
@@ -44,7 +75,7 @@ def test_worker_cannot_predict_all_audits_that_replace_a_lost_one():
         harness = Harness(secret, verification=VerificationSettings(0, 0))
         harness.import_account("veteran", 1, 10**9)
         name = withhold_sample(harness, "veteran").name
-        reduce_to_backup(harness.exchange.state)
+        back_up_without_payloads(harness)
         volunteer, indexes = harness.add_volunteer(name, "veteran"), []
         for index in range(400):
             volunteer.submit_samples(1)
@@ -67,7 +98,7 @@ def test_drawn_audit_that_never_runs_costs_the_credit_at_stake(
     assert len(harness.state.audits) > 1
     honest_count = min(harness.state.audits) - 1
     if is_backup:
-        reduce_to_backup(harness.exchange.state)
+        back_up_without_payloads(harness)
     else:
         harness.apply(commands.EndRun(bytes(16), None))
     trust = harness.state.workers[0].trust

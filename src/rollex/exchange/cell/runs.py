@@ -29,14 +29,18 @@ def end_cell_run(
 
 
 def end_work_in_flight(
-    cell: CellState, committed_ids: Container[BatchId] = (), *, keeps_suspicions: bool = False
+    cell: CellState,
+    committed_ids: Container[BatchId] = (),
+    *,
+    kept_audit_ids: Container[int] = (),
+    keeps_suspicions: bool = False,
 ) -> None:
     resolve_all_batches(cell, committed_ids)
     release_claims(cell)
     for session in list(iterate_sessions(cell)):
         end_session(cell, session, LeaseLoss.CANCELLED)
     cell.min_version = cell.min_context_version = cell.version + 1
-    drop_all_checks(cell, keeps_suspicions=keeps_suspicions)
+    drop_all_checks(cell, kept_audit_ids, keeps_suspicions=keeps_suspicions)
     expire_stale_samples(cell, sys.maxsize)
     release_ended_rescores(cell, includes_assigned=True)
     cell.min_version = cell.min_context_version = cell.version

@@ -1,6 +1,6 @@
 """Assigns checks to verifiers and applies their verdicts."""
 
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from itertools import chain, islice
 
 from rollex.exchange.cell.accounts import get_worker
@@ -196,10 +196,12 @@ def drop_audits_below(state: CellState, version: int, *, keeps_trust: bool = Fal
             _drop_audit(state, sample_id, keeps_trust=keeps_trust, keeps_evidence=is_running)
 
 
-def drop_all_checks(state: CellState, *, keeps_suspicions: bool) -> None:
+def drop_all_checks(
+    state: CellState, kept_audit_ids: Container[int], *, keeps_suspicions: bool
+) -> None:
     """No worker can cause this, and the fastest ones nearly always have an audit pending."""
-    for sample_id, audit in list(state.audits.items()):
-        if not (keeps_suspicions and is_audit_suspected(state, audit)):
+    for sample_id in list(state.audits):
+        if sample_id not in kept_audit_ids:
             _drop_audit(state, sample_id, keeps_trust=True)
     for sample_id, sample in list(state.suspected_rescores.items()):
         if not _is_rescore_suspected(state, sample):
