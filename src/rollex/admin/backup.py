@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import secrets
-from collections.abc import Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from functools import partial
 from pathlib import Path
 
@@ -14,11 +14,7 @@ from rollex.admin.cells import call_cells, update_cell
 from rollex.admin.checkpoint_record import write_checkpoint_record
 from rollex.admin.replica_copy import ReplicaCopy, SourceChangedError, copy_replica
 from rollex.admin.samples import create_file_source
-from rollex.admin.superseded_backups import (
-    ArchiveSummaries,
-    preserve_superseded_backup,
-    read_archive_summaries,
-)
+from rollex.admin.superseded_backups import preserve_superseded_backup, read_archive_summaries
 from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
 from rollex.cluster.config.credentials import load_cell_id
 from rollex.cluster.config.schema import Config
@@ -32,7 +28,7 @@ from rollex.ledger.client.samples import read_deletable_blobs
 from rollex.ledger.client.staging import keep_staging
 from rollex.protocol.commands import FollowRoot, RecordBackup
 from rollex.protocol.envelopes import Envelope, LogCommand
-from rollex.protocol.errors import ConfigError, Reason, RefusedError
+from rollex.protocol.errors import ConfigError, Reason, RefusedError, RollexError
 from rollex.protocol.queries import GetPosition
 
 DEFAULT_KEPT_BACKUP_COUNT = 24
@@ -52,10 +48,15 @@ async def write_backup(
     stands for that of the previous backup, and at least DEFAULT_KEPT_BACKUP_COUNT.
     """
     # Name a cell that is down before any work is done.
-    await call_cells(clients, lambda c: c.ledger.query(GetPosition(), timeout_s=ADMIN_TIMEOUT_S))
+    positions = await call_cells(
+        clients, lambda c: c.ledger.query(GetPosition(), timeout_s=ADMIN_TIMEOUT_S)
+    )
     with lock_backup(path):
         previous = await asyncio.to_thread(read_archive_summaries, path)
-        attempt_backup = partial(_attempt_backup, config, clients, path, kept_count, previous)
+        preserve = partial(
+            preserve_superseded_backup, path, previous, start_run_id=positions[0].run_id
+        )
+        attempt_backup = partial(_attempt_backup, config, clients, path, kept_count, preserve)
         for index in range(MAX_ATTEMPTS - 1):
             try:
                 return await attempt_backup(index < MAX_ATTEMPTS // 2)
@@ -69,7 +70,7 @@ async def _attempt_backup(
     clients: Clients,
     path: Path,
     kept_count: int | None,
-    previous: ArchiveSummaries,
+    preserve_previous: Callable[[State], None],
     keeps_suspicions: bool,
 ) -> list[State]:
     # `rollex run new` may have ended the run of an earlier attempt.
@@ -79,7 +80,7 @@ async def _attempt_backup(
     async with keep_staging(clients.ledger, start.backup_id):
         await clients.ledger.submit(start, timeout_s=ADMIN_TIMEOUT_S)
         return await _complete_backup(
-            config, clients, path, kept_count, previous, start, keeps_suspicions
+            config, clients, path, kept_count, preserve_previous, start, keeps_suspicions
         )
 
 
@@ -88,7 +89,7 @@ async def _complete_backup(
     clients: Clients,
     path: Path,
     kept_count: int | None,
-    previous: ArchiveSummaries,
+    preserve_previous: Callable[[State], None],
     start: RecordBackup,
     keeps_suspicions: bool,
 ) -> list[State]:
@@ -112,9 +113,16 @@ async def _complete_backup(
     completion = replace(start, kept_count=kept_count, is_complete=True)
     record_backup(state.root, completion)
     reduce_to_backup(state, remote_states, deleted_digests=deleted_digests)
-    await asyncio.to_thread(preserve_superseded_backup, path, previous, state)
-    await copy_to_backup(clients, [state, *remote_states], path, payloads)
-    await _record_completion(clients, completion)
+    await asyncio.to_thread(preserve_previous, state)
+    record_copy = partial(_record_progress, clients, replace(start, is_copied=True))
+    await copy_to_backup(clients, [state, *remote_states], path, payloads, record_copy)
+    try:
+        await _record_progress(clients, completion)
+    except RollexError as error:
+        _logger.warning(
+            "the backup is whole, but the checkpoints of older ones may stay listed as needed: %s",
+            error,
+        )
     return [state, *remote_states]
 
 
@@ -139,24 +147,31 @@ async def _read_check_payloads(
     return payloads, deleted_digests - payloads.keys()
 
 
-async def _record_completion(clients: Clients, completion: RecordBackup) -> None:
+async def _record_progress(clients: Clients, command: RecordBackup) -> None:
     """The backup is whole even if `rollex run new` has ended its run since the copy.
 
     The command has an effect only in a ledger that has recorded the start of this backup.
     """
     try:
-        await clients.ledger.submit(completion, timeout_s=ADMIN_TIMEOUT_S)
+        await clients.ledger.submit(command, timeout_s=ADMIN_TIMEOUT_S)
     except RefusedError as error:
         if error.reason is not Reason.OTHER_RUN:
             raise
         clients.ledger.leave_run()
-        await clients.ledger.submit(completion, timeout_s=ADMIN_TIMEOUT_S)
+        await clients.ledger.submit(command, timeout_s=ADMIN_TIMEOUT_S)
 
 
 async def copy_to_backup(
-    clients: Clients, states: list[State], path: Path, payloads: dict[bytes, bytes] | None = None
+    clients: Clients,
+    states: list[State],
+    path: Path,
+    payloads: dict[bytes, bytes] | None = None,
+    record_copy: Callable[[], Awaitable[None]] | None = None,
 ) -> None:
-    """`payloads` are private blobs that have already been read, by digest."""
+    """`payloads` are private blobs that have already been read, by digest.
+
+    The previous backup at `path` is replaced only after `record_copy` has returned.
+    """
     public_digests = await _list_public_digests(clients, states[0])
     listed_digests: set[bytes] = set()
     needed_digests = set[bytes]().union(
@@ -183,6 +198,8 @@ async def copy_to_backup(
                 listed_digests.update(sizes)
                 for digests in _group_digests(absent_sizes):
                     await _copy_blobs(cell, digests, public_digests, writer)
+        if record_copy is not None:
+            await record_copy()
 
 
 async def _copy_cell(config: Config, clients: Clients, cell_index: int) -> ReplicaCopy:

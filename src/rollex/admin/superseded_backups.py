@@ -62,14 +62,27 @@ def read_archive_summaries(path: Path) -> ArchiveSummaries:
     return {each: read_backup_summary(each) for each in list_archive_paths(path)}
 
 
-def preserve_superseded_backup(path: Path, previous: ArchiveSummaries, state: State) -> None:
-    """Duplicate the backup at `path`, unless `state` descends from each of its archives."""
+def preserve_superseded_backup(
+    path: Path, previous: ArchiveSummaries, state: State, start_run_id: bytes = b""
+) -> None:
+    """Duplicate the backup at `path`, unless `state` descends from each of its archives.
+
+    Do so too if `state` lacks the run `start_run_id`, in which the command began.
+    """
+    has_run_ended = start_run_id not in (b"", state.cell.run_id)
+    if has_run_ended:
+        _logger.warning(
+            "run %s has ended meanwhile, so this backup lacks its records", start_run_id.hex()
+        )
     for archive_path, summary in previous.items():
         if summary is None:
             # The digest is the same after a failed attempt, and differs for another file.
             status = archive_path.stat()
             digest = compute_digest(b"%d %d" % (status.st_size, status.st_mtime_ns))
             cause = f"cannot read the state of the previous backup in {path}"
+        elif has_run_ended:
+            digest = summary.state_digest
+            cause = f"the ended run may be only in the previous backup in {path}"
         elif summary.is_ancestor_of(state):
             continue
         else:

@@ -211,20 +211,20 @@ def get_cell_update(state: State, query: GetCellUpdate) -> CellUpdate:
 
 
 def record_backup(state: State, command: RecordBackup) -> None:
-    cell = state.cell
+    cell, is_start = state.cell, not (command.is_copied or command.is_complete)
     # A ledger that has had no run may have lost its disks, and must not replace a real backup.
-    if cell.rules_version < 5 or not (command.is_complete or cell.run_series.ended_count):
+    if cell.rules_version < 5 or (is_start and not cell.run_series.ended_count):
         state.root.get_run()
     known_ids = (*state.root.started_backups, *state.root.complete_backups)
-    if cell.rules_version >= 5 and command.is_complete and command.backup_id not in known_ids:
+    if cell.rules_version >= 5 and not is_start and command.backup_id not in known_ids:
         raise RefusedError(
             Reason.NOT_FOUND,
-            "the backup is written, but the ledger no longer has a record of its start, so the "
+            "the backup was copied, but the ledger no longer has a record of its start, so the "
             "trainer may have deleted its external checkpoints; repeat the command",
         )
     running_ids = cell.stagings if cell.rules_version >= 5 else ()
     backups.record_backup(state.root, command, cell.rules_version, running_ids)
-    if cell.rules_version >= 5 and not command.is_complete:
+    if cell.rules_version >= 5 and is_start:
         backups.pin_backup_files(state.root, cell, command.backup_id)
         cell.is_backup_running = True
 

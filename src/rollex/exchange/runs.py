@@ -13,7 +13,7 @@ from rollex.exchange.root import backups, checkpoints
 from rollex.exchange.root.learner import list_ended_tokens
 from rollex.exchange.root.state import RemoteCell, RootState
 from rollex.exchange.state import ReleasedClaims, State
-from rollex.exchange.uploads import pin_blobs, stage_uploads
+from rollex.exchange.uploads import Staging, pin_blobs, stage_uploads
 from rollex.protocol.batches import BatchId
 from rollex.protocol.cells import CellReport, CellUpdate, ReleasedCellReport, RunSeries
 from rollex.protocol.commands import DrainChecks, EndRun, PendingChecks, StageUploads
@@ -127,6 +127,10 @@ def end_run(state: State, command: EndRun) -> None:
         state.cell, state.released_claims = end_cell_run(cell, series), ReleasedClaims()
         for kept in root.kept_checkpoints:
             pin_blobs(state.cell, kept.blobs)
+        for backup_id in root.started_backups if rules_version >= 5 else ():
+            # It pins nothing, but marks the backup as running.
+            if backup_id in cell.stagings:
+                state.cell.stagings[backup_id] = Staging(cell.time_ms, is_reader=True)
         for index, remote in root.remote_cells.items():
             _carry_remote_cell(remote, root.unconfirmed_batch_ids.get(index, []))
         state.root = RootState(
@@ -143,6 +147,7 @@ def end_run(state: State, command: EndRun) -> None:
             kept_checkpoints=root.kept_checkpoints,
             backup_count=root.backup_count,
             started_backups=root.started_backups if rules_version >= 5 else {},
+            copied_backup_ids=root.copied_backup_ids,
             complete_backups=root.complete_backups,
             backup_checkpoints=root.backup_checkpoints,
             kept_backup_count=root.kept_backup_count,

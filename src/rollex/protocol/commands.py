@@ -599,11 +599,14 @@ class RecordBackup(Command[None]):
     """Marks the point in the log that a backup copies, and later that the backup is complete.
 
     The ledger lists the checkpoints of the last `kept_count` complete backups as needed.
+    Between the two, one with `is_copied` precedes the replacement of the previous backup. Failed
+    backups then no longer evict the record, even if the completion is lost.
     """
 
     backup_id: int
     kept_count: Annotated[int, Meta(ge=1, le=MAX_KEPT_BACKUP_COUNT)]
     is_complete: bool
+    is_copied: bool = False
 
     @property
     def is_conditional(self) -> bool:

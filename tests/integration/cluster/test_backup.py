@@ -15,7 +15,7 @@ from rollex.cluster.config.schema import LEDGER_NODE_COUNT, load_config
 from rollex.cluster.config.writer import write_derived_config
 from rollex.cluster.trainer import connect_learner
 from rollex.learner.batches import ExternalCheckpoint, TrainerState
-from rollex.protocol.commands import CreateInvite, Intake
+from rollex.protocol.commands import CreateInvite, EndStaging, Intake, RecordBackup
 from rollex.protocol.errors import Reason, RollexError
 from rollex.protocol.operations import AttachSession
 from rollex.protocol.queries import GetRun
@@ -234,10 +234,10 @@ async def test_a_second_backup_is_refused_once_the_first_has_copied_the_state(cl
     output_directory, errors = tmp_path / "backups", []
     (output_directory / "hourly").mkdir(parents=True)
 
-    async def copy_after_second_backup(clients, states, path, payloads):
+    async def copy_after_second_backup(clients, states, path, *arguments):
         result = await run_rollex("backup", "create", path, "--index=0", *flags, exit_code=1)
         errors.append(result.stderr)
-        await copy_to_backup(clients, states, path, payloads)
+        await copy_to_backup(clients, states, path, *arguments)
 
     config, clients = load_node_config(cluster, 0), Clients(cluster.ledger, cluster.blobs)
     with mock.patch.object(backup_module, "copy_to_backup", copy_after_second_backup):
@@ -245,6 +245,59 @@ async def test_a_second_backup_is_refused_once_the_first_has_copied_the_state(cl
             await backup_module.write_backup(config, clients, output_directory / name, 1)
             assert "in use by another rollex process" in errors.pop()
     assert {path.name for path in output_directory.iterdir()} == {"hourly", "backup.tar"}
+
+
+async def fail_backups(ledger, count):
+    for backup_id in range(count):
+        await ledger.submit(RecordBackup(backup_id, 24, is_complete=False))
+        await ledger.submit(EndStaging(backup_id))
+
+
+@pytest.fixture(params=["directory", "file"])
+async def backup_path(request, cluster, tmp_path):
+    """A path that holds a backup of `cluster`."""
+    (path := tmp_path / "backups" / "hourly").parent.mkdir()
+    if request.param == "directory":
+        path.mkdir()
+    await train_steps(cluster.config_path, 0)
+    await update_backup(cluster, path)
+    return path
+
+
+async def update_backup(cluster, path):
+    async with open_clients(config := load_node_config(cluster, 0)) as clients:
+        return await backup_module.write_backup(config, clients, path, 1)
+
+
+async def test_evicted_backup_leaves_the_previous_one(cluster, backup_path, monkeypatch):
+    copy_to_backup, expected = backup_module.copy_to_backup, read_backup_contents(backup_path)
+
+    async def copy_after_eviction(clients, states, *arguments):
+        await cluster.ledger.submit(EndStaging([*states[0].root.complete_backups][-1]))
+        await fail_backups(cluster.ledger, 8)
+        await copy_to_backup(clients, states, *arguments)
+
+    monkeypatch.setattr("rollex.ledger.client.staging.STAGING_INTERVAL_S", 3600)
+    monkeypatch.setattr(backup_module, "copy_to_backup", copy_after_eviction)
+    with pytest.raises(RollexError, match="no longer has a record of its start"):
+        await update_backup(cluster, backup_path)
+    assert read_backup_contents(backup_path) == expected
+
+
+async def test_backup_that_restarts_after_its_run_has_ended_preserves_the_previous_one(
+    cluster, backup_path, monkeypatch
+):
+    copy_replica, expected = backup_module.copy_replica, read_backup_contents(backup_path)
+
+    async def end_run_and_fail(*_arguments):
+        monkeypatch.setattr(backup_module, "copy_replica", copy_replica)
+        await run_rollex("run", "new", "--yes", "--config", cluster.directory)
+        raise backup_module.SourceChangedError("no store holds a blob")
+
+    monkeypatch.setattr(backup_module, "copy_replica", end_run_and_fail)
+    await update_backup(cluster, backup_path)
+    [preserved_path] = backup_path.parent.rglob("*superseded-*")
+    assert read_backup_contents(preserved_path) == expected
 
 
 def read_backup_contents(path):

@@ -164,7 +164,18 @@ def test_failed_backups_evict_only_a_backup_that_is_not_running():
         harness.apply(RecordBackup(2, 24, is_complete=True))
 
 
-@pytest.mark.xfail(strict=True, raises=RefusedError, reason="a new run ends the backup's staging")
+def test_failed_backups_do_not_evict_one_whose_completion_was_lost():
+    harness = CheckpointHarness()
+    harness.is_external = True
+    for backup_id in range(1, 11):
+        harness.publish()
+        harness.apply(RecordBackup(backup_id, 24, is_complete=False))
+        if backup_id == 1:
+            harness.apply(RecordBackup(1, 24, is_complete=False, is_copied=True))
+        harness.apply(EndStaging(backup_id))
+    assert "checkpoint 0-1" in list_needed_uris(harness)
+
+
 def test_failed_backups_do_not_evict_one_that_a_new_run_overtakes():
     harness = CheckpointHarness()
     harness.is_external = True

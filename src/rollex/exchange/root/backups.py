@@ -12,6 +12,7 @@ from rollex.protocol.records import Checkpoint
 
 # A backup that failed is never reported as complete. One that is running outlasts this limit.
 _MAX_STARTED_BACKUP_COUNT = 8
+_MAX_COPIED_BACKUP_COUNT = 24
 
 
 def record_backup(
@@ -21,7 +22,10 @@ def record_backup(
     running_ids: Container[int] = (),
 ) -> None:
     started, complete = state.started_backups, state.complete_backups
-    if command.is_complete and command.backup_id in started:
+    if command.is_copied:
+        copied_ids = [key for key in state.copied_backup_ids if key in started]
+        state.copied_backup_ids = [*copied_ids[-_MAX_COPIED_BACKUP_COUNT:], command.backup_id]
+    elif command.is_complete and command.backup_id in started:
         complete[command.backup_id] = started.pop(command.backup_id)
         state.complete_backups = dict([*complete.items()][-command.kept_count :])
         if rules_version >= 5:
@@ -29,7 +33,7 @@ def record_backup(
     elif not command.is_complete:
         state.backup_count += 1
         started[command.backup_id] = state.checkpoint
-        recent_ids = [*started][-_MAX_STARTED_BACKUP_COUNT:]
+        recent_ids = [*started][-_MAX_STARTED_BACKUP_COUNT:] + state.copied_backup_ids
         state.started_backups = {
             key: value for key, value in started.items() if key in recent_ids or key in running_ids
         }

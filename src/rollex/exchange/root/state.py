@@ -185,6 +185,8 @@ class RootState(Struct):
     # The calls of `ChangeTask` and `SetProblemWeights` in the last step with any, oldest first.
     open_step_task_calls: list[OpenStepCall] = []
     open_step_weight_calls: list[OpenStepCall] = []
+    # Those of `started_backups` that may have replaced the previous backup at their path.
+    copied_backup_ids: list[int] = []
 
     def is_account_stopped(self, name: str) -> bool:
         suspension = self.move_suspensions.get(name)
