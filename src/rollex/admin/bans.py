@@ -23,6 +23,7 @@ from rollex.protocol.commands import AddBan, RemoveBan, SetAccountBan
 from rollex.protocol.errors import Reason, RefusedError, RollexError, UnavailableError
 from rollex.protocol.limits import MAX_BAN_DETAIL_LENGTH, SAMPLES_PER_SHORT_COMMAND
 from rollex.protocol.queries import (
+    CountConsumedSamples,
     GetPosition,
     HasPreparedSamples,
     ListBans,
@@ -59,7 +60,8 @@ class WorkerImpact(Struct):
     # The worker's consumed samples that are not listed, since they precede the steps read.
     earlier_consumed_count: int
     # Its consumed samples of earlier runs, if this run started from an earlier run's checkpoint.
-    inherited_consumed_count: int = 0
+    # None if they are unknown, because 0.5.0 kept only the count of its account.
+    inherited_consumed_count: int | None = 0
 
     def add_impact(self, other: "WorkerImpact") -> None:
         """Add that of another ID of the same machine."""
@@ -75,7 +77,8 @@ class WorkerImpact(Struct):
 
     def find_last_clean_version(self, versions: list[int]) -> int | None:
         """Return the last of `versions` that none of the worker's samples can have gone into."""
-        return None if self.inherited_consumed_count else self.find_last_run_clean_version(versions)
+        is_start_clean = self.inherited_consumed_count == 0
+        return self.find_last_run_clean_version(versions) if is_start_clean else None
 
     def find_last_run_clean_version(self, versions: list[int]) -> int | None:
         """Like `find_last_clean_version`, for the samples of the current run only."""
@@ -205,14 +208,37 @@ async def fetch_ban_report(
         cell = await find_worker_cell(clients, worker.worker_id)
         await _wait_for_outcomes(cell, worker, max(kept_versions, default=0))
         impact.add_impact(await trace_worker(cell, bans, step_count, worker.worker_id))
-    if (await clients.ledger.query(ListRestartPoints(), timeout_s=ADMIN_TIMEOUT_S)).start:
-        impact.inherited_consumed_count = sum(each.ended_runs_consumed_count for each in workers)
+    impact.inherited_consumed_count = await count_inherited_samples(clients, workers)
     # Cell 0 ends a run before any other cell does.
     await check_run_id(clients.ledger, position.run_id, ADMIN_TIMEOUT_S)
     ban = bans[-1]
     ban.consumed_count += sum(w.consumed_count for w in workers if w.worker_id != ban.worker_id)
     ban.evidence = find_evidence_ban(bans, ban.worker_id).evidence
     return ban, impact, kept_versions
+
+
+async def count_inherited_samples(clients: Clients, workers: list[WorkerSummary]) -> int | None:
+    """Return an upper bound of a machine's samples in version 0, or None if none is known."""
+    points = await clients.ledger.query(ListRestartPoints(), timeout_s=ADMIN_TIMEOUT_S)
+    if points.start is None:
+        return 0
+    if b"" not in points.ancestor_run_ids:
+        workers = [each for each in workers if each.last_consumed_run_id in points.ancestor_run_ids]
+    elif await _count_unattributed_samples(clients, workers[-1]) > 0:
+        return None
+    return sum(each.ended_runs_consumed_count for each in workers)
+
+
+async def _count_unattributed_samples(clients: Clients, worker: WorkerSummary) -> int:
+    """Return how many consumed samples of the worker's account no worker's record counts."""
+    query = CountConsumedSamples(worker.account)
+    cell_index = get_worker_cell_index(worker.worker_id)
+    ledger = clients.cells[cell_index].ledger
+    total_count, attributed_count = await ledger.query(query, timeout_s=ADMIN_TIMEOUT_S)
+    if cell_index > 0:
+        # An account that has moved brings its total, and leaves its workers' counts in cell 0.
+        attributed_count += (await clients.ledger.query(query, timeout_s=ADMIN_TIMEOUT_S))[1]
+    return total_count - attributed_count
 
 
 async def trace_worker(

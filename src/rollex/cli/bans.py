@@ -114,14 +114,21 @@ def report_ban(
     )
     fields = asdict(summarize_ban(ban))
     fields["last_clean_checkpoint"] = impact.find_last_clean_version(kept_versions)
-    if is_json or impact.inherited_consumed_count:
+    if is_json or impact.inherited_consumed_count != 0:
         fields["last_checkpoint_clean_in_run"] = impact.find_last_run_clean_version(kept_versions)
     if is_json:
         print_json(fields | asdict(impact))
         return
+    if impact.inherited_consumed_count is None:
+        fields["last_clean_checkpoint"] = "unknown"
     print_fields(fields | {"excluded_sample_ids": impact.excluded_sample_ids})
     print()
-    if impact.inherited_consumed_count:
+    if impact.inherited_consumed_count is None:
+        print(
+            "It is unknown whether the checkpoint that this run started from includes the worker's "
+            "samples: a run that 0.5.0 ended trained on samples of its account."
+        )
+    elif impact.inherited_consumed_count:
         print(
             f"Earlier runs trained on {impact.inherited_consumed_count} of the worker's samples, "
             "which the checkpoint that this run started from may include."

@@ -145,6 +145,7 @@ _CELL_HANDLERS: _Handlers[CellState] = {
     queries.CheckCellUpdate: lambda state, query: updates.check_update(state, query.update),
     queries.GetRunPosition: lambda state, _query: updates.get_run_position(state),
     queries.HasPreparedSamples: bans.has_prepared_samples,
+    queries.CountConsumedSamples: reports.count_consumed_samples,
     queries.ListBans: reports.list_bans,
     queries.ListBanChanges: bans.list_ban_changes,
     queries.ListAccounts: reports.list_accounts,

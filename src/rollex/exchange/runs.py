@@ -40,7 +40,15 @@ def list_restart_points(state: State, _query: ListRestartPoints) -> RestartPoint
     policy = state.cell.settings.policy
     fingerprint = root.run.description.fingerprint if root.run else root.ended_fingerprint
     other_points = _list_unattributed_points(state)
-    return RestartPoints(points, root.start_point, policy, lost_version, other_points, fingerprint)
+    return RestartPoints(
+        points,
+        root.start_point,
+        policy,
+        lost_version,
+        other_points,
+        fingerprint,
+        root.ancestor_run_ids,
+    )
 
 
 def _list_unattributed_points(state: State) -> list[RestartPoint]:
@@ -123,16 +131,17 @@ def end_run(state: State, command: EndRun) -> None:
             checkpoints.release_earlier_runs(root, cell)
         if staged is not None:
             start = checkpoints.keep_staged_checkpoint(root, cell, staged)
+        running_backup_ids = [key for key in root.started_backups if key in cell.stagings]
         series = RunSeries(cell.run_series.first_run_id, cell.run_series.ended_count + 1)
         state.cell, state.released_claims = end_cell_run(cell, series), ReleasedClaims()
         for kept in root.kept_checkpoints:
             pin_blobs(state.cell, kept.blobs)
-        for backup_id in root.started_backups if rules_version >= 5 else ():
+        for backup_id in running_backup_ids if rules_version >= 5 else ():
             # It pins nothing, but marks the backup as running.
-            if backup_id in cell.stagings:
-                state.cell.stagings[backup_id] = Staging(cell.time_ms, is_reader=True)
+            state.cell.stagings[backup_id] = Staging(cell.time_ms, is_reader=True)
         for index, remote in root.remote_cells.items():
             _carry_remote_cell(remote, root.unconfirmed_batch_ids.get(index, []))
+        ancestor_ids = root.ancestor_run_ids if root.start_point or unattributed_points else ()
         state.root = RootState(
             revision=root.revision,
             invites=root.invites,
@@ -148,6 +157,7 @@ def end_run(state: State, command: EndRun) -> None:
             backup_count=root.backup_count,
             started_backups=root.started_backups if rules_version >= 5 else {},
             copied_backup_ids=root.copied_backup_ids,
+            ancestor_run_ids=(*ancestor_ids, command.run_id) if rules_version >= 5 else (b"",),
             complete_backups=root.complete_backups,
             backup_checkpoints=root.backup_checkpoints,
             kept_backup_count=root.kept_backup_count,

@@ -231,6 +231,8 @@ class RestartPoints(Struct):
     unattributed_points: list[RestartPoint] = []
     # That of `policy` in its run. Empty if 0.5.0 has ended that run.
     fingerprint: bytes = b""
+    # The ended runs from which `start` can descend. b"" stands for those that 0.5.0 ended.
+    ancestor_run_ids: tuple[bytes, ...] = ()
 
 
 class ListRestartPoints(Query[RestartPoints]):
@@ -416,6 +418,7 @@ class WorkerSummary(Struct):
     # Set if this is the ID that a machine had before its account was moved.
     moved_to_cell: int | None = None
     ended_runs_consumed_count: int = 0
+    last_consumed_run_id: bytes = b""
 
 
 class ListWorkers(Query[list[WorkerSummary]]):
@@ -489,6 +492,17 @@ class ListAccounts(Query[list[Account]]):
 
     offset: Natural = 0
     limit: _PageLimit = 1000
+
+
+class CountConsumedSamples(Query[tuple[int, int]]):
+    """An account's consumed samples of all runs: its own count, and the sum of its workers' here.
+
+    The sum lacks the runs that 0.5.0 ended.
+    """
+
+    result_type = tuple[int, int]
+
+    account: str
 
 
 class GetCredit(Query[Credit]):

@@ -1,12 +1,16 @@
 """Which checkpoints stay usable: during a run, between runs, and after a restore."""
 
+from unittest.mock import Mock
+
 import msgspec
 import pytest
 from msgspec.structs import replace
 
 from rollex.admin.backup_file import open_backup_writer
+from rollex.admin.bans import WorkerImpact, count_inherited_samples
 from rollex.admin.invites import resume_invites
 from rollex.admin.sibling_backups import adopt_sibling_checkpoints
+from rollex.cluster.clients import Clients
 from rollex.exchange.backups import begin_restored_run, reduce_to_backup
 from rollex.exchange.machine import Exchange
 from rollex.protocol.blobs import BULK_RECEIPT_LIFETIME_MS
@@ -24,6 +28,7 @@ from rollex.protocol.queries import ListNeededCheckpoints, ListRestartPoints, Li
 from rollex.protocol.settings import RetentionSettings
 from tests.support.checkpoints import CheckpointHarness
 from tests.support.volunteers import MemoryLedger
+from tests.unit.exchange.test_overlapping_bans import create_ledger
 
 SUCCESS = msgspec.msgpack.encode(None)
 
@@ -416,19 +421,31 @@ def test_upgrade_between_runs_offers_only_the_points_of_the_last_run(
         harness.end_run(start=point)
 
 
+@pytest.mark.parametrize("rules_version", [RULES_VERSION, 4])
 @pytest.mark.parametrize(
-    "rules_version",
-    [
-        RULES_VERSION,
-        pytest.param(4, marks=pytest.mark.xfail(strict=True, reason="0.5.0 discarded the count")),
-    ],
+    ("inherits_by_run", "is_ancestor"),
+    [([True], True), ([False], False), ([True, True], True), ([False, True], False)],
 )
-def test_worker_keeps_the_count_of_its_samples_in_ended_runs(rules_version):
+async def test_report_counts_inherited_samples_or_calls_them_unknown(
+    rules_version, inherits_by_run, is_ancestor
+):
     harness = CheckpointHarness(rules_version=rules_version)
-    harness.add_volunteer().submit_samples(2)
+    for account in ("supplier", "idle"):
+        harness.import_account(account, 1)
+    harness.add_volunteer(account="supplier").submit_samples(2)
+    harness.add_volunteer(account="idle")
     harness.verify_all()
     harness.consume()
-    harness.publish()
-    harness.end_run()
-    [worker] = harness.exchange.query(ListWorkers())
-    assert worker.ended_runs_consumed_count == 2
+    for inherits in inherits_by_run:
+        harness.publish()
+        start = harness.list_points()[-1] if inherits else None
+        harness.end_run(start)
+        harness.create_next_run(start=start)
+        harness.rules_version = RULES_VERSION
+    clients = Clients(create_ledger(harness.exchange), Mock())
+    supplier, idle = harness.exchange.query(ListWorkers())
+    assert await count_inherited_samples(clients, [idle]) == 0
+    count = await count_inherited_samples(clients, [supplier])
+    assert count == ((None if rules_version == 4 else 2) if is_ancestor else 0)
+    impact = WorkerImpact([], {}, {}, 0, count)
+    assert impact.find_last_clean_version([0]) == (None if is_ancestor else 0)

@@ -8,6 +8,7 @@ from rollex.exchange.cell.assignments import compute_stall_timeout_ms
 from rollex.exchange.cell.scheduling import is_leasable_version
 from rollex.exchange.cell.state import CellState
 from rollex.protocol.queries import (
+    CountConsumedSamples,
     GetLeaderboard,
     GetStatus,
     ListAccounts,
@@ -90,9 +91,18 @@ def list_workers(state: CellState, query: ListWorkers) -> list[WorkerSummary]:
             consumed_count=worker.consumed_count,
             release=worker.release,
             ended_runs_consumed_count=worker.ended_runs_consumed_count,
+            last_consumed_run_id=worker.last_consumed_run_id,
         )
         for worker in map(state.workers.__getitem__, worker_ids)
     ]
+
+
+def count_consumed_samples(state: CellState, query: CountConsumedSamples) -> tuple[int, int]:
+    account = state.accounts.get(query.account)
+    # The `worker_ids` of an account that has moved away are empty.
+    workers = (worker for worker in state.workers.values() if worker.account == query.account)
+    attributed_count = sum(w.consumed_count + w.ended_runs_consumed_count for w in workers)
+    return account.consumed_count if account else 0, attributed_count
 
 
 def list_bans(state: CellState, query: ListBans) -> list[Ban]:

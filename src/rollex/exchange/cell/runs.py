@@ -56,8 +56,9 @@ def end_work_in_flight(
 
 def _carry_volunteers(cell: CellState, series: RunSeries) -> CellState:
     for worker in cell.workers.values():
-        if cell.rules_version >= 5:
+        if cell.rules_version >= 5 and worker.consumed_count:
             worker.ended_runs_consumed_count += worker.consumed_count
+            worker.last_consumed_run_id = cell.run_id
         worker.consumed_count, worker.last_exempt_sample_id, worker.unverified_ids = 0, 0, []
     for ban in cell.bans:
         ban.evidence, ban.is_from_earlier_run = None, True

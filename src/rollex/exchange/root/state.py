@@ -187,6 +187,8 @@ class RootState(Struct):
     open_step_weight_calls: list[OpenStepCall] = []
     # Those of `started_backups` that may have replaced the previous backup at their path.
     copied_backup_ids: list[int] = []
+    # The ended runs from which `start_point` can descend. b"" stands for those that 0.5.0 ended.
+    ancestor_run_ids: tuple[bytes, ...] = (b"",)
 
     def is_account_stopped(self, name: str) -> bool:
         suspension = self.move_suspensions.get(name)
