@@ -1,5 +1,6 @@
 """Flags that several commands share."""
 
+import os
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, TypeVar
@@ -57,7 +58,8 @@ def locate_config(path: Path | None) -> Path:
     from rollex.cluster.config.schema import CONFIG_FILE_NAME, find_config_file
 
     candidates = [directory / CONFIG_FILE_NAME for directory in _SEARCH_DIRECTORIES]
-    return find_config_file(path or next(filter(Path.exists, candidates), candidates[0]))
+    # `Path.exists` raises in a directory that cannot be read, such as /root under `runuser`.
+    return find_config_file(path or next(filter(os.path.exists, candidates), candidates[0]))
 
 
 def collect_overrides(assignments: list[str] | None, flags: dict[str, Any]) -> dict[str, Any]:
