@@ -21,8 +21,9 @@ R = TypeVar("R")
 
 logger = logging.getLogger(__name__)
 
-# Longer than an election. A cell that is down delays a process by this, once.
-_FENCE_TIMEOUT_S = ADMIN_TIMEOUT_S / 2
+# A leader drops a request that arrives after its timeout. So once this has passed, a cell that gets
+# no fence logs no command of an earlier process either. That delays a process once.
+_FENCE_TIMEOUT_S = ADMIN_TIMEOUT_S
 
 
 class _FencingLedgerClient(LedgerClient):

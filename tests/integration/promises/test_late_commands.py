@@ -8,7 +8,8 @@ from unittest import mock
 
 import pytest
 
-from rollex.cluster.clients import open_clients
+from rollex.admin.fencing import open_operator_clients
+from rollex.cluster.clients import ADMIN_TIMEOUT_S, open_clients
 from rollex.cluster.config.credentials import load_security
 from rollex.cluster.config.schema import LEDGER_NODE_COUNT
 from rollex.cluster.exit_codes import ExitCode
@@ -32,7 +33,7 @@ from tests.support.cluster import (
 from tests.support.waiting import wait_until
 
 
-async def stall_command(cluster, command, cell_index=0):
+async def stall_command(cluster, command, cell_index=0, timeout_s=None):
     """Submit `command` from a client that then dies. Return the request, which has not arrived."""
     request = asyncio.get_running_loop().create_future()
     start_call = RpcClient.start_call
@@ -45,7 +46,9 @@ async def stall_command(cluster, command, cell_index=0):
 
     async with open_clients(cluster.config) as clients:
         with mock.patch.object(RpcClient, "start_call", stall_call):
-            call = asyncio.create_task(clients.cells[cell_index].ledger.submit(command))
+            call = asyncio.create_task(
+                clients.cells[cell_index].ledger.submit(command, timeout_s=timeout_s)
+            )
             await request
             call.cancel()
     return request.result()
@@ -95,6 +98,27 @@ async def test_command_in_one_cell_cancels_a_late_one_in_another(tmp_path):
         assert await deliver_import(late_import, 1) == []
         # Without a later command, the same request takes effect.
         assert await deliver_import(await stall_command(cluster, command, 1), 1) == ["late"]
+
+
+async def test_interrupted_command_has_no_effect_after_one_that_cannot_reach_its_cell(tmp_path):
+    async with LocalCluster(tmp_path / "cluster", cell_count=2, overrides=SYNTHETIC_RUN) as cluster:
+        await train_steps(cluster.config_path, 0)
+        await wait_for_cell(cluster, 1, lambda status: status.cell_count == 2)
+        addresses = cluster.config.select_cell(1).get_own_cell().replica_addresses
+        start_call = RpcClient.start_call
+
+        def drop_calls_to_cell(client, *arguments):
+            if client.address in addresses:
+                return asyncio.Future()
+            return start_call(client, *arguments)
+
+        command = ImportAccounts([ImportedAccount("late", 1, 0, bytes(32))])
+        late_import = await stall_command(cluster, command, 1, ADMIN_TIMEOUT_S)
+        with mock.patch.object(RpcClient, "start_call", drop_calls_to_cell):
+            async with open_operator_clients(cluster.config) as clients:
+                await clients.ledger.submit(ImportAccounts([]))
+        await deliver_request(cluster, late_import, 1)
+        assert await cluster.clients.cells[1].ledger.query(ListAccounts()) == []
 
 
 async def test_command_that_arrives_after_its_timeout_has_no_effect(cluster):
