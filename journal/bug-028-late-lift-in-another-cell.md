@@ -18,10 +18,9 @@ monotonic clock, and the leader drops one that arrives later. The client derives
 root: the cell would have to read the root before each command, and so could not ban by hand while it is cut off.
 
 **No fix is possible** for a command that the leader accepted in time and could not commit, short of that refusal. The entry may be on a majority of disks, so it cannot be
-withdrawn, and it commits when the quorum returns. The next command therefore still names a cell that it cannot reach. An interrupted command can also
-arrive there during the rest of its 10 s.
+withdrawn, and it commits when the quorum returns. The next command therefore still names a cell that it cannot reach. It also [outlasts an interrupted command](bug-interrupted-command-arrives-late.md).
 
-**Cost.** One more command in each other cell, and 5 s once in a process if a cell is down.
+**Cost.** One more command in each other cell, and 10 s once in a process if a cell is down.
 
 **Tests.** `test_command_in_one_cell_cancels_a_late_one_in_another` and `test_command_that_arrives_after_its_timeout_has_no_effect` in
  tests/integration/promises/test_late_commands.py;

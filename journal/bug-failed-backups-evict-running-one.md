@@ -10,6 +10,7 @@
 the completion, and the command exits with 1 and says to repeat it.
 
 **Left.** In that last case the command has already replaced the previous backup at its path. Recording the completion first would let a backup that then fails release an older one's checkpoint.
+[A third command](bug-evicted-backup-replaces-previous.md) has since fixed that.
 
 **Tests.** `test_failed_backups_evict_only_a_backup_that_is_not_running` in tests/unit/exchange/test_restart_points.py, and tests/reproductions/operator/failed_backups_evict_running_backup.py.
 The failed backups of `test_failed_backups_do_not_release_the_checkpoint_of_a_complete_one` now end their stagings, as real ones do; its assertion is unchanged.

@@ -13,6 +13,6 @@
 **Cost.** One integer for each worker.
 
 **Limits.** The ledger does not know which earlier samples went into the inherited checkpoint, so the report may withhold a clean one.
-It does not see runs that 0.5.0 ended, nor weights that a trainer carries over by itself.
+It does not see weights that a trainer carries over by itself. Runs that 0.5.0 ended [give an unknown count](bug-report-clean-after-old-new-run.md).
 
 **Test.** `test_report_names_no_clean_checkpoint_that_inherits_the_samples` in tests/integration/cluster/test_new_run.py.

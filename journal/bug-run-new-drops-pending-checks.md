@@ -2,6 +2,8 @@
 
 It is what remained of [dropped mismatches](bug-run-change-drops-mismatch.md) and of [forgiven audits](bug-031-pending-audits-forgiven.md).
 
+[A later fix](bug-run-new-refuses-for-pending-checks.md) has replaced the refusal and `--discard-mismatches`.
+
 **Found by** the models that made those fixes. An independent model tester of the operator's tools found the second row.
 
 | How it showed | Cause | Fix |

@@ -4,6 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from rollex.exchange.backups import begin_restored_run, reduce_to_backup
+from rollex.exchange.cell.audits import start_audit
+from rollex.exchange.cell.state import AuditKind
 from rollex.protocol import commands
 from rollex.protocol.queries import GetCellUpdate
 from rollex.protocol.samples import SampleState
@@ -11,6 +13,7 @@ from rollex.protocol.settings import VerificationSettings
 from tests.support.exchange import Harness, check_invariants
 from tests.support.known_issues import mark_known_issue
 from tests.unit.exchange.test_cells import TwoCells
+from tests.unit.exchange.test_lost_cell_data import CellsWithRemoteWorker
 from tests.unit.exchange.test_verification import CHECKERS_ONLY, get_ids, start_volunteer_check
 
 
@@ -111,6 +114,21 @@ def test_audit_outlives_the_end_of_its_run():
     withhold_sample(harness)
     harness.apply(commands.EndRun(bytes(16), None))
     assert harness.state.audits
+
+
+@mark_known_issue("cell 0 has deleted the run's weights and problems when the cell returns")
+@pytest.mark.parametrize("is_mismatch", [False, True])
+def test_check_of_a_cell_that_misses_the_end_of_its_run_outlives_it(is_mismatch):
+    cells = CellsWithRemoteWorker()
+    [lease] = cells.volunteer.submit_samples(1)
+    sample = cells.remote_harness.state.samples[lease.sample_id]
+    if is_mismatch:
+        cells.remote_harness.report_verdicts([sample], False, commands.Outcome.SUSPECTED)
+    else:
+        start_audit(cells.remote_harness.state, sample, AuditKind.FLOOR)
+    cells.apply(commands.EndRun(bytes(16), None))
+    cells.reconcile_cell()
+    assert cells.remote_harness.state.audits or cells.remote_harness.state.suspicions
 
 
 def test_move_waits_for_the_audit_of_an_expired_sample():
