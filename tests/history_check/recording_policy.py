@@ -100,6 +100,8 @@ class FaultyEnvironment(SyntheticEnvironment):
             raise RuntimeError("injected scorer error")
         if draw_fault("full_score_rate"):
             return Score(1.0)
+        if os.getpid() in (read_fault_value("zero_score_pids") or ()):
+            return Score(0.0)
         suffix = read_fault_value("zero_score_prompt_suffix")
         if draw_fault("zero_score_rate") or (suffix and problem.prompt.endswith(suffix)):
             return Score(0.0)
