@@ -14,7 +14,7 @@ an earlier learner made the same call in the same step, or both made it in their
 **Failed attempt.** The first fix kept only the open step's calls. An independent model tester of clients showed that a trainer which schedules a change
 at every start still undid a revision from before its checkpoint.
 The second took any equal call for a repeat. An independent model tester of request histories showed that a restarted trainer which returned to an
-earlier value, steps later, got its predecessor's revision instead (tests/reproductions/rewards/restarted_trainer_revision_is_replaced.py).
+earlier value, steps later, got its predecessor's revision instead.
 The same tester showed that a startup call was not recorded if it was first made in a replay; now it is.
 A third tester, of the clients, found three more startup calls that undid later changes (tests/reproductions/rewards/restart_repeats_startup_change.py):
 

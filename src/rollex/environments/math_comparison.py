@@ -24,6 +24,7 @@ from rollex.environments.math_prompts import (
     split_labeled_choice,
     split_labeled_reference,
 )
+from rollex.environments.math_spellings import rewrite_as_latex
 from rollex.environments.math_units import has_conflicting_measures, has_qualifier
 
 _MATH_VERIFY_TIMEOUT_S = 5
@@ -56,47 +57,14 @@ _APPROXIMATION = re.compile(r"(?:\\approx|≈) ?(-?[\d.]+)$")
 _MIN_SIGNIFICANT_DIGITS = 4
 _ALTERNATIVE_SEPARATOR = re.compile(r",? or |, |\\text\{ ?or ?\}")
 _LETTERS = re.compile(r"[a-zA-Z]{2,}")
-_GROUPED_DIGITS = re.compile(r"(?<![\w.^,])[1-9]\d{0,2}(?:,\d{3})+(?!\d|,\d)")
-_TRIGONOMETRIC_FUNCTION = re.compile(r"(?<![a-z])(?:sin|cos|tan|cot|sec|csc)(?![a-z]| ?\^\{-1)")
-_DEGREES = re.compile(r"(?<![\d.^])(\d+(?:\.\d+)?) ?\^\\circ")
 _FRACTION = re.compile(r"-?\d*\\frac[-\d{}]+")
 # A number, a fraction, a power or scientific notation, with no other operation.
 _EVALUATED_NUMBER = re.compile(
     r"(?:[\d.,{}^/:%]|(?<![\d)}])[-+(]|\)(?!\d)|(?:\\cdot|\\times|[*x])10\^|\+0i$"
     r"|(?<=\d)[eE]|\\(?:[dt]?frac|overline|bar|dot|circ|%))+"
 )
-_TEX_ARGUMENT = r"(?:\{([^{}]*)\}|(\w|\\[a-z]+\b(?!\{)))"
-_REWRITES = [
-    (re.compile(pattern), replacement)
-    for pattern, replacement in (
-        (r"(?<=\d) ?x ?(?=\.?\d[^a-wyzA-Z]*=)", r"\\cdot "),
-        (r"^C_\{?(\d+)\}?\^\{?(\d+)\}?(?= ?=)", r"\\binom{\1}{\2}"),
-        (r"(?<![\w.^/])(\d+) (\d+)/(\d+)(?![\d.])", r"\1\\frac{\2}{\3}"),
-        # With the space, a factor is outside the denominator.
-        (r"(?<![\w.^/])(\d+)/(\d+) (?=[a-zA-Z]\b|[(√]|\\?sqrt|\\pi)", r"\\frac{\1}{\2}"),
-        # TeX needs no braces around an argument of one token.
-        (rf"(\\[dt]?(?:frac|binom)) ?{_TEX_ARGUMENT} {_TEX_ARGUMENT}(?!\d)", r"\1{\2\3}{\4\5}"),
-        (r"(?<![\\a-zA-Z])sqrt ?(?=\d|\([^()]*\))", "√"),
-        (r"√ ?(?:(\d+(?:\.\d+)?|[a-zA-Z])|\(([^()]*)\))", r"\\sqrt{\1\2}"),
-        ("π", r"\\pi "),
-        (r"[\u00d7·⋅]", r"\\cdot "),
-        (r"²", "^{2}"),
-        (r"³", "^{3}"),
-        (r"(?<=\^)(\d) (?=\d)", r"\1 \\cdot "),
-        (r"\\langle|⟨", "("),
-        (r"\\rangle|⟩", ")"),
-        # SymPy takes the complex principal root.
-        (r"\\sqrt\[(\d*[13579])\]\{ ?- ?([\d.]+) ?\}", r"(-\\sqrt[\1]{\2})"),
-        # The parser drops the transposition of anything but a matrix, and every prime.
-        (r"(?<=[a-zA-Z\d])\^(?:T|\\top\b|\{ ?(?:T|\\top) ?\})", "^{(T)}"),
-        (r"\^\\prime|\^\{ ?\\prime ?\}|\u2032", "'"),
-        (r"\^\{ ?\\prime ?\\prime ?\}|\u2033", "''"),
-        (
-            r"(?<!_)([a-zA-Z])('+)",
-            lambda match: match[1] + "_{" + r"\prime" * len(match[2]) + "}",
-        ),
-    )
-]
+_RELATION_SPELLINGS = {"≤": "<=", "≥": ">=", r"\le": "<=", r"\ge": ">="}
+_EVENT = re.compile(r"P\(([A-Z])([<>]?=|[<>≤≥]|\\[lg]e)(-?\d+)\)")
 
 
 def compare_answers(
@@ -187,12 +155,12 @@ def _compare_texts(reference: str, answer: str, context: str, use_math_verify: b
 def _is_unevaluated(expected: Answer, actual: Answer, context: str) -> bool:
     """Whether the prompt's only task is to evaluate an expression, and `actual` has not done so."""
     sides = [
-        _normalize_formula(_rewrite_as_latex(side)).replace(" ", "")
+        _normalize_formula(rewrite_as_latex(side)).replace(" ", "")
         for side in re.split(r"=|\\approx|≈|,? or |, ", actual.value)
     ]
-    reference = _normalize_formula(_rewrite_as_latex(expected.value))
+    reference = _normalize_formula(rewrite_as_latex(expected.value))
     for question in _parse_questions(list_requested_texts(context)):
-        formula = _normalize_formula(_rewrite_as_latex(question.value))
+        formula = _normalize_formula(rewrite_as_latex(question.value))
         if question.number is not None or "=" in formula or sorted(formula) == sorted(reference):
             continue
         if expected.number is None and not _FRACTION.fullmatch(reference):
@@ -221,9 +189,14 @@ def _is_copied_question(expected: Answer, actual: Answer, context: str) -> bool:
 
 def _is_other_probability(name: str, context: str) -> bool:
     """Whether the prompt requests probabilities such as `P(X = 2)`, and `name` is another one."""
-    name, *requested = map(_normalize_formula, [name.rstrip("= "), *list_requested_texts(context)])
-    requested = [text for text in requested if re.fullmatch(r"P\([^()]+\)", text)]
-    return name.startswith("P(") and bool(requested) and name not in requested
+    event, *requested = map(_parse_event, [name.rstrip("= "), *list_requested_texts(context)])
+    return bool(event) and any(requested) and event not in requested
+
+
+def _parse_event(text: str) -> str:
+    """Return the condition of `P(X <= 2)` in one spelling, or "" for any other kind of name."""
+    match = _EVENT.fullmatch(_normalize_formula(text))
+    return "".join(_RELATION_SPELLINGS.get(part, part) for part in match.groups()) if match else ""
 
 
 def _normalize_formula(text: str) -> str:
@@ -323,29 +296,13 @@ def _format_value(answer: Answer) -> str:
     return str(answer.number)
 
 
-def _rewrite_as_latex(text: str) -> str:
-    def join_digit_groups(match: re.Match[str]) -> str:
-        """In brackets, or beside other commas without a space, `1,250` is two items."""
-        before = text[: match.start()]
-        depth = len(re.findall(r"[(\[]|\\\{", before)) - len(re.findall(r"[)\]]|\\\}", before))
-        is_list = depth > 0 or re.search(r",\S", _GROUPED_DIGITS.sub("", text))
-        return match[0] if is_list and ",0" not in match[0] else match[0].replace(",", "")
-
-    text = _GROUPED_DIGITS.sub(join_digit_groups, text)
-    for pattern, replacement in _REWRITES:
-        text = pattern.sub(replacement, text)
-    if _TRIGONOMETRIC_FUNCTION.search(text):
-        text = _DEGREES.sub(r"(\\frac{\1\\pi}{180})", text)
-    return text
-
-
 def _split_ratio(text: str) -> list[str]:
     """The parser divides at each colon, which is right only for two terms."""
     return text.split(":") if re.search(r":[^,=]*:", text) else [text]
 
 
 def _compare_expressions(reference: str, answer: str, problem_text: str) -> Score:
-    reference, answer = _rewrite_as_latex(reference), _rewrite_as_latex(answer)
+    reference, answer = rewrite_as_latex(reference), rewrite_as_latex(answer)
     references, answers = _split_ratio(reference), _split_ratio(answer)
     if len(references) != len(answers) or _NOT_LATEX.search(f"{reference}\n{answer}"):
         return Score(0.0)

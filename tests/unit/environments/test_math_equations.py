@@ -162,3 +162,44 @@ def test_a_request_to_evaluate_needs_an_evaluated_answer(expected, reference, an
 @pytest.mark.xfail(strict=True, reason="only a rational reference has a canonical form")
 def test_a_reordered_question_is_not_an_expansion():
     check_rewards(0, "x^2+2x+1", format_boxes("(1+x)^2"), "Expand $(x+1)^2$.")
+
+
+@pytest.mark.parametrize(
+    ("latex", "text", "wrong_text"),
+    [
+        (r"[2,\infty)", "[2, ∞)", "(2, ∞)"),
+        (r"(-\infty,3]", "(-inf, 3]", "[3, inf)"),
+        ("[-2,7]", "x ∈ [-2, 7]", "x ∈ (-2, 7]"),
+        (r"(0,1)\cup(2,3)", "(0,1) U (2,3)", "(0,1) U (2,4)"),
+        (r"2\ln 2-1", "2ln(2) - 1", "2ln(2 - 1)"),
+        (r"\log_2 3", "log_2(3)", "log_3(2)"),
+        (r"2\cos(2x)", "2cos(2x)", "2cot(2x)"),
+        (r"\sin\theta", "sin θ", "sin λ"),
+        ("x^4+1", "x⁴ + 1", "x⁵ + 1"),
+        ("x^{12}", "x¹²", "x²¹"),
+        ("0.003", "3 x 10^-3", "3 x 10^3"),
+        ("0.001", "10⁻³", "10³"),
+        ("x^2", "x**2", "x*2"),
+        ("e^{-x}", "e^-x", "e^x"),
+        ("|x|", "abs(x)", "abs(2x)"),
+    ],
+)
+def test_plain_text_notation_equals_latex(latex, text, wrong_text):
+    check_rewards(1, latex, [f"#### {text}", *format_boxes(text)])
+    check_rewards(1, text, format_boxes(latex))
+    check_rewards(0, latex, [f"#### {wrong_text}"])
+
+
+@pytest.mark.parametrize(
+    ("expected", "name", "prompt"),
+    [
+        (1, r"P(A \mid B)", "Find $P(A|B)$."),
+        (1, "P(A and B)", r"Find $P(A \cap B)$."),
+        (1, "P(X ≤ 2)", r"Find $P(X \le 2)$."),
+        (1, "P(X <= 2)", r"Find $P(X \le 2)$."),
+        (0, "P(X ≥ 2)", r"Find $P(X \le 2)$."),
+        (1, "P(2)", "Find $P(x)$ and evaluate it at 2."),
+    ],
+)
+def test_a_probability_may_have_another_spelling(expected, name, prompt):
+    check_rewards(expected, "0.3", format_boxes(f"{name} = 0.3"), prompt)
