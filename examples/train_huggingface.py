@@ -31,8 +31,12 @@ class Trainer:
 
     def load_model(self, options):
         return AutoModelForCausalLM.from_pretrained(
-            options["model"], revision=options.get("revision"), use_safetensors=True
-        ).float()
+            options["model"],
+            revision=options.get("revision"),
+            use_safetensors=True,
+            # A later conversion would keep constants rounded, such as Gemma's embedding scale.
+            dtype=torch.float32,
+        )
 
     def compute_logits(self, sample):
         # Train on the sampled IDs: decoding and encoding again could change them.

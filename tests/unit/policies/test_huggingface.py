@@ -218,6 +218,19 @@ def test_weights_of_another_architecture_are_an_error_and_change_the_fingerprint
     assert create_policy(tmp_path).compute_fingerprint() == deep.compute_fingerprint()
 
 
+@pytest.mark.parametrize("model_type", ["gemma2", "gemma3"])
+def test_the_example_trainer_computes_the_logits_of_a_worker(tmp_path, model_type):
+    example = runpy.run_path(Path(__file__).parents[3] / "examples" / "train_huggingface.py")
+    policy = create_policy(tmp_path, model_type=model_type, **ARCHITECTURES[model_type])
+    torch.manual_seed(0)
+    policy.files.create_model().to(torch.bfloat16).save_pretrained(tmp_path)
+    settings = RunSettings(policy=PluginSpec("huggingface", {"model": str(tmp_path)}))
+    trainer = example["Trainer"](settings, 3e-3, tmp_path / "state")
+    data, inputs = huggingface.export_weights(trainer.model), torch.arange(len(WORDS))[None]
+    with trainer.policy.network.use_weights(Weights(0, compute_digest(data), data)) as model:
+        assert (model(inputs).logits - trainer.model(inputs).logits).abs().max() < 5e-5
+
+
 def test_the_example_trainer_follows_advantages_and_resumes_exactly(tmp_path):
     example = runpy.run_path(Path(__file__).parents[3] / "examples" / "train_huggingface.py")
     policy = create_policy(tmp_path)

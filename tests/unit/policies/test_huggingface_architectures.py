@@ -27,7 +27,9 @@ ARCHITECTURES = {
 def test_honest_samples_match_where_several_tokens_give_other_logits(tmp_path, model_type):
     policy = create_policy(tmp_path, model_type=model_type, **ARCHITECTURES[model_type])
     versions = [create_weights(policy, seed) for seed in range(3)]
-    policy.check_weights(versions[0])
+    # Only an earlier release creates a run of this Moshi model, whose audits must still match.
+    if model_type != "moshi":
+        policy.check_weights(versions[0])
     check_stepwise_policy(policy, versions, REQUESTS)
     generations = policy.generate_tokens(versions[0], REQUESTS)
     honest, forged = (
@@ -50,6 +52,27 @@ def test_a_run_is_refused_if_the_rows_of_a_batch_affect_each_other(tmp_path, mon
     monkeypatch.setattr(policy.files, "create_model", create_mixing_model)
     with pytest.raises(RefusedError, match=r"cannot generate and audit .* 'jamba': position"):
         policy.check_weights(weights)
+
+
+@pytest.mark.parametrize(
+    ("model_type", "config"),
+    [
+        ("mamba", {}),
+        ("moshi", ARCHITECTURES["moshi"]),
+        ("gemma", SMALL | {"sliding_window": 20}),
+    ],
+)
+def test_a_run_is_refused_if_a_trainer_would_compute_other_logits(tmp_path, model_type, config):
+    policy = create_policy(tmp_path, model_type=model_type, **config)
+    with pytest.raises(RefusedError, match="a trainer's pass without a cache differs"):
+        policy.check_weights(create_weights(policy, 0))
+
+
+@pytest.mark.parametrize(("model_type", "window"), [("gemma", 26), ("starcoder2", 20)])
+def test_a_sliding_window_may_span_the_context_or_be_masked(tmp_path, model_type, window):
+    policy = create_policy(tmp_path, model_type=model_type, sliding_window=window, **SMALL)
+    policy.check_weights(create_weights(policy, 0))
+    assert policy.files.config.sliding_window == window
 
 
 def test_a_run_is_refused_if_its_architecture_cannot_generate(tmp_path):

@@ -5,6 +5,7 @@ code: only built-in architectures load, and keys that name kernels or classes ar
 """
 
 import contextlib
+import copy
 import json
 import os
 import sys
@@ -103,6 +104,15 @@ class ModelFiles:
         ]
         lengths = (getattr(self.text_config, key, None) for key in _CONTEXT_LENGTH_KEYS)
         return int(min([next(filter(None, lengths), sys.maxsize), *limits]))
+
+    def limit_sliding_window(self, max_length: int) -> "ModelFiles":
+        """Return a copy with a shorter window, if a sequence can exceed the model's own."""
+        files = copy.copy(self)
+        files.config = copy.deepcopy(self.config)
+        files.text_config = files.config.get_text_config(decoder=True)
+        if max_length < (getattr(self.text_config, "sliding_window", 0) or 0) < self.context_length:
+            files.text_config.sliding_window = max_length
+        return files
 
     def create_model(self) -> Any:
         """Return the network in float32, with random weights."""

@@ -16,7 +16,11 @@ from msgspec.structs import replace
 from rollex.policies.huggingface.decoder import HuggingFaceDecoder
 from rollex.policies.huggingface.model_files import ModelFiles
 from rollex.policies.huggingface.network import PADDED_MODEL_TYPES, Network, list_state
-from rollex.policies.huggingface.replay import HuggingFaceReplay, check_architecture
+from rollex.policies.huggingface.replay import (
+    HuggingFaceReplay,
+    check_architecture,
+    compute_uncached_logits,
+)
 from rollex.policies.interface import Agreement, Comparison, Decoder, GenerationRequest, Replay
 from rollex.policies.stepwise import decode_requests
 from rollex.policies.tolerant import (
@@ -109,17 +113,12 @@ class HuggingFacePolicy:
         """Version 0 creates a run, and also tests an architecture that no test covers."""
         self.network.check_weights(weights)
         if weights.version == 0 and self.files.text_config.model_type not in PADDED_MODEL_TYPES:
-            # A separate network, so that its copy of the weights is freed.
-            check_architecture(Network(self.files), weights, self._tolerance)
+            check_architecture(self.files, weights, self._tolerance)
 
     def compute_logits(self, weights: Weights, prompt: str, generation: Generation) -> Logits:
         """Return the logits [step, token] from one teacher-forced pass, without a cache."""
-        count = len(generation.token_ids)
-        inputs = torch.tensor([self.encode_prompt(prompt) + generation.token_ids[:-1].tolist()])
-        with self.network.use_weights(weights) as model:
-            output = model(inputs, use_cache=False, logits_to_keep=count)
-        logits: Logits = output.logits[0, -count:].numpy()
-        return logits
+        prompt_ids = self.encode_prompt(prompt)
+        return compute_uncached_logits(self.network, weights, prompt_ids, generation)
 
     def decode_tokens(self, generation: Generation) -> str:
         return str(self.files.tokenizer.decode(generation.token_ids, skip_special_tokens=True))

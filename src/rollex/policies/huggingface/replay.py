@@ -1,9 +1,11 @@
 """Recomputes the logits of a generation, and checks that an architecture allows that."""
 
 import numpy as np
+import torch
 
 from rollex.policies.huggingface.cache import BatchCache
 from rollex.policies.huggingface.decoder import HuggingFaceDecoder
+from rollex.policies.huggingface.model_files import ModelFiles
 from rollex.policies.huggingface.network import Network
 from rollex.policies.interface import Agreement, Comparison, GenerationRequest
 from rollex.policies.stepwise import decode_requests
@@ -16,6 +18,8 @@ from rollex.protocol.run import SamplingParameters
 # The prompt's and the completion's length for each sequence of the check. Two batches alternate,
 # and the first row of each ends first.
 _PROBE_LENGTHS = ((5, 3), (5, 10), (5, 8), (3, 4), (3, 9), (3, 10))
+# Shorter than every sequence of the check.
+_PROBE_SLIDING_WINDOW = 6
 # In a mixture of experts, rounding can select another expert.
 _MAX_PROBE_FAILURE_COUNT = 1
 
@@ -77,8 +81,26 @@ class HuggingFaceReplay:
         return self._tolerance.classify_errors(self._errors)
 
 
-def check_architecture(network: Network, weights: Weights, tolerance: Tolerance) -> None:
-    """Refuse a model that cannot generate, or whose honest samples would fail their audit."""
+def compute_uncached_logits(
+    network: Network, weights: Weights, prompt_ids: list[int], generation: Generation
+) -> Logits:
+    count = len(generation.token_ids)
+    inputs = torch.tensor([prompt_ids + generation.token_ids[:-1].tolist()])
+    with network.use_weights(weights) as model:
+        output = model(inputs, use_cache=False, logits_to_keep=count)
+    logits: Logits = output.logits[0, -count:].numpy()
+    return logits
+
+
+def check_architecture(files: ModelFiles, weights: Weights, tolerance: Tolerance) -> None:
+    """Refuse a model that cannot generate, or whose logits differ for a verifier or a trainer."""
+    # A separate network, so that its copy of the weights is freed.
+    network = Network(files.limit_sliding_window(_PROBE_SLIDING_WINDOW))
+    try:
+        network.check_weights(weights)
+    except RefusedError:
+        # The shape of a tensor depends on `sliding_window`.
+        network = Network(files)
     try:
         comparisons = _audit_probes(network, weights, tolerance)
     except MemoryError:
@@ -116,7 +138,17 @@ def _audit_probes(network: Network, weights: Weights, tolerance: Tolerance) -> l
         prompt_ids, length = encode_request(request)
         replay = HuggingFaceReplay(network, tolerance, request, prompt_ids, generation)
         replay.check_segment(weights, length // 2)
-        comparisons.append(replay.check_segment(weights, length - length // 2))
+        comparison = replay.check_segment(weights, length - length // 2)
+        if comparison.agreement is Agreement.MATCH:
+            logits = compute_uncached_logits(network, weights, prompt_ids, generation)
+            errors = measure_errors(request, generation, logits, 0, tolerance)
+            if tolerance.classify_errors(errors).agreement is Agreement.MISMATCH:
+                comparison = Comparison(
+                    Agreement.MISMATCH,
+                    f"a trainer's pass without a cache differs from generation by "
+                    f"{errors.max():.2g} nats",
+                )
+        comparisons.append(comparison)
         # A sample that stays on one version takes another path, which must not raise.
         HuggingFaceReplay(network, tolerance, request, prompt_ids, generation).check_segment(
             weights, length
