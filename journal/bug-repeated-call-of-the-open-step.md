@@ -18,6 +18,6 @@ The second tester also noticed that startup calls A, B, A of `change_task` overr
 
 **Cost.** Two lists of at most 4,096 digests in the root's state.
 
-**Limit.** A new call ends the repeats even if it sets other keys, since a digest does not show the keys.
+**Follow-up.** [A new call ended the repeats of other keys too](bug-new-call-ends-repeats.md).
 
 **Test.** `test_a_repeated_call_of_the_open_step_leaves_later_values` in tests/integration/learner/test_replayed_calls.py.

@@ -1,5 +1,6 @@
 """Changes of the task and of its problems. The root stores them, and every cell follows."""
 
+from collections.abc import Set
 from itertools import compress
 from typing import Any
 
@@ -39,22 +40,27 @@ def change_task(state: State, command: ChangeTask) -> None:
     root = state.root
     if command.epoch is not None:
         check_epoch(root, command.epoch)
+    calls, keys = root.open_step_task_calls, _list_task_keys(command.change)
+    digest = compute_digest(msgspec.msgpack.encode(command.change))
     if command.is_startup and command.is_immediate:
         command = replace(command, change=_find_original_change(root, command))
     change = command.change
     _check_change(root, change)
     schedule = root.task_schedule.changes
     repeated_call, later_changes = _find_repeated_call(root, command)
-    calls, digest = root.open_step_task_calls, compute_digest(msgspec.msgpack.encode(change))
     # An operator's call, a replayed one and an entry of 0.5.0 repeat no call of the open step.
     step_epoch = (
         command.epoch if state.cell.rules_version >= 5 and not command.is_replayed else None
     )
     step_call = _find_open_step_call(calls, root.version, digest, step_epoch)
-    if command.is_replayed or step_call:
+    applied_keys = set(_list_task_keys(change)).difference(step_call.keys if step_call else ())
+    if repeated_call is not None and repeated_call.step < root.version:
+        applied_keys -= _list_pending_keys(calls, root.version, step_epoch)
+    applied_changes = [_select_keys(each, applied_keys) for each in (change, *later_changes)]
+    if command.is_replayed:
         changes = _merge_changes(root, (change, *schedule))
     else:
-        changes = _merge_changes(root, (*schedule, change, *later_changes))
+        changes = _merge_changes(root, (*schedule, *applied_changes))
     if len(changes) > _MAX_CHANGE_COUNT:
         raise RefusedError(Reason.OVERSIZED, f"at most {_MAX_CHANGE_COUNT} changes can be stored")
     tasks = _resolve_schedule(root, changes)
@@ -63,8 +69,9 @@ def change_task(state: State, command: ChangeTask) -> None:
         for task in tasks.values():
             _check_environment_sizes(root, task.list_environments(root.get_run()[0]))
     _update_schedule(state, changes, change.max_tokens or 0)
-    if step_call or repeated_call is None or repeated_call.step == root.version:
-        _record_open_step_call(calls, root.version, digest, step_epoch)
+    if step_epoch is not None:
+        new_call = OpenStepCall(root.version, digest, step_epoch, [*keys])
+        _record_open_step_call(calls, new_call, applied_keys)
     startup_epoch = (command.epoch or 0) if command.is_startup else 0
     if repeated_call is not None:
         repeated_call.startup_epoch = max(repeated_call.startup_epoch, startup_epoch)
@@ -112,24 +119,29 @@ def set_problem_weights(state: State, command: SetProblemWeights) -> None:
     calls, digest = root.open_step_weight_calls, command.call_digest
     step_epoch = command.epoch if digest and not command.is_replayed else None
     step_call = _find_open_step_call(calls, root.version, digest, step_epoch)
-    step_calls = [call for call in calls if call.step == root.version]
-    has_repeated_all = all(call.last_epoch == step_epoch for call in step_calls)
-    if has_repeated_all and any(call.digest == digest for call in step_calls):
-        is_repeated = False
-    if command.is_replayed or is_repeated or step_call:
+    repeated_keys = set(step_call.keys if step_call else ())
+    if command.is_replayed or is_repeated:
         # A learner may undo its own startup call.
-        weights = {
-            index: weight
-            for index, weight in weights.items()
-            if index not in root.problem_weights
-            or (not step_call and root.startup_weight_epochs.get(index, 0) == step_epoch)
-        }
+        epochs = root.startup_weight_epochs
+        own_keys = _list_own_keys(calls, root.version, step_epoch) if step_epoch else set()
+        repeated_keys.update(
+            index
+            for index in weights
+            if epochs.get(index, 0) != step_epoch and index not in own_keys
+        )
+    weights = {
+        index: weight
+        for index, weight in weights.items()
+        if index not in root.problem_weights or index not in repeated_keys
+    }
     _check_drawable(state, _resolve_schedule(root, root.task_schedule.changes), weights)
     _record_weight_call(
         root, replace(command, weights=weights) if step_call else command, is_repeated
     )
-    if step_call or not is_repeated:
-        _record_open_step_call(calls, root.version, digest, step_epoch)
+    if step_epoch is not None and (step_call or weights):
+        keys = [*weights, *(step_call.keys if step_call else ())]
+        new_call = OpenStepCall(root.version, digest, step_epoch, keys)
+        _record_open_step_call(calls, new_call, set(weights))
     for index, weight in weights.items():
         root.weight_sequence += 1
         root.problem_weights.pop(index, None)
@@ -179,18 +191,56 @@ def _find_open_step_call(
     return next((call for call in equal_calls if call.last_epoch < (epoch or 0)), None)
 
 
+def _list_pending_keys(calls: list[OpenStepCall], step: int, epoch: int | None) -> set[int | str]:
+    """Return the keys of the calls in `step` that `epoch` has not repeated yet."""
+    pending_calls = (call for call in calls if call.step == step and call.last_epoch != epoch)
+    return {key for call in pending_calls for key in call.keys}
+
+
+def _list_own_keys(calls: list[OpenStepCall], step: int, epoch: int | None) -> set[int | str]:
+    """Return the keys for which `epoch` has made or repeated every call in `step`."""
+    keys = {key for call in calls if call.step == step for key in call.keys}
+    return keys - _list_pending_keys(calls, step, epoch)
+
+
 def _record_open_step_call(
-    calls: list[OpenStepCall], step: int, digest: bytes, epoch: int | None
+    calls: list[OpenStepCall], new_call: OpenStepCall, applied_keys: Set[int | str]
 ) -> None:
-    """After a new call, `epoch` repeats no other: it may be returning to an earlier value."""
-    if epoch is None:
-        return
-    if repeated_call := _find_open_step_call(calls, step, digest, epoch):
-        repeated_call.last_epoch = epoch
-        return
-    calls[:] = [call for call in calls if call.step == step and call.last_epoch == epoch]
-    if len(calls) < _MAX_OPEN_STEP_CALL_COUNT:
-        calls.append(OpenStepCall(step, digest, epoch))
+    """Once a learner has overridden a key, its return to an earlier value is no repeat."""
+    step, epoch = new_call.step, new_call.last_epoch
+    if repeated_call := _find_open_step_call(calls, step, new_call.digest, epoch):
+        repeated_call.last_epoch, repeated_call.keys = epoch, new_call.keys
+    for call in calls:
+        if call.last_epoch != epoch and applied_keys and not applied_keys.isdisjoint(call.keys):
+            call.keys = [key for key in call.keys if key not in applied_keys]
+    calls[:] = [call for call in calls if call.step == step and call.keys]
+    if repeated_call is None and len(calls) < _MAX_OPEN_STEP_CALL_COUNT:
+        calls.append(new_call)
+
+
+def _list_task_keys(change: TaskChange) -> list[str]:
+    """Return a name for each value of `change`, made of `from_version` and the value's path."""
+
+    def list_paths(path: str, value: object) -> list[str]:
+        if not isinstance(value, dict):
+            return [path]
+        return [each for key in value for each in list_paths(f"{path}.{key}", value[key])]
+
+    return list_paths(str(change.from_version), change.get_values())
+
+
+def _select_keys(change: TaskChange, keys: Set[int | str]) -> TaskChange:
+    """Return the part of `change` that `keys`, from `_list_task_keys`, name."""
+
+    def select_values(path: str, table: dict[str, Any]) -> dict[str, Any]:
+        return {
+            key: select_values(f"{path}.{key}", value) if isinstance(value, dict) else value
+            for key, value in table.items()
+            if isinstance(value, dict) or f"{path}.{key}" in keys
+        }
+
+    values = select_values(str(change.from_version), change.get_values())
+    return TaskChange(change.from_version, **values)
 
 
 def _is_repeated_weight_call(root: RootState, command: SetProblemWeights) -> bool:
@@ -242,9 +292,10 @@ def _find_original_change(root: RootState, command: ChangeTask) -> TaskChange:
     """Return the change of an immediate startup call with the `from_version` of its first launch.
 
     The call is new if a learner in between started with other values. If this learner has set some
-    of its keys since, it is a new change of only those.
+    of its keys in a later step, it is a new change of only those.
     """
     own_values: dict[str, Any] = {}
+    own_keys = _list_own_keys(root.open_step_task_calls, root.version, command.epoch)
     values, other_startup_epoch = command.change.get_values(), 1
     for call in reversed(root.step_changes):
         if not call.is_immediate:
@@ -252,14 +303,17 @@ def _find_original_change(root: RootState, command: ChangeTask) -> TaskChange:
         call_values = call.change.get_values()
         if call_values == values and call.startup_epoch >= other_startup_epoch:
             own_values = _omit_overridden(values, _omit_overridden(values, own_values))
-            return (
-                TaskChange(command.change.from_version, **own_values) if own_values else call.change
-            )
+            if own_values and call.change != command.change:
+                return TaskChange(command.change.from_version, **own_values)
+            return call.change
         if _omit_overridden(values, call_values) != values:
             if call.epoch == command.epoch:
                 own_values = merge_tables(own_values, call_values)
-                continue
-            other_startup_epoch = max(other_startup_epoch, _get_startup_epoch(call, command))
+            elif call.step == root.version and call.startup_epoch == command.epoch:
+                own_change = _select_keys(call.change, own_keys)
+                own_values = merge_tables(own_values, own_change.get_values())
+            else:
+                other_startup_epoch = max(other_startup_epoch, _get_startup_epoch(call, command))
     return command.change
 
 
@@ -283,8 +337,8 @@ def _find_repeated_call(
                 return call, later_changes
         if call.epoch is None or (is_earlier_learner and call.step < root.version):
             later_changes.insert(0, call.change)
-            if _omit_overridden(values, call.change.get_values()) != values:
-                other_startup_epoch = max(other_startup_epoch, _get_startup_epoch(call, command))
+        if is_earlier_learner and _omit_overridden(values, call.change.get_values()) != values:
+            other_startup_epoch = max(other_startup_epoch, _get_startup_epoch(call, command))
     return None, []
 
 

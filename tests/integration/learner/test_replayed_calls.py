@@ -271,7 +271,6 @@ async def test_added_rank_repeats_a_startup_call_of_the_open_step():
     assert harness.state.problem_weights.get_weight(3) == 0
 
 
-@pytest.mark.xfail(strict=True, reason="a new call ends the repeats of the open step")
 async def test_a_new_call_for_another_problem_does_not_end_the_repeats():
     harness = await create_learner_harness()
     await publish_weights(harness)

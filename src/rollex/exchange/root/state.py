@@ -98,6 +98,8 @@ class OpenStepCall(Struct, array_like=True):
     step: int
     digest: bytes
     last_epoch: int
+    # Its problem indexes or task keys, except those that a later learner has overridden.
+    keys: list[int | str]
 
 
 class RootState(Struct):
