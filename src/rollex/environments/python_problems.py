@@ -8,6 +8,7 @@ import inspect
 import keyword
 import re
 import sys
+import textwrap
 from collections.abc import Sequence
 
 import msgspec
@@ -42,15 +43,15 @@ from rollex.protocol.run import Problem, encode_problems
 # An opening fence is indented, or follows text and names a language. The closing one is optional.
 # A fence with another indentation does not close the block inside a triple-quoted string.
 _CODE_BLOCK = re.compile(
-    r"""(?: ^(?P<indent>\ *)```[^\n`]* | ```\w+\ * ) \n
+    r"""(?: ^(?P<indent>[\ \t]*)```[^\n`]* | ```\w+\ * ) \n
     (?P<code> (?:
         (?P<quotes>"{3}|'{3}) (?: (?!\n(?(indent)(?P=indent))```) . )*? (?P=quotes)
         | \#[^\n]* | "[^"\n]*" | '[^'\n]*' | .
-    )*? ) (?: ^\ *``` | \Z )""",
+    )*? ) (?: ^[\ \t]*``` | \Z )""",
     re.DOTALL | re.MULTILINE | re.VERBOSE,
 )
 _TILDE_BLOCK = re.compile(r"^~~~(\w*\n)(.*?)^~~~$", re.DOTALL | re.MULTILINE)
-_LEADING_FENCE = re.compile(r"^ *```|```\w+ *$", re.MULTILINE)
+_LEADING_FENCE = re.compile(r"^[ \t]*```|```\w+ *$", re.MULTILINE)
 # A closing fence on the last line of code.
 _TRAILING_FENCE = re.compile(r"(?<=[^\s`])``` *$", re.MULTILINE)
 _FUNCTION_BODY = re.compile(r"\n* (?:.*\n)*?[^#\n]*\breturn\b")
@@ -238,6 +239,9 @@ def extract_code(completion: str, names: Sequence[str], prefix: str = "") -> str
         re.sub(f"(?m)^{indent}", "", code) if indent else code
         for indent, code, _ in _CODE_BLOCK.findall(text)
     ]
+    if not prefix and not any(re.search(pattern, block) for block in blocks):
+        # The code can be indented further than its fence, as after the marker of a list item.
+        blocks = [block if _list_statements(block) else textwrap.dedent(block) for block in blocks]
     excerpted_names = list_excerpted_names(blocks, prefix)
     originals = [
         index

@@ -1,5 +1,7 @@
 """The program that `python` takes from a completion with several blocks or a stop string."""
 
+import textwrap
+
 import pytest
 
 from rollex.environments.interface import Score
@@ -102,3 +104,18 @@ def test_a_solution_gets_its_helpers_from_later_blocks(tmp_path):
     assert score(format_blocks(code, helper, "def subtract(a, b): ...")) == Score(1.0)
     assert score(format_blocks(code, helper, "def max(items): return 0")) == Score(1.0)
     assert score(format_blocks(code, helper, "def subtract(a, b): return 0")) == Score(0.0)
+
+
+@pytest.mark.parametrize(
+    ("opening", "indent", "closing"), [("1. ", "   ", "   "), ("\t", "\t", "\t"), ("", "    ", "")]
+)
+def test_a_block_may_be_wholly_indented(tmp_path, opening, indent, closing):
+    _, score = load_row(tmp_path, SPREAD_ROW)
+    for code, expected in ((SOLUTION, 1.0), (WRONG_SOLUTION, 0.0)):
+        block = f"{opening}```python\n{textwrap.indent(code, indent)}\n{closing}```\nDone.\n"
+        assert score(block + format_blocks("print(spread([1]))")) == Score(expected)
+
+
+def test_a_quoted_method_does_not_replace_the_solution(tmp_path):
+    _, score = load_row(tmp_path, SPREAD_ROW)
+    assert score(format_blocks(SOLUTION, "    def spread(self): return 0")) == Score(1.0)
