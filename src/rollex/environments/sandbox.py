@@ -28,7 +28,7 @@ from rollex.protocol.errors import RollexError
 MAX_ROUND_TRIP_COUNT = 250_000
 
 # Exit codes of the harness. They differ from those of bubblewrap and of a failing interpreter.
-_EXIT_INCONCLUSIVE = 66
+_EXIT_INCONCLUSIVE, _EXIT_KILLED = 66, 67
 _SCORES = {64: Score(1.0), 65: Score(0.0), _EXIT_INCONCLUSIVE: Score(0.0)}
 # For all attempts, with their waits for a processor. The runner kills a scorer after 60 s.
 _MAX_TOTAL_TIME_S = 50.0
@@ -100,6 +100,8 @@ class Sandbox:
             return Score(0.0, ScoreStatus.TIMEOUT), 0
         except OSError as error:
             raise SandboxError(f"the sandbox did not start: {error}") from error
+        if attempt.exit_code == _EXIT_KILLED:
+            raise SandboxError("another process killed the program; is this machine out of memory?")
         if attempt.exit_code not in _SCORES:
             detail = attempt.errors.decode(errors="replace").strip().rpartition("\n")[2]
             raise SandboxError(f"the sandbox failed with exit code {attempt.exit_code}: {detail}")

@@ -54,6 +54,7 @@ class Channel:
         self.shared_names: list[str] = []
         self._message_count = self._max_sent_bytes = 0
         self.progress_descriptor: int | None = None
+        self.has_peer_closed = False
 
     @property
     def may_have_missed_changes(self) -> bool:
@@ -73,9 +74,13 @@ class Channel:
         changes = self._list_changed_variables() if self._is_program and has_changes else ()
         message = self._table.encode_message([changes, *values], has_changes=has_changes)
         envelope = [has_changes, self._table.has_dormant_containers, message]
-        size = self._writer.write(json.dumps(envelope, separators=(",", ":")).encode() + b"\n")
+        try:
+            size = self._writer.write(json.dumps(envelope, separators=(",", ":")).encode() + b"\n")
+            self._writer.flush()
+        except BrokenPipeError:
+            self.has_peer_closed = True
+            raise
         self._max_sent_bytes = max(self._max_sent_bytes, size)
-        self._writer.flush()
         self._message_count += 1
         if self.progress_descriptor is not None and self._message_count % ROUND_TRIPS_PER_BYTE == 0:
             os.write(self.progress_descriptor, b".")
@@ -83,6 +88,7 @@ class Channel:
     def receive_message(self) -> list[Any]:
         max_size = MAX_MESSAGE_BYTES + 2 * self._max_sent_bytes
         line = self._reader.readline(-1 if self._is_program else max_size)
+        self.has_peer_closed = not line.endswith(b"\n") and len(line) < max_size
         has_changes, self._peer_has_dormant_containers, message = json.loads(line)
         self._is_decoding = True
         changes, *values = self._table.decode_message(message)

@@ -13,6 +13,7 @@ import json
 import mmap
 import os
 import resource
+import signal
 import sys
 from typing import NoReturn
 
@@ -21,6 +22,9 @@ from rollex.environments.sandbox_channel import TEST_MODULE_NAME, Channel
 EXIT_PASSED, EXIT_FAILED = 64, 65
 # A failure that dormant containers may have caused. The caller repeats the tests without them.
 EXIT_INCONCLUSIVE = 66
+# The program cannot send signals, so these come from outside, as from the out-of-memory killer.
+EXTERNAL_SIGNALS = (signal.SIGKILL, signal.SIGTERM, signal.SIGHUP)
+EXIT_KILLED = 67
 MAX_OPEN_FILES = 32
 # The caller enforces the timeout. This ends a loop whose caller has been stopped.
 MAX_CPU_S = 60
@@ -31,7 +35,7 @@ _ALLOWED_SYSTEM_CALLS = """
     read write close lseek openat fstat newfstatat statx getdents64 getcwd readlink readlinkat
     pread64 munmap mremap mprotect madvise brk futex getrandom getpid gettid sysinfo uname
     rt_sigaction rt_sigprocmask rt_sigreturn clock_gettime clock_nanosleep gettimeofday
-    stat lstat restart_syscall exit exit_group
+    stat lstat restart_syscall exit exit_group wait4
 """
 _SECCOMP_ALLOW, _SECCOMP_ERRNO = 0x7FFF_0000, 0x0005_0000
 _SECCOMP_MASKED_EQUAL = 7
@@ -74,6 +78,9 @@ def run_tests(channel: Channel) -> None:
 
 
 def exit_with_failure(channel: Channel) -> NoReturn:
+    has_lost_program = channel.has_peer_closed and os.getpid() == 1
+    if has_lost_program and os.WTERMSIG(os.wait()[1]) in EXTERNAL_SIGNALS:
+        os._exit(EXIT_KILLED)
     os._exit(EXIT_INCONCLUSIVE if channel.may_have_missed_changes else EXIT_FAILED)
 
 

@@ -1,7 +1,9 @@
 """Each limit of the sandbox, against files and a loopback server that the test sets up."""
 
 import asyncio
+import contextlib
 import os
+import signal
 import socket
 import sys
 from asyncio.subprocess import PIPE
@@ -216,3 +218,30 @@ def test_a_missing_or_broken_sandbox_is_an_error(tmp_path, monkeypatch):
     broken.chmod(0o755)
     with pytest.raises(SandboxError, match="exit code 1: no user namespaces"):
         Sandbox(LIMITS)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM])
+@pytest.mark.parametrize("program", ["wait()", "f = wait"])
+async def test_a_killed_program_is_an_error_and_no_failure(sandbox, program, signal_number):
+    def find_program():
+        for process in set(psutil.Process().children(recursive=True)) - other_processes:
+            with contextlib.suppress(psutil.Error):
+                names = process.name(), psutil.Process(process.ppid()).name()
+                if "bwrap" not in names and "/harness.py" in process.parent().cmdline():
+                    return process
+        return None
+
+    other_processes = set(psutil.Process().children(recursive=True))
+    source = f"import time\ndef wait(): time.sleep(60)\n{program}"
+    scoring = asyncio.create_task(asyncio.to_thread(sandbox.run_tests, source, "f()", ["f"]))
+    await wait_until(find_program)
+    find_program().send_signal(signal_number)
+    with pytest.raises(SandboxError, match="another process killed the program"):
+        await scoring
+
+
+@pytest.mark.parametrize(
+    "expression", ["os.abort()", "ctypes.string_at(0)", "os._exit(9)", "os._exit(67)", "input()"]
+)
+def test_a_program_that_ends_itself_fails(sandbox, expression):
+    assert sandbox.run_tests(f"import ctypes, os\ndef f(): {expression}", "f()", ["f"]) == FAILED
