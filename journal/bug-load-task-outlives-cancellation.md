@@ -7,3 +7,6 @@
 **Cause,** inferred and not reproduced. `RawWorker.close` used `asyncio.wait_for`, which on Python 3.11 loses a cancellation that coincides with the result. `stop_load` then waited for that task.
 
 **Fix.** `close` uses `asyncio.timeout`, and `stop_load` repeats the cancellation until each task has ended. No assertion changed.
+
+**The worker's two uses,** checked by reading. After `send_goodbye`, `Worker.run` ends whether or not it was cancelled, and signals set an event instead of cancelling it.
+In `rollex doctor`, a Ctrl-C that coincides with the pong would only let the remaining checks run.

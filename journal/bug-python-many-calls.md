@@ -16,4 +16,11 @@ A learner that gets almost no processor time can skip a good row. A row with a l
 **Still open.** Without a solution, nothing shows how often a loop such as `while i < 10**7: i = f(i)` runs: once for one task, and ten million times for another.
 Such a row loads, and times out if its calls need over 50 s. A stored run also keeps the rows of an earlier release, since leases and samples refer to problems by index.
 
+| Rejected fix | Why |
+|---|---|
+| Skip every such row | Two rows can have the same tests and differ only in their prose, so it would also skip `while not stack.is_empty()` and every loop over a result |
+| Skip it if the loop names a large bound | That skips a task that doubles `i`, and misses `while not done(): step()` |
+| Make the timeout a scorer error | A wrong program that never ends the loop looks the same. It would take 150 s of a verifier, cost its honest worker's trust and escape its reward of 0 |
+| Make a stored row that a new run would skip a scorer error | The same loss of trust, and the checks also skip some rows that work |
+
 **Tests.** `test_round_trips_extend_the_timeout` and those after it in `tests/unit/environments/test_python_boundary.py`. Both open cases are expected failures there.
