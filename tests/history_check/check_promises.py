@@ -24,6 +24,7 @@ from cluster import ScenarioTimeoutError, wait_until
 from faults import FAULT_WEIGHTS, OPERATOR_ACTIONS, FaultInjector, Fleet
 from mutations import list_mutation_results
 from scenario import Scenario
+from upgrade import RELEASED_ACTIONS, UPGRADE_FAULTS, select_release, upgrade_cluster
 
 from rollex.protocol.errors import UnavailableError
 
@@ -77,11 +78,16 @@ def parse_arguments():
     parser.add_argument("--workers", type=int, default=60)
     parser.add_argument("--generation-s", type=float, default=0.4)
     parser.add_argument("--faults", default=",".join(FAULT_WEIGHTS), help="may be empty")
+    parser.add_argument("--require-each-fault", action="store_true", help="extends the duration")
     parser.add_argument("--quiet-versions", type=int, default=6, help="most between two faults")
     parser.add_argument("--operator-actions", default=OPERATOR_ACTIONS, help="may be empty")
     parser.add_argument("--run-changes", default="", help=f"of {','.join(RUN_CHANGES)}")
+    parser.add_argument("--faults-during-run-new", action="store_true")
+    parser.add_argument("--upgrade-from", type=Path, help="the rollex program of 0.5.0")
+    parser.add_argument("--upgrade-fault", choices=UPGRADE_FAULTS, default="commit_reply")
     parser.add_argument("--run-settings", type=json.loads, default={}, help="a JSON object")
     parser.add_argument("--trainer-options", type=json.loads, default={}, help="a JSON object")
+    parser.add_argument("--min-rate", type=int, default=0, help="mean acknowledgements per second")
     parser.add_argument("--output-directory", type=Path, help="keeps the history and the logs")
     parser.add_argument("--check-only", action="store_true", help="check --output-directory again")
     parser.add_argument("--plant-violations", action="store_true", help="test the checker")
@@ -150,6 +156,8 @@ async def record_history(arguments, directory):
     scenario.cluster.set_cell_count(arguments.cells - arguments.run_changes.count("add_cell"))
     if arguments.profile == "changing_lag":
         scenario.choose_overrides = choose_lag_overrides
+    if arguments.upgrade_from:
+        select_release(scenario.cluster, arguments.upgrade_from)
     async with scenario:
         reputations = {f"lab{index}": random.choice([12, 1000, 1000]) for index in range(30)}
         reputations |= {f"mixed{index}": random.choice([0, 1000]) for index in range(8)}
@@ -164,6 +172,9 @@ async def record_history(arguments, directory):
             WORKER_OPTIONS.get(arguments.profile, ()),
         )
         injector = FaultInjector(scenario, [*filter(None, arguments.faults.split(","))])
+        if arguments.require_each_fault:
+            names = injector.fault_names
+            injector.required_fault_names = random.sample(names, len(names))
         scenario.start_trainer()
         await asyncio.sleep(4)
         tasks = [scenario.start_task(fleet.maintain_workers())]
@@ -172,11 +183,21 @@ async def record_history(arguments, directory):
         await scenario.wait_for_versions(4)
         await injector.copy_disks()
         tasks.append(scenario.start_task(fleet.run_operator()))
-        changes, started_at = [*filter(None, arguments.run_changes.split(","))], time.monotonic()
+        changes = [*filter(None, arguments.run_changes.split(","))]
         interval_s = arguments.duration_s / (len(changes) + 1)
         try:
+            if arguments.upgrade_from:
+                fleet.actions = [name for name in actions if name in RELEASED_ACTIONS] or [""]
+                await scenario.wait_for_versions(20)
+                async with fleet.operator_lock:
+                    with injector.record_fault(f"upgrade during {arguments.upgrade_fault}"):
+                        await upgrade_cluster(scenario, arguments.upgrade_fault)
+                fleet.actions = actions
+            started_at = time.monotonic()
             for index, change in enumerate([*changes, None], start=1):
-                while time.monotonic() < started_at + index * interval_s:
+                while time.monotonic() < started_at + index * interval_s or (
+                    not change and injector.required_fault_names
+                ):
                     await injector.run_episode()
                     healed_at = time.monotonic()
                     await scenario.wait_for_repair()
@@ -185,7 +206,10 @@ async def record_history(arguments, directory):
                     await scenario.wait_for_versions(random.randint(0, arguments.quiet_versions))
                 if change:
                     with injector.record_fault(change):
-                        await change_run(scenario, fleet, injector, change)
+                        call = change_run(scenario, fleet, injector, change)
+                        is_run_new = change not in ("restore", "add_cell")
+                        has_faults = is_run_new and arguments.faults_during_run_new
+                        await (injector.run_during_faults(call) if has_faults else call)
                     if change == "add_cell":
                         scenario.start_task(scenario.observe_cell(len(scenario.cells) - 1))
                     await scenario.wait_for_versions(3)
@@ -220,6 +244,10 @@ def run_check(arguments, directory):
         print(f"planted violations: {json.dumps(results)}")
         if "missed" in results.values():
             return 2
+    rate = measurements.get("mean_acknowledgements_per_s", 0)
+    if rate < arguments.min_rate and not violations:
+        print(f"mean_acknowledgements_per_s is {rate}; --min-rate is {arguments.min_rate}")
+        return 2
     return int(bool(violations))
 
 

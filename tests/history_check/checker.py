@@ -10,8 +10,9 @@ import math
 import struct
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
-from functools import cached_property
+from functools import cache, cached_property
 from itertools import accumulate, pairwise
+from typing import NamedTuple
 
 import msgspec
 from blake3 import blake3
@@ -97,6 +98,16 @@ def find_audit_burst(indexes, audit_count):
     """Return the first of `audit_count` `indexes` within `FORFEIT_SAMPLE_COUNT` samples."""
     pairs = zip(indexes, indexes[audit_count - 1 :], strict=False)
     return next((first for first, last in pairs if last - first < FORFEIT_SAMPLE_COUNT), None)
+
+
+class AuditDebt(NamedTuple):
+    """At most `audit_count` audits of a worker ended without a result at a time between bounds."""
+
+    min_time: float
+    max_time: float
+    audit_count: int
+    paid_at: float
+    lowered_at: float
 
 
 class VersionWindow:
@@ -390,6 +401,15 @@ class History:
                     if sample_id in run.acknowledged_at:
                         self.report_violation("P1a", f"{reveal} is acknowledged after {event}")
 
+    def is_rank_count_refusal(self, error):
+        """A version without a checkpoint is recomputed only with the rank count that it had."""
+        rank_counts = {
+            self.trainers[event["token"]].get("rank_count")
+            for event in self.events["publish_invoked"]
+            if not event["has_checkpoint"] and event["time"] < error["time"]
+        } - {self.trainers[error["token"]].get("rank_count")}
+        return any(f"ranks, but needs {count} to " in error["detail"] for count in rank_counts)
+
     def check_processes(self):
         changes = self.events["restore"] + self.events["new_run"]
         for event in self.events["exit"]:
@@ -398,9 +418,11 @@ class History:
                 change["invoked_at"] < event["time"] < change["time"] + RUN_CHANGE_EXIT_S
                 for change in changes
             )
+            # A verifier with wrong results must exit with a diagnosis. A slow one must not exit.
+            has_diagnosis = event["log"].rstrip().rpartition("\n")[2].startswith("error: ")
             is_faulty = event["code"] == 1 and any(
                 fault["description"].startswith(f"verifier_fault {event['name']} ")
-                and "error_rate" in fault["description"]
+                and ("_rate=" if has_diagnosis else "error_rate=") in fault["description"]
                 and fault["started_at"] < event["time"] < fault["time"] + 10
                 for fault in self.events["fault"]
             )
@@ -409,7 +431,7 @@ class History:
                 self.report_violation("crash", str(event))
         for event in self.events["trainer_error"]:
             self.counts[f"trainer_{event['reason']}"] += 1
-            if event["reason"] != "fenced":
+            if event["reason"] != "fenced" and not self.is_rank_count_refusal(event):
                 self.report_violation("R10", str(event))
         for event in self.events["command"]:
             self.counts[f"command_{event['action']}"] += event["code"] == 0
@@ -439,6 +461,8 @@ class Run:
         self.commits = group_events(self.events["commit_returned"], "step", "index")
         secrets = [bytes.fromhex(event["secret"]) for event in self.events["run_secret"]]
         self.secret = next(iter(secrets), None)
+        self.count_owed_audits = cache(self.count_owed_audits)
+        self.list_audit_debts = cache(self.list_audit_debts)
         self.certain_window = self.build_window("publish_returned", "time")
         self.possible_window = self.build_window("publish_invoked", "invoked_at")
 
@@ -459,6 +483,7 @@ class Run:
         return self.parent.find_reveal(sample_id, digest) if self.parent else (None, None)
 
     def check_run(self):
+        self.check_replays()
         self.index_seals()
         self.build_lineage()
         for check in (
@@ -470,16 +495,31 @@ class Run:
         ):
             check()
 
+    def check_replays(self):
+        """After a change of the rank count, the ranks' parts of a batch together replay it."""
+        trainers = self.history.trainers
+        ended_steps = {(e["token"], e["version"] - 1) for e in self.events["publish_invoked"]}
+        rank_counts = {trainer.get("rank_count") for trainer in trainers.values()}
+        for (step, index), batches in group_events(self.events["batch"], "step", "index").items():
+            deliveries = defaultdict(list)
+            for batch in sorted(batches, key=lambda each: each["rank"]):
+                deliveries[batch["token"], batch["invoked_at"]] += batch["samples"]
+                self.counts["replayed_batches"] += batch["invoked_at"] is None
+            expected = max(deliveries.values(), key=len)
+            for (token, invoked_at), samples in deliveries.items():
+                may_be_partial = len(rank_counts) > 1 and invoked_at is None
+                may_be_partial &= (token, step) not in ended_steps
+                if samples != expected and not (
+                    may_be_partial and all(sample in expected for sample in samples)
+                ):
+                    detail = f"batch {step, index} was replayed with other content"
+                    self.report_violation("P3d", detail)
+
     def index_seals(self):
         """Set `seals`: by sample ID, its batch and the earliest call that can have sealed it."""
-        self.seals, contents = {}, {}
+        self.seals = {}
         calls_by_step = group_events(self.events["seal_invoked"], "step")
         last_calls = {(e["token"], e["rank"]): e for e in self.events["seal_invoked"]}
-        for batch in self.events["batch"]:
-            key = batch["step"], batch["index"]
-            if contents.setdefault(key, batch["samples"]) != batch["samples"]:
-                self.report_violation("P3d", f"batch {key} was replayed with other content")
-            self.counts["replayed_batches"] += batch["invoked_at"] is None
         for batch in sorted(self.events["batch"], key=lambda each: each["invoked_at"] is None):
             sample_ids = {sample["sample_id"] for sample in batch["samples"]}
             if sample_ids <= self.seals.keys() and batch["invoked_at"] is None:
@@ -569,6 +609,8 @@ class Run:
                 self.report_violation("V4", f"{sample} has an unverified score")
             if self.find_verdict_time(sample_id, False) > batch["time"]:
                 self.report_violation("P2a", f"{sample} was sealed before a passed rescore")
+            if any(v[4] == "no payload" and v[0] < call["time"] for v in self.verdicts[sample_id]):
+                self.report_violation("P1a", f"a verifier found no payload of unconsumed {sample}")
             is_audited = self.find_verdict_time(sample_id, True) < batch["time"]
             if sample["is_reexecuted"] and (reveal["forgery_kind"] or not is_audited):
                 self.report_violation("P4d", f"{sample} did not pass a verifier's audit")
@@ -735,24 +777,76 @@ class Run:
             return {}
         run = self.parent or self.history.runs[self.creation["ended_id"]]
         event = self.restore["backup"] if self.restore else self.creation
-        earlier_counts, counts, end = run.count_owed_audits(), {}, event["invoked_at"]
-        for name in {*earlier_counts, *run.reveals_by_name}:
-            owed_count = earlier_counts.get(name)
-            paid_at, lowered_at = run.find_rate_deadlines(name, owed_count)
+        counts, end = {}, event["invoked_at"]
+        for name in {*run.count_owed_audits(), *run.reveals_by_name}:
+            debts = [d for d in run.list_audit_debts(name) if d.min_time < event["returned_at"]]
             count = sum(
-                reveal["time"] < event["returned_at"]
-                and (key := reveal["sample_id"]) not in run.unaudited_ids
-                and (reveal["time"] < paid_at or run.may_be_drawn(reveal, lowered_at))
-                # A report takes effect some time after its invocation.
-                and run.find_verdict_time(key, True) > end - 1
-                and not run.certain_window.is_stale(reveal, end, AUDIT_GRACE_VERSIONS)
-                for reveal in run.reveals_by_name[name]
+                not run.certain_window.is_stale(reveal, end, AUDIT_GRACE_VERSIONS)
+                for reveal in run.list_pending_audits(name, debts, end, event["returned_at"])
             )
-            if paid_at > end:
-                count += owed_count - sum(time < end for time, _ in run.list_audit_draws(name))
-            if count or lowered_at > end:
+            count += run.count_unpaid_audits(name, debts, end)
+            if count or any(debt.lowered_at > end for debt in debts):
                 counts[name] = count
         return counts
+
+    def list_pending_audits(self, name, debts, start, end):
+        """Return the worker's reveals that may have had an undecided audit between the times."""
+        return [
+            reveal
+            for reveal in self.reveals_by_name[name]
+            if reveal["time"] < end
+            and (key := reveal["sample_id"]) not in self.unaudited_ids
+            # A report takes effect some time after its invocation.
+            and self.find_verdict_time(key, True) > start - 1
+            and (self.may_pay_debt(reveal, debts) or self.may_be_drawn(reveal, debts))
+        ]
+
+    def count_unpaid_audits(self, name, debts, at_time):
+        """Each debt's `audit_count` includes what was unpaid of the previous one."""
+        if not debts or debts[-1].paid_at <= at_time:
+            return 0
+        draws = self.list_audit_draws(name, debts[-1].max_time)
+        return debts[-1].audit_count - sum(time < at_time for time, _ in draws)
+
+    @cached_property
+    def version_skips(self):
+        """The pairs of status reads between which a cell other than 0 may have skipped versions."""
+        times = [event["time"] for event in self.events["reveal"]]
+        pairs = [
+            (before, after)
+            for cell, reads in group_events(self.history.events["status"], "cell").items()
+            for before, after in pairwise(reads)
+            if cell and times and times[0] < after["time"] and before["invoked_at"] < times[-1]
+            if (after["version"] or 0) > (before["version"] or 0) + 1
+        ]
+        return sorted(pairs, key=lambda pair: pair[1]["time"])
+
+    def list_audit_debts(self, name):
+        """Return the worker's debts from the previous run and from outages of its cell."""
+        debts, window = [], self.possible_window
+        if (count := self.count_owed_audits().get(name)) is not None:
+            deadlines = self.find_rate_deadlines(name, count)
+            debts.append(AuditDebt(-math.inf, -math.inf, count, *deadlines))
+        for before, after in self.version_skips:
+            start, end = before["invoked_at"], after["time"]
+            count = sum(
+                reveal["sample_id"] // SAMPLE_IDS_PER_CELL == after["cell"]
+                and window.is_stale(reveal, end, AUDIT_GRACE_VERSIONS)
+                and not self.certain_window.is_stale(
+                    reveal, self.find_publication_time(before["version"]), AUDIT_GRACE_VERSIONS
+                )
+                for reveal in self.list_pending_audits(name, debts, start, end)
+            )
+            if count:
+                count += self.count_unpaid_audits(name, debts, start)
+                deadlines = self.find_rate_deadlines(name, count, end)
+                debts.append(AuditDebt(start, end, count, *deadlines))
+        return debts
+
+    def find_publication_time(self, version):
+        window = self.certain_window
+        index = bisect_left(window.versions, version or 0, lo=1) - 1
+        return window.times[index] if index < len(window.times) else math.inf
 
     @cached_property
     def reveals_by_name(self):
@@ -765,21 +859,19 @@ class Run:
         samples = (sample for batch in self.events["batch"] for sample in batch["samples"])
         return {each["sample_id"] for each in samples if not each["is_reexecuted"]} - assigned_ids
 
-    def list_audit_draws(self, name):
+    def list_audit_draws(self, name, start):
         """Return (acknowledgement time, ID) of the worker's samples that certainly had a draw."""
-        sample_ids = (reveal["sample_id"] for reveal in self.reveals_by_name[name])
+        sample_ids = (e["sample_id"] for e in self.reveals_by_name[name] if e["time"] > start)
         return sorted(
             (self.acknowledged_at[key], key)
             for key in sample_ids
             if key in self.acknowledged_at and self.verdicts.get(key)
         )
 
-    def find_rate_deadlines(self, name, owed_count):
+    def find_rate_deadlines(self, name, owed_count, start=-math.inf):
         """Return the times by which the worker owed no audit, and had no raised rate."""
-        if owed_count is None:
-            return -math.inf, -math.inf
         paid_at = math.inf if owed_count else -math.inf
-        for count, (time, key) in enumerate(self.list_audit_draws(name), start=1):
+        for count, (time, key) in enumerate(self.list_audit_draws(name, start), start=1):
             is_unaudited = key in self.unaudited_ids
             if count == owed_count or is_unaudited:
                 paid_at = min(paid_at, time)
@@ -790,10 +882,16 @@ class Run:
                 return paid_at, time
         return paid_at, math.inf
 
-    def may_be_drawn(self, reveal, lowered_at):
-        """Whether the floor, or a raised rate until `lowered_at`, explains an audit of `reveal`."""
-        floor = self.history.settings.get("verification.min_audit_rate", 0.05)
-        rate = max(floor, RAISED_AUDIT_RATE) if reveal["time"] < lowered_at else floor
+    def may_pay_debt(self, reveal, debts):
+        end = self.acknowledged_at.get(reveal["sample_id"], math.inf)
+        return any(debt.min_time < end and reveal["time"] < debt.paid_at for debt in debts)
+
+    def may_be_drawn(self, reveal, debts):
+        """Whether the floor, or the raised rate of one of `debts`, explains an audit."""
+        rate = self.history.settings.get("verification.min_audit_rate", 0.05)
+        end = self.acknowledged_at.get(reveal["sample_id"], math.inf)
+        if any(debt.min_time < end and reveal["time"] < debt.lowered_at for debt in debts):
+            rate = max(rate, RAISED_AUDIT_RATE)
         return self.draw_uniform(reveal["sample_id"]) < rate
 
     def list_trusted_reveals(self):
@@ -801,11 +899,12 @@ class Run:
         history, run, reveals_by_name = self.history, self, {}
         floor = history.settings.get("verification.min_audit_rate", 0.05)
         min_reputation = history.settings["verification.probation_count"] / floor
-        # Each end of a run with a pending audit deducts less than `min_reputation`.
+        # Each end of a run or outage with a pending audit deducts less than `min_reputation`.
         deduction_counts = Counter()
-        while run.restore or run.creation:
-            deduction_counts.update(name for name, n in run.count_owed_audits().items() if n)
-            run = run.parent or history.runs[run.creation["ended_id"]]
+        while run:
+            for name in {*run.count_owed_audits(), *run.reveals_by_name}:
+                deduction_counts[name] += sum(d.audit_count > 0 for d in run.list_audit_debts(name))
+            run = run.parent or (run.creation and history.runs[run.creation["ended_id"]])
         forger_names = {e["name"] for e in history.events["reveal"] if e["forgery_kind"]}
         for (name, account), reveals in group_events(
             self.events["reveal"], "name", "account"
@@ -821,32 +920,26 @@ class Run:
 
     def check_kept_trust(self):
         """An honest worker with a high reputation stays at the floor, if its account has no ban."""
-        owed_counts, extra_ids = self.count_owed_audits(), set()
+        extra_ids = set()
         for event in self.events["audits_assigned"]:
             sample_ids = event["sample_ids"]
             extra_ids.update(sample_ids[: len(sample_ids) - event.get("spare_count", 0)])
         extra_ids -= {key for event in self.events["seal_invoked"] for key in event["withheld_ids"]}
         for name, reveals in self.list_trusted_reveals().items():
             self.counts["trusted_workers"] += 1
-            paid_at, lowered_at = self.find_rate_deadlines(name, owed_counts.get(name))
-            indexes = [
-                index
-                for index, reveal in enumerate(reveals)
-                if reveal["sample_id"] in extra_ids
-                and not self.may_be_drawn(reveal, lowered_at)
-                and (index >= owed_counts.get(name, 0) or reveal["time"] > paid_at)
-            ]
-            first_index = find_audit_burst(indexes, FORFEIT_AUDIT_COUNT)
-            if first_index is None and name in owed_counts:
-                # After a forfeit, only about eight audits have a draw above the raised rate.
-                # Outside cell 0, an outage of the cell may have raised the rate again.
-                indexes = [
-                    index
-                    for index in indexes
-                    if reveals[index]["sample_id"] < SAMPLE_IDS_PER_CELL
-                    or not self.may_be_drawn(reveals[index], math.inf)
-                ]
-                first_index = find_audit_burst(indexes, FORFEIT_AUDIT_COUNT // 4)
+            debts = self.list_audit_debts(name)
+            self.counts["possible_outage_debts"] += sum(d.min_time > -math.inf for d in debts)
+            unused_counts, indexes = {debt: debt.audit_count for debt in debts}, []
+            for index, reveal in enumerate(reveals):
+                if reveal["sample_id"] not in extra_ids or self.may_be_drawn(reveal, debts):
+                    continue
+                if due := [d for d in debts if unused_counts[d] and self.may_pay_debt(reveal, [d])]:
+                    unused_counts[due[0]] -= 1
+                else:
+                    indexes.append(index)
+            self.counts["unexplained_audits"] += len(indexes)
+            # After a forfeit, only about eight audits have a draw above the raised rate.
+            first_index = find_audit_burst(indexes, FORFEIT_AUDIT_COUNT // (4 if debts else 1))
             if first_index is not None:
                 detail = f"{name} is audited above its rate from {reveals[first_index]}"
                 self.report_violation("lost_trust", detail)
@@ -1119,12 +1212,7 @@ class Run:
             # Later steps may have samples from after a lift of the ban.
             max_step = math.inf if report["is_lifted"] else report["version"]
             steps = [s for s, _, r in self.trained.values() if r["name"] == name and s <= max_step]
-            clean_version = report["last_clean_checkpoint"]
-            if clean_version is not None and clean_version > min(steps, default=math.inf):
-                detail = (
-                    f"last_clean_checkpoint is {clean_version}, but step {min(steps)} has {name}"
-                )
-                self.report_violation("T16", detail)
+            self.check_clean_checkpoints(command, name, min(steps, default=math.inf))
             if self.final is None or self.history.may_be_lifted(name, command["time"], math.inf):
                 continue
             counts = Counter(str(step + 1) for step in steps)
@@ -1136,6 +1224,45 @@ class Run:
             )
             if (report["excluded_sample_ids"], report["consumed_counts"]) != (excluded_ids, counts):
                 self.report_violation("O13", f"{report}; expected {excluded_ids} and {counts}")
+
+    def find_start_point(self):
+        """Return the (run, version) that `--from-version` made version 0, or None."""
+        if self.parent:
+            return self.parent.find_start_point()
+        if self.creation and self.creation["flags"]:
+            return self.history.runs[self.creation["ended_id"]], self.creation["flags"][1]
+        return None
+
+    def count_inherited_samples(self):
+        """By worker name, the samples of earlier runs that went into this run's version 0."""
+        if (start_point := self.find_start_point()) is None:
+            return Counter()
+        run, version = start_point
+        names = (reveal["name"] for step, _, reveal in run.trained.values() if step < version)
+        return Counter(names) + run.count_inherited_samples()
+
+    def check_clean_checkpoints(self, command, name, first_step):
+        """T16: the report names the last kept checkpoint without the worker's samples."""
+        report, errors = command["output"], []
+        version = report["last_checkpoint_clean_in_run"]
+        if version is not None and version > first_step:
+            errors.append(f"step {first_step} has {name}")
+        reads = (e for e in self.events["kept_versions"] if e["report_time"] == command["time"])
+        clean_versions = [each for read in reads for each in read["versions"] if each <= first_step]
+        is_too_old = max(clean_versions, default=-1) > (-1 if version is None else version)
+        if is_too_old and not report["earlier_consumed_count"]:
+            errors.append(f"the kept checkpoints {clean_versions} are clean")
+        max_count = 0
+        if self.find_start_point():
+            reveals = self.history.events["reveal"]
+            max_count = sum(e["name"] == name and e["run_id"] != self.run_id for e in reveals)
+        count, min_count = report["inherited_consumed_count"], self.count_inherited_samples()[name]
+        if not min_count <= count <= max_count:
+            errors.append(f"expected an inherited_consumed_count of {min_count}..{max_count}")
+        if report["last_clean_checkpoint"] != (expected := None if count else version):
+            errors.append(f"expected last_clean_checkpoint {expected}")
+        if errors:
+            self.report_violation("T16", f"{errors}: {report}")
 
     def check_restore(self):
         if self.restore is None:
@@ -1218,5 +1345,8 @@ def check_history(events):
         {f"{kind}s": len(by_kind[kind]) for kind in ("fault", "restore", "new_run")}
     )
     history.counts["delayed_connections"] = sum(e["count"] for e in by_kind["delayed_connections"])
+    if times := sorted(t for run in history.runs.values() for t in run.acknowledged_at.values()):
+        duration_s = history.counts["load_duration_s"] = math.ceil(times[-1] - times[0] + 1e-9)
+        history.counts["mean_acknowledgements_per_s"] = len(times) // duration_s
     summaries = {key: summarize_values(values) for key, values in history.measurements.items()}
     return dict(history.violations), {k: v for k, v in history.counts.items() if v} | summaries

@@ -22,6 +22,7 @@ FAULT_WEIGHTS = {
     "block_random_links": 2,
     "remove_quorum": 2,
     "isolate_cell": 3,
+    "stop_cell": 1,
     "slow_down_links": 2,
     "kill_stateless_role": 2,
     "interrupt_trainer": 4,
@@ -35,6 +36,8 @@ FAULT_WEIGHTS = {
 }
 # Versions must advance during these faults, so no other fault overlaps with them.
 EXCLUSIVE_FAULTS = {"isolate_verifier_from_stores", "isolate_leader_from_root"}
+RUN_CHANGE_FAULTS = {"kill_node", "isolate_node", "pause_process", "slow_down_links"}
+RUN_CHANGE_FAULTS |= {"isolate_cell", "delay_command"}
 FAILOVER_TIMEOUT_S, PROGRESS_TIMEOUT_S = 10, 20
 # Each is (one-way latency in seconds, bytes per second).
 SLOW_LINKS = [(0.05, 10**9), (0.2, 10**9), (0.5, 10**9), (0.02, 30_000), (0.02, 200_000)]
@@ -47,7 +50,7 @@ DELAYED_COMMANDS = {
 TRAINER_PHASES = ["after_claim", "during_seal", "after_seal", "during_publish", "after_publish"]
 OPERATOR_ACTIONS = (
     "ban,ban_and_lift,lift,lift,account,ban_during_account_ban,delay_lift,change,backup,"
-    "move,move,ban_old_id,ban_new_id,ban_during_commit,export_weights"
+    "move,move,ban_old_id,ban_new_id,ban_during_commit,export_weights,ban_and_report"
 )
 VERIFIER_FAULTS = {
     "false_mismatch_rate": [0.05, 1],
@@ -74,6 +77,8 @@ class FaultInjector:
         self.scenario, self.cluster, self.fault_names = scenario, scenario.cluster, fault_names
         # Processes that a fault in progress has killed or paused, and cells with a damaged disk.
         self.reserved_names = set()
+        # Each of these begins one of the next episodes.
+        self.required_fault_names = []
 
     @contextlib.contextmanager
     def record_fault(self, description, names=()):
@@ -219,6 +224,18 @@ class FaultInjector:
             links += cluster.list_links(names, others) + cluster.list_links(others, names)
         await self.block_temporarily(f"partition cell {cell_index} from {mode}", links, 14)
 
+    async def stop_cell(self):
+        """A cell other than 0 misses more versions than an audit's grace period."""
+        if self.cluster.cell_count == 1:
+            return
+        names = self.cluster.list_cell_roles(random.randrange(1, self.cluster.cell_count))
+        names = random.choice([names, [name for name in names if name in self.cluster.servers]])
+        if self.are_available(names):
+            mode = random.choice(["kill", "pause"])
+            with self.record_fault(f"cell_{mode}", names):
+                async with self.disable_processes(mode, names):
+                    await sleep_randomly(15, 30)
+
     async def slow_down_links(self):
         """Add latency or limit bandwidth around a node, a cell or the learner."""
         cluster, (cell_index, node_index) = self.cluster, await self.choose_node()
@@ -341,17 +358,34 @@ class FaultInjector:
             rule.release_traffic()
             self.scenario.record_event("delayed_connections", count=len(rule.endpoints))
 
+    async def run_during_faults(self, coroutine):
+        """Inject one fault at a time until `coroutine` has returned."""
+        names = [name for name in self.fault_names if name in RUN_CHANGE_FAULTS]
+        task = asyncio.create_task(coroutine)
+        try:
+            while names and not task.done():
+                await getattr(self, random.choice(names))()
+                await asyncio.wait([task], timeout=1.5)
+            await task
+        finally:
+            task.cancel()
+
     async def run_episode(self):
         """Inject up to three overlapping faults, and return when all have healed."""
 
-        async def inject_fault(name):
-            await sleep_randomly(0, 3)
+        async def inject_fault(name, delay_s):
+            await asyncio.sleep(delay_s)
             await getattr(self, name)()
 
         weights = [FAULT_WEIGHTS[name] for name in self.fault_names]
         names = weights and random.choices(self.fault_names, weights, k=random.randint(1, 3))
-        exclusive_names = [name for name in names if name in EXCLUSIVE_FAULTS]
-        await asyncio.gather(*map(inject_fault, exclusive_names[:1] or names))
+        if self.required_fault_names:
+            others = [name for name in names[1:] if name not in EXCLUSIVE_FAULTS]
+            names = [self.required_fault_names.pop(), *others]
+        names = [name for name in names if name in EXCLUSIVE_FAULTS][:1] or names
+        delays_s = [0, random.uniform(0.2, 3), random.uniform(0.2, 3)]
+        await sleep_randomly(0, 1.5 if names else 0)
+        await asyncio.gather(*map(inject_fault, names, delays_s))
 
 
 class Fleet:
@@ -433,6 +467,9 @@ class Fleet:
             await scenario.add_ban(worker := random.choice(workers))
             if action == "ban_and_lift":
                 await scenario.remove_ban(worker)
+        elif action == "ban_and_report" and workers:
+            if (await scenario.add_ban(worker := random.choice(workers)))["code"] == 0:
+                await scenario.report_ban(worker.worker_id)
         elif action == "lift" and banned:
             await scenario.remove_ban(random.choice(banned))
         elif action == "delay_lift" and banned:

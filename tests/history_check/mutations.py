@@ -73,6 +73,11 @@ class MutationBuilder:
     def plant_unreadable_payload(self):
         return "P1a", *self.add_read("verified", unreadable_ids=[self.sample_id])
 
+    def plant_payload_missing_at_verifier(self):
+        verdicts = [[self.sample_id, False, "error", 0.0, "no payload"]]
+        event = self.create_event("report_invoked", self.reveal["time"], verdicts=verdicts)
+        return "P1a", [], [event]
+
     def plant_early_expiry(self):
         return "P1a", *self.add_read("expired")
 
@@ -227,13 +232,36 @@ class MutationBuilder:
         lift = self.create_command("lift", self.end_time + 1, [], account=account)
         return "O15", [], [ban, lift, *self.add_refusal(self.end_time + 2, "banned")[1]]
 
-    def add_ban_report(self, clean_version):
+    def add_ban_report(self, clean_version, **fields):
+        """Apart from `clean_version` and `fields`, the report satisfies T16."""
         report = self.describe_ban() | {"is_lifted": False, "version": self.run.version}
-        report |= {"last_clean_checkpoint": clean_version, "excluded_sample_ids": []}
-        return [], [self.create_command("report", self.end_time, report | {"consumed_counts": {}})]
+        count = self.run.count_inherited_samples()[self.reveal["name"]]
+        report |= {
+            "last_clean_checkpoint": None if count else clean_version,
+            "last_checkpoint_clean_in_run": clean_version,
+            "inherited_consumed_count": count,
+            "earlier_consumed_count": 0,
+            "excluded_sample_ids": [],
+            "consumed_counts": {},
+        }
+        return [], [self.create_command("report", self.end_time, report | fields)]
 
     def plant_poisoned_clean_checkpoint(self):
+        return "T16", *self.add_ban_report(0, last_clean_checkpoint=self.run.version)
+
+    def plant_poisoned_checkpoint_in_run(self):
         return "T16", *self.add_ban_report(self.run.version)
+
+    def plant_poisoned_inherited_checkpoint(self):
+        counts = self.run.count_inherited_samples()
+        public_key = next(key for key, name in self.history.names_by_key.items() if counts[name])
+        fields = {"last_clean_checkpoint": 0, "inherited_consumed_count": 0}
+        return "T16", *self.add_ban_report(0, public_key=public_key, **fields)
+
+    def plant_omitted_clean_checkpoint(self):
+        [command] = self.add_ban_report(None)[1]
+        fields = {"report_time": command["time"], "versions": [0]}
+        return "T16", [], [command, self.create_event("kept_versions", self.end_time, **fields)]
 
     def plant_incomplete_ban_report(self):
         return "O13", *self.add_ban_report(None)
@@ -293,45 +321,52 @@ class MutationBuilder:
         added = [event | {"run_id": key, "sample_ids": [*run.reveals]} for key, run in runs]
         return "lost_trust", [], added
 
-    def add_audits_after_owed_audit(self, select_ids):
-        """`select_ids(run, reveals, owed_count)` chooses among one trusted worker's samples."""
+    def add_audits_after_owed_audit(self, select_ids, is_outage):
+        """`select_ids(run, reveals, debt)` chooses among the samples after a worker's last debt."""
         event, added = self.create_event("audits_assigned", self.end_time, spare_count=0), []
         for run_id, run in self.history.runs.items():
-            owed_counts = run.count_owed_audits()
             for name, reveals in run.list_trusted_reveals().items():
-                if name in owed_counts and (keys := select_ids(run, reveals, owed_counts[name])):
-                    added.append(event | {"run_id": run_id, "sample_ids": keys})
+                for debt in run.list_audit_debts(name)[-1:]:
+                    later = [each for each in reveals if each["time"] > debt.max_time]
+                    is_selected = later and is_outage == (debt.min_time > -math.inf)
+                    if is_selected and (keys := select_ids(run, later, debt)):
+                        added.append(event | {"run_id": run_id, "sample_ids": keys})
         if not added:
             raise StopIteration
         return "lost_trust", [], added
 
-    def plant_lost_trust_after_owed_audit(self):
+    def plant_lost_trust_after_owed_audit(self, is_outage=False):
         """Audit the workers that owe an audit at a newcomer's rate, which falls as 12/(12+n)."""
 
-        def select_ids(run, reveals, owed_count):
+        def select_ids(run, reveals, debt):
             draws = [(each["sample_id"], run.draw_uniform(each["sample_id"])) for each in reveals]
-            drawn = [(n, key, draw) for n, (key, draw) in enumerate(draws) if draw < 12 / (12 + n)]
+            drawn = [(key, draw) for n, (key, draw) in enumerate(draws) if draw < 12 / (12 + n)]
             # With fewer than four such audits, the history does not show the forfeit.
-            count = sum(n >= owed_count and draw >= RAISED_AUDIT_RATE for n, _, draw in drawn)
-            return [key for _, key, _ in drawn] if count >= 4 else []
+            count = sum(draw >= RAISED_AUDIT_RATE for _, draw in drawn) - debt.audit_count
+            return [key for key, _ in drawn] if count >= 4 else []
 
-        return self.add_audits_after_owed_audit(select_ids)
+        return self.add_audits_after_owed_audit(select_ids, is_outage)
 
-    def plant_endless_raised_rate(self):
-        """It needs a worker of cell 0 with 60 samples after the draw that ends the raised rate."""
+    def plant_lost_trust_after_outage(self):
+        return self.plant_lost_trust_after_owed_audit(is_outage=True)
 
-        def select_ids(run, reveals, owed_count):
+    def plant_endless_raised_rate(self, is_outage=False):
+        """It needs a worker with 60 samples after the draw that ends the raised rate."""
+
+        def select_ids(run, reveals, debt):
             run = copy.copy(run)
             run.unaudited_ids = set()
-            _, lowered_at = run.find_rate_deadlines(reveals[0]["name"], owed_count)
-            keys = [
-                each["sample_id"] for each in reveals if each["sample_id"] < SAMPLE_IDS_PER_CELL
-            ]
-            if sum(run.reveals[key]["time"] > lowered_at for key in keys) < 60:
+            name = reveals[0]["name"]
+            _, lowered_at = run.find_rate_deadlines(name, debt.audit_count, debt.max_time)
+            if sum(each["time"] > lowered_at for each in reveals) < 60:
                 return []
+            keys = [each["sample_id"] for each in reveals]
             return [key for key in keys if run.draw_uniform(key) < RAISED_AUDIT_RATE]
 
-        return self.add_audits_after_owed_audit(select_ids)
+        return self.add_audits_after_owed_audit(select_ids, is_outage)
+
+    def plant_endless_raised_rate_after_outage(self):
+        return self.plant_endless_raised_rate(is_outage=True)
 
     def plant_false_move(self):
         welcome = self.events["welcome"][-1]

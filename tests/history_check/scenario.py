@@ -54,6 +54,8 @@ DEFAULT_RUN_SETTINGS = {
 DEFAULT_TRAINER_OPTIONS = {
     "overrides": {},
     "rank_count": 1,
+    # If set, each trainer has a random `rank_count` up to this.
+    "max_rank_count": None,
     "checkpoint_interval": 1,
     "checkpoint_bytes": 0,
     "is_checkpoint_external": False,
@@ -191,6 +193,8 @@ class Scenario:
         config_path = self.cluster.get_config_path(f"learner-0-{self.trainer_count % 2}")
         options = self.trainer_options | {"name": name, "config_path": str(config_path)}
         options["overrides"] = options["overrides"] | self.choose_overrides()
+        if options["max_rank_count"]:
+            options["rank_count"] = random.randint(1, options["max_rank_count"])
         command = [self.cluster.python_path, HARNESS_DIRECTORY / "trainer.py", json.dumps(options)]
         self.cluster.spawn_process(name, command)
         return name
@@ -355,9 +359,13 @@ class Scenario:
         return await self.run_operator_command("lift", *arguments, account=account)
 
     async def report_ban(self, worker_id):
-        run_id = await self.read_run_id()
+        run_id, versions = await self.read_run_id(), await self.read_kept_versions()
         arguments = "ban", "report", worker_id, "--json"
-        await self.run_operator_command("report", *arguments, run_id=run_id)
+        event = await self.run_operator_command("report", *arguments, run_id=run_id)
+        versions = sorted(versions & await self.read_kept_versions())
+        self.record_event(
+            "kept_versions", run_id=run_id, report_time=event["time"], versions=versions
+        )
 
     async def export_weights(self, version):
         """Return the hash of the exported weights, or None if the command fails."""

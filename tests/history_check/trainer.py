@@ -160,6 +160,7 @@ async def run_trainer():
         settings = clients[0].settings
         record_event(
             "trainer",
+            rank_count=len(clients),
             max_lag=settings.max_lag,
             max_context_lag=settings.max_context_lag or settings.max_lag,
             min_batch_samples=settings.min_batch_samples,

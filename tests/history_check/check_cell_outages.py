@@ -1,0 +1,47 @@
+"""Tests `lost_trust` on outages that end queued audits, which random faults rarely do."""
+
+import asyncio
+import signal
+
+from checker import check_history, load_history
+from cluster import wait_until
+from mutations import MutationBuilder
+from reproduction import run_reproduction
+
+
+async def check_scenario(scenario, _is_control):
+    cluster = scenario.cluster
+    invites = await scenario.import_accounts({f"lab{index}": 100_000 for index in range(10)})
+    scenario.start_trainer()
+    await wait_until(lambda: scenario.read_run_id(1), "the run in cell 1")
+    for invite in invites.values():
+        scenario.start_worker(6, invite)
+    for cell_index in range(2):
+        scenario.start_task(scenario.observe_cell(cell_index))
+    verifiers = cluster.list_names("verifier", 1)
+    others = [name for name in cluster.list_cell_roles(1) if name not in verifiers]
+    for _ in range(2):
+        await scenario.wait_for_versions(6)
+        cluster.signal_processes(signal.SIGSTOP, *verifiers)
+        await asyncio.sleep(2.5)
+        cluster.signal_processes(signal.SIGSTOP, *others)
+        await scenario.wait_for_versions(13)
+        cluster.signal_processes(signal.SIGCONT, *others)
+        await asyncio.sleep(1.5)
+        cluster.signal_processes(signal.SIGCONT, *verifiers)
+        await scenario.wait_for_versions(15)
+    await scenario.finish_run()
+    scenario.event_file.flush()
+    events = load_history(scenario.directory)
+    builder = MutationBuilder(events)
+    plants = builder.plant_lost_trust_after_outage, builder.plant_endless_raised_rate_after_outage
+    histories = [events, *(events + plant()[2] for plant in plants)]
+    return [[], ["lost_trust"], ["lost_trust"]], [[*check_history(h)[0]] for h in histories]
+
+
+settings = {
+    "min_batch_samples": 24,
+    "verification.max_audit_rate": 0.05,
+    "policy": {"name": "recording", "options": {"audit_duration_s": 0.1}},
+}
+run_reproduction(check_scenario, 2, settings, {"withhold_rate": 0})
