@@ -35,8 +35,9 @@ async def check_scenario(scenario, _is_control):
     events = load_history(scenario.directory)
     builder = MutationBuilder(events)
     plants = builder.plant_lost_trust_after_outage, builder.plant_endless_raised_rate_after_outage
-    histories = [events, *(events + plant()[2] for plant in plants)]
-    return [[], ["lost_trust"], ["lost_trust"]], [[*check_history(h)[0]] for h in histories]
+    missed = [p.__name__ for p in plants if "lost_trust" not in check_history(events + p()[2])[0]]
+    got = {"violations": [*check_history(events)[0]], "missed": missed}
+    return {"violations": [], "missed": []}, got
 
 
 settings = {
