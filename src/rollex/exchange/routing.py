@@ -132,6 +132,7 @@ _CELL_HANDLERS: _Handlers[CellState] = {
     queries.ListSteps: reports.list_steps,
     queries.GetHistory: lambda state, _query: state.history,
     queries.ReadSamples: archive.read_samples,
+    queries.ReadLocalSamples: archive.read_samples,
     queries.ListDeletedBlobs: lambda state, query: [
         digest for digest in query.digests if state.blobs.get_state(digest) is BlobState.DELETED
     ],

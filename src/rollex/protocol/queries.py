@@ -187,6 +187,14 @@ class ReadSamples(Query[list[Sample | bytes | None]]):
     sample_ids: Annotated[list[int], Meta(max_length=MAX_SAMPLES_PER_COMMAND)]
 
 
+class ReadLocalSamples(Query[list[Sample | bytes | None]]):
+    """Like `ReadSamples`, but it waits neither for the root nor for expiries, so states may lag."""
+
+    result_type = list[Sample | bytes | None]
+
+    sample_ids: Annotated[list[int], Meta(max_length=MAX_SAMPLES_PER_COMMAND)]
+
+
 class ListDeletedBlobs(Query[list[bytes]]):
     """Those of `digests` that the stores need not hold."""
 

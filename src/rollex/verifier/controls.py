@@ -1,6 +1,7 @@
 """Before a verifier bans a worker or refutes an overclaim, it checks passed samples again.
 
 They come from the ledger, so they also expose a fault that began with a restart of the verifier.
+No read has a timeout, because a search without a result allows a ban.
 """
 
 import asyncio
@@ -10,16 +11,15 @@ from collections.abc import Awaitable, Callable, Sequence
 from contextlib import AbstractAsyncContextManager, nullcontext, suppress
 from dataclasses import dataclass, field
 from functools import partial
-from typing import TypeVar
 
 from msgspec.structs import replace
 
 from rollex.execution.interface import Runner, UseVersion
 from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.replicas import LedgerClient
-from rollex.ledger.client.samples import read_check_payloads, read_retained_payloads, read_samples
+from rollex.ledger.client.samples import read_bundled_payloads, read_check_payloads, read_samples
 from rollex.protocol.commands import AssignedChecks, Outcome, ReportVerdicts, Verdict
-from rollex.protocol.errors import RollexError
+from rollex.protocol.errors import CorruptDataError, RollexError
 from rollex.protocol.payloads import decode_accepted_payload
 from rollex.protocol.queries import ListDeletedBlobs
 from rollex.protocol.run import Problem
@@ -27,24 +27,24 @@ from rollex.protocol.samples import Sample, SampleState
 from rollex.verifier.verdicts import (
     MachineFaultError,
     create_verdict,
+    is_underclaim,
     reexecute_samples,
     rescore_samples,
 )
 
 # Of different workers, so that one forgery that a faulty verifier passed cannot stop this one.
 _MAX_CONTROL_COUNT = 4
-_MIN_PENDING_CONTROL_COUNT = 2
 # Any pending sample may be forged, so more of them must fail.
+_MIN_PENDING_CONTROL_COUNT = 2
 _MAX_PENDING_CONTROL_COUNT = 32
 # A search can read thousands of payloads, so its result is used for this multiple of its duration.
 _SEARCH_REUSE_RATIO = 10
 _IDS_PER_READ = 512
 _MAX_READ_COUNT = 8
 _PAYLOADS_PER_READ = 32
-# A cell that is cut off from the root answers no read of samples, and must still ban.
-_READ_TIMEOUT_S = 3.0
-# Payloads are in the cell's own stores, and their read can take several round trips.
-_PAYLOAD_READ_TIMEOUT_S = 10.0
+# How long a verifier waits for a sample that passes, if it needs one and only finds forgeries.
+_CONTROL_WAIT_TIMEOUT_S = 20.0
+_SEARCH_INTERVAL_S = 1.0
 _REPORT_TIMEOUT_S = 10.0
 # A faulty peer may suspect thousands of samples at once.
 _REFUTATION_CHECK_INTERVAL_S = 1.0
@@ -56,7 +56,6 @@ _CONTROL_STATES = (
     SampleState.CONSUMED,
 )
 
-_T = TypeVar("_T")
 _Control = tuple[Sample, bytes]
 _RunCheck = Callable[[list[Sample], list[bytes]], Awaitable[list[Verdict]]]
 
@@ -69,7 +68,6 @@ class _Search:
     max_control_count: int = _MAX_CONTROL_COUNT
     # The workers of the candidates whose payloads are deleted.
     deleted_worker_ids: set[int] = field(default_factory=set)
-    has_failed_read: bool = False
 
 
 @dataclass(frozen=True)
@@ -78,12 +76,29 @@ class _SearchResult:
 
     score: float
     controls: list[_Control]
+    deleted_worker_ids: set[int]
     expires_at: float
 
     def can_serve_score(self, score: float) -> bool:
         if not self.controls:
             return score >= self.score
         return any(s.reward is not None and s.reward > score for s, _ in self.controls)
+
+
+@dataclass(frozen=True)
+class _ControlCheck:
+    """What differs between the controls of an audit and those of a rescore."""
+
+    # It adds to the `deleted_worker_ids` of `pending_search`.
+    find_controls: Callable[[], Awaitable[list[_Control]]]
+    pending_search: _Search
+    run_check: _RunCheck
+    # Whether this process has passed a check that is comparable to the failed one.
+    has_passed: Callable[[], bool]
+    # Whether a verifier of the cell has failed such controls, and none has passed one since.
+    has_recorded_failure: bool
+    failure_report: ReportVerdicts
+    slot: AbstractAsyncContextManager[None] | None = None
 
 
 class Controls:
@@ -101,6 +116,7 @@ class Controls:
         self._max_passed_score = -math.inf
         self._verifier_id = verifier_id
         self._next_refutation_check_at = 0.0
+        self._next_underclaim_check_at = 0.0
         # By encoded environment.
         self._last_searches: dict[bytes, _SearchResult] = {}
         self._search_lock = asyncio.Lock()
@@ -121,22 +137,24 @@ class Controls:
     ) -> bool:
         """Return whether a control passes."""
         kept_versions = checks.weights_hashes
+        last_version = max(kept_versions, default=failed.version)
 
         def rank_sample(sample: Sample) -> float | None:
             versions = sample.version, *(segment.version for segment in sample.segments)
-            if not all(each in kept_versions for each in versions):
+            if not all(each in kept_versions or each > last_version for each in versions):
                 return None
             return abs(sample.version - failed.version) + len(sample.segments)
 
         search = _Search(lambda sample: rank_sample(sample) if sample.is_reexecuted else None)
-        controls = await self._find_controls(failed, search)
-        if not controls and search.deleted_worker_ids and not self._has_passed_audit:
-            search.rank_sample = rank_sample
-            controls = await self._find_pending_controls(failed, search)
-        reexecute = partial(reexecute_samples, self._runner, use_version, self._problems)
-        report = ReportVerdicts(self._verifier_id, [], has_failed_controls=True)
-        is_required = checks.has_failed_controls and not self._has_passed_audit
-        return await self._check_controls(controls, reexecute, report, is_required)
+        check = _ControlCheck(
+            partial(self._find_controls, failed, search),
+            _Search(rank_sample, deleted_worker_ids=search.deleted_worker_ids),
+            partial(reexecute_samples, self._runner, use_version, self._problems),
+            lambda: self._has_passed_audit,
+            checks.has_failed_controls,
+            ReportVerdicts(self._verifier_id, [], has_failed_controls=True),
+        )
+        return await self._check_controls(failed, check)
 
     async def check_scorer(
         self,
@@ -150,7 +168,6 @@ class Controls:
         `score` is this verifier's for `failed`. `slot` is acquired only after the search.
         """
         failed_score = checks.failed_control_score
-        is_required = failed_score is not None and self._max_passed_score <= score <= failed_score
         if failed_score is not None and self._max_passed_score <= failed_score < score:
             # `score` may be the maximum, so a control above `failed_score` must prove the repair.
             await self.check_scorer(failed, failed_score, checks, slot)
@@ -167,80 +184,152 @@ class Controls:
             is_comparable = sample.encoded_environment == failed.encoded_environment
             return is_comparable and claim is not None and claim > score
 
-        async with self._search_lock:
-            started_at = time.monotonic()
-            last = self._last_searches.get(failed.encoded_environment)
-            if last and started_at < last.expires_at and last.can_serve_score(score):
-                controls = [each for each in last.controls if rank_sample(each[0]) is not None]
-            else:
-                search = _Search(rank_sample, _has_agreed_score)
+        search = _Search(rank_sample, _has_agreed_score)
+        deleted_worker_ids = search.deleted_worker_ids
+
+        async def find_controls() -> list[_Control]:
+            async with self._search_lock:
+                started_at = time.monotonic()
+                last = self._last_searches.get(failed.encoded_environment)
+                if last and started_at < last.expires_at and last.can_serve_score(score):
+                    deleted_worker_ids.update(last.deleted_worker_ids)
+                    return [each for each in last.controls if rank_sample(each[0]) is not None]
                 controls = await self._find_controls(failed, search)
-                if not controls and search.deleted_worker_ids and self._max_passed_score <= score:
-                    search.rank_sample, search.is_usable = lambda _: 0.0, has_higher_claim
-                    controls = await self._find_pending_controls(failed, search)
-                reuse_ratio = 0 if search.has_failed_read else _SEARCH_REUSE_RATIO
-                expires_at = started_at + reuse_ratio * (time.monotonic() - started_at)
+                expires_at = started_at + _SEARCH_REUSE_RATIO * (time.monotonic() - started_at)
                 self._last_searches[failed.encoded_environment] = _SearchResult(
-                    score, controls, expires_at
+                    score, controls, deleted_worker_ids, expires_at
                 )
-        rescore = partial(rescore_samples, self._runner, self._problems)
-        report = ReportVerdicts(self._verifier_id, [], failed_control_score=score)
-        async with slot or nullcontext():
-            return await self._check_controls(controls, rescore, report, is_required)
+                return controls
+
+        check = _ControlCheck(
+            find_controls,
+            _Search(lambda _: 0.0, has_higher_claim, deleted_worker_ids=deleted_worker_ids),
+            partial(rescore_samples, self._runner, self._problems),
+            lambda: self._max_passed_score > score,
+            failed_score is not None and score <= failed_score,
+            ReportVerdicts(self._verifier_id, [], failed_control_score=score),
+            slot,
+        )
+        return await self._check_controls(failed, check)
 
     async def check_refutation(self, disputed: Sample, passed: Verdict) -> Verdict:
         """Return `passed`, which contradicts an overclaim, or an error if low scores rise too."""
+        if time.monotonic() < self._next_refutation_check_at:
+            return passed
+        if (detail := await self._find_lenient_scores(disputed, passed.reward)) is None:
+            self._next_refutation_check_at = time.monotonic() + _REFUTATION_CHECK_INTERVAL_S
+            return passed
+        return replace(create_verdict(disputed, False, Outcome.ERROR, detail), is_too_lenient=True)
+
+    async def check_underclaim(self, sample: Sample, score: float) -> None:
+        """`score` exceeds the claim of `sample`. Raise `MachineFaultError` if low scores rise."""
+        if (started_at := time.monotonic()) < self._next_underclaim_check_at:
+            return
+        if detail := await self._find_lenient_scores(sample, score):
+            raise MachineFaultError(f"sample {sample.sample_id}: {detail}")
+        # An underclaim bans nobody, so a worker could keep the verifier searching.
+        duration_s = time.monotonic() - started_at
+        self._next_underclaim_check_at = started_at + _SEARCH_REUSE_RATIO * duration_s
+
+    async def _find_lenient_scores(self, disputed: Sample, score: float) -> str | None:
+        """Return an error message if all controls with a reward below `score` now score higher."""
 
         def rank_sample(sample: Sample) -> float | None:
             is_comparable = sample.encoded_environment == disputed.encoded_environment
-            is_lower = sample.reward is not None and sample.reward < passed.reward
+            is_lower = sample.reward is not None and sample.reward < score
             return sample.reward if is_comparable and is_lower else None
 
-        if time.monotonic() < self._next_refutation_check_at:
-            return passed
         raised_ids = []
         search = _Search(rank_sample, _has_agreed_score)
         for sample, payload in await self._find_controls(disputed, search):
             [verdict] = await rescore_samples(self._runner, self._problems, [sample], [payload])
-            if verdict.outcome is Outcome.PASS and verdict.reward > (sample.reward or 0.0):
+            if is_underclaim(verdict):
                 raised_ids.append(sample.sample_id)
             elif verdict.outcome is not Outcome.ERROR:
-                raised_ids.clear()
-                break
+                return None
         if not raised_ids:
-            self._next_refutation_check_at = time.monotonic() + _REFUTATION_CHECK_INTERVAL_S
-            return passed
-        detail = f"this verifier is faulty: it scores samples {raised_ids} above their rewards"
-        return replace(create_verdict(disputed, False, Outcome.ERROR, detail), is_too_lenient=True)
+            return None
+        return f"this verifier is faulty: it scores samples {raised_ids} above their rewards"
 
-    async def _check_controls(
-        self,
-        controls: list[_Control],
-        run_check: _RunCheck,
-        failure_report: ReportVerdicts,
-        is_required: bool,
+    async def _check_controls(self, failed: Sample, check: _ControlCheck) -> bool:
+        """Other workers' pending samples replace controls whose payloads or weights are deleted.
+
+        They may all be forged, so the search is repeated before their failure ends the verifier.
+        """
+        has_earlier_pass, deadline = check.has_passed(), math.inf
+        is_required = check.has_recorded_failure and not has_earlier_pass
+        # By worker ID.
+        pending_failures: dict[int, Verdict] = {}
+
+        def has_new_pass() -> bool:
+            return check.has_passed() and not has_earlier_pass
+
+        while True:
+            controls = await check.find_controls()
+            failures: dict[int, Verdict] = {}
+            if await self._run_controls(controls, check, failures):
+                return True
+            if failures:
+                raise await self._report_fault(check.failure_report, failures)
+            has_deleted_controls = bool(check.pending_search.deleted_worker_ids)
+            if is_required or controls or (has_deleted_controls and not has_earlier_pass):
+                async with self._search_lock:
+                    if has_new_pass():
+                        return True
+                    controls = await self._find_pending_controls(failed, check.pending_search)
+                if await self._run_controls(controls, check, pending_failures):
+                    return True
+            if len(pending_failures) >= _MIN_PENDING_CONTROL_COUNT:
+                is_required, failures = True, pending_failures
+            if has_new_pass() or not is_required:
+                return has_new_pass()
+            if time.monotonic() >= deadline:
+                raise await self._report_fault(check.failure_report, failures)
+            deadline = min(deadline, time.monotonic() + _CONTROL_WAIT_TIMEOUT_S)
+            self._last_searches.clear()
+            await asyncio.sleep(_SEARCH_INTERVAL_S)
+
+    async def _run_controls(
+        self, controls: list[_Control], check: _ControlCheck, failures: dict[int, Verdict]
     ) -> bool:
-        try:
-            has_passed_control = await _run_controls(controls, run_check)
-        except MachineFaultError:
-            # The controls may have expired by the time that this verifier has restarted.
-            with suppress(RollexError):
-                await self._ledger.submit(failure_report, timeout_s=_REPORT_TIMEOUT_S)
-            raise
-        if is_required and not has_passed_control:
-            # The ledger must not attribute this exit to a sample.
-            failure_report = replace(failure_report, has_no_controls=True)
-            with suppress(RollexError):
-                await self._ledger.submit(failure_report, timeout_s=_REPORT_TIMEOUT_S)
-            raise MachineFaultError(
+        """Return whether a control passes. Add to `failures`, and skip the workers that it has."""
+        if not (controls := [each for each in controls if each[0].worker_id not in failures]):
+            return False
+        async with check.slot or nullcontext():
+            for sample, payload in controls:
+                try:
+                    [verdict] = await check.run_check([sample], [payload])
+                except MachineFaultError:
+                    raise
+                except RollexError:
+                    # The weights of its version may have been deleted since the assignment.
+                    continue
+                if verdict.outcome is Outcome.PASS:
+                    self.record_passes([verdict])
+                    return True
+                if verdict.outcome is not Outcome.ERROR:
+                    failures[sample.worker_id] = verdict
+        return False
+
+    async def _report_fault(
+        self, report: ReportVerdicts, failures: dict[int, Verdict]
+    ) -> MachineFaultError:
+        """The controls may expire during a restart, and no sample has caused this exit."""
+        with suppress(RollexError):
+            report = replace(report, has_no_controls=not failures)
+            await self._ledger.submit(report, timeout_s=_REPORT_TIMEOUT_S)
+        if not (verdicts := [*failures.values()]):
+            return MachineFaultError(
                 "a check fails, and no comparable one has passed since a verifier of this cell "
                 "failed its control samples; this one would ban honest workers"
             )
-        return has_passed_control
+        return MachineFaultError(
+            f"samples {[verdict.sample_id for verdict in verdicts]} passed their checks or are "
+            f"other workers', but fail on this verifier ({verdicts[0].detail}); it would ban "
+            "honest workers"
+        )
 
     async def _find_pending_controls(self, failed: Sample, search: _Search) -> list[_Control]:
-        """If the passed samples' payloads are deleted, other workers' pending ones replace them."""
-
         def rank_sample(sample: Sample) -> float | None:
             is_pending = sample.state is SampleState.ACKNOWLEDGED
             is_eligible = is_pending and sample.worker_id != failed.worker_id
@@ -251,28 +340,19 @@ class Controls:
         radius = _IDS_PER_READ * _MAX_READ_COUNT // 2
         end_ids = range(failed.sample_id + radius, 1, -_IDS_PER_READ)[:_MAX_READ_COUNT]
         for end_id in end_ids:
-            try:
-                candidates += await self._find_samples(end_id, rank_sample)
-            except (TimeoutError, RollexError):
-                search.has_failed_read = True
+            candidates += await self._find_samples(end_id, rank_sample)
         # Workers that have passed this check come first.
         passed_ids = search.deleted_worker_ids
         candidates.sort(key=lambda s: (s.worker_id not in passed_ids, rank_sample(s)))
         pending_search = _Search(rank_sample, search.is_usable, _MAX_PENDING_CONTROL_COUNT)
-        controls = await self._select_controls(candidates, pending_search)
-        search.has_failed_read |= pending_search.has_failed_read
-        return controls if len(controls) >= _MIN_PENDING_CONTROL_COUNT else []
+        return await self._select_controls(candidates, pending_search)
 
     async def _find_controls(self, failed: Sample, search: _Search) -> list[_Control]:
         end_ids = range(failed.sample_id + _IDS_PER_READ // 2, 1, -_IDS_PER_READ)[:_MAX_READ_COUNT]
-        try:
-            for end_id in end_ids:
-                candidates = await self._find_samples(end_id, search.rank_sample)
-                controls = await self._select_controls(candidates, search)
-                if controls or search.has_failed_read:
-                    return controls
-        except (TimeoutError, RollexError):
-            search.has_failed_read = True
+        for end_id in end_ids:
+            candidates = await self._find_samples(end_id, search.rank_sample)
+            if controls := await self._select_controls(candidates, search):
+                return controls
         return []
 
     async def _select_controls(self, candidates: list[Sample], search: _Search) -> list[_Control]:
@@ -282,12 +362,7 @@ class Controls:
             first_samples.setdefault(sample.worker_id, sample)
         samples, is_first_read = [*first_samples.values()][:_MAX_CONTROL_COUNT], True
         while samples and len(controls) < search.max_control_count:
-            try:
-                pairs = await self._read_payloads(samples, search, is_first_read)
-            except (TimeoutError, RollexError):
-                search.has_failed_read = True
-                break
-            for sample, payload in pairs:
+            for sample, payload in await self._read_payloads(samples, search, is_first_read):
                 if search.is_usable(sample, payload):
                     controls.setdefault(sample.worker_id, (sample, payload))
             read_ids = {sample.sample_id for sample in samples}
@@ -303,17 +378,15 @@ class Controls:
         self, samples: list[Sample], search: _Search, can_read_bundles: bool
     ) -> list[_Control]:
         digests = [sample.payload_digest for sample in samples]
-        deleted_digests = await _limit_wait(self._ledger.query(ListDeletedBlobs(digests)))
+        deleted_digests = await self._ledger.query(ListDeletedBlobs(digests))
         search.deleted_worker_ids.update(
             s.worker_id for s in samples if s.payload_digest in deleted_digests
         )
         if kept := [s for s in samples if s.payload_digest not in deleted_digests]:
             samples = kept
-            async with asyncio.timeout(_PAYLOAD_READ_TIMEOUT_S):
-                payloads = await read_check_payloads(self._ledger, self._blobs, samples)
+            payloads = await read_check_payloads(self._ledger, self._blobs, samples)
         elif can_read_bundles:
-            # This first waits for the status of every node.
-            payloads = await _limit_wait(read_retained_payloads(self._ledger, self._blobs, samples))
+            payloads = await read_bundled_payloads(self._ledger, self._blobs, samples)
         else:
             return []
         pairs = zip(samples, payloads, strict=True)
@@ -324,7 +397,12 @@ class Controls:
     ) -> list[Sample]:
         ranked: list[tuple[float, Sample]] = []
         sample_ids = range(max(1, end_id - _IDS_PER_READ), end_id)
-        for sample in await _limit_wait(read_samples(self._ledger, self._blobs, sample_ids)):
+        try:
+            samples = await read_samples(self._ledger, self._blobs, sample_ids, is_local=True)
+        except CorruptDataError:
+            # Every store has lost their archive page.
+            return []
+        for sample in samples:
             if sample is None or sample.state not in _CONTROL_STATES:
                 continue
             is_loaded = sample.problem_index < len(self._problems)
@@ -336,33 +414,3 @@ class Controls:
 def _has_agreed_score(sample: Sample, payload: bytes) -> bool:
     """Return whether the worker and a verifier have computed the same score."""
     return decode_accepted_payload(payload).score == sample.reward
-
-
-async def _limit_wait(read: Awaitable[_T]) -> _T:
-    # On Python 3.11, `asyncio.wait_for` loses a cancellation that coincides with the result.
-    async with asyncio.timeout(_READ_TIMEOUT_S):
-        return await read
-
-
-async def _run_controls(controls: list[_Control], run_check: _RunCheck) -> bool:
-    """Return whether a control passes."""
-    failures = []
-    for sample, payload in controls:
-        try:
-            [verdict] = await run_check([sample], [payload])
-        except MachineFaultError:
-            raise
-        except RollexError:
-            # The weights of its version may have been deleted since the assignment.
-            continue
-        if verdict.outcome is Outcome.PASS:
-            return True
-        if verdict.outcome is not Outcome.ERROR:
-            failures.append(verdict)
-    if failures:
-        raise MachineFaultError(
-            f"samples {[verdict.sample_id for verdict in failures]} passed their checks or are "
-            f"other workers', but fail on this verifier ({failures[0].detail}); it would ban "
-            "honest workers"
-        )
-    return False

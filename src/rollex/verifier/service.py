@@ -7,7 +7,7 @@ import secrets
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AsyncExitStack, aclosing, asynccontextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from itertools import count
 from pathlib import Path
@@ -40,6 +40,7 @@ from rollex.verifier.verdicts import (
     create_suspicion,
     create_verdict,
     has_wrong_prefix,
+    is_underclaim,
     reexecute_samples,
     rescore_samples,
 )
@@ -104,6 +105,17 @@ async def run_verifier(
             await runner.close()
 
 
+@dataclass
+class _Overclaim:
+    """A rescore that gave `score`, below the claim. The scorer may now be too low for all."""
+
+    sample: Sample
+    score: float
+    # Set once the scorer has given a higher score, or its controls have shown no fault.
+    is_scorer_cleared: asyncio.Event = field(default_factory=asyncio.Event)
+    has_started_controls: bool = False
+
+
 class _Verifier:
     def __init__(
         self,
@@ -129,6 +141,7 @@ class _Verifier:
         self._slots = VerifierSlots(runner.slot_count)
         self._prefix_budget = PrefixBudget(stored.problems, secrets.SystemRandom())
         self._spare_audit_ids: set[int] = set()
+        self._overclaim: _Overclaim | None = None
         # Each gets the result of the next `TakeChecks` that is submitted.
         self._poll_futures: list[asyncio.Future[AssignedChecks]] = []
         # Checks taken and not finished, keyed by `is_audit`.
@@ -194,7 +207,7 @@ class _Verifier:
         samples = checks.audits if is_audit else checks.rescores
         # No timeout: an unreachable store must delay a sample, not reject it.
         # The second read is for samples that have ended, which must not delay the others.
-        for read_payloads in (read_live_payloads, read_check_payloads):
+        for read_payloads in (partial(read_live_payloads, is_local=True), read_check_payloads):
             payloads = await read_payloads(self._ledger, self._blobs, samples)
             pairs = list(zip(samples, payloads, strict=True))
             self._start_calls(tasks, checks, is_audit, [(s, p) for s, p in pairs if p is not None])
@@ -222,7 +235,12 @@ class _Verifier:
                 tasks.create_task(self._run_checks(checks, version, items[start : start + size]))
 
     async def _run_checks(
-        self, checks: AssignedChecks, version: int | None, items: list[tuple[Sample, bytes]]
+        self,
+        checks: AssignedChecks,
+        version: int | None,
+        items: list[tuple[Sample, bytes]],
+        *,
+        is_repeat: bool = False,
     ) -> None:
         """Re-execute on `version`, or rescore if it is None."""
         samples, payloads = [item[0] for item in items], [item[1] for item in items]
@@ -241,11 +259,20 @@ class _Verifier:
         except RollexError as error:
             is_audit = version is not None
             verdicts = [create_verdict(s, is_audit, Outcome.ERROR, str(error)) for s in samples]
+        overclaim = self._update_overclaim(samples, verdicts) if version is None else None
         verdicts = await self._recheck_sole_failures(checks, version is not None, verdicts)
-        prefix_audits, confirmations = [], []
+        prefix_audits, confirmations, unclaimed_items = [], [], []
         for (sample, payload), verdict in zip(items, verdicts, strict=True):
             is_eligible = version is None and verdict.outcome is Outcome.PASS
-            if is_eligible and not sample.is_reexecuted and self._prefix_budget.is_audit_due:
+            if (
+                is_eligible
+                and overclaim
+                and not is_repeat
+                and verdict.reward <= overclaim.score
+                and verdict.reward != decode_accepted_payload(payload).score
+            ):
+                unclaimed_items.append((sample, payload))
+            elif is_eligible and not sample.is_reexecuted and self._prefix_budget.is_audit_due:
                 token_count = self._prefix_budget.start_audit(sample)
                 prefix_audits.append(self._audit_prefix(sample, payload, token_count, verdict))
             elif (
@@ -256,8 +283,44 @@ class _Verifier:
                 confirmations.append(self._confirm_overclaim(checks, sample, payload, verdict))
             else:
                 self._finish_check(verdict)
+        if overclaim and unclaimed_items:
+            confirmations.append(self._repeat_rescores(checks, overclaim, unclaimed_items))
+            confirmations.append(self._clear_scorer(checks, overclaim))
         if prefix_audits or confirmations:
             await asyncio.gather(*prefix_audits, *confirmations)
+
+    def _update_overclaim(
+        self, samples: list[Sample], rescores: list[Verdict]
+    ) -> _Overclaim | None:
+        """Return the overclaim since which nothing has cleared the scorer."""
+        for sample, verdict in zip(samples, rescores, strict=True):
+            last = self._overclaim
+            if last and verdict.reward <= last.score:
+                continue
+            if verdict.outcome in (Outcome.FAIL, Outcome.SUSPECTED):
+                self._overclaim = _Overclaim(sample, verdict.reward)
+            elif last and verdict.outcome is Outcome.PASS:
+                self._end_overclaim(last)
+        return self._overclaim
+
+    def _end_overclaim(self, overclaim: _Overclaim) -> None:
+        overclaim.is_scorer_cleared.set()
+        if self._overclaim is overclaim:
+            self._overclaim = None
+
+    async def _clear_scorer(self, checks: AssignedChecks, overclaim: _Overclaim) -> None:
+        if not overclaim.has_started_controls:
+            overclaim.has_started_controls = True
+            slot = self._slots.semaphore
+            await self._controls.check_scorer(overclaim.sample, overclaim.score, checks, slot)
+            self._end_overclaim(overclaim)
+
+    async def _repeat_rescores(
+        self, checks: AssignedChecks, overclaim: _Overclaim, items: list[tuple[Sample, bytes]]
+    ) -> None:
+        """No claim supports the low scores of `items`, and a fault may end during the wait."""
+        await overclaim.is_scorer_cleared.wait()
+        await self._run_checks(checks, None, items, is_repeat=True)
 
     async def _confirm_overclaim(
         self, checks: AssignedChecks, sample: Sample, payload: bytes, failure: Verdict
@@ -332,6 +395,8 @@ class _Verifier:
                 if is_disputed and verdict.outcome is Outcome.PASS:
                     verdicts[index] = await self._controls.check_refutation(sample, verdict)
                     await self._exit_if_too_lenient(verdicts[index])
+                elif is_underclaim(verdict):
+                    await self._controls.check_underclaim(sample, verdict.reward)
         # `rescore_samples` has repeated each overclaim, so a sole verifier has confirmed it.
         for index, verdict in enumerate(verdicts):
             is_confirmed = (
@@ -345,7 +410,7 @@ class _Verifier:
         """Before scoring that is likely to be slow, ask whether a ban has ended `sample`."""
         if sample.worker_id not in self._slots.slow_worker_ids:
             return False
-        [record] = await read_samples(self._ledger, self._blobs, [sample.sample_id])
+        [record] = await read_samples(self._ledger, self._blobs, [sample.sample_id], is_local=True)
         return record is None or record.state.is_terminal
 
     async def _reexecute(

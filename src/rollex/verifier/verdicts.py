@@ -17,6 +17,7 @@ from rollex.protocol.segments import Segment
 
 _SCORE_TOLERANCE = 1e-6
 _MAX_DETAIL_LENGTH = 500
+_UNDERCLAIM_DETAIL = "the score exceeds the claim of"
 _OUTCOMES = {
     Agreement.MATCH: Outcome.PASS,
     Agreement.DOUBTFUL: Outcome.DOUBTFUL,
@@ -56,6 +57,11 @@ async def rescore_samples(
                 elif claimed > reward:
                     detail = f"the claimed score is {claimed}; the true score is {score.value}"
                     verdict = create_verdict(sample, False, Outcome.FAIL, detail)
+                    verdict.reward = reward
+                else:
+                    # This scorer may be too high, so only one that agrees with the claim passes it.
+                    detail = f"{_UNDERCLAIM_DETAIL} {claimed}: it is {score.value}"
+                    verdict = create_verdict(sample, False, Outcome.DOUBTFUL, detail)
                     verdict.reward = reward
         verdicts.append(verdict)
     return verdicts
@@ -111,6 +117,10 @@ def create_verdict(sample: Sample, is_audit: bool, outcome: Outcome, detail: str
 
 def create_suspicion(failure: Verdict) -> Verdict:
     return replace(failure, outcome=Outcome.SUSPECTED, evidence=None)
+
+
+def is_underclaim(verdict: Verdict) -> bool:
+    return verdict.outcome is Outcome.DOUBTFUL and verdict.detail.startswith(_UNDERCLAIM_DETAIL)
 
 
 def _contradicts_claim(claimed: float, score: Score) -> bool:

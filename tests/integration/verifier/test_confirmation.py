@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from functools import partial
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -13,9 +13,13 @@ from rollex.execution.inline import InlineRunner
 from rollex.execution.interface import Failure
 from rollex.execution.process import FingerprintChangedError
 from rollex.ledger.client.blobs import STALLED_READ_INTERVAL_S
+from rollex.ledger.replica.access import check_access
+from rollex.ledger.replica.root_barrier import needs_root_barrier
 from rollex.policies.interface import Agreement, Comparison
 from rollex.protocol.errors import RollexError
-from rollex.protocol.queries import ListDeletedBlobs
+from rollex.protocol.pages import encode_bundle
+from rollex.protocol.queries import ListBundles, ListDeletedBlobs
+from rollex.protocol.roles import Role
 from rollex.protocol.samples import SampleState
 from rollex.protocol.settings import VerificationSettings
 from rollex.verifier.controls import Controls
@@ -28,6 +32,11 @@ from tests.support.waiting import wait_until
 
 ALL_AUDITS = VerificationSettings(1, 1, probation_count=0)
 MISMATCH = Comparison(Agreement.MISMATCH)
+
+
+@pytest.fixture(autouse=True)
+def shorten_wait_for_controls(monkeypatch):
+    monkeypatch.setattr("rollex.verifier.controls._CONTROL_WAIT_TIMEOUT_S", 0)
 
 
 class ScriptedRunner(InlineRunner):
@@ -424,6 +433,8 @@ async def test_search_for_controls_of_a_confirmation_delays_no_other_check(monke
                 await cluster.add_volunteer().submit_samples()
                 await wait_until(lambda: state.state_counts[SampleState.VERIFIED])
                 assert not state.bans
+                # A forgery also fails the repeat that follows the search.
+                scores += [Score(-1.0)] * 2
                 may_finish.set()
                 await wait_until(lambda: state.bans)
 
@@ -583,3 +594,162 @@ async def test_verifier_whose_weights_are_not_the_ledgers_exits_without_a_verdic
             await wait_until(lambda: task.done() or cluster.state.bans)
             assert not cluster.state.bans
             assert "in the ledger" in str(task.exception())
+
+
+@pytest.mark.parametrize("condition", ["root_is_unreachable", "payload_is_bundled"])
+async def test_controls_need_only_the_cell_and_the_verifiers_role(monkeypatch, condition):
+    async with (
+        open_memory_cluster() as cluster,
+        run_scripted_verifier(cluster, scores=(scores := [])) as task,
+    ):
+        state, volunteer, query_ledger = (
+            cluster.state,
+            cluster.add_volunteer(),
+            cluster.ledger.query,
+        )
+        await volunteer.submit_samples()
+        await wait_until(lambda: count_decided_samples(state))
+        digest = state.samples[1].payload_digest
+        cluster.stores.blobs[b"bundle"] = encode_bundle({1: cluster.stores.blobs[digest]})
+
+        async def query_as_verifier(query, **options):
+            if condition == "root_is_unreachable":
+                if needs_root_barrier(Mock(reveal_count=0), query):
+                    await asyncio.Event().wait()
+            elif isinstance(query, ListDeletedBlobs | ListBundles):
+                check_access(Role.VERIFIER, query)
+                return [b"bundle" if isinstance(query, ListBundles) else digest]
+            return await query_ledger(query, **options)
+
+        monkeypatch.setattr(cluster.ledger, "query", query_as_verifier)
+        scores += [Score(-1.0)] * 1000
+        await volunteer.submit_samples()
+        await wait_until(lambda: task.done() or state.bans)
+        assert not state.bans
+        assert "would ban honest workers" in str(task.exception())
+
+
+async def test_pending_samples_replace_controls_whose_weights_expire_in_the_search(monkeypatch):
+    async def verify_payloads(_runner, _weights, jobs, _payloads):
+        if jobs[0].sample_id == 1:
+            raise RollexError("its version is no longer kept")
+        return [MISMATCH] * len(jobs)
+
+    async def find_controls_slowly(*arguments):
+        await wait_until(lambda: state.state_counts[SampleState.ACKNOWLEDGED] == 3)
+        return await find_controls(*arguments)
+
+    async with (
+        open_memory_cluster(verification=ALL_AUDITS) as cluster,
+        run_scripted_verifier(cluster) as task,
+    ):
+        state, find_controls = cluster.state, Controls._find_controls
+        await cluster.add_volunteer().submit_samples()
+        await wait_until(lambda: count_decided_samples(state))
+        monkeypatch.setattr(ScriptedRunner, "verify_payloads", verify_payloads)
+        monkeypatch.setattr(Controls, "_find_controls", find_controls_slowly)
+        for _ in range(3):
+            await cluster.add_volunteer().submit_samples()
+        await wait_until(lambda: task.done() or state.bans)
+        assert not state.bans
+        assert "would ban honest workers" in str(task.exception())
+
+
+async def test_score_above_the_claim_is_left_to_another_verifier(monkeypatch):
+    monkeypatch.setattr(SyntheticEnvironment, "score_completion", lambda *_: Score(0.0))
+    async with (
+        open_memory_cluster() as cluster,
+        run_scripted_verifier(cluster, scores=(scores := [Score(1.0)] * 1000)),
+        run_scripted_verifier(cluster),
+    ):
+        state, volunteer = cluster.state, cluster.add_volunteer()
+        await wait_until(lambda: len(state.verifiers) == 2)
+        while len(scores) == 1000:
+            await volunteer.submit_samples()
+            await wait_until(lambda: not state.state_counts[SampleState.ACKNOWLEDGED])
+        assert {state.samples[key].reward for key in volunteer.acknowledged_ids} == {0.0}
+
+
+async def test_only_verifier_whose_scores_are_too_high_exits_without_a_verdict():
+    async with (
+        open_memory_cluster() as cluster,
+        run_scripted_verifier(cluster, scores=(scores := [])) as task,
+    ):
+        state, volunteer = cluster.state, cluster.add_volunteer()
+        await volunteer.submit_samples()
+        await wait_until(lambda: count_decided_samples(state))
+        scores += [Score(2.0)] * 1000
+        await volunteer.submit_samples()
+        await wait_until(lambda: task.done() or count_decided_samples(state) == 2)
+        assert count_decided_samples(state) == 1
+        assert "this verifier is faulty" in str(task.exception())
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        "fault_lasts",
+        "fault_ends_with_the_search",
+        "higher_score_precedes_the_controls",
+        pytest.param("no_mismatch", marks=mark_known_issue("one verifier scores each sample")),
+    ],
+)
+async def test_faulty_scorer_gives_no_low_reward_to_a_sample_without_a_claim(monkeypatch, case):
+    score, may_search, find_controls = Score(1.0), asyncio.Event(), Controls._find_controls
+
+    async def find_controls_slowly(*arguments):
+        await may_search.wait()
+        return await find_controls(*arguments)
+
+    monkeypatch.setattr(SyntheticEnvironment, "score_completion", lambda *_: score)
+    monkeypatch.setattr(Controls, "_find_controls", find_controls_slowly)
+    async with (
+        open_memory_cluster() as cluster,
+        run_scripted_verifier(cluster, scores=(scores := [])) as first,
+        run_scripted_verifier(cluster, scores=scores) as second,
+    ):
+        state, volunteer = cluster.state, cluster.add_volunteer()
+        await wait_until(lambda: len(state.verifiers) == 2)
+        await volunteer.submit_samples()
+        await wait_until(lambda: count_decided_samples(state))
+        scores += [Score(0.0)] * 1000
+        if case != "no_mismatch":
+            await cluster.add_volunteer().submit_samples()
+            # Each verifier scores the overclaim twice.
+            await wait_until(lambda: len(scores) == 996)
+        score, score_count = Score(1.0, is_reproducible=False), len(scores)
+        await volunteer.submit_samples()
+        unclaimed = state.samples[volunteer.acknowledged_ids[-1]]
+        await wait_until(lambda: len(scores) < score_count)
+        if case != "fault_lasts":
+            scores.clear()
+        if case == "higher_score_precedes_the_controls":
+            # Either verifier may get each of these.
+            while unclaimed.reward is None:
+                await volunteer.submit_samples()
+                await wait_until(lambda: state.samples[volunteer.acknowledged_ids[-1]].reward)
+        may_search.set()
+        await wait_until(lambda: unclaimed.reward is not None or (first.done() and second.done()))
+        assert unclaimed.reward == (None if case == "fault_lasts" else 1.0)
+
+
+@mark_known_issue("the controls pass, so its reports equal a correct verifier's on a forgery")
+@pytest.mark.parametrize("verifier_count", [1, 2])
+@pytest.mark.parametrize("result", [MISMATCH, Comparison(Agreement.DOUBTFUL)])
+async def test_fault_on_only_some_samples_costs_no_sample(monkeypatch, verifier_count, result):
+    async def verify_payloads(_runner, _weights, jobs, _payloads):
+        return [Comparison(Agreement.MATCH) if job.sample_id == 1 else result for job in jobs]
+
+    monkeypatch.setattr(ScriptedRunner, "verify_payloads", verify_payloads)
+    async with (
+        open_memory_cluster(verification=ALL_AUDITS) as cluster,
+        contextlib.AsyncExitStack() as stack,
+    ):
+        state, volunteer = cluster.state, cluster.add_volunteer()
+        for _ in range(verifier_count):
+            await stack.enter_async_context(run_scripted_verifier(cluster))
+        await wait_until(lambda: len(state.verifiers) == verifier_count)
+        for _ in range(2):
+            await volunteer.submit_samples()
+            await wait_until(lambda: not state.state_counts[SampleState.ACKNOWLEDGED])
+        assert state.state_counts[SampleState.VERIFIED] == 2

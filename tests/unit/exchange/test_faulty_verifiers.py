@@ -326,17 +326,19 @@ def test_check_that_awaits_another_verifier_does_not_stop_admission(scenario, ou
     assert scenario.state.long_audit_task_count == 1
 
 
-@pytest.mark.parametrize("worker_count", [1, 4])
-def test_last_slot_gets_the_audit_of_a_hung_verifier(worker_count):
+@pytest.mark.parametrize(("worker_count", "first_count"), [(1, 1), (4, 2), (4, 3), (4, 4)])
+def test_last_slot_gets_the_audit_of_a_hung_verifier(worker_count, first_count):
     harness = Harness(verification=ALL_AUDITS)
     for _ in range(worker_count):
         harness.add_volunteer().submit_samples(1)
     harness.rescore_all()
-    assert len(harness.take_checks(0, 64, FAULTY, capacity=1).audits) == worker_count
+    assert len(harness.take_checks(0, first_count, FAULTY, capacity=1).audits) == first_count
     copied_audits = []
     for second in range(1, 126):
         harness.advance_time(1)
-        harness.take_checks(0, 0, FAULTY, capacity=1)
+        # After a partial batch, the hung verifier also takes the remaining audits.
+        harness.take_checks(0, worker_count - first_count, FAULTY, capacity=1)
+        assert len(harness.state.verifiers[FAULTY].audit_ids) == worker_count
         copied_audits += harness.take_checks(0, 64, HEALTHY, capacity=1).audits
         assert not harness.state.is_verification_behind
         assert second < 5 or len(copied_audits) == worker_count

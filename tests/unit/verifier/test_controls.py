@@ -5,7 +5,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from rollex.protocol.commands import Outcome
+from rollex.protocol.commands import Outcome, Verdict
 from rollex.protocol.samples import SampleState
 from rollex.verifier import controls
 from rollex.verifier.verdicts import MachineFaultError
@@ -18,7 +18,7 @@ SAMPLE_COUNT = 1000
 
 @pytest.mark.parametrize(
     ("claimed_count", "latency_s", "payload_latency_s"),
-    [(SAMPLE_COUNT, 2, 2), (SAMPLE_COUNT, 2, 6), (2, 0, 0)],
+    [(SAMPLE_COUNT, 2, 2), (SAMPLE_COUNT, 2, 6), (SAMPLE_COUNT, 20, 20), (2, 0, 0)],
 )
 def test_controls_fail_despite_a_slow_link_or_unclaimed_scores(
     monkeypatch, claimed_count, latency_s, payload_latency_s
@@ -29,7 +29,7 @@ def test_controls_fail_despite_a_slow_link_or_unclaimed_scores(
         for index in range(SAMPLE_COUNT)
     ]
 
-    async def read_samples(_ledger, _blobs, sample_ids):
+    async def read_samples(_ledger, _blobs, sample_ids, **_options):
         return await asyncio.sleep(latency_s, samples[sample_ids.start : sample_ids.stop])
 
     async def read_payloads(_ledger, _blobs, requested):
@@ -81,44 +81,53 @@ async def test_overclaims_share_a_recent_search_for_controls(
     assert read_samples.await_count == expected_count
 
 
-@mark_known_issue("each confirmation repeats a search whose read has failed")
-async def test_queued_overclaims_wait_for_only_one_failed_search(monkeypatch):
-    async def time_out(*_):
-        await asyncio.sleep(0)
-        raise TimeoutError
+async def test_queued_overclaims_wait_for_only_one_search(monkeypatch):
+    async def read_no_samples(*_arguments, **_options):
+        return await asyncio.sleep(0, [])
 
-    monkeypatch.setattr(controls, "read_samples", read_samples := AsyncMock(side_effect=time_out))
+    read_samples = AsyncMock(side_effect=read_no_samples)
+    monkeypatch.setattr(controls, "read_samples", read_samples)
+    monkeypatch.setattr(controls, "time", Mock(monotonic=lambda: read_samples.await_count))
     subject = controls.Controls(Mock(), Mock(), Mock(), [], verifier_id=1)
     failed, checks = Mock(sample_id=1), Mock(failed_control_score=None)
     await asyncio.gather(*(subject.check_scorer(failed, 0.5, checks) for _ in range(3)))
     assert read_samples.await_count == 1
 
 
-async def is_scorer_accepted(monkeypatch, rows, score=0.0, failed_control_score=None):
-    """Check the scorer for the last of `rows`, each of which has the fields of one sample."""
-    defaults = {"problem_index": 0, "encoded_environment": b"", "is_deleted": False}
+async def is_scorer_accepted(
+    monkeypatch, rows, score=0.0, failed_control_score=None, on_read=lambda _subject: None
+):
+    """Check the scorer for the last of `rows`, each of which has the fields of one sample.
+
+    Each read of samples takes 0.5 s of a mock clock.
+    """
+    defaults = {"problem_index": 0, "encoded_environment": b"", "is_deleted": False, "added_at": 0}
+    time_s = 0
     samples = [
         Mock(sample_id=index, payload_digest=index, **defaults | {"worker_id": index} | row)
         for index, row in enumerate(rows, 1)
     ]
 
-    async def read_samples(_ledger, _blobs, sample_ids):
-        return [sample for sample in samples if sample.sample_id in sample_ids]
+    async def read_samples(_ledger, _blobs, sample_ids, **_options):
+        nonlocal time_s
+        time_s += 0.5
+        on_read(subject)
+        return [s for s in samples if s.sample_id in sample_ids and s.added_at <= time_s]
 
     async def read_payloads(_ledger, _blobs, requested):
-        if any(sample.is_unreadable is True for sample in requested):
-            raise TimeoutError
         return [None if sample.is_deleted else Mock(score=1.0) for sample in requested]
 
     async def rescore_samples(_runner, _problems, requested, _payloads):
-        return [Mock(outcome=sample.outcome) for sample in requested]
+        return [Mock(outcome=sample.outcome, is_audit=False, reward=1.0) for sample in requested]
 
     async def list_deleted_blobs(query):
         return [digest for digest in query.digests if samples[digest - 1].is_deleted]
 
     monkeypatch.setattr(controls, "read_samples", read_samples)
     monkeypatch.setattr(controls, "read_check_payloads", read_payloads)
-    monkeypatch.setattr(controls, "read_retained_payloads", read_payloads)
+    monkeypatch.setattr(controls, "read_bundled_payloads", read_payloads)
+    monkeypatch.setattr(controls, "time", Mock(monotonic=lambda: time_s))
+    monkeypatch.setattr(controls, "_SEARCH_INTERVAL_S", 0)
     monkeypatch.setattr(controls, "decode_accepted_payload", lambda payload: payload)
     monkeypatch.setattr(controls, "rescore_samples", rescore_samples)
     subject = controls.Controls(AsyncMock(query=list_deleted_blobs), Mock(), Mock(), [Mock()], 1)
@@ -152,13 +161,23 @@ async def test_control_above_the_failed_score_proves_a_repair(monkeypatch, rows,
     [
         [PENDING] + [FORGED] * 6,
         [PENDING | {"worker_id": 1}] + [FORGED] * SAMPLE_COUNT,
-        pytest.param([FORGED] * 3, marks=mark_known_issue("no honest sample is pending")),
+        [PENDING | {"added_at": 15}] + [FORGED] * 3,
+        [PASSED | {"added_at": 15}] + [FORGED] * 3,
+        pytest.param([FORGED] * 3, marks=mark_known_issue("no honest sample arrives in 20 s")),
     ],
 )
 async def test_pending_forgeries_do_not_end_a_healthy_verifier(monkeypatch, rows):
     assert await is_scorer_accepted(monkeypatch, [DELETED, *rows])
 
 
-async def test_failed_read_keeps_the_controls_that_were_found(monkeypatch):
-    rows = [DELETED, PENDING | {"is_unreadable": True}] + [FORGED] * 5
-    assert not await is_scorer_accepted(monkeypatch, rows)
+async def test_failed_pending_controls_end_a_faulty_verifier(monkeypatch):
+    assert not await is_scorer_accepted(monkeypatch, [DELETED] + [FORGED] * 5)
+
+
+async def test_pass_during_the_search_proves_a_repair(monkeypatch):
+    def record_pass(subject):
+        subject.record_passes([Verdict(1, False, Outcome.PASS, 1.0)])
+
+    assert await is_scorer_accepted(
+        monkeypatch, [FORGED], failed_control_score=0.0, on_read=record_pass
+    )

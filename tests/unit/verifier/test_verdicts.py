@@ -52,7 +52,7 @@ def create_payload(score):
     ("claimed", "runner", "outcome", "reward"),
     [
         (1.0, ScriptedRunner([Score(1.0)]), Outcome.PASS, 1.0),
-        (0.0, ScriptedRunner([Score(1.0), Score(1.0)]), Outcome.PASS, 1.0),
+        (0.0, ScriptedRunner([Score(1.0), Score(1.0)]), Outcome.DOUBTFUL, 1.0),
         (0.0, ScriptedRunner([Score(1.0), Score(0.0)]), Outcome.ERROR, 0.0),
         (None, ScriptedRunner([Score(0.5)]), Outcome.PASS, 0.5),
         (1.0, ScriptedRunner([Score(0.0), Score(0.0)]), Outcome.FAIL, 0.0),

@@ -8,7 +8,7 @@ from rollex.protocol.blobs import Upload
 from rollex.protocol.commands import ArchivePage
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import SAMPLES_PER_ARCHIVE_PAGE
-from rollex.protocol.queries import ListFinishedPages, ReadSamples
+from rollex.protocol.queries import ListFinishedPages, ReadLocalSamples, ReadSamples
 from rollex.protocol.samples import Sample, SampleState, get_page_index
 
 _CONSUMED = SampleState.CONSUMED
@@ -84,7 +84,9 @@ def can_read_samples(state: CellState, query: ReadSamples) -> bool:
     )
 
 
-def read_samples(state: CellState, query: ReadSamples) -> Sequence[Sample | bytes | None]:
+def read_samples(
+    state: CellState, query: ReadSamples | ReadLocalSamples
+) -> Sequence[Sample | bytes | None]:
     samples = state.samples.find_all(query.sample_ids)
     if len(samples) == len(query.sample_ids):
         return samples

@@ -11,7 +11,7 @@ from rollex.protocol.batches import SampleRecord
 from rollex.protocol.errors import CorruptDataError, UnavailableError
 from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND, SAMPLES_PER_ARCHIVE_PAGE
 from rollex.protocol.pages import decode_bundle, decode_page
-from rollex.protocol.queries import ListBundles, ListDeletedBlobs, ReadSamples
+from rollex.protocol.queries import ListBundles, ListDeletedBlobs, ReadLocalSamples, ReadSamples
 from rollex.protocol.samples import Sample, SampleState, get_page_index
 from rollex.storage.blob_batch import MAX_BLOB_BYTES
 
@@ -22,13 +22,17 @@ _ALL_STORES_TIMEOUT_S = 5.0
 
 
 async def read_samples(
-    ledger: LedgerClient, blobs: BlobClient, sample_ids: Sequence[int]
+    ledger: LedgerClient, blobs: BlobClient, sample_ids: Sequence[int], *, is_local: bool = False
 ) -> list[Sample | None]:
-    """Return the record of each ID, or None if it was never issued. Sorted IDs read fastest."""
+    """Return the record of each ID, or None if it was never issued. Sorted IDs read fastest.
+
+    `is_local` selects `ReadLocalSamples`, which a cell answers while it is cut off from the root.
+    """
     samples: list[Sample | None] = []
     for start in range(0, len(sample_ids), MAX_SAMPLES_PER_COMMAND):
         batch_ids = list(sample_ids[start : start + MAX_SAMPLES_PER_COMMAND])
-        entries = await ledger.query(ReadSamples(batch_ids), wait_s=_EXPIRY_WAIT_S)
+        query = ReadLocalSamples(batch_ids) if is_local else ReadSamples(batch_ids)
+        entries = await ledger.query(query, wait_s=_EXPIRY_WAIT_S)
         archived: dict[int, Sample] = {}
         expected_ids = set(batch_ids)
         page_digests = {
@@ -37,7 +41,7 @@ async def read_samples(
             if isinstance(entry, bytes)
         }
         for page_index, digest in page_digests.items():
-            page = await fetch_page(ledger, blobs, page_index, digest)
+            page = await fetch_page(ledger, blobs, page_index, digest, is_local=is_local)
             archived.update((s.sample_id, s) for s in page if s.sample_id in expected_ids)
         samples += [
             archived[sample_id] if isinstance(entry, bytes) else entry
@@ -47,7 +51,11 @@ async def read_samples(
 
 
 async def read_live_payloads(
-    ledger: LedgerClient, blobs: BlobClient, samples: Sequence[Sample | SampleRecord]
+    ledger: LedgerClient,
+    blobs: BlobClient,
+    samples: Sequence[Sample | SampleRecord],
+    *,
+    is_local: bool = False,
 ) -> list[bytes | None]:
     """Return each payload, or None if it is lost or its sample ended while the read was stalled.
 
@@ -57,7 +65,7 @@ async def read_live_payloads(
     reading = asyncio.create_task(blobs.get_blobs([*digests.values()]))
     try:
         while not (await asyncio.wait([reading], timeout=STALLED_READ_INTERVAL_S))[0]:
-            records = await read_samples(ledger, blobs, [*digests])
+            records = await read_samples(ledger, blobs, [*digests], is_local=is_local)
             live_ids = [
                 record.sample_id for record in records if record and not record.state.is_terminal
             ]
@@ -74,7 +82,26 @@ async def read_check_payloads(
     ledger: LedgerClient, blobs: BlobClient, samples: Sequence[Sample]
 ) -> list[bytes | None]:
     """Like `read_live_payloads`, but a check may keep the payload of a sample that has ended."""
-    digests = [sample.payload_digest for sample in samples]
+    found = await _read_kept_blobs(ledger, blobs, [sample.payload_digest for sample in samples])
+    return [found.get(sample.payload_digest) for sample in samples]
+
+
+async def read_bundled_payloads(
+    ledger: LedgerClient, blobs: BlobClient, samples: Sequence[Sample]
+) -> list[bytes | None]:
+    """Return each payload, or None if no bundle has it. There is no timeout."""
+    payloads: dict[int, bytes] = {}
+    for page_index in {get_page_index(sample.sample_id) for sample in samples}:
+        for digest in await ledger.query(ListBundles(page_index)):
+            found = await _read_kept_blobs(ledger, blobs, [digest], is_bulk=True)
+            payloads |= decode_bundle(data) if (data := found.get(digest)) else {}
+    return [payloads.get(sample.sample_id) for sample in samples]
+
+
+async def _read_kept_blobs(
+    ledger: LedgerClient, blobs: BlobClient, digests: list[bytes], *, is_bulk: bool = False
+) -> dict[bytes, bytes | None]:
+    get_blobs = partial(blobs.get_blobs, is_bulk=is_bulk)
 
     async def are_all_kept() -> bool:
         nonlocal digests
@@ -82,10 +109,9 @@ async def read_check_payloads(
         digests = [digest for digest in digests if digest not in deleted_digests]
         return not deleted_digests
 
-    while (found := await read_while_needed(blobs.get_blobs(digests), are_all_kept)) is None:
+    while (found := await read_while_needed(get_blobs(digests), are_all_kept)) is None:
         pass
-    payloads = dict(zip(digests, found, strict=True))
-    return [payloads.get(sample.payload_digest) for sample in samples]
+    return dict(zip(digests, found, strict=True))
 
 
 async def read_retained_payloads(
@@ -137,10 +163,16 @@ async def read_deletable_blobs(
 
 
 async def fetch_page(
-    ledger: LedgerClient, blobs: BlobClient, page_index: int, digest: bytes
+    ledger: LedgerClient,
+    blobs: BlobClient,
+    page_index: int,
+    digest: bytes,
+    *,
+    is_local: bool = False,
 ) -> list[Sample]:
     # The page may have been reduced since `digest` was read.
-    query = ReadSamples([page_index * SAMPLES_PER_ARCHIVE_PAGE + 1])
+    sample_ids = [page_index * SAMPLES_PER_ARCHIVE_PAGE + 1]
+    query = ReadLocalSamples(sample_ids) if is_local else ReadSamples(sample_ids)
 
     async def is_page_current() -> bool:
         return await ledger.query(query) == [digest]
@@ -152,7 +184,7 @@ async def fetch_page(
     [entry] = await ledger.query(query)
     if not isinstance(entry, bytes) or entry == digest:
         raise CorruptDataError(f"no store holds archive page {digest.hex()}")
-    return await fetch_page(ledger, blobs, page_index, entry)
+    return await fetch_page(ledger, blobs, page_index, entry, is_local=is_local)
 
 
 async def _read_from_ready_stores(

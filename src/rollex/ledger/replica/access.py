@@ -30,6 +30,7 @@ _ROLES_BY_QUERY: dict[type, tuple[Role, ...]] = {
     queries.ListUnreachableCells: LIMITED_ROLES,
     queries.ListSilentCells: LIMITED_ROLES,
     queries.ReadSamples: LIMITED_ROLES,
+    queries.ReadLocalSamples: (Role.VERIFIER,),
     queries.ListDeletedBlobs: (Role.VERIFIER,),
     queries.ListBanChanges: (Role.GATEWAY,),
     queries.GetPreviousWorkerId: (Role.GATEWAY,),
@@ -48,7 +49,7 @@ _ROLES_BY_QUERY: dict[type, tuple[Role, ...]] = {
     queries.GetLeaderboard: (Role.DASHBOARD,),
     queries.ListAccounts: (Role.DASHBOARD,),
     queries.ListBans: (Role.DASHBOARD,),
-    queries.ListBundles: (Role.DASHBOARD,),
+    queries.ListBundles: (Role.DASHBOARD, Role.VERIFIER),
     queries.ListSteps: (Role.DASHBOARD,),
     queries.ListWorkers: (Role.DASHBOARD,),
 }
