@@ -216,6 +216,8 @@ class Verdict(Struct, array_like=True, gc=False):
     needs_audit: bool = False
     # Set on the ERROR of a verifier that has found that it passes forgeries.
     is_too_lenient: bool = False
+    # Set on the ERROR of an audit whose weights the root has deleted.
+    has_no_weights: bool = False
 
 
 class ReportVerdicts(Command[None]):

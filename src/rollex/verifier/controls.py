@@ -99,6 +99,7 @@ class _ControlCheck:
     has_recorded_failure: bool
     failure_report: ReportVerdicts
     slot: AbstractAsyncContextManager[None] | None = None
+    on_pass: Callable[[], Awaitable[None]] | None = None
 
 
 class Controls:
@@ -135,7 +136,7 @@ class Controls:
     async def check_policy(
         self, failed: Sample, use_version: UseVersion, checks: AssignedChecks
     ) -> bool:
-        """Return whether a control passes."""
+        """Return whether a control passes, or this process's first audit does meanwhile."""
         kept_versions = checks.weights_hashes
         last_version = max(kept_versions, default=failed.version)
 
@@ -162,10 +163,12 @@ class Controls:
         score: float,
         checks: AssignedChecks,
         slot: AbstractAsyncContextManager[None] | None = None,
+        on_pass: Callable[[], Awaitable[None]] | None = None,
     ) -> bool:
-        """Return whether a control passes.
+        """Return whether a control passes, or this process's first higher score does meanwhile.
 
         `score` is this verifier's for `failed`. `slot` is acquired only after the search.
+        `on_pass` follows a passed control in the same slot, and so in the same child process.
         """
         failed_score = checks.failed_control_score
         if failed_score is not None and self._max_passed_score <= failed_score < score:
@@ -209,6 +212,7 @@ class Controls:
             failed_score is not None and score <= failed_score,
             ReportVerdicts(self._verifier_id, [], failed_control_score=score),
             slot,
+            on_pass,
         )
         return await self._check_controls(failed, check)
 
@@ -306,6 +310,8 @@ class Controls:
                     continue
                 if verdict.outcome is Outcome.PASS:
                     self.record_passes([verdict])
+                    if check.on_pass is not None:
+                        await check.on_pass()
                     return True
                 if verdict.outcome is not Outcome.ERROR:
                     failures[sample.worker_id] = verdict

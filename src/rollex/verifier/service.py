@@ -12,6 +12,7 @@ from functools import partial
 from itertools import count
 from pathlib import Path
 
+from msgspec.structs import replace
 from prometheus_client import Counter
 
 from rollex.environments.stored import StoredProblems
@@ -23,7 +24,7 @@ from rollex.ledger.client.run_watcher import watch_run
 from rollex.ledger.client.samples import read_check_payloads, read_live_payloads, read_samples
 from rollex.ledger.client.store_probe import StoreProbe
 from rollex.protocol.commands import AssignedChecks, Outcome, ReportVerdicts, TakeChecks, Verdict
-from rollex.protocol.errors import RollexError
+from rollex.protocol.errors import Reason, RefusedError, RollexError
 from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND, SAMPLES_PER_SHORT_COMMAND
 from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import decode_accepted_payload
@@ -259,6 +260,8 @@ class _Verifier:
         except RollexError as error:
             is_audit = version is not None
             verdicts = [create_verdict(s, is_audit, Outcome.ERROR, str(error)) for s in samples]
+            if is_audit and isinstance(error, RefusedError) and error.reason is Reason.NOT_FOUND:
+                verdicts = [replace(verdict, has_no_weights=True) for verdict in verdicts]
         overclaim = self._update_overclaim(samples, verdicts) if version is None else None
         verdicts = await self._recheck_sole_failures(checks, version is not None, verdicts)
         prefix_audits, confirmations, unclaimed_items = [], [], []
@@ -327,11 +330,21 @@ class _Verifier:
     ) -> None:
         """Report `failure` after its controls. Their search must not delay other checks."""
         self._open_counts[False] -= 1
-        if await self._controls.check_scorer(sample, failure.reward, checks, self._slots.semaphore):
-            rescore = partial(rescore_samples, self._runner, self._problems)
-            async with self._slots.semaphore:
-                [failure] = await _repeat_failures([sample], [payload], [failure], rescore)
-        self._add_verdict(failure)
+        slot, rescore = (
+            self._slots.semaphore,
+            partial(rescore_samples, self._runner, self._problems),
+        )
+        repeat: Verdict | None = None
+
+        async def repeat_failure() -> None:
+            nonlocal repeat
+            [repeat] = await _repeat_failures([sample], [payload], [failure], rescore)
+
+        check_scorer = partial(self._controls.check_scorer, sample, failure.reward, checks)
+        if await check_scorer(slot, repeat_failure) and repeat is None:
+            async with slot:
+                await repeat_failure()
+        self._add_verdict(repeat or failure)
 
     async def _recheck_sole_failures(
         self, checks: AssignedChecks, is_audit: bool, verdicts: list[Verdict]

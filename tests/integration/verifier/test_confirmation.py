@@ -16,7 +16,7 @@ from rollex.ledger.client.blobs import STALLED_READ_INTERVAL_S
 from rollex.ledger.replica.access import check_access
 from rollex.ledger.replica.root_barrier import needs_root_barrier
 from rollex.policies.interface import Agreement, Comparison
-from rollex.protocol.errors import RollexError
+from rollex.protocol.errors import Reason, RefusedError, RollexError
 from rollex.protocol.pages import encode_bundle
 from rollex.protocol.queries import ListBundles, ListDeletedBlobs
 from rollex.protocol.roles import Role
@@ -24,6 +24,7 @@ from rollex.protocol.samples import SampleState
 from rollex.protocol.settings import VerificationSettings
 from rollex.verifier.controls import Controls
 from rollex.verifier.service import VerifierOptions, run_verifier
+from rollex.verifier.slots import VerifierSlots
 from rollex.verifier.verdicts import MachineFaultError
 from rollex.verifier.weights import VerifierWeights
 from tests.support.known_issues import mark_known_issue
@@ -753,3 +754,50 @@ async def test_fault_on_only_some_samples_costs_no_sample(monkeypatch, verifier_
             await volunteer.submit_samples()
             await wait_until(lambda: not state.state_counts[SampleState.ACKNOWLEDGED])
         assert state.state_counts[SampleState.VERIFIED] == 2
+
+
+async def test_confirmation_keeps_its_slot_from_the_control_through_the_repeat(monkeypatch):
+    """Otherwise they may run in different child processes, of which only one is faulty."""
+    events, initialize_slots = [], VerifierSlots.__init__
+
+    class RecordingSemaphore(asyncio.Semaphore):
+        def release(self):
+            events.append("release")
+            super().release()
+
+    def initialize_recording_slots(self, slot_count):
+        initialize_slots(self, slot_count)
+        self.semaphore = RecordingSemaphore(slot_count)
+
+    async def score_payloads(_runner, jobs, _payloads):
+        events.append(jobs[0].sample_id)
+        return [Score(float(jobs[0].sample_id == 1))]
+
+    monkeypatch.setattr(VerifierSlots, "__init__", initialize_recording_slots)
+    monkeypatch.setattr(SyntheticEnvironment, "score_completion", lambda *_: Score(1.0))
+    monkeypatch.setattr(ScriptedRunner, "score_payloads", score_payloads)
+    async with (
+        open_memory_cluster() as cluster,
+        run_scripted_verifier(cluster),
+        run_scripted_verifier(cluster),
+    ):
+        state, volunteer = cluster.state, cluster.add_volunteer()
+        await wait_until(lambda: len(state.verifiers) == 2)
+        await volunteer.submit_samples()
+        await wait_until(lambda: count_decided_samples(state))
+        await volunteer.submit_samples()
+        await wait_until(lambda: state.bans)
+        forged_id = volunteer.acknowledged_ids[-1]
+        assert events[-4:] == [1, forged_id, forged_id, "release"]
+
+
+@pytest.mark.parametrize("reason", [Reason.NOT_FOUND, Reason.MALFORMED])
+async def test_audit_whose_weights_are_deleted_costs_only_the_credit_at_stake(monkeypatch, reason):
+    error = RefusedError(reason, "version 0")
+    monkeypatch.setattr(VerifierWeights, "fetch_version", AsyncMock(side_effect=error))
+    async with open_memory_cluster(verification=ALL_AUDITS) as cluster:
+        await cluster.add_volunteer().submit_samples()
+        cluster.start_verifier()
+        await wait_until(lambda: not cluster.state.audits)
+        trust = cluster.state.workers[0].trust
+        assert trust.sample_count == trust.owed_audit_count == (reason is Reason.NOT_FOUND)

@@ -455,7 +455,9 @@ def _apply_audit_verdict(state: CellState, verifier_id: int, verdict: Verdict) -
     elif _can_retry(state, verifier_id, verdict):
         state.audit_queues[audit.kind][verdict.sample_id] = state.time_ms
     else:
-        _drop_audit(state, verdict.sample_id)
+        attempts = state.failed_attempts[True].get(verdict.sample_id, {}).values()
+        keeps_trust = verdict.has_no_weights and not any(each.has_doubt for each in attempts)
+        _drop_audit(state, verdict.sample_id, keeps_trust=keeps_trust)
 
 
 def _can_retry(state: CellState, verifier_id: int, verdict: Verdict) -> bool:
