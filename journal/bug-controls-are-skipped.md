@@ -16,7 +16,7 @@ A verifier that has found itself too lenient now says so in its error, and its p
 The reads first used `asyncio.wait_for`, which on Python 3.11 loses a cancellation that coincides with its result. A stopped verifier then waited for ever,
 once in the test suite. The two other loops that used it now use `asyncio.timeout` too.
 
-**Left.** A single read that takes over 3 s still counts as no controls, because a cell that is cut off from the root must ban.
+[A later fix](bug-slow-read-allows-ban.md) removed the timeout of each read.
 
 **Cost.** Where few samples claim a score, a sole verifier's ban reads up to 4,096 payloads.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Under a deterministic scorer, any score that differs from the claim is repeated.
 
-**Left.** The same wrong score twice in a row is accepted: 3 of 2,836 rewards in that case. It looks like a worker that claims too little.
+The same wrong score twice in a row was still accepted, for 3 of 2,836 rewards, until [a later fix](bug-score-above-claim-is-trained-on.md).
 
 **Cost.** An underclaim is scored twice.
 

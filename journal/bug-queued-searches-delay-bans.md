@@ -1,11 +1,12 @@
-# Searches for controls delay bans in a cell that is cut off (open)
+# Searches for controls delayed bans in a cell that was cut off
 
 **Found by** an independent model tester of the verifiers (tests/reproductions/verifiers/queued_searches_delay_ban.py).
 
 **How it showed.** One or two of three forgers were confirmed within 25 s, against all three within 1 s in a connected cell. They were banned after the outage.
 
-**Cause.** It is a cost of running controls before every ban. Each confirmation searches in turn, and a search whose read timed out is never reused.
+**Cause.** Each confirmation searched for controls in turn, and its read of samples waited for the root until it timed out.
 
-**Not fixed.** Sharing a failed search among all confirmations was rejected: one lost read would let a faulty verifier ban many honest workers. Sharing it for one worker has not been tried.
+**Fix.** That read [no longer needs the root](bug-slow-read-allows-ban.md). All three were confirmed within 1.2 s.
+Sharing a failed search was rejected: one lost read would let a faulty verifier ban many honest workers.
 
-**Test.** `test_queued_overclaims_wait_for_only_one_failed_search` in tests/unit/verifier/test_controls.py, expected to fail.
+**Test.** `test_controls_need_only_the_cell_and_the_verifiers_role` in tests/integration/verifier/test_confirmation.py.

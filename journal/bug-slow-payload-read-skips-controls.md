@@ -11,6 +11,6 @@ That timeout is for sample records, which a cell that is cut off from the root c
 
 **Cost.** If no reachable store has such a payload, a ban waits 10 s instead of 3 s, and a sole verifier holds a slot meanwhile.
 
-**Left.** A slower read of payloads, or a read from the ledger that takes over 3 s, still counts as no controls.
+[A later fix](bug-slow-read-allows-ban.md) removed both timeouts.
 
 **Test.** `test_controls_fail_despite_a_slow_link_or_unclaimed_scores` in tests/unit/verifier/test_controls.py.
