@@ -7,7 +7,7 @@ The default instruction asks for a `####` line, where models write such text. `P
 
 **Cause.** The rewrites before the parser knew only roots, pi, squares and cubes. The check for the wrong probability compared names as text.
 
-**Fix.** math_spellings.py also rewrites function names, Greek letters, superscripts, set symbols and powers. A probability counts as another one only if both
+**Fix.** math_spellings.py also rewrites function names, Greek letters, superscripts, set symbols, set-builder notation and powers. A probability counts as another one only if both
 names compare a variable with an integer.
 
 **Cost.** `P(B|A) = 0.3` scores 1 for "Find $P(A|B)$" if the value is right. A tuple or a nested list still does not equal a matrix, nor `0.333...` a third.

@@ -34,6 +34,13 @@ _REWRITES = [
         (r"\u2044", "/"),
         (r"\uff0c", ", "),
         ("∈", r"\\in "),
+        # A set of real numbers is its condition, if that has no other variable.
+        (
+            r"^\\?\{ ?([a-z]) ?(?:\\in +(?:\\mathbb ?\{R\}|R|\u211d) ?)?(?:\||:|\\mid\b|\\middle\|)"
+            r"(?=.*(?<![\\a-z])\1(?![a-z]))"
+            r"((?:\\[a-z]+(?![a-z])|\b(?:or|and)\b|\1|[^a-zA-Z\\])+)\\?\}$",
+            r"\2",
+        ),
         ("∅", r"\\emptyset "),
         (r"(?<=[)\]]) ?U ?(?=[(\[])", r"\\cup "),
         (r"[\u00d7·⋅]", r"\\cdot "),

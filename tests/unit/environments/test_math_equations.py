@@ -203,3 +203,21 @@ def test_plain_text_notation_equals_latex(latex, text, wrong_text):
 )
 def test_a_probability_may_have_another_spelling(expected, name, prompt):
     check_rewards(expected, "0.3", format_boxes(f"{name} = 0.3"), prompt)
+
+
+@pytest.mark.parametrize(
+    ("expected", "reference", "answer"),
+    [
+        (1, r"\{x|x>2\}", r"\{x \mid x > 2\}"),
+        (1, r"\{x|x>2\}", r"(2, \infty)"),
+        (0, r"\{x|x>2\}", r"[2, \infty)"),
+        (1, "(1,2)", r"\{x \mid 1 < x < 2\}"),
+        (1, "[1,2)", r"\left\{ x \in \mathbb{R} : 1 \le x < 2 \right\}"),
+        (1, r"(-\infty,1)\cup(2,\infty)", r"\{x \mid x < 1 \text{ or } x > 2\}"),
+        (0, "(1,5)", r"\{x \in \mathbb{Z} \mid 1 < x < 5\}"),
+        (0, "(1,2)", r"\{y \mid 1 < x < 2\}"),
+        (1, r"[2,\infty)", r"\{x|x\ge2\}"),
+    ],
+)
+def test_set_builder_notation_equals_its_interval(expected, reference, answer):
+    check_rewards(expected, reference, format_boxes(answer))
