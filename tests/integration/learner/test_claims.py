@@ -124,7 +124,7 @@ async def test_samples_of_a_failed_claim_are_divided_among_smaller_claims(monkey
 
 
 async def test_ban_during_a_read_does_not_block_the_claim_while_a_store_is_down(monkeypatch):
-    monkeypatch.setattr("rollex.ledger.client.samples.STALLED_READ_INTERVAL_S", 0.01)
+    monkeypatch.setattr("rollex.ledger.client.blobs.STALLED_READ_INTERVAL_S", 0.01)
     harness, ledger, learner = await create_learner(group_size=1)
     add_samples(harness, 3)
     add_samples(harness, 5)

@@ -57,12 +57,11 @@ async def test_read_succeeds_if_a_stopped_store_is_reported_only_after_it_began(
     assert await read_blobs(ledger, cluster.client, [*digests, bytes(32)]) == [b"stored", None]
 
 
-async def test_reduced_page_is_read_under_its_new_digest(cluster, monkeypatch):
-    monkeypatch.setattr("rollex.ledger.client.samples.decode_page", bytes)
+async def test_reduced_page_is_read_under_its_new_digest(cluster):
     digests = cluster.pin_upload(await cluster.client.put_blobs([b"page"], is_bulk=True))
     ledger = Mock(query=AsyncMock(return_value=digests))
     async with asyncio.timeout(30):
-        assert await fetch_page(ledger, cluster.client, 0, os.urandom(32)) == b"page"
+        assert await fetch_page(ledger, cluster.client, 0, os.urandom(32), bytes) == b"page"
 
 
 async def test_read_of_the_problems_ends_with_its_run(cluster):

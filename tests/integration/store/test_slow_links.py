@@ -2,13 +2,17 @@
 
 import asyncio
 import contextlib
+from unittest.mock import Mock
 
 import pytest
 
 from rollex.ledger.client.blobs import BlobClient
+from rollex.ledger.client.samples import read_live_payloads
 from rollex.ledger.client.store_connection import PROBE_INTERVAL_S, StoreConnection
+from rollex.protocol.errors import UnavailableError
 from tests.support.slow_link import SlowLink
 from tests.support.stores import SECURITY, create_blobs, store_everywhere
+from tests.support.waiting import wait_until
 
 BLOB_BYTES = 500_000
 
@@ -55,6 +59,34 @@ async def test_read_on_a_slow_link_is_not_hedged_after_an_idle_period(cluster, l
     link.byte_count = 0
     assert await client.get_blobs(digests) == blobs
     assert link.byte_count < 1.1 * BLOB_BYTES
+
+
+async def test_probe_does_not_shorten_the_timeout_of_a_distant_store(cluster, client, monkeypatch):
+    digests = await store_everywhere(cluster, create_blobs(1, 100))
+    store = client._readers[False][0]
+    start_call = store._client.start_call
+
+    async def call_with_latency(*arguments):
+        await asyncio.sleep(1.6)
+        return await start_call(*arguments)
+
+    monkeypatch.setattr(
+        store._client, "start_call", lambda *args: asyncio.ensure_future(call_with_latency(*args))
+    )
+    with contextlib.suppress(UnavailableError):
+        await store.fetch_blobs(digests)
+    await wait_until(lambda: store.mean_read_latency_s)
+    store.refresh_latency()
+    assert (await store.fetch_blobs(digests))[0] == 1
+
+
+async def test_finished_read_does_not_wait_for_a_slow_ledger(cluster, client):
+    blobs = create_blobs(1, BLOB_BYTES)
+    [digest] = await store_everywhere(cluster, blobs)
+    ledger = Mock(query=Mock(side_effect=lambda *_, **__: asyncio.Future()))
+    async with asyncio.timeout(20):
+        assert await read_live_payloads(ledger, client, [Mock(payload_digest=digest)]) == blobs
+    ledger.query.assert_called_once()
 
 
 async def test_read_is_hedged_if_only_one_store_has_a_slow_link(cluster, link, monkeypatch):

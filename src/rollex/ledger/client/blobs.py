@@ -241,8 +241,14 @@ async def read_while_needed(
     reading = asyncio.ensure_future(read)
     try:
         while not (await asyncio.wait([reading], timeout=STALLED_READ_INTERVAL_S))[0]:
-            if not await is_needed():
-                return None
+            # On a slow link, `is_needed` can take several times as long as the read.
+            check = asyncio.ensure_future(is_needed())
+            try:
+                await asyncio.wait([reading, check], return_when=asyncio.FIRST_COMPLETED)
+                if check.done() and not check.result():
+                    return None
+            finally:
+                check.cancel()
         return reading.result()
     finally:
         reading.cancel()

@@ -1,11 +1,10 @@
 """Reads sample records, from the ledger's memory or an archive page, and their payloads."""
 
-import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 
-from rollex.ledger.client.blobs import STALLED_READ_INTERVAL_S, BlobClient, read_while_needed
+from rollex.ledger.client.blobs import BlobClient, read_while_needed
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.protocol.batches import SampleRecord
 from rollex.protocol.errors import CorruptDataError, UnavailableError
@@ -22,7 +21,12 @@ _ALL_STORES_TIMEOUT_S = 5.0
 
 
 async def read_samples(
-    ledger: LedgerClient, blobs: BlobClient, sample_ids: Sequence[int], *, is_local: bool = False
+    ledger: LedgerClient,
+    blobs: BlobClient,
+    sample_ids: Sequence[int],
+    decode: Callable[[bytes], list[Sample]] = decode_page,
+    *,
+    is_local: bool = False,
 ) -> list[Sample | None]:
     """Return the record of each ID, or None if it was never issued. Sorted IDs read fastest.
 
@@ -41,7 +45,7 @@ async def read_samples(
             if isinstance(entry, bytes)
         }
         for page_index, digest in page_digests.items():
-            page = await fetch_page(ledger, blobs, page_index, digest, is_local=is_local)
+            page = await fetch_page(ledger, blobs, page_index, digest, decode, is_local=is_local)
             archived.update((s.sample_id, s) for s in page if s.sample_id in expected_ids)
         samples += [
             archived[sample_id] if isinstance(entry, bytes) else entry
@@ -62,19 +66,19 @@ async def read_live_payloads(
     A ban or an expiry deletes payloads. With a store down, a read of one would never return.
     """
     digests = {sample.sample_id: sample.payload_digest for sample in samples}
-    reading = asyncio.create_task(blobs.get_blobs([*digests.values()]))
-    try:
-        while not (await asyncio.wait([reading], timeout=STALLED_READ_INTERVAL_S))[0]:
-            records = await read_samples(ledger, blobs, [*digests], is_local=is_local)
-            live_ids = [
-                record.sample_id for record in records if record and not record.state.is_terminal
-            ]
-            if len(live_ids) < len(digests) and reading.cancel():
-                digests = {sample_id: digests[sample_id] for sample_id in live_ids}
-                reading = asyncio.create_task(blobs.get_blobs([*digests.values()]))
-    finally:
-        reading.cancel()
-    payloads = dict(zip(digests, reading.result(), strict=True))
+
+    async def are_all_live() -> bool:
+        records = await read_samples(ledger, blobs, [*digests], is_local=is_local)
+        live_ids = {each.sample_id for each in records if each and not each.state.is_terminal}
+        ended_ids = digests.keys() - live_ids
+        for sample_id in ended_ids:
+            del digests[sample_id]
+        return not ended_ids
+
+    found = None
+    while found is None:
+        found = await read_while_needed(blobs.get_blobs([*digests.values()]), are_all_live)
+    payloads = dict(zip(digests, found, strict=True))
     return [payloads.get(sample.sample_id) for sample in samples]
 
 
@@ -167,6 +171,7 @@ async def fetch_page(
     blobs: BlobClient,
     page_index: int,
     digest: bytes,
+    decode: Callable[[bytes], list[Sample]] = decode_page,
     *,
     is_local: bool = False,
 ) -> list[Sample]:
@@ -180,11 +185,11 @@ async def fetch_page(
     reading = blobs.get_blobs([digest], is_bulk=True)
     [data] = await read_while_needed(reading, is_page_current) or [None]
     if data is not None:
-        return decode_page(data)
+        return decode(data)
     [entry] = await ledger.query(query)
     if not isinstance(entry, bytes) or entry == digest:
         raise CorruptDataError(f"no store holds archive page {digest.hex()}")
-    return await fetch_page(ledger, blobs, page_index, entry, is_local=is_local)
+    return await fetch_page(ledger, blobs, page_index, entry, decode, is_local=is_local)
 
 
 async def _read_from_ready_stores(

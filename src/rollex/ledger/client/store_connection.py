@@ -141,9 +141,10 @@ class StoreConnection:
     def _start_call(self, method: int, parts: Sequence[Buffer], on_reply: ReplyCallback) -> None:
         future = self._client.start_call(method, *parts)
         byte_count = sum(map(len, parts))
+        # `refresh_latency` resets `_mean_latency_s`, also if the link to every store is slow.
         timeout_s = (
             MIN_REPLY_TIMEOUT_S
-            + REPLY_TIMEOUT_LATENCY_FACTOR * self._mean_latency_s
+            + REPLY_TIMEOUT_LATENCY_FACTOR * max(self._mean_latency_s, self.mean_read_latency_s)
             + byte_count / MIN_SEND_BYTES_PER_S
         )
         self._last_call_at = now = time.monotonic()

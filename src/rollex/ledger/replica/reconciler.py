@@ -21,15 +21,19 @@ async def run_reconciler(
 ) -> None:
     """Run until cancelled. One reconciler for a cell is enough, and several do no harm."""
     report, wait_s = CellReport(cell_index), CELL_REPORT_INTERVAL_S
+    loop = asyncio.get_running_loop()
     while True:
         query = GetCellUpdate(cell_index, report.epoch, report.revision)
         try:
             update = await root.query(query, wait_s=wait_s)
             report = await cell.submit(FollowRoot(update))
+            reported_at = loop.time()
             await root.submit(ReportCell(report, gateway_urls))
             # A ban or a suspicion may be pending until the next update confirms it.
             is_pending = report.ban_count > update.ban_count or report.suspected_batch_ids
-            wait_s = 0 if is_pending else CELL_REPORT_INTERVAL_S
+            # On a slow link, a full interval on top of two round trips exceeds `CELL_TIMEOUT_MS`.
+            remaining_s = reported_at + CELL_REPORT_INTERVAL_S - loop.time()
+            wait_s = 0 if is_pending else max(0, remaining_s)
         except RefusedError as error:
             if error.reason is Reason.OTHER_RUN:
                 # This is safe, because updates and reports name their own run.
