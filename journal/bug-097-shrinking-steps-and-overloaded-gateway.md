@@ -2,7 +2,7 @@
 
 **Found by** a model's review of the project's records. Neither had been explained.
 
-## The gateway: reproduced, and still open
+## The gateway: fixed
 
 tests/reproductions/gateway/overloaded_gateway_collapses.py gives 1,200 machines one gateway, with steps of 15 s, and limits its CPU time from 40 s on. The runs shared three cores of
 a busy machine, so all were void for the fleet's scheduling delay.
@@ -23,9 +23,24 @@ That 0.4.0's run with 40,000 workers had the same cause is inferred from its dow
 
 **Failed attempt.** Granting no leases while the event loop lags by 0.3 s. The acknowledgements' p99 fell from about 100 s to 22 s, but downloads alone still saturated the gateway for a minute.
 
-**Not tried.** Serving weights from another process, or to only as many workers as the gateway can take samples from.
+**Second failed attempt.** Handling only 16 connections' messages in each iteration of the event loop. Pongs then took over 10 s, workers reconnected, and the last two intervals had 0 and 1.
 
-**Test.** known_issues/test_gateway_overload.py runs the script. It takes three minutes on idle cores, so `make test` skips it.
+**What a trace of the process showed.** A delta's 480 chunks are read from the stores in 20 rounds, which together took about 40 s in a loop that lagged by 0.3 s. Pings and resent demands were half
+of all messages, so withholding leases removes little load. Later, retries of expired samples decoded one archive page for each connection, which took a third of the CPU time.
+
+**Fix.** If the loop's median lag over 5 s exceeds 0.1 s, the process disconnects up to half of its workers, those that contribute least, and tells them to stay away for 30 s. It keeps at least 32.
+It admits no more than that limit, which grows by up to half in every 5 s with a lag under 0.06 s. Workers of 0.5.0 already honour both refusals. Connections share the last eight decoded pages.
+With a minimum of 128 workers, no limit between overloads and no shared pages, the last two intervals had 2 and 0.
+
+| Share of the CPU time | Acknowledgements a second with the fix |
+|---|---|
+| 55% | 138, 82, 100, 89, 78, 80, 68, 76, 68 |
+| 33% | 145, 77, 3, 90, 37, 38, 37, 36, 35 |
+
+**Cost.** A disconnected worker without another gateway idles, and may lose its leases and its finished samples. Slow machines and newcomers go first. Any cause of 5 s of lag has that effect,
+also another process on the gateway's cores. Intake dips for up to 30 s after a sudden overload.
+
+**Tests.** tests/integration/gateway/test_overload.py. test_gateway_overload.py beside it runs the script; it takes three minutes on idle cores, so `make test` skips it.
 
 ## The steps: cause not found
 

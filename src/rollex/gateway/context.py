@@ -47,7 +47,7 @@ def send_refusal(channel: Channel, refusal: Refusal) -> None:
     """Send `refusal`. One that names no sample refuses the connection, and closes it."""
     metrics.REFUSALS.labels(refusal.reason.value).inc()
     if refusal.reason in (Reason.UNAVAILABLE, Reason.RATE_LIMITED):
-        refusal.retry_after_s = _RETRY_AFTER_S
+        refusal.retry_after_s = refusal.retry_after_s or _RETRY_AFTER_S
     channel.send_message(refusal)
     if refusal.sample_id is None:
         channel.close()

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import ssl
 import time
 from collections.abc import AsyncIterator, Sequence
@@ -23,6 +24,7 @@ from rollex.gateway.fair_queue import compute_source
 from rollex.gateway.intake import IntakeQueue
 from rollex.gateway.isolation import IsolationMonitor
 from rollex.gateway.listener import serve_with_accept_queue
+from rollex.gateway.overload import RETRY_AFTER_S, compute_worker_limit, measure_loop_lag_s
 from rollex.gateway.screening import Screening
 from rollex.gateway.session import attach_worker, authenticate_worker, serve_worker
 from rollex.gateway.weights import WeightService, WeightServiceOptions
@@ -54,6 +56,7 @@ _MAX_CONNECTIONS_PER_WORKER = 2 * MAX_SESSIONS_PER_WORKER
 _CHUNK_READ_TIMEOUT_S = 30.0
 _SOURCE_BYTES = 8
 _ISOLATED_DETAIL = "this gateway cannot reach the ledger, but another one can"
+_OVERLOADED_DETAIL = "this gateway is overloaded"
 
 
 @dataclass(frozen=True)
@@ -113,6 +116,7 @@ class _Gateway:
         self._unauthenticated: dict[Channel, None] = {}
         self._attached: dict[Channel, Member] = {}
         self._channels_by_key: dict[bytes, list[Channel]] = {}
+        self._worker_limit = math.inf
 
     async def run(self) -> None:
         app = web.Application()
@@ -140,6 +144,7 @@ class _Gateway:
             tasks.create_task(self._waiting_lists.audit.run())
             tasks.create_task(self._waiting_lists.probation.run())
             tasks.create_task(self._isolation.run(self._refuse_all_connections))
+            tasks.create_task(self._enforce_worker_limit())
             tasks.create_task(self._close_idle_connections())
             ban_changes = watch_bans(self._ledger, self._weights.banned_worker_ids)
             # No token is valid before the first manifest, by which time the bans must be known.
@@ -181,6 +186,9 @@ class _Gateway:
             channel.send_frame(context.announcement)
 
     async def _handle_connection(self, request: web.Request) -> web.WebSocketResponse:
+        if len(self._channels_by_key) >= self._worker_limit:
+            headers = {"Retry-After": str(RETRY_AFTER_S)}
+            raise web.HTTPServiceUnavailable(headers=headers, text=_OVERLOADED_DETAIL)
         channel = Channel(request, self._frame_writer)
         try:
             await channel.accept_upgrade(request)
@@ -217,6 +225,10 @@ class _Gateway:
     async def _serve_connection(
         self, context: GatewayContext, channel: Channel, hello: Hello, request: web.Request
     ) -> None:
+        # Concurrent handshakes have all passed the check in `_handle_connection`.
+        if len(self._channels_by_key) >= self._worker_limit:
+            _refuse_excess_worker(channel)
+            return
         channels = self._channels_by_key.setdefault(hello.public_key, [])
         channels.append(channel)
         for superseded in channels[:-_MAX_CONNECTIONS_PER_WORKER]:
@@ -254,6 +266,25 @@ class _Gateway:
         for channel in (*self._unauthenticated, *chain(*self._channels_by_key.values())):
             send_refusal(channel, Refusal(Reason.UNAVAILABLE, _ISOLATED_DETAIL))
 
+    async def _enforce_worker_limit(self) -> None:
+        """When the limit falls, disconnect the workers that contribute the least."""
+        while True:
+            lag_s = await measure_loop_lag_s()
+            count, previous_limit = len(self._attached), self._worker_limit
+            limit = self._worker_limit = compute_worker_limit(previous_limit, count, lag_s)
+            if limit >= min(count, previous_limit):
+                continue
+            logger.warning(
+                "overloaded: the event loop lags by %.2f s, so this process keeps only %d of its "
+                "%d workers; add gateways or gateway processes",
+                lag_s,
+                math.ceil(limit),
+                count,
+            )
+            workers = sorted(self._attached.items(), key=lambda item: -item[1].value)
+            for channel, _ in workers[math.ceil(limit) :]:
+                _refuse_excess_worker(channel)
+
     async def _close_idle_connections(self) -> None:
         while True:
             await asyncio.sleep(_IDLE_TIMEOUT_S / 10)
@@ -267,6 +298,11 @@ class _Gateway:
                     for key, budget in self._context.budgets.items()
                     if budget.last_spent_at >= cutoff
                 }
+
+
+def _refuse_excess_worker(channel: Channel) -> None:
+    refusal = Refusal(Reason.UNAVAILABLE, _OVERLOADED_DETAIL, retry_after_s=RETRY_AFTER_S)
+    send_refusal(channel, refusal)
 
 
 def _forward_refusal(channel: Channel, result: OperationResult) -> None:

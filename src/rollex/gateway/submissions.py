@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections.abc import Callable
-from functools import partial
+from functools import lru_cache, partial
 
 from nacl.signing import VerifyKey
 
@@ -19,6 +19,7 @@ from rollex.protocol.errors import Reason, RefusedError, RollexError, Unavailabl
 from rollex.protocol.limits import MAX_LEASES_PER_SESSION
 from rollex.protocol.messages import Acknowledged, Commit, Committed, Refusal, Reveal
 from rollex.protocol.operations import CommitSample, OperationResult, RevealSample
+from rollex.protocol.pages import decode_page
 from rollex.protocol.payloads import decode_payload
 from rollex.protocol.queries import GetPreviousWorkerId
 from rollex.protocol.run import check_token_count
@@ -29,6 +30,8 @@ _MAX_PENDING_REQUESTS = 2 * MAX_LEASES_PER_SESSION
 _ARCHIVE_TIMEOUT_S = 10.0
 # A small request causes the read of a whole page, so each connection's reads are paced.
 _ARCHIVE_READ_INTERVAL_S = 0.1
+# Workers that return after an outage retry samples of the same few pages.
+_decode_shared_page = lru_cache(maxsize=8)(decode_page)
 
 
 class SubmissionHandler:
@@ -185,7 +188,7 @@ class SubmissionHandler:
         if get_sample_cell_index(sample_ids[0]) != get_worker_cell_index(worker_id):
             worker_id = await cell.ledger.query(GetPreviousWorkerId(worker_id))
             cell = context.host_cell
-        samples = await read_samples(cell.ledger, cell.blobs, sample_ids)
+        samples = await read_samples(cell.ledger, cell.blobs, sample_ids, _decode_shared_page)
         await check_run_id(cell.ledger, context.run.run_id)
         for waiter, sample in zip(waiters, samples, strict=True):
             waiter.set_result(sample if sample and sample.worker_id == worker_id else None)

@@ -60,12 +60,19 @@ async def exchange_message(socket, message, reply_type):
     return reply
 
 
-async def attach_worker(cluster, socket, key=None, held_ids=()):
+async def attach_worker(cluster, socket, key=None, held_ids=(), session_id=1):
     key, run = key or SigningKey.generate(), cluster.state.run.description
     nonce = decode_gateway_message(await socket.receive_bytes()).nonce
     signature = sign_challenge(key, run.run_id, nonce)
     hello = Hello(
-        bytes(key.verify_key), signature, 1, INVITE_TOKEN, "", run.fingerprint, 1, [*held_ids]
+        bytes(key.verify_key),
+        signature,
+        session_id,
+        INVITE_TOKEN,
+        "",
+        run.fingerprint,
+        1,
+        [*held_ids],
     )
     await exchange_message(socket, hello, Welcome)
     return key
@@ -140,7 +147,7 @@ async def test_websocket_pings_are_answered_within_the_rate_limit(socket):
 async def test_one_connection_reads_one_archive_page_at_a_time(cluster, socket, monkeypatch):
     read_ids = []
 
-    async def start_endless_read(_ledger, _blobs, sample_ids):
+    async def start_endless_read(_ledger, _blobs, sample_ids, _decode):
         read_ids.extend(sample_ids)
         await asyncio.Event().wait()
 
@@ -158,7 +165,7 @@ async def test_one_connection_reads_one_archive_page_at_a_time(cluster, socket, 
 async def test_waiting_retries_share_the_read_of_their_archive_page(cluster, socket, monkeypatch):
     read_pages, are_retries_waiting = [], asyncio.Event()
 
-    async def read_after_retries(_ledger, _blobs, sample_ids):
+    async def read_after_retries(_ledger, _blobs, sample_ids, _decode):
         read_pages.append({*map(get_page_index, sample_ids)})
         await are_retries_waiting.wait()
         abandoned = SimpleNamespace(worker_id=0, state=SampleState.ABANDONED)
@@ -182,7 +189,7 @@ async def test_waiting_retries_share_the_read_of_their_archive_page(cluster, soc
 
 
 async def test_retry_is_not_answered_from_the_next_run(cluster, socket, monkeypatch):
-    async def read_from_next_run(ledger, _blobs, _sample_ids):
+    async def read_from_next_run(ledger, _blobs, _sample_ids, _decode):
         query_ledger = ledger.query
 
         async def query_next_run(query, **options):

@@ -7,8 +7,6 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.known_issues import mark_known_issue
-
 SCRIPT_PATH = Path(__file__).parents[2] / "reproductions/gateway/overloaded_gateway_collapses.py"
 
 
@@ -16,7 +14,6 @@ SCRIPT_PATH = Path(__file__).parents[2] / "reproductions/gateway/overloaded_gate
     not os.environ.get("RUN_OVERLOAD_TEST"),
     reason="it needs three minutes on idle cores; set RUN_OVERLOAD_TEST=1",
 )
-@mark_known_issue("weights share the gateway's event loop with samples", is_deterministic=False)
 def test_gateway_with_a_third_of_its_cpu_time_keeps_acknowledging():
     result = subprocess.run([sys.executable, SCRIPT_PATH], capture_output=True, text=True)
     if "acknowledgements a second" not in result.stdout:

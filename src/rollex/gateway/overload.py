@@ -1,0 +1,44 @@
+"""Limits a gateway process to the number of workers that its CPU time can serve.
+
+The read of a delta takes hundreds of iterations of the event loop, so in a slow loop no worker gets
+recent weights. A connected worker costs heartbeats, pings and weights even without leases, so only
+a disconnection removes its load (journal/bug-097-shrinking-steps-and-overloaded-gateway.md).
+"""
+
+import asyncio
+import math
+import statistics
+
+# A greater median delay of a timer lowers the limit, and one under `_TARGET_LAG_S` raises it.
+MAX_LAG_S = 0.1
+_TARGET_LAG_S = 0.06
+_MIN_LIMIT_FACTOR = 0.5
+_MAX_LIMIT_FACTOR = 1.5
+# So few workers are not the cause of a slow event loop.
+MIN_WORKER_LIMIT = 32
+# How long a refused worker stays away from this gateway. It may use another one at once.
+RETRY_AFTER_S = 30
+WINDOW_S = 5.0
+_SAMPLE_INTERVAL_S = 0.1
+# A pause of the process delays only one timer, which then cannot be the median.
+_MIN_SAMPLE_COUNT = 3
+
+
+async def measure_loop_lag_s() -> float:
+    """Return the median delay of a timer in the next `WINDOW_S`."""
+    loop = asyncio.get_running_loop()
+    deadline = loop.time() + WINDOW_S
+    lags_s: list[float] = []
+    while loop.time() < deadline or len(lags_s) < _MIN_SAMPLE_COUNT:
+        due_at = loop.time() + _SAMPLE_INTERVAL_S
+        await asyncio.sleep(_SAMPLE_INTERVAL_S)
+        lags_s.append(loop.time() - due_at)
+    return statistics.median_low(lags_s)
+
+
+def compute_worker_limit(limit: float, worker_count: int, lag_s: float) -> float:
+    """Return the limit that follows `limit`. It is infinite until the first overload."""
+    factor = math.sqrt(_TARGET_LAG_S / lag_s) if lag_s > 0 else math.inf
+    if lag_s > MAX_LAG_S:
+        return max(MIN_WORKER_LIMIT, worker_count * max(factor, _MIN_LIMIT_FACTOR))
+    return limit * min(max(factor, 1.0), _MAX_LIMIT_FACTOR)
