@@ -8,7 +8,10 @@
 
 **Cost.** A task for each stream. If a relay is fetching with the banned worker's token, its other readers of that file repeat their request.
 
-**Still open.** A gateway needs up to a second to learn of a ban, and a relay relies on an answer for 10 s. Peers keep their links while their gateway is down, and
-nginx does not check an open stream. Without those delays, every chunk would need the ledger, and its outage would stop all downloads.
+**A second cause.** A relay relied on its upstream's answer for 10 s. `rollex relay` and the nginx configuration no longer store answers, so they refuse a request whenever the gateway would.
+The cost is one check for each piece instead of one for each file: 32 requests to the gateways for each delta that a relay serves in full, and as many round trips in that download.
 
-**Tests.** `test_ban_ends_a_stream_in_progress` in `tests/integration/weights/test_relay.py`, and the expected failure after it.
+**What remains.** A gateway needs up to a second to learn of a ban, and an open stream is checked once a second. Without that delay, an outage of the ledger would stop all downloads.
+Peers keep their links while their gateway is down. Stock nginx has no check during a response, so it finishes one that it authorized before the ban.
+
+**Tests.** `test_ban_ends_a_stream_in_progress` and `test_relay_refuses_a_worker_as_soon_as_it_is_banned`, which runs both kinds of relay as processes.

@@ -25,7 +25,6 @@ from rollex.weights.swarm.relay import RelayOptions, RelayService
 from rollex.weights.swarm.server import SENT_BYTES
 from rollex.weights.swarm.tokens import create_token
 from rollex.weights.swarm.transport import HttpTransport
-from tests.support.known_issues import mark_known_issue
 from tests.support.namespaces import skip_without_namespaces
 from tests.support.weights import LOOPBACK, VersionChain, fetch_status, open_swarm, serve_routes
 
@@ -153,7 +152,6 @@ async def test_ban_ends_a_stream_in_progress(
         await write(data)
         await asyncio.Event().wait()
 
-    monkeypatch.setattr("rollex.weights.swarm.relay.ACCESS_LIFETIME_S", 0)
     monkeypatch.setattr("rollex.weights.swarm.server.STREAM_TIMEOUT_S", 10**4)
     monkeypatch.setattr("rollex.weights.swarm.pacing.Pacer.send_bytes", send_first_bytes)
     digest = chain.artifacts[0].file.index_digest
@@ -169,17 +167,21 @@ async def test_ban_ends_a_stream_in_progress(
                 await asyncio.wait_for(response.read(), 20)
 
 
-@mark_known_issue("a relay relies on its upstream's answer for `ACCESS_LIFETIME_S`")
+@pytest.mark.parametrize("kind", ["rollex", "nginx"])
 async def test_relay_refuses_a_worker_as_soon_as_it_is_banned(
-    chain: VersionChain, monkeypatch: pytest.MonkeyPatch
+    chain: VersionChain, kind: str, tmp_path: Path
 ) -> None:
-    monkeypatch.setattr("rollex.weights.swarm.relay.ACCESS_LIFETIME_S", 10**4)
     digest = chain.artifacts[0].file.index_digest
-    async with open_swarm(chain, WeightServiceOptions()) as swarm, serve_relay(swarm.url) as url:
-        token = swarm.service.create_token(1)
-        await fetch_status(url, digest, token)
-        swarm.service.banned_worker_ids.add(1)
-        assert await fetch_status(url, digest, token) == 403
+    with contextlib.closing(PortReservations()) as ports:
+        port = ports.reserve_port()
+        async with (
+            open_swarm(chain, WeightServiceOptions()) as swarm,
+            run_server(build_command(kind, port, swarm.url, tmp_path), port),
+        ):
+            url, token = f"http://{LOOPBACK}:{port}", swarm.service.create_token(1)
+            assert await fetch_status(url, digest, token) == 200
+            swarm.service.banned_worker_ids.add(1)
+            assert await fetch_status(url, digest, token) == 403
 
 
 async def test_admin_port_reports_metrics_and_whether_any_upstream_answers(

@@ -24,7 +24,6 @@ from rollex.weights.parallel import Bytes
 from rollex.weights.swarm.http_source import HttpSource
 from rollex.weights.swarm.pacing import Pacer
 from rollex.weights.swarm.server import (
-    ACCESS_LIFETIME_S,
     LISTED_PARAMETER,
     MAX_STREAMS_PER_PROCESS,
     ChunkServer,
@@ -112,10 +111,7 @@ class RelayService:
             self._transport.add_gateway(url)
         # The last valid token for each index digest, oldest first.
         self._tokens: dict[bytes, str] = {}
-        # By token and index digest, whether the upstream lists the file.
-        self._valid_requests: dict[tuple[str, bytes], bool] = {}
         self._listed_digests: set[bytes] = set()
-        self._valid_until = 0.0
         self._upstreams = {
             url: HttpSource(self._transport, url, lambda digest: self._tokens.get(digest, ""))
             for url in urls
@@ -143,13 +139,7 @@ class RelayService:
         await self._transport.close()
 
     async def _check_token(self, token: str, index_digest: bytes) -> None:
-        if time.monotonic() > self._valid_until:
-            self._valid_until = time.monotonic() + ACCESS_LIFETIME_S
-            self._valid_requests.clear()
-        if (is_listed := self._valid_requests.get((token, index_digest))) is None:
-            is_listed = await self._upstream.check_token(token, index_digest)
-            self._valid_requests[token, index_digest] = is_listed
-        if is_listed:
+        if await self._upstream.check_token(token, index_digest):
             self._listed_digests.add(index_digest)
         else:
             self._listed_digests.discard(index_digest)
