@@ -28,6 +28,8 @@ from rollex.protocol.queries import (
 
 # Long enough for an election.
 QUORUM_TIMEOUT_S = 3.0
+# Longer than the interval at which the learner suspends a slow cell again.
+_RECENT_SUSPENSION_MS = 60_000
 
 
 class CellStatus(Struct):
@@ -74,6 +76,7 @@ class ClusterStatus(Struct):
     # See `ListCellsAhead` and `ListUnreachableCells`.
     ahead_cell_indexes: list[int] = []
     unreachable_cell_indexes: list[int] = []
+    recently_unreachable_cell_indexes: list[int] = []
 
     @property
     def has_quorum(self) -> bool:
@@ -153,6 +156,8 @@ class ClusterStatus(Struct):
             return "it does not report to cell 0; it is cut off, or its leader logs why it refuses"
         if index in self.unreachable_cell_indexes:
             return "the learner gets no answer from its replicas or stores"
+        if index in self.recently_unreachable_cell_indexes and cell.run.are_samples_skipped:
+            return "the learner leaves out its samples, because its replicas or stores answer late"
         if not cell.run.verifier_count:
             return "no verifier is online"
         if cell.run.are_audits_stalled:
@@ -172,6 +177,9 @@ async def get_cluster_status(clients: Clients) -> ClusterStatus:
             status.silent_cell_indexes = await query_root(ListSilentCells())
             status.ahead_cell_indexes = await query_root(ListCellsAhead())
             status.unreachable_cell_indexes = await query_root(ListUnreachableCells())
+            status.recently_unreachable_cell_indexes = await query_root(
+                ListUnreachableCells(_RECENT_SUSPENSION_MS)
+            )
     return status
 
 

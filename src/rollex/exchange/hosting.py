@@ -254,9 +254,10 @@ def report_unreachable_cell(state: State, command: ReportUnreachableCell) -> Non
         remote.unreachable_until_ms = state.cell.time_ms + CELL_TIMEOUT_MS
 
 
-def list_unreachable_cells(state: State, _query: ListUnreachableCells) -> list[int]:
+def list_unreachable_cells(state: State, query: ListUnreachableCells) -> list[int]:
     remote_cells = state.root.remote_cells.items()
-    return [key for key, cell in remote_cells if state.cell.time_ms < cell.unreachable_until_ms]
+    cutoff_ms = max(0, state.cell.time_ms - query.extra_age_ms)
+    return [key for key, cell in remote_cells if cutoff_ms < cell.unreachable_until_ms]
 
 
 def count_ready_samples(state: State, query: CountReadySamples) -> SampleCounts:

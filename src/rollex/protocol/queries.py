@@ -158,6 +158,8 @@ class Status(Struct):
     run_id: str = ""
     # Every verifier of the cell holds audits, and none has reported one for unusually long.
     are_audits_stalled: bool = False
+    # The cell has verified samples, but none was sealed in the open step or the last one.
+    are_samples_skipped: bool = False
 
 
 class GetStatus(Query[Status]):
@@ -334,9 +336,11 @@ class ListCellsAhead(Query[list[int]]):
 
 
 class ListUnreachableCells(Query[list[int]]):
-    """The cells of a `ReportUnreachableCell` within `CELL_TIMEOUT_MS`."""
+    """The cells of a `ReportUnreachableCell` within `CELL_TIMEOUT_MS` plus `extra_age_ms`."""
 
     result_type = list[int]
+
+    extra_age_ms: int = 0
 
 
 class CheckCellUpdate(Query[None]):

@@ -10,6 +10,7 @@ from rollex.admin.status import get_cluster_status
 from rollex.learner.cells import MultiCellSupply
 from rollex.ledger.client.cells import CellClients
 from rollex.protocol import commands
+from rollex.protocol.batches import CommittedBatch
 from rollex.protocol.errors import RefusedError
 from rollex.protocol.queries import CountReadySamples, ListCurrentCells, ListUnreachableCells
 from tests.support.exchange import create_publication, create_upload
@@ -58,6 +59,22 @@ async def test_cell_that_the_learner_cannot_reach_is_named():
         await wait_until(lambda: cells.exchange.query(ListUnreachableCells()))
     assert "the learner gets no answer" in (await read_status(cells)).find_cell_problems()[1]
     cells.advance_time(5)
+    cells.reconcile_cell()
+    assert (await read_status(cells)).find_cell_problems() == {}
+
+
+async def test_slow_cell_is_named_between_the_learners_attempts():
+    cells = CellsWithRemoteWorker()
+    cells.volunteer.submit_samples(2)
+    cells.remote_harness.verify_all()
+    cells.apply(commands.ReportUnreachableCell(cells.epoch, 1))
+    cells.advance_time(20)
+    cells.reconcile_cell()
+    assert "leaves out its samples" in (await read_status(cells)).find_cell_problems()[1]
+    remote = cells.remote_harness
+    request = remote.create_seal_request(remote.claim_samples(1)[0])
+    remote.apply(commands.PrepareBatch(request))
+    cells.apply(commands.CommitBatch(CommittedBatch(request.batch_id, (1,), 1)))
     cells.reconcile_cell()
     assert (await read_status(cells)).find_cell_problems() == {}
 

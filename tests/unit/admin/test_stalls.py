@@ -51,6 +51,19 @@ def test_cell_whose_verifiers_finish_no_audit_is_named():
     assert find_problems() == {}
 
 
+def test_slow_audits_are_a_stall_only_until_the_first_ends():
+    harness = Harness(verification=VerificationSettings(min_audit_rate=1, max_audit_rate=1))
+    harness.add_volunteer().submit_samples(4)
+    are_stalled = []
+    for audit, duration_s in zip(harness.take_checks().audits, (80, 0, 80, 200), strict=True):
+        for _ in range(duration_s // 4):
+            harness.advance_time(4)
+            harness.take_checks()
+        are_stalled.append(harness.exchange.query(GetStatus()).are_audits_stalled)
+        harness.report_verdicts([audit], True, Outcome.PASS)
+    assert are_stalled == [True, False, False, True]
+
+
 def test_missing_role_is_named():
     assert "quorum" in ClusterStatus([CellStatus(None, [None] * 3)]).stall_cause
     assert "no learner" in explain_stall(Exchange().query(GetStatus()))

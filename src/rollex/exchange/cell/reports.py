@@ -67,6 +67,7 @@ def get_status(state: CellState, _query: GetStatus) -> Status:
         cell_count=state.cell_count,
         run_id=state.run_id.hex(),
         are_audits_stalled=_are_audits_stalled(state),
+        are_samples_skipped=_are_samples_skipped(state),
     )
 
 
@@ -119,11 +120,21 @@ def get_leaderboard(state: CellState, query: GetLeaderboard) -> list[Account]:
 
 def _are_audits_stalled(state: CellState) -> bool:
     # Half of the timeout, so that operators hear of it before the ledger acts on it.
-    cutoff_ms = state.time_ms - compute_stall_timeout_ms(state, True) / 2
-    return bool(state.verifiers) and all(
+    timeout_ms = compute_stall_timeout_ms(state, True) / 2
+    verifiers = state.verifiers.values()
+    # That timeout follows a mean, which needs many audits to adapt when they become slow.
+    timeout_ms = max([timeout_ms, *(2 * v.progress[True].recent_interval_ms for v in verifiers)])
+    cutoff_ms = state.time_ms - timeout_ms
+    return bool(verifiers) and all(
         verifier.audit_ids and verifier.progress[True].last_progress_ms < cutoff_ms
-        for verifier in state.verifiers.values()
+        for verifier in verifiers
     )
+
+
+def _are_samples_skipped(state: CellState) -> bool:
+    lag_counts = [summary.lag_counts for summary in state.step_summaries[-1:]]
+    has_samples = state.complete_sample_count + state.state_counts[SampleState.CLAIMED] > 0
+    return has_samples and not any(map(any, [*lag_counts, state.step.lag_counts]))
 
 
 def _describe_open_step(state: CellState) -> StepProgress:

@@ -78,6 +78,8 @@ _REMEMBERED_VERIFIER_COUNT = 1024
 _RESCORE_LIMITS_BY_EXIT_COUNT = {2: 64, 3: 8, 4: 1}
 _MAX_EXIT_COUNT = max(_RESCORE_LIMITS_BY_EXIT_COUNT)
 _PASS, _FAIL, _ERROR = Outcome.PASS, Outcome.FAIL, Outcome.ERROR
+# Bounds how long one outage of a verifier keeps status from naming its next stall.
+_MAX_REPORT_INTERVAL_MS = 600_000
 
 
 def has_checks(state: CellState, command: TakeChecks) -> bool:
@@ -346,6 +348,8 @@ def _describe_checks(state: CellState, verifier_id: int, checks: Checks) -> Assi
 def _record_progress(state: CellState, verifier: Verifier, verdict: Verdict) -> None:
     progress = verifier.progress[verdict.is_audit]
     if verdict.outcome is not _ERROR:
+        interval_ms = min(state.time_ms - progress.last_progress_ms, _MAX_REPORT_INTERVAL_MS)
+        progress.recent_interval_ms = max(interval_ms, progress.recent_interval_ms - interval_ms)
         progress.last_progress_ms = state.time_ms
     assigned_at_ms = progress.assignment_times_ms.pop(verdict.sample_id, None)
     # The backlog of a verifier that resumes says nothing about the time that a check needs.
