@@ -200,13 +200,14 @@ class Publisher:
         data = checkpoint.tobytes() if isinstance(checkpoint, memoryview) else checkpoint
         limit_mb = self._get_disk_limit_mb()
         _check_checkpoint_size(limit_mb, len(data))
+        # After an interruption, the put in flight stays on the disks until its receipts expire.
+        max_put_bytes = (limit_mb or math.inf) * 1e6 * _UNSTAGED_SHARE_OF_DISK
 
         async def put_chunks(chunks: Sequence[bytes]) -> Upload:
-            if limit_mb is not None:
-                await uploader.limit_unstaged_bytes(limit_mb * 1e6 * _UNSTAGED_SHARE_OF_DISK)
+            await uploader.limit_unstaged_bytes(max_put_bytes / 2)
             return await uploader.put_private(chunks)
 
-        file, uploads = await store_file(put_chunks, data)
+        file, uploads = await store_file(put_chunks, data, max_put_bytes=max_put_bytes)
         return Checkpoint(version, file.index_digest, file), uploads
 
 

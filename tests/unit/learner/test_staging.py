@@ -4,7 +4,9 @@ import asyncio
 import os
 from unittest.mock import AsyncMock, Mock
 
+import numpy as np
 import pytest
+from safetensors.numpy import save
 
 from rollex.exchange.uploads import check_uploads
 from rollex.learner.batches import TrainerState
@@ -96,6 +98,27 @@ async def test_next_session_releases_an_interrupted_checkpoint(monkeypatch, put_
     finally:
         task.cancel()
         await asyncio.gather(task, return_exceptions=True)
+
+
+@mark_known_issue("weights are staged only after `STAGING_INTERVAL_S`")
+async def test_finished_puts_of_weights_are_staged(monkeypatch):
+    harness = await create_learner_harness(retention=RetentionSettings(disk_limit_mb=100))
+    submit = AsyncMock(side_effect=harness.ledger.submit)
+    monkeypatch.setattr(harness.ledger, "submit", submit)
+    monkeypatch.setattr(staging, "STAGING_INTERVAL_S", 10**4)
+    weights = save({"w": np.frombuffer(os.urandom(20 * 10**6), np.uint8)})
+    await harness.learner.publish_version(TrainerState(weights, b"checkpoint"))
+    assert any(isinstance(call.args[0], StageUploads) for call in submit.call_args_list)
+
+
+async def test_put_in_flight_takes_a_hundredth_of_the_disk_limit(monkeypatch):
+    harness = await create_learner_harness(retention=RetentionSettings(disk_limit_mb=100))
+    put_blobs = AsyncMock(side_effect=harness.stores.put_blobs)
+    monkeypatch.setattr(harness.stores, "put_blobs", put_blobs)
+    state = TrainerState(build_trainer_state(1).weights, os.urandom(20 * 10**6))
+    await harness.learner.publish_version(state)
+    # The last put also has the file's index.
+    assert max(sum(map(len, call.args[0])) for call in put_blobs.call_args_list) < 1.02e6
 
 
 def test_session_ends_no_staging_of_a_reader_and_none_when_repeated():
