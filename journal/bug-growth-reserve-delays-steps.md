@@ -11,7 +11,8 @@
 The steps now take 7.6 s and 0.4 s.
 
 **Cost.** A trainer that asks may store its first checkpoint earlier. One that uses `stream_batches` and never asks still gets minimal steps until its first checkpoint,
-if the limit is under ten times checkpoint 0.
+if the limit is under ten times checkpoint 0. The ledger cannot know that checkpoint's size, and a smaller reserve [filled the disk](bug-no-space-for-next-checkpoint.md).
+`test_steps_before_the_first_checkpoint_exceed_the_minimum` is expected to fail.
 
 **Tests.** `test_checkpoint_is_due_if_the_growth_reserve_stops_leases`, `test_waiting_trainer_gets_samples_at_once_while_one_grown_checkpoint_fits`,
 and tests/reproductions/operator/growth_reserve_delays_steps.py.

@@ -22,7 +22,8 @@ Also, a store's packs had 32 MiB whatever the limit, and empty ones stayed for 6
 
 **Failed attempts.** Counting the next snapshot as required too refused runs in which two snapshots fit. Reserving the next delta and snapshot was undone after an independent model
 tester of storage found two regressions: `is_checkpoint_due` counted them twice and versions were refused, and the previous snapshot stayed and held steps to their minimum.
-Not tried: reserving a snapshot for admission alone, and only while one is required.
+Reserving a snapshot for admission alone was rejected by calculation. With a snapshot of 30% of the limit it leaves samples 26%, but `test_large_snapshots_neither_shrink_steps_nor_require_checkpoints`,
+which guards against the second regression, needs 32% three versions before a snapshot. No reserve satisfies both that test and the expected failure.
 
 **A second form.** The core's tester then showed the same stall with a checkpoint 0 of a third of the later size, as with Adam. Admission now reserves four times checkpoint 0,
 up to the largest size that the limit allows, and the learner refuses a larger checkpoint before its upload. Reserving that growth once failed at version 2, since the backlog outlasts

@@ -15,6 +15,11 @@ or in a new cluster, nothing commits until one of them votes. With one recoverin
 
 **Rejected.** Waiting in every case. After a power loss that is a deadlock. With a dead peer it stops the ledger for blobs that perhaps only that peer has, and adds no copy.
 
+**Why no fix is possible.** Let a blob be acknowledged by A and C, which the first promise allows. C loses its disk and copies the log, and A fails before C has read the blob.
+Neither B nor C has it, so no protocol lets C hold all blobs. Either C votes without it, or the ledger has no quorum until A returns, which may be never, although two nodes have the whole log.
+In both cases the blob has the same one copy, on A. Only three copies before every acknowledgement exclude that state, and then one stopped node stops intake.
+A weaker rule is possible: copy what the reachable peers have, as listed by a log that is not yet committed. It ends the repair no sooner, and stops the ledger meanwhile.
+
 **Not fixed.** The two pages now state the condition, and the README lists it as a known issue.
 
 **Tests.** tests/integration/cluster/test_vote_before_repair.py shows that the last copy survives. known_issues/test_early_vote.py is expected to fail.

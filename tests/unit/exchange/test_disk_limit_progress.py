@@ -147,6 +147,17 @@ def test_backlog_leaves_room_for_the_next_upload(file_kind):
     assert harness.state.blobs.pinned_bytes + 300_000 <= 0.87e6 * DISK_LIMIT_MB
 
 
+@mark_known_issue("admission reserves the size of the latest checkpoint")
+def test_backlog_leaves_room_for_a_much_larger_checkpoint():
+    harness, volunteer = create_limited_run(max_batch_samples=1000)
+    harness.checkpoint_bytes = 50_000
+    train_steps(harness, volunteer, 1)
+    for _ in range(10):
+        deliver_samples(harness, volunteer, 1000)
+        harness.consume()
+    assert harness.state.blobs.pinned_bytes + 300_000 <= 1e6 * DISK_LIMIT_MB
+
+
 def test_checkpoint_is_due_while_it_still_fits():
     harness, volunteer = create_limited_run()
     harness.checkpoint_bytes = 370_000
@@ -236,6 +247,12 @@ def create_run_with_growth_reserve():
     harness.create_next_run()
     assert count_free_bytes(harness.state) <= 0
     return harness, harness.add_volunteer()
+
+
+@mark_known_issue("admission reserves two checkpoints of four times the size of checkpoint 0")
+def test_steps_before_the_first_checkpoint_exceed_the_minimum():
+    harness, volunteer = create_run_with_growth_reserve()
+    assert deliver_samples(harness, volunteer, 1000) > STEP_SAMPLE_COUNT
 
 
 def test_checkpoint_is_due_if_the_growth_reserve_stops_leases():
