@@ -24,6 +24,10 @@ WorkerDirectoryOption = Annotated[
         "--data-dir", envvar="ROLLEX_WORKER_DIR", help="Holds the identity, weights and outbox."
     ),
 ]
+# `run_worker` reads ROLLEX_WORKER_DIR, which would here override an option before the subcommand.
+_SubcommandDirectoryOption = Annotated[
+    Path, typer.Option("--data-dir", help="The worker's directory. Overrides ROLLEX_WORKER_DIR.")
+]
 
 
 def run_worker(
@@ -104,7 +108,7 @@ def run_worker(
     run_volunteer(data_directory, invite, flags, resets_settings=reset_settings)
 
 
-def pause_worker(data_directory: WorkerDirectoryOption = DEFAULT_WORKER_DIRECTORY) -> None:
+def pause_worker(data_directory: _SubcommandDirectoryOption = DEFAULT_WORKER_DIRECTORY) -> None:
     """Free the CPU now and return the current leases, until `rollex worker resume`."""
     from rollex.worker.control import request_pause
 
@@ -112,7 +116,7 @@ def pause_worker(data_directory: WorkerDirectoryOption = DEFAULT_WORKER_DIRECTOR
     print(f"paused the worker in {data_directory}")
 
 
-def resume_worker(data_directory: WorkerDirectoryOption = DEFAULT_WORKER_DIRECTORY) -> None:
+def resume_worker(data_directory: _SubcommandDirectoryOption = DEFAULT_WORKER_DIRECTORY) -> None:
     """Continue after `rollex worker pause`."""
     from rollex.worker.control import request_pause
 
@@ -121,7 +125,8 @@ def resume_worker(data_directory: WorkerDirectoryOption = DEFAULT_WORKER_DIRECTO
 
 
 def show_worker_status(
-    data_directory: WorkerDirectoryOption = DEFAULT_WORKER_DIRECTORY, as_json: JsonOption = False
+    data_directory: _SubcommandDirectoryOption = DEFAULT_WORKER_DIRECTORY,
+    as_json: JsonOption = False,
 ) -> None:
     """Show what the running worker does, what was accepted, and why anything was refused."""
     from rollex.worker.control import read_status

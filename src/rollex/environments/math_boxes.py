@@ -7,7 +7,7 @@ from rollex.environments.math_notation import is_answer_label, parse_answer
 MAX_ANSWER_LENGTH = 1000
 
 # TeX needs no braces around an argument of one character.
-BOX = re.compile(r"\\(?:boxed|fbox)(?:\s*\{| +(?P<digits>\d+))")
+BOX = re.compile(r"\\(?:boxed|fbox|framebox)(?:\s*\{| +(?P<digits>\d+))")
 
 _MAX_ASSIGNMENT_LENGTH = 40
 _ASSIGNMENT = re.compile(

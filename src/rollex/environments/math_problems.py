@@ -10,9 +10,11 @@ import msgspec
 
 from rollex.environments.interface import Score, ScoreStatus
 from rollex.environments.math_answers import extract_answer, normalize_reference
+from rollex.environments.math_boxes import BOX
 from rollex.environments.math_comparison import compare_answers
 from rollex.environments.problem_files import (
     Row,
+    UnsolvableRowError,
     find_field,
     get_text,
     normalize_line_breaks,
@@ -32,6 +34,7 @@ RULES_VERSION = 4
 CORRECTNESS = "correctness"
 DEFAULT_INSTRUCTION = 'Think step by step, and give the final answer after "####".'
 _PROMPT_FIELDS = ("prompt", "question", "problem")
+_SENTENCE = re.compile(r"^\s*[A-Z][a-z]+(?: \S+){3,}\.\$?\s*$")
 _INTEGER_PAIR = re.compile(r"[-+]?\d+,\d+")
 
 
@@ -136,7 +139,7 @@ class MathEnvironment:
             reference["answer"] = normalize_reference(_find_answer(row))
         if self._stores_columns:
             reference["is_conversation"] = isinstance(value, list)
-            reference["columns"] = {name: row[name] for name in row if name != "prompt"}
+            reference["columns"] = _select_columns(row)
         return Problem(prompt, reference)
 
 
@@ -171,7 +174,20 @@ def _find_answer(row: Row) -> object:
     fields |= {
         name: value for name, value in row.items() if value is not None or name not in fields
     }
-    return find_field(fields, "ground_truth", "answer", "solution")[1]
+    name, value = find_field(fields, "ground_truth", "answer", "solution")
+    is_prose = name == "solution" and isinstance(value, str) and _SENTENCE.search(value)
+    if is_prose and "\n" not in value.strip() and not (BOX.search(value) or "####" in value):
+        raise UnsolvableRowError("the solution is a sentence with no #### or \\boxed")
+    return value
+
+
+def _select_columns(row: Row) -> dict[str, Any]:
+    columns = {name: row[name] for name in row if name != "prompt"}
+    try:
+        msgspec.msgpack.encode(columns)
+    except OverflowError as error:
+        raise ValueError("a field has an integer of over 64 bits; write it as text") from error
+    return columns
 
 
 def _call_reward(function: Any, problem: Problem, completion: str) -> float | None:

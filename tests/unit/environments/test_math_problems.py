@@ -357,3 +357,22 @@ def test_parquet_may_have_a_column_of_nanoseconds(tmp_path, column_type):
     pyarrow.parquet.write_table(pyarrow.table(columns), tmp_path / "rows")
     [problem] = MathEnvironment(str(tmp_path / "rows")).load_problems()
     assert problem.reference["answer"] == "1"
+
+
+def test_a_sentence_in_the_solution_field_is_no_reference(tmp_path, caplog):
+    solutions = [
+        "Adding both numbers gives a total of 7.",
+        r"It is $\framebox{8}$.",
+        "9",
+        "no solution",
+    ]
+    path = write_rows(tmp_path / "math.jsonl", [{"problem": "?", "solution": s} for s in solutions])
+    problems = MathEnvironment(path).load_problems()
+    assert [problem.reference["answer"] for problem in problems] == ["8", "9", "no solution"]
+    assert "is a sentence" in caplog.text
+
+
+def test_a_column_that_cannot_be_stored_is_refused_with_its_line(tmp_path):
+    path = write_rows(tmp_path / "train.jsonl", [ROWS[0], {**ROWS[0], "hash": 2**64}])
+    with pytest.raises(ProblemFileError, match=r"2: .*over 64 bits"):
+        MathEnvironment(path, rewards={"correctness": 1, "other": 0}).load_problems()
