@@ -1,7 +1,7 @@
 """Runs a generated Python program against its tests, inside bubblewrap.
 
 The sandbox has its own user, network, process, IPC and mount namespaces, an empty environment,
-and a read-only file system that holds only the interpreter and the system's libraries.
+and a read-only file system that holds only the interpreter, the system's libraries and time zones.
 `sandbox_harness` adds the system call filter and the memory limit from inside.
 """
 
@@ -38,10 +38,12 @@ _MAX_PROGRESS_BYTES = 4096
 # A longer interval between two polls includes a pause.
 _MAX_POLL_INTERVAL_S = 2.0
 _POLL_INTERVAL_S = 0.1
+_EXIT_TIMEOUT_S = 1.0
 _SELF_TEST_TIMEOUT_S = 60.0
 # The system calls of an import depend on the interpreter's build. A refused one would score 0.
 _SELF_TEST_PROGRAM = "import dataclasses, fractions, heapq, math, random, typing\nanswer = 42"
 _LIBRARY_DIRECTORIES = ("/lib", "/lib64", "/usr/lib", "/usr/lib64")
+_TIME_ZONE_DIRECTORY = "/usr/share/zoneinfo"
 _HARNESS_MODULE_NAMES = ("sandbox_channel", "sandbox_proxies", "sandbox_sets", "sandbox_values")
 _ISOLATION_FLAGS = (
     *("--unshare-all", "--unshare-user", "--uid", "65534", "--gid", "65534", "--cap-drop", "ALL"),
@@ -151,7 +153,16 @@ def _run_command(
             previous_poll_at, polled_at = polled_at, time.monotonic()
             interval_s = polled_at - previous_poll_at
             elapsed_s += interval_s if interval_s < _MAX_POLL_INTERVAL_S else _POLL_INTERVAL_S
+        _kill_descendants(process)
         raise subprocess.TimeoutExpired(command, timeout_s)
+
+
+def _kill_descendants(process: subprocess.Popen[bytes]) -> None:
+    """Kill the innermost first, so that each parent waits for its child and gets its CPU time."""
+    for child in reversed(psutil.Process(process.pid).children(recursive=True)):
+        with contextlib.suppress(psutil.Error, subprocess.TimeoutExpired):
+            child.kill()
+            process.wait(_EXIT_TIMEOUT_S)
 
 
 def _write_request(descriptor: int, request: bytes) -> None:
@@ -174,7 +185,7 @@ def _build_command(bubblewrap: str, memory_mb: int) -> list[str]:
     library_directory = os.path.realpath(Path(sys.base_prefix, sys.platlibdir))
     mounts = [
         argument
-        for path in (*_LIBRARY_DIRECTORIES, library_directory, interpreter)
+        for path in (*_LIBRARY_DIRECTORIES, _TIME_ZONE_DIRECTORY, library_directory, interpreter)
         for argument in ("--ro-bind-try", path, path)
     ]
     for name in _HARNESS_MODULE_NAMES:
@@ -185,6 +196,6 @@ def _build_command(bubblewrap: str, memory_mb: int) -> list[str]:
         *("--ro-bind", str(Path(__file__).with_name("sandbox_harness.py")), "/harness.py"),
         *("--dev-bind", "/dev/null", "/dev/null", "--remount-ro", "/", "--chdir", "/"),
         *("--setenv", "LD_LIBRARY_PATH", library_directory, "--setenv", "PYTHONHASHSEED", "0"),
-        *("--setenv", "PYTHONPATH", "/harness"),
+        *("--setenv", "PYTHONPATH", "/harness", "--setenv", "PYTHONTZPATH", _TIME_ZONE_DIRECTORY),
         *(interpreter, "-B", "-P", "-S", "-X", "utf8", "/harness.py", str(memory_mb)),
     ]

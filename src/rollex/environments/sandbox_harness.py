@@ -40,6 +40,8 @@ _ALLOWED_SYSTEM_CALLS = """
 _SECCOMP_ALLOW, _SECCOMP_ERRNO = 0x7FFF_0000, 0x0005_0000
 _SECCOMP_MASKED_EQUAL = 7
 _MMAP_FLAGS_INDEX = 3
+# In the sandbox's process namespace.
+_PROGRAM_PID = 2
 
 
 class _ArgumentCondition(ctypes.Structure):
@@ -78,10 +80,18 @@ def run_tests(channel: Channel) -> None:
 
 
 def exit_with_failure(channel: Channel) -> NoReturn:
-    has_lost_program = channel.has_peer_closed and os.getpid() == 1
-    if has_lost_program and os.WTERMSIG(os.wait()[1]) in EXTERNAL_SIGNALS:
-        os._exit(EXIT_KILLED)
-    os._exit(EXIT_INCONCLUSIVE if channel.may_have_missed_changes else EXIT_FAILED)
+    exit_process(channel, EXIT_INCONCLUSIVE if channel.may_have_missed_changes else EXIT_FAILED)
+
+
+def exit_process(channel: Channel, exit_code: int) -> NoReturn:
+    """Process 1 waits for the program, whose CPU time would otherwise count toward no ancestor."""
+    if os.getpid() != _PROGRAM_PID:
+        if not channel.has_peer_closed:
+            os.kill(_PROGRAM_PID, signal.SIGKILL)
+        _, status = os.wait()
+        if channel.has_peer_closed and os.WTERMSIG(status) in EXTERNAL_SIGNALS:
+            exit_code = EXIT_KILLED
+    os._exit(exit_code)
 
 
 def restrict_process(memory_bytes: int) -> None:
@@ -103,6 +113,10 @@ def restrict_process(memory_bytes: int) -> None:
     is_private = _ArgumentCondition(_MMAP_FLAGS_INDEX, _SECCOMP_MASKED_EQUAL, mmap.MAP_SHARED, 0)
     number = seccomp.seccomp_syscall_resolve_name(b"mmap")
     seccomp.seccomp_rule_add_array(context, _SECCOMP_ALLOW, number, 1, ctypes.byref(is_private))
+    if os.getpid() != _PROGRAM_PID:
+        target = _ArgumentCondition(0, _SECCOMP_MASKED_EQUAL, 0xFFFF_FFFF, _PROGRAM_PID)
+        number = seccomp.seccomp_syscall_resolve_name(b"kill")
+        seccomp.seccomp_rule_add_array(context, _SECCOMP_ALLOW, number, 1, ctypes.byref(target))
     for kind, limit in limits.items():
         resource.setrlimit(kind, (limit, limit))
     null_descriptor = os.open(os.devnull, os.O_WRONLY)
@@ -129,8 +143,7 @@ def main() -> NoReturn:
         (serve_program if is_program else run_tests)(channel)
     except BaseException:
         exit_with_failure(channel)
-    # When process 1 exits, the kernel kills the program.
-    os._exit(EXIT_PASSED)
+    exit_process(channel, EXIT_PASSED)
 
 
 if __name__ == "__main__":

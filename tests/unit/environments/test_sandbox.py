@@ -7,6 +7,7 @@ import signal
 import socket
 import sys
 from asyncio.subprocess import PIPE
+from pathlib import Path
 
 import psutil
 import pytest
@@ -14,6 +15,7 @@ import pytest
 from rollex.environments import sandbox as sandbox_module
 from rollex.environments.interface import Score, ScoreStatus
 from rollex.environments.sandbox import Sandbox, SandboxError, SandboxLimits
+from tests.support.known_issues import mark_known_issue
 from tests.support.problems import requires_sandbox
 from tests.support.waiting import wait_until
 
@@ -245,3 +247,30 @@ async def test_a_killed_program_is_an_error_and_no_failure(sandbox, program, sig
 )
 def test_a_program_that_ends_itself_fails(sandbox, expression):
     assert sandbox.run_tests(f"import ctypes, os\ndef f(): {expression}", "f()", ["f"]) == FAILED
+
+
+@pytest.mark.parametrize(
+    ("tests", "expected"), [("f(0)", PASSED), ("assert f(0)", FAILED), ("f(60)", TIMED_OUT)]
+)
+def test_the_program_s_cpu_time_counts_toward_its_caller_s(monkeypatch, tests, expected):
+    monkeypatch.setattr(sandbox_module, "_EXIT_TIMEOUT_S", 60, raising=False)
+    limited_sandbox = Sandbox(SandboxLimits(4 if expected == TIMED_OUT else 30, LIMITS.memory_mb))
+    program = "import time\nf = time.sleep\nwhile time.process_time() < 1: pass"
+    initial_cpu_s = sum(os.times()[2:4])
+    assert limited_sandbox.run_tests(program, tests, ["f"]) == expected
+    assert sum(os.times()[2:4]) - initial_cpu_s > 0.9
+
+
+@pytest.mark.skipif(not Path("/usr/share/zoneinfo/Asia/Tokyo").exists(), reason="needs tzdata")
+def test_a_program_can_use_time_zones(sandbox):
+    program = (
+        "import zoneinfo\nf = lambda time: time.astimezone(zoneinfo.ZoneInfo('Asia/Tokyo')).hour"
+    )
+    tests = "from datetime import *\nassert f(datetime(2020, 1, 1, tzinfo=UTC)) == 9"
+    assert sandbox.run_tests(program, tests, ["f"]) == PASSED
+
+
+@mark_known_issue("an event loop needs epoll and a socket pair, whose buffers no limit bounds")
+def test_a_program_can_run_an_event_loop(sandbox):
+    program = "import asyncio\nf = lambda: asyncio.run(asyncio.sleep(0, 42))"
+    assert sandbox.run_tests(program, "assert f() == 42", ["f"]) == PASSED
