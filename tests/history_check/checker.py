@@ -1204,7 +1204,11 @@ class Run:
     def check_ban_reports(self):
         """A report concerns a public key, so it covers the machine's IDs in all cells."""
         for command in self.events["command"]:
-            if command["action"] != "report" or command["code"]:
+            if command["action"] != "report":
+                continue
+            if command["code"]:
+                if self.final and command["invoked_at"] > self.final["invoked_at"]:
+                    self.report_violation("O13", f"the report fails without a fault: {command}")
                 continue
             self.counts["ban_reports"] += 1
             report = command["output"]
@@ -1257,7 +1261,7 @@ class Run:
             reveals = self.history.events["reveal"]
             max_count = sum(e["name"] == name and e["run_id"] != self.run_id for e in reveals)
         count, min_count = report["inherited_consumed_count"], self.count_inherited_samples()[name]
-        if not min_count <= count <= max_count:
+        if count is None or not min_count <= count <= max_count:
             errors.append(f"expected an inherited_consumed_count of {min_count}..{max_count}")
         if report["last_clean_checkpoint"] != (expected := None if count else version):
             errors.append(f"expected last_clean_checkpoint {expected}")

@@ -266,6 +266,9 @@ class MutationBuilder:
     def plant_incomplete_ban_report(self):
         return "O13", *self.add_ban_report(None)
 
+    def plant_failed_ban_report(self):
+        return "O13", [], [self.create_command("report", self.end_time, "", code=1)]
+
     def plant_lost_last_checkpoint(self):
         fields = {"code": 1, "error": "version 1 has no kept checkpoint"}
         return "T14", [], [self.create_command("new_run", self.end_time, "", **fields)]
