@@ -1,6 +1,7 @@
 import asyncio
 import shutil
 import ssl
+import time
 from functools import partial
 
 import pytest
@@ -60,6 +61,21 @@ def replace_root(directory):
     rotated = create_signer_loader(load_config(path))()
     retire_credentials(path)
     return rotated, create_signer_loader(load_config(path))()
+
+
+def test_workers_accept_a_rotation_from_a_copy_that_predates_two_others(tmp_path):
+    def rotate_and_retire(directory):
+        # The generation has a resolution of 1 ms.
+        time.sleep(0.002)
+        rotate_credentials(directory / "rollex.toml", None)
+        retire_credentials(directory / "rollex.toml")
+        return create_signer_loader(load_config(directory / "rollex.toml"))()
+
+    invite = build_invite(create_local_cluster(tmp_path / "own"))
+    shutil.copytree(tmp_path / "own", tmp_path / "copy")
+    for name in ("own", "own", "copy"):
+        signer = rotate_and_retire(tmp_path / name)
+        assert open_as_worker(tmp_path / "worker", invite, signer) == DOCUMENT
 
 
 def test_a_copy_of_a_replaced_signing_key_works_only_on_workers_that_missed_that(tmp_path):

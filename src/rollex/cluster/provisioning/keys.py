@@ -1,6 +1,7 @@
 """Creates a cluster's secrets and keys, and gives a host those of its roles."""
 
 import secrets
+import time
 from collections.abc import Collection
 from pathlib import Path
 
@@ -87,7 +88,9 @@ def replace_manifest_key(directory: Path) -> None:
         _write_manifest_key(directory, SigningKey.generate(), 0, 0, ())
         return
     previous, successions = _read_delegation(directory)
-    generation, min_generation = previous.generation + 1, previous.min_generation
+    # `directory` may be an old copy, which lacks generations that workers have since retired.
+    generation = max(previous.generation + 1, time.time_ns() // 1_000_000)
+    min_generation = previous.min_generation
     _write_manifest_key(directory, SigningKey.generate(), generation, min_generation, successions)
 
 
