@@ -33,7 +33,8 @@ _FORMULA_PATTERN = re.compile(r"=|[-+@].*[(|!]")
 _TOTAL_PATTERN = re.compile(r"(grand )?totals?:?|sum", re.IGNORECASE)
 # The comma of a date such as "January 9, 2027" is no delimiter.
 _DATE_PATTERN = re.compile(
-    r"(?i)\b(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\.? [0-9]\w{0,3}, 20[0-9]{2}\b"
+    r"(?i)\b(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?"
+    r"|sep(?:t|tember)?|oct(?:ober)?|(?:nov|dec)(?:ember)?)\.? [0-9]\w{0,3}, 20[0-9]{2}\b"
 )
 
 _NumberedRecords = Iterator[tuple[int, Mapping[str, object]]]

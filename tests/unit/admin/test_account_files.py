@@ -51,6 +51,7 @@ def test_files_as_people_save_them_read_the_same(tmp_path, text):
         ("Alice, 2000,\n" + HEADER + "b,1,2\n", ":1: this row is above the header"),
         ("Alice, 2000, 2000\n" + HEADER + "b,1,2\n", ":1: this row is above the header"),
         ("Smith, John, Jr,3,300\n" + HEADER + "b,1,2\n", ":1: this row is above the header"),
+        ("marco 1, 2000,\n" + HEADER + "b,1,2\n", ":1: this row is above the header"),
         ("Alice,3,\n" + HEADER + "b,1,2\n", ":1: this row is above the header"),
         (HEADER + "a,-1,2\n", ":2: machines '-1'"),
         (HEADER + "a,1,NaN\n", ":2: reputation 'NaN'"),
