@@ -4,8 +4,10 @@ import logging
 from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
+
 from rollex.admin.backup_file import duplicate_backup, list_archive_paths, read_backup
-from rollex.exchange.machine import Exchange
+from rollex.exchange.machine import SNAPSHOT_FORMAT, Exchange
 from rollex.exchange.state import State
 from rollex.protocol.blobs import compute_digest
 from rollex.protocol.errors import RollexError
@@ -25,6 +27,7 @@ class BackupSummary:
     first_run_id: bytes
     ended_run_count: int
     version: int
+    snapshot_format: int
 
     def is_ancestor_of(self, state: State) -> bool:
         series, root = state.cell.run_series, state.root
@@ -55,6 +58,7 @@ def read_backup_summary(path: Path) -> BackupSummary | None:
         state.cell.run_series.first_run_id,
         state.cell.run_series.ended_count,
         state.root.version,
+        msgspec.msgpack.decode(encoded_states[0], type=tuple[int, msgspec.Raw])[0],
     )
 
 
@@ -83,6 +87,9 @@ def preserve_superseded_backup(
         elif has_run_ended:
             digest = summary.state_digest
             cause = f"the ended run may be only in the previous backup in {path}"
+        elif summary.snapshot_format < SNAPSHOT_FORMAT:
+            digest = summary.state_digest
+            cause = f"the earlier release can restore only the previous backup in {path}"
         elif summary.is_ancestor_of(state):
             continue
         else:

@@ -2,6 +2,7 @@ import errno
 from pathlib import Path
 from unittest import mock
 
+import msgspec
 import pytest
 
 from rollex.admin.backup_file import duplicate_backup
@@ -59,3 +60,12 @@ def test_a_backup_with_a_read_error_is_preserved_once(tmp_path):
         for _ in range(2):
             preserve_superseded_backup(path, read_archive_summaries(path), state)
     assert [read_contents(each) for each in tmp_path.glob("*superseded-*")] == [FIRST]
+
+
+def test_the_backup_of_an_earlier_release_is_preserved(tmp_path):
+    harness = CheckpointHarness(rules_version=4)
+    record_backup(harness, 1)
+    write_backup(tmp_path, msgspec.msgpack.encode((4, harness.exchange.state)), [b"page"])
+    assert read_backup_summary(tmp_path).is_ancestor_of(harness.exchange.state)
+    preserve_superseded_backup(tmp_path, read_archive_summaries(tmp_path), harness.exchange.state)
+    assert [*map(read_contents, tmp_path.glob("superseded-*"))] == [read_contents(tmp_path)]
