@@ -79,7 +79,7 @@ async def list_workers(clients: Clients, account: str | None) -> list[WorkerSumm
     """Return the workers of `account`, which must exist, or all workers if it is None."""
     if account is not None:
         account = await resolve_account_name(clients, account)
-    workers_by_cell = await call_cells(clients, _list_cell_workers)
+    workers_by_cell = await call_cells(clients, lambda cell: list_cell_workers(cell.ledger))
     workers = _share_bans([w for w in chain(*workers_by_cell) if account in (None, w.account)])
     if workers or account is None:
         return workers
@@ -120,7 +120,10 @@ def _share_bans(workers: list[WorkerSummary]) -> list[WorkerSummary]:
     return [replace(worker, is_banned=worker.public_key in banned_keys) for worker in workers]
 
 
-async def _list_cell_workers(cell: CellClients) -> list[WorkerSummary]:
-    first = await cell.ledger.query(ListWorkers(limit=1), timeout_s=ADMIN_TIMEOUT_S)
-    first_id = first[0].worker_id if first else 0
-    return await list_all(cell.ledger, lambda offset, limit: ListWorkers(first_id + offset, limit))
+async def list_cell_workers(ledger: LedgerClient) -> list[WorkerSummary]:
+    workers: list[WorkerSummary] = []
+    while True:
+        query = ListWorkers(workers[-1].worker_id + 1 if workers else 0, MAX_SAMPLES_PER_COMMAND)
+        workers += (page := await ledger.query(query, timeout_s=ADMIN_TIMEOUT_S))
+        if len(page) < MAX_SAMPLES_PER_COMMAND:
+            return workers

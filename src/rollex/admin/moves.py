@@ -5,13 +5,13 @@ import logging
 import random
 
 from rollex.admin.cells import PROPAGATION_WAIT_S
-from rollex.admin.listing import list_all
+from rollex.admin.listing import list_all, list_cell_workers
 from rollex.cluster.clients import ADMIN_TIMEOUT_S
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.protocol.commands import MoveAccounts
 from rollex.protocol.errors import UnavailableError
 from rollex.protocol.limits import SAMPLES_PER_SHORT_COMMAND
-from rollex.protocol.queries import ListAccounts, ListMoves, ListWorkers
+from rollex.protocol.queries import ListAccounts, ListMoves
 
 _RETRY_DELAY_S = 0.1
 
@@ -49,6 +49,6 @@ async def _wait_for_moves(ledger: LedgerClient, names: set[str], cell_index: int
             query, wait_s=PROPAGATION_WAIT_S, timeout_s=ADMIN_TIMEOUT_S
         )
         query = ListMoves(len(moving_names))
-    workers = await list_all(ledger, ListWorkers)
+    workers = await list_cell_workers(ledger)
     other_names = {worker.account for worker in workers if worker.moved_to_cell != cell_index}
     return sorted(names & other_names)

@@ -16,10 +16,13 @@ from rollex.exchange.root.artifacts import find_checkpoint_route, find_route, re
 from rollex.exchange.root.state import RootState
 from rollex.exchange.runs import follow_series
 from rollex.exchange.state import State
-from rollex.protocol.cells import CellReport, RunSeries
+from rollex.protocol.cells import WORKER_IDS_PER_CELL, CellReport, RunSeries
 from rollex.protocol.commands import ReportCell
 from rollex.protocol.queries import GetCellUpdate
 from rollex.protocol.samples import Sample
+
+_SKIPPED_WORKER_IDS = range(100_000, 1_000_000)
+_MAX_SKIPPED_WORKER_IDS = WORKER_IDS_PER_CELL * 9 // 10
 
 
 def reconcile_cell(state: State, remote: State, cell_index: int, gateway_urls: list[str]) -> None:
@@ -73,6 +76,7 @@ def begin_restored_run(
     root.is_restored = root.are_invites_suspended = True
     for invite in root.invites.values():
         invite.is_suspended = not invite.is_revoked
+    state.cell.skipped_worker_id_count = _count_skipped_worker_ids(state.cell, run_id)
     for each in (state, *remote_states):
         _detach_from_run(each, RunSeries() if root.run else RunSeries(run_id, ended_count=1))
     root.epoch = max(root.epoch + 1, epoch)
@@ -88,6 +92,15 @@ def begin_restored_run(
     for index, remote in enumerate(remote_states, start=1):
         remote.cell.run, remote.cell.manifest_revision = root.run, 0
         _update_remote_cell(state, remote, index)
+
+
+def _count_skipped_worker_ids(cell: CellState, run_id: bytes) -> int:
+    """The operator repeats lost bans by worker ID, so a lost ID must not name another machine.
+
+    The count depends on `run_id`, since the lost cluster may be a restore of the same backup.
+    """
+    count = _SKIPPED_WORKER_IDS[int.from_bytes(run_id) % len(_SKIPPED_WORKER_IDS)]
+    return min(cell.skipped_worker_id_count + count, _MAX_SKIPPED_WORKER_IDS)
 
 
 def _reduce_cell(root: RootState, cell: CellState, deleted_digests: Container[bytes]) -> None:

@@ -111,7 +111,8 @@ def _enroll_in_remote_cell(
     state: State, operation: AttachSession, invite: Invite, cell_index: int
 ) -> None:
     root, remote = state.root, state.root.remote_cells[cell_index]
-    remote.enrollments.append(_use_invite(state, operation, invite, remote.next_worker_id))
+    worker_id = remote.get_next_worker_id(state.cell.skipped_worker_id_count)
+    remote.enrollments.append(_use_invite(state, operation, invite, worker_id))
     root.cell_indexes_by_key[operation.public_key] = cell_index
     if invite.account is not None:
         root.cell_indexes_by_account[invite.account] = cell_index

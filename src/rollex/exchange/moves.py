@@ -154,7 +154,8 @@ def _transfer_account(state: State, account: Account, cell_index: int) -> None:
             *credit,
             replace(worker.trust),
         )
-        identity = remote.next_worker_id, worker.public_key, worker.name, account.name
+        worker_id = remote.get_next_worker_id(cell.skipped_worker_id_count)
+        identity = worker_id, worker.public_key, worker.name, account.name
         remote.enrollments.append(
             Enrollment(*identity, account.trusted_machine_count, account.prior_reputation, counts)
         )

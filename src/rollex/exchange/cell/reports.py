@@ -1,5 +1,6 @@
 """Read-only views of a cell, for operators and roles."""
 
+from bisect import bisect_left
 from itertools import islice
 
 from rollex.exchange.cell.accounts import rank_accounts
@@ -76,8 +77,9 @@ def list_steps(state: CellState, query: ListSteps) -> list[StepSummary]:
 
 
 def list_workers(state: CellState, query: ListWorkers) -> list[WorkerSummary]:
-    first_id = max(query.first_worker_id, state.next_worker_id - len(state.workers))
-    worker_ids = range(first_id, state.next_worker_id)[: query.limit]
+    all_ids = list(state.workers)
+    first_index = bisect_left(all_ids, query.first_worker_id)
+    worker_ids = all_ids[first_index : first_index + query.limit]
     return [
         WorkerSummary(
             worker.worker_id,

@@ -81,6 +81,7 @@ def _carry_volunteers(cell: CellState, series: RunSeries) -> CellState:
         workers=cell.workers,
         worker_ids_by_key=cell.worker_ids_by_key,
         moved_worker_count=cell.moved_worker_count,
+        skipped_worker_id_count=cell.skipped_worker_id_count,
         bans=cell.bans,
         forwarded_ban_count=cell.forwarded_ban_count,
         unbanned_worker_ids=cell.unbanned_worker_ids,

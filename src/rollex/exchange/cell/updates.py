@@ -38,8 +38,9 @@ def apply_update(state: CellState, update: CellUpdate) -> CellReport:
     if update.manifest is not None and update.revision > state.manifest_revision:
         state.manifest, state.manifest_revision = update.manifest, update.revision
         state.remote_token_counts = update.top_token_counts
+    # `check_update` has ensured that the cell has every earlier enrollment.
     for enrollment in update.enrollments:
-        if enrollment.worker_id == state.next_worker_id:
+        if enrollment.worker_id not in state.workers:
             _apply_enrollment(state, enrollment)
     for index, ban in update.forwarded_bans.items():
         worker_id = state.worker_ids_by_key.get(ban.public_key)

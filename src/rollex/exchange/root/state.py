@@ -56,9 +56,8 @@ class RemoteCell(Struct):
     # Of the open step. See `CellUpdate`.
     refused_batch_ids: list[BatchId] = []
 
-    @property
-    def next_worker_id(self) -> int:
-        return self.report.cell_index * WORKER_IDS_PER_CELL + self.count_workers()
+    def get_next_worker_id(self, skipped_count: int) -> int:
+        return self.report.cell_index * WORKER_IDS_PER_CELL + skipped_count + self.count_workers()
 
     def count_workers(self) -> int:
         return self.report.worker_count + len(self.enrollments)
