@@ -8,4 +8,4 @@
 
 **Fix.** The guide has the step. The programs are unchanged.
 
-**Test.** No automated one. The guide's steps were run on real processes, and the earlier worker went on.
+**Test.** tests/reproductions/operator/public_certificate_locks_workers_out.py with `--control`.

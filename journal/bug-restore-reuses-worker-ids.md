@@ -1,0 +1,14 @@
+# After a restore, a repeated ban hit another machine
+
+**Found by** an independent model tester of the operator's tools.
+
+**How it showed.** Worker 0 enrolled after the backup and was banned. After the restore, an honest machine became worker 0, and the documented repeat of the ban excluded its samples.
+
+**Cause.** A worker's ID was its cell's count of workers, which a restore reverts.
+
+**Fix.** A restore skips 100,000 to 999,999 IDs in every cell. The new run ID selects the number, so that two restores of one backup differ too. Lists of workers are paged by ID.
+
+**Limits.** A restore cannot know the lost IDs, so it assumes fewer than 100,000 lost enrollments in a cell. The ranges of two restores of one backup overlap with a probability of about n / 450,000, for n enrollments after each.
+Restores stop skipping after 90 million IDs, which takes about 160 in succession. The lost ban of a new machine can be repeated only once it has returned.
+
+**Tests.** tests/unit/exchange/test_restored_worker_ids.py and tests/reproductions/operator/repeated_ban_names_another_machine.py.
