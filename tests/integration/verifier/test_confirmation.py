@@ -611,7 +611,7 @@ async def test_controls_need_only_the_cell_and_the_verifiers_role(monkeypatch, c
         await volunteer.submit_samples()
         await wait_until(lambda: count_decided_samples(state))
         digest = state.samples[1].payload_digest
-        cluster.stores.blobs[b"bundle"] = encode_bundle({1: cluster.stores.blobs[digest]})
+        cluster.stores.blobs[b"bundle"] = encode_bundle({1: cluster.stores.blobs.pop(digest)})
 
         async def query_as_verifier(query, **options):
             if condition == "root_is_unreachable":
