@@ -9,10 +9,13 @@
 **Fix.** Under a deterministic scorer it is a doubt, so another verifier scores the sample. The first also scores controls with lower rewards, and exits if they all rise.
 The same case had no wrong reward and no rejected sample, with one verifier or two.
 
-**Cost.** A sample whose worker really claims too little is rejected. Nobody is banned for it.
+**Failed attempt.** At first, a sample that every verifier doubted in this way was rejected. An independent model tester of the verifiers then withheld a worker's wrong answers without being
+throttled, by claiming -1 for them, and lost honest samples whose scoring had timed out on the worker. The doubt of a second verifier, or of the only one, now counts as a pass with its score.
 
-**Left.** A scorer that accepts only a forger's answers agrees with their claims, and refutes its peer's mismatch. The ledger gets the same reports when the peer is too strict on
+**Cost.** An underclaim is scored four times.
+
+**Left.** A sole verifier whose controls pass is believed. A scorer that accepts only a forger's answers agrees with their claims, and refutes its peer's mismatch. The ledger gets the same reports when the peer is too strict on
 an honest sample. Rejecting every disputed sample would let one verifier reject honest ones, and still pass the forgeries that the lenient one scores first.
 
-**Tests.** `test_score_above_the_claim_is_left_to_another_verifier` and `test_only_verifier_whose_scores_are_too_high_exits_without_a_verdict` in
+**Tests.** `test_underclaim_gets_the_verifiers_score`, `test_score_above_the_claim_is_left_to_another_verifier` and `test_only_verifier_whose_scores_are_too_high_exits_without_a_verdict` in
 tests/integration/verifier/test_confirmation.py, and tests/reproductions/verifiers/high_score_becomes_reward.py.

@@ -218,6 +218,9 @@ class Verdict(Struct, array_like=True, gc=False):
     is_too_lenient: bool = False
     # Set on the ERROR of an audit whose weights the root has deleted.
     has_no_weights: bool = False
+    # Set on the DOUBTFUL of a rescore whose `reward` exceeds the claim. It counts as a PASS once
+    # another verifier has doubted too, or no other one can give a result.
+    is_underclaim: bool = False
 
 
 class ReportVerdicts(Command[None]):

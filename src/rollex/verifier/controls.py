@@ -27,9 +27,9 @@ from rollex.protocol.samples import Sample, SampleState
 from rollex.verifier.verdicts import (
     MachineFaultError,
     create_verdict,
-    is_underclaim,
     reexecute_samples,
     rescore_samples,
+    suppress_check_errors,
 )
 
 # Of different workers, so that one forgery that a faulty verifier passed cannot stop this one.
@@ -247,7 +247,7 @@ class Controls:
         search = _Search(rank_sample, _has_agreed_score)
         for sample, payload in await self._find_controls(disputed, search):
             [verdict] = await rescore_samples(self._runner, self._problems, [sample], [payload])
-            if is_underclaim(verdict):
+            if verdict.is_underclaim:
                 raised_ids.append(sample.sample_id)
             elif verdict.outcome is not Outcome.ERROR:
                 return None
@@ -301,12 +301,11 @@ class Controls:
             return False
         async with check.slot or nullcontext():
             for sample, payload in controls:
-                try:
+                verdict = None
+                # The weights of its version may have been deleted since the assignment.
+                with suppress_check_errors():
                     [verdict] = await check.run_check([sample], [payload])
-                except MachineFaultError:
-                    raise
-                except RollexError:
-                    # The weights of its version may have been deleted since the assignment.
+                if verdict is None:
                     continue
                 if verdict.outcome is Outcome.PASS:
                     self.record_passes([verdict])

@@ -118,7 +118,7 @@ class SelfTest:
         """Raise `MachineFaultError` if `verdicts` has an error that every reference now has too."""
         references = self._references
         for sample, payload, verdict in zip(samples, payloads, verdicts, strict=True):
-            is_scored = verdict.outcome in (Outcome.PASS, Outcome.FAIL)
+            is_scored = verdict.outcome in (Outcome.PASS, Outcome.FAIL) or verdict.is_underclaim
             if is_scored and len(references) < REFERENCE_PAYLOAD_COUNT:
                 references.setdefault(sample.worker_id, (sample, payload))
         self.has_only_scoring_errors = not references

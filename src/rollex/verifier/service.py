@@ -40,10 +40,11 @@ from rollex.verifier.verdicts import (
     MachineFaultError,
     create_suspicion,
     create_verdict,
+    has_agreed_with_worker,
     has_wrong_prefix,
-    is_underclaim,
     reexecute_samples,
     rescore_samples,
+    suppress_check_errors,
 )
 from rollex.verifier.weights import VerifierWeights
 from rollex.weights.cache.sources import BlobSource
@@ -266,7 +267,8 @@ class _Verifier:
         verdicts = await self._recheck_sole_failures(checks, version is not None, verdicts)
         prefix_audits, confirmations, unclaimed_items = [], [], []
         for (sample, payload), verdict in zip(items, verdicts, strict=True):
-            is_eligible = version is None and verdict.outcome is Outcome.PASS
+            is_scored = verdict.outcome is Outcome.PASS or verdict.is_underclaim
+            is_eligible = version is None and is_scored
             if (
                 is_eligible
                 and overclaim
@@ -340,8 +342,8 @@ class _Verifier:
             nonlocal repeat
             [repeat] = await _repeat_failures([sample], [payload], [failure], rescore)
 
-        check_scorer = partial(self._controls.check_scorer, sample, failure.reward, checks)
-        if await check_scorer(slot, repeat_failure) and repeat is None:
+        await self._controls.check_scorer(sample, failure.reward, checks, slot, repeat_failure)
+        if repeat is None:
             async with slot:
                 await repeat_failure()
         self._add_verdict(repeat or failure)
@@ -400,15 +402,15 @@ class _Verifier:
                     if verdict.outcome is Outcome.FAIL and is_first:
                         self._add_verdict(create_suspicion(verdict))
                 score = verdicts[samples.index(failed)].reward
-                if await self._controls.check_scorer(failed, score, checks):
-                    rescore = partial(rescore_samples, self._runner, self._problems)
-                    verdicts = await _repeat_failures(samples, payloads, verdicts, rescore)
+                await self._controls.check_scorer(failed, score, checks)
+                rescore = partial(rescore_samples, self._runner, self._problems)
+                verdicts = await _repeat_failures(samples, payloads, verdicts, rescore)
             for index, (sample, verdict) in enumerate(zip(samples, verdicts, strict=True)):
                 is_disputed = sample.sample_id in checks.confirming_rescore_ids
                 if is_disputed and verdict.outcome is Outcome.PASS:
                     verdicts[index] = await self._controls.check_refutation(sample, verdict)
                     await self._exit_if_too_lenient(verdicts[index])
-                elif is_underclaim(verdict):
+                elif verdict.is_underclaim:
                     await self._controls.check_underclaim(sample, verdict.reward)
         # `rescore_samples` has repeated each overclaim, so a sole verifier has confirmed it.
         for index, verdict in enumerate(verdicts):
@@ -478,8 +480,8 @@ class _Verifier:
                 self._add_verdict(verdicts[index])
             for index in repeated_indexes.values():
                 [verdicts[index]] = await run_audits([samples[index]], [payloads[index]])
-            failed = _find_unconfirmed_failure(checks, True, verdicts)
-            if failed and await self._controls.check_policy(failed, use_version, checks):
+            if failed := _find_unconfirmed_failure(checks, True, verdicts):
+                await self._controls.check_policy(failed, use_version, checks)
                 reexecute = partial(reexecute_samples, self._runner, use_version, self._problems)
                 verdicts = await _repeat_failures(samples, payloads, verdicts, reexecute)
         return verdicts
@@ -539,9 +541,9 @@ async def _repeat_failures(
     for index, (sample, payload) in enumerate(zip(samples, payloads, strict=True)):
         if verdicts[index].outcome is Outcome.FAIL:
             # The failure stands, or a forger could escape by making the check raise an error.
-            with suppress(RollexError):
+            with suppress_check_errors():
                 [repeat] = await run_check([sample], [payload])
-                if repeat.outcome is Outcome.PASS:
+                if has_agreed_with_worker(repeat):
                     detail = "the check failed, and passed after the controls"
                     results[index] = create_verdict(sample, repeat.is_audit, Outcome.ERROR, detail)
     return results

@@ -1,11 +1,13 @@
 """Turns a runner's results into verdicts. The caller decides whether a FAIL is confirmed."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 
 from msgspec.structs import replace
 
 from rollex.environments.interface import Score, ScoreStatus
 from rollex.execution.interface import Failure, Job, Runner, UseVersion
+from rollex.execution.process import FingerprintChangedError
 from rollex.policies.interface import Agreement, Comparison
 from rollex.protocol.commands import Outcome, Verdict
 from rollex.protocol.errors import RollexError
@@ -17,7 +19,7 @@ from rollex.protocol.segments import Segment
 
 _SCORE_TOLERANCE = 1e-6
 _MAX_DETAIL_LENGTH = 500
-_UNDERCLAIM_DETAIL = "the score exceeds the claim of"
+_CONFIRMED_CLAIM_DETAIL = "a repeat gave the claimed score"
 _OUTCOMES = {
     Agreement.MATCH: Outcome.PASS,
     Agreement.DOUBTFUL: Outcome.DOUBTFUL,
@@ -51,7 +53,10 @@ async def rescore_samples(
                 and _contradicts_claim(claimed, score)
             ):
                 [repeat] = await runner.score_payloads([job], [payload])
-                if repeat != score:
+                if isinstance(repeat, Score) and abs(claimed - repeat.value) <= _SCORE_TOLERANCE:
+                    detail = f"{_CONFIRMED_CLAIM_DETAIL} after the scorer gave {score}"
+                    verdict = create_verdict(sample, False, Outcome.ERROR, detail)
+                elif repeat != score:
                     detail = f"the scorer gave {score}, and then {repeat}"
                     verdict = create_verdict(sample, False, Outcome.ERROR, detail)
                 elif claimed > reward:
@@ -59,10 +64,10 @@ async def rescore_samples(
                     verdict = create_verdict(sample, False, Outcome.FAIL, detail)
                     verdict.reward = reward
                 else:
-                    # This scorer may be too high, so only one that agrees with the claim passes it.
-                    detail = f"{_UNDERCLAIM_DETAIL} {claimed}: it is {score.value}"
+                    # This scorer may be too high, so the ledger asks another verifier.
+                    detail = f"the claimed score is {claimed}; this scorer gives {score.value}"
                     verdict = create_verdict(sample, False, Outcome.DOUBTFUL, detail)
-                    verdict.reward = reward
+                    verdict.reward, verdict.is_underclaim = reward, True
         verdicts.append(verdict)
     return verdicts
 
@@ -119,8 +124,22 @@ def create_suspicion(failure: Verdict) -> Verdict:
     return replace(failure, outcome=Outcome.SUSPECTED, evidence=None)
 
 
-def is_underclaim(verdict: Verdict) -> bool:
-    return verdict.outcome is Outcome.DOUBTFUL and verdict.detail.startswith(_UNDERCLAIM_DETAIL)
+def has_agreed_with_worker(verdict: Verdict) -> bool:
+    """Return whether any run of the check gave the worker's result."""
+    return verdict.outcome is Outcome.PASS or verdict.detail.startswith(_CONFIRMED_CLAIM_DETAIL)
+
+
+@contextmanager
+def suppress_check_errors() -> Iterator[None]:
+    """Suppress the errors of a check, except those that show a fault of this verifier."""
+    try:
+        yield
+    except MachineFaultError:
+        raise
+    except FingerprintChangedError as error:
+        raise MachineFaultError(f"the verifier's self-test failed: {error}") from error
+    except RollexError:
+        pass
 
 
 def _contradicts_claim(claimed: float, score: Score) -> bool:

@@ -611,7 +611,8 @@ async def test_controls_need_only_the_cell_and_the_verifiers_role(monkeypatch, c
         await volunteer.submit_samples()
         await wait_until(lambda: count_decided_samples(state))
         digest = state.samples[1].payload_digest
-        cluster.stores.blobs[b"bundle"] = encode_bundle({1: cluster.stores.blobs.pop(digest)})
+        if condition == "payload_is_bundled":
+            cluster.stores.blobs[b"bundle"] = encode_bundle({1: cluster.stores.blobs.pop(digest)})
 
         async def query_as_verifier(query, **options):
             if condition == "root_is_unreachable":
@@ -801,3 +802,55 @@ async def test_audit_whose_weights_are_deleted_costs_only_the_credit_at_stake(mo
         await wait_until(lambda: not cluster.state.audits)
         trust = cluster.state.workers[0].trust
         assert trust.sample_count == trust.owed_audit_count == (reason is Reason.NOT_FOUND)
+
+
+@pytest.mark.parametrize("verifier_count", [1, 2, 3])
+async def test_underclaim_gets_the_verifiers_score(verifier_count):
+    scores = [Score(2.0)] * 1000
+    async with open_memory_cluster() as cluster, contextlib.AsyncExitStack() as stack:
+        for _ in range(verifier_count):
+            await stack.enter_async_context(run_scripted_verifier(cluster, scores=scores))
+        await wait_until(lambda: len(cluster.state.verifiers) == verifier_count)
+        await cluster.add_volunteer().submit_samples()
+        await wait_until(lambda: count_decided_samples(cluster.state))
+        sample = cluster.state.samples[1]
+        assert (sample.state, sample.reward) == (SampleState.VERIFIED, 2.0)
+        assert cluster.state.totals.score_status_counts == {"scored": 1}
+
+
+@mark_known_issue("its controls pass, so its reports equal a correct verifier's on an underclaim")
+async def test_only_verifier_that_is_briefly_too_high_gives_no_wrong_reward():
+    async with (
+        open_memory_cluster() as cluster,
+        run_scripted_verifier(cluster, scores=[Score(2.0)] * 2),
+    ):
+        await cluster.add_volunteer().submit_samples()
+        await wait_until(lambda: count_decided_samples(cluster.state))
+        assert cluster.state.samples[1].reward != 2.0
+
+
+@pytest.mark.parametrize(
+    "repeat_results",
+    [[Score(1.0)], [Score(0.0), Score(1.0)], [FingerprintChangedError(b"new", b"old")]],
+    ids=["pass", "second_score_agrees", "machine_fault"],
+)
+@pytest.mark.parametrize("control_count", [0, 1])
+async def test_repeat_that_shows_a_fault_bans_nobody(
+    monkeypatch, caplog, control_count, repeat_results
+):
+    monkeypatch.setattr(SyntheticEnvironment, "score_completion", lambda *_: Score(1.0))
+    control_results = [Score(1.0)] * control_count
+    results = [*control_results, Score(0.0), Score(0.0), *control_results, *repeat_results]
+    async with (
+        open_memory_cluster() as cluster,
+        run_scripted_verifier(cluster, scores=results[::-1]) as task,
+    ):
+        state, volunteer = cluster.state, cluster.add_volunteer()
+        for _ in range(control_count):
+            await volunteer.submit_samples()
+            await wait_until(lambda: count_decided_samples(state))
+        await volunteer.submit_samples()
+        await wait_until(lambda: task.done() or state.bans or "after the controls" in caplog.text)
+        assert not state.bans
+        has_exited = task.done() and isinstance(task.exception(), MachineFaultError)
+        assert has_exited == isinstance(repeat_results[0], Exception)

@@ -412,10 +412,16 @@ def _apply_rescore_verdict(state: CellState, verifier_id: int, verdict: Verdict)
             end_suspected_rescore(state, verdict.sample_id)
         return
     worker = state.workers[sample.worker_id]
-    if verdict.outcome is not Outcome.SUSPECTED:
-        increment_count(state.totals.score_status_counts, verdict.detail if is_pass else "error")
     if verdict.needs_audit:
         _start_requested_audit(state, sample)
+    can_retry = not is_pass and _can_retry(state, verifier_id, verdict)
+    if verdict.is_underclaim:
+        # A rejection would let a worker withhold its failures without being throttled.
+        is_pass = not can_retry and not _is_rescore_suspected(state, sample)
+        if is_pass:
+            increment_count(state.totals.score_status_counts, "scored")
+    elif verdict.outcome is not Outcome.SUSPECTED:
+        increment_count(state.totals.score_status_counts, verdict.detail if is_pass else "error")
     if is_pass:
         sample.reward = verdict.reward
         end_suspected_rescore(state, sample.sample_id)
@@ -426,7 +432,7 @@ def _apply_rescore_verdict(state: CellState, verifier_id: int, verdict: Verdict)
             state.check_error_counts.pop(sample.sample_id, None)
         if hold_for_spare_capacity(state, worker, sample):
             return
-    elif _can_retry(state, verifier_id, verdict):
+    elif can_retry:
         state.rescore_queue[sample.sample_id] = state.time_ms
     else:
         end_suspected_rescore(state, sample.sample_id)
