@@ -66,6 +66,8 @@ class _Search:
     rank_sample: Callable[[Sample], float | None]
     is_usable: Callable[[Sample, bytes], bool] = lambda *_: True
     max_control_count: int = _MAX_CONTROL_COUNT
+    # If set, only this many candidates are read, all from the first range of IDs that has any.
+    max_candidate_count: int | None = None
     # The workers of the candidates whose payloads are deleted.
     deleted_worker_ids: set[int] = field(default_factory=set)
 
@@ -229,13 +231,15 @@ class Controls:
         """`score` exceeds the claim of `sample`. Raise `MachineFaultError` if low scores rise."""
         if (started_at := time.monotonic()) < self._next_underclaim_check_at:
             return
-        if detail := await self._find_lenient_scores(sample, score):
+        # An underclaim bans nobody and can recur, so its search must be short and rare.
+        if detail := await self._find_lenient_scores(sample, score, _PAYLOADS_PER_READ):
             raise MachineFaultError(f"sample {sample.sample_id}: {detail}")
-        # An underclaim bans nobody, so a worker could keep the verifier searching.
         duration_s = time.monotonic() - started_at
         self._next_underclaim_check_at = started_at + _SEARCH_REUSE_RATIO * duration_s
 
-    async def _find_lenient_scores(self, disputed: Sample, score: float) -> str | None:
+    async def _find_lenient_scores(
+        self, disputed: Sample, score: float, max_candidate_count: int | None = None
+    ) -> str | None:
         """Return an error message if all controls with a reward below `score` now score higher."""
 
         def rank_sample(sample: Sample) -> float | None:
@@ -244,7 +248,7 @@ class Controls:
             return sample.reward if is_comparable and is_lower else None
 
         raised_ids = []
-        search = _Search(rank_sample, _has_agreed_score)
+        search = _Search(rank_sample, _has_agreed_score, max_candidate_count=max_candidate_count)
         for sample, payload in await self._find_controls(disputed, search):
             [verdict] = await rescore_samples(self._runner, self._problems, [sample], [payload])
             if verdict.is_underclaim:
@@ -356,6 +360,8 @@ class Controls:
         end_ids = range(failed.sample_id + _IDS_PER_READ // 2, 1, -_IDS_PER_READ)[:_MAX_READ_COUNT]
         for end_id in end_ids:
             candidates = await self._find_samples(end_id, search.rank_sample)
+            if candidates and search.max_candidate_count:
+                return await self._select_controls(candidates[: search.max_candidate_count], search)
             if controls := await self._select_controls(candidates, search):
                 return controls
         return []

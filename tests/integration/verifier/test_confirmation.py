@@ -731,6 +731,10 @@ async def test_faulty_scorer_gives_no_low_reward_to_a_sample_without_a_claim(mon
                 await volunteer.submit_samples()
                 await wait_until(lambda: state.samples[volunteer.acknowledged_ids[-1]].reward)
         may_search.set()
+        if case == "fault_lasts":
+            await wait_until(lambda: first.done() or second.done())
+            # The other verifier gets the checks of the one that has exited.
+            await cluster.ledger.advance_time(6)
         await wait_until(lambda: unclaimed.reward is not None or (first.done() and second.done()))
         assert unclaimed.reward == (None if case == "fault_lasts" else 1.0)
 

@@ -181,3 +181,16 @@ async def test_pass_during_the_search_proves_a_repair(monkeypatch):
     assert await is_scorer_accepted(
         monkeypatch, [FORGED], failed_control_score=0.0, on_read=record_pass
     )
+
+
+async def test_underclaim_reads_few_payloads_if_no_sample_has_a_claim(monkeypatch):
+    fields = PASSED | {"reward": 0.0, "problem_index": 0, "encoded_environment": b""}
+    samples = [Mock(sample_id=index, worker_id=index % 7, **fields) for index in range(512)]
+    read_payloads = AsyncMock(side_effect=lambda *arguments: [b""] * len(arguments[-1]))
+    monkeypatch.setattr(controls, "read_samples", AsyncMock(return_value=samples))
+    monkeypatch.setattr(controls, "read_check_payloads", read_payloads)
+    monkeypatch.setattr(controls, "decode_accepted_payload", Mock(return_value=Mock(score=None)))
+    ledger = AsyncMock(query=AsyncMock(return_value=[]))
+    subject = controls.Controls(ledger, Mock(), Mock(), [Mock()], verifier_id=1)
+    await subject.check_underclaim(samples[-1], 1.0)
+    assert read_payloads.await_count == 2
