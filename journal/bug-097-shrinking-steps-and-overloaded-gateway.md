@@ -39,6 +39,7 @@ With a minimum of 128 workers, no limit between overloads and no shared pages, t
 
 **Cost.** A disconnected worker without another gateway idles, and may lose its leases and its finished samples. Slow machines and newcomers go first. Any cause of 5 s of lag has that effect,
 also another process on the gateway's cores. Intake dips for up to 30 s after a sudden overload.
+After an overload of 40 s, all workers were back within 80 s, in one run on a busy machine.
 
 **Tests.** tests/integration/gateway/test_overload.py. test_gateway_overload.py beside it runs the script; it takes three minutes on idle cores, so `make test` skips it.
 

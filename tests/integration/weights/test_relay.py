@@ -25,6 +25,7 @@ from rollex.weights.swarm.relay import RelayOptions, RelayService
 from rollex.weights.swarm.server import SENT_BYTES
 from rollex.weights.swarm.tokens import create_token
 from rollex.weights.swarm.transport import HttpTransport
+from tests.support.known_issues import mark_known_issue
 from tests.support.namespaces import skip_without_namespaces
 from tests.support.weights import LOOPBACK, VersionChain, fetch_status, open_swarm, serve_routes
 
@@ -182,6 +183,31 @@ async def test_relay_refuses_a_worker_as_soon_as_it_is_banned(
             assert await fetch_status(url, digest, token) == 200
             swarm.service.banned_worker_ids.add(1)
             assert await fetch_status(url, digest, token) == 403
+
+
+@mark_known_issue("nginx checks a token only before a response")
+async def test_ban_ends_a_download_from_the_cache_of_nginx(
+    chain: VersionChain, tmp_path: Path
+) -> None:
+    file = chain.artifacts[0].file
+    index = await chain.source.fetch_index(file.index_digest)
+    path = f"{PATH_PREFIX}/{file.index_digest.hex()}/chunks/0-{index.chunk_count}"
+    async with contextlib.AsyncExitStack() as stack:
+        port = stack.enter_context(contextlib.closing(PortReservations())).reserve_port()
+        swarm = await stack.enter_async_context(open_swarm(chain, WeightServiceOptions()))
+        command, config = build_command("nginx", port, swarm.url, tmp_path), tmp_path / "nginx.conf"
+        config.write_text(config.read_text().replace("http {", "http { limit_rate $http_rate;"))
+        await stack.enter_async_context(run_server(command, port))
+        url = f"http://{LOOPBACK}:{port}{path}"
+        headers = {"Authorization": f"Bearer {swarm.service.create_token(1)}"}
+        async with aiohttp.request("GET", url, headers=headers | {"Rate": "0"}) as response:
+            content, received = await response.read(), b""
+        headers["Rate"] = str(file.size // 4)
+        async with aiohttp.request("GET", url, headers=headers, raise_for_status=True) as response:
+            swarm.service.banned_worker_ids.add(1)
+            with contextlib.suppress(aiohttp.ClientPayloadError):
+                received = await response.read()
+    assert len(received) < len(content)
 
 
 async def test_admin_port_reports_metrics_and_whether_any_upstream_answers(
