@@ -858,3 +858,26 @@ async def test_repeat_that_shows_a_fault_bans_nobody(
         assert not state.bans
         has_exited = task.done() and isinstance(task.exception(), MachineFaultError)
         assert has_exited == isinstance(repeat_results[0], Exception)
+
+
+@mark_known_issue("the ledger awaits a verifier that cannot download the weights")
+async def test_ban_does_not_wait_for_weights_that_only_the_root_has(monkeypatch):
+    callers = []
+
+    async def fetch_for_first_caller(self, _version):
+        callers.append(self)
+        if self is not callers[0]:
+            await asyncio.Event().wait()
+
+    monkeypatch.setattr(VerifierWeights, "fetch_version", fetch_for_first_caller)
+    async with (
+        open_memory_cluster(verification=ALL_AUDITS) as cluster,
+        run_scripted_verifier(cluster, audits=[MISMATCH] * 10),
+        run_scripted_verifier(cluster, audits=[MISMATCH] * 10),
+    ):
+        await wait_until(lambda: len(cluster.state.verifiers) == 2)
+        await cluster.add_volunteer().submit_samples()
+        await wait_until(lambda: cluster.state.suspicions or cluster.state.bans)
+        with contextlib.suppress(TimeoutError):
+            await wait_until(lambda: cluster.state.bans, timeout_s=3)
+        assert cluster.state.bans

@@ -6,6 +6,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from rollex.protocol.commands import Outcome, Verdict
+from rollex.protocol.errors import CorruptDataError
 from rollex.protocol.samples import SampleState
 from rollex.verifier import controls
 from rollex.verifier.verdicts import MachineFaultError
@@ -194,3 +195,9 @@ async def test_underclaim_reads_few_payloads_if_no_sample_has_a_claim(monkeypatc
     subject = controls.Controls(ledger, Mock(), Mock(), [Mock()], verifier_id=1)
     await subject.check_underclaim(samples[-1], 1.0)
     assert read_payloads.await_count == 2
+
+
+async def test_search_continues_after_a_lost_archive_page(monkeypatch):
+    rows = [PASSED | {"outcome": Outcome.FAIL}] + [FORGED] * SAMPLE_COUNT
+    on_read = Mock(side_effect=[CorruptDataError("no store holds the page"), None, None])
+    assert not await is_scorer_accepted(monkeypatch, rows, on_read=on_read)
