@@ -9,7 +9,7 @@ import pytest
 from rollex import connect_learner
 from rollex.cluster.local.processes import LocalCluster
 from rollex.protocol.cells import WORKER_IDS_PER_CELL
-from rollex.protocol.queries import ListMoves
+from rollex.protocol.queries import ListMoves, ListWorkers
 from tests.integration.cluster.test_cell_operations import restore_cells, wait_for_cell
 from tests.support.cluster import (
     SYNTHETIC_RUN,
@@ -69,7 +69,14 @@ async def test_running_worker_moves_and_a_backup_during_the_move_repeats_it(clus
 
     await restore_cells(cluster, backup)
     assert (await list_credits(cluster), await list_banned_ids(cluster)) == (credits, [1])
-    await train_on_worker(cluster, MOVED_WORKER_ID)
+
+    async def list_moved_ids():
+        await train_steps(cluster.config_path, 1)
+        workers = await cluster.clients.cells[1].ledger.query(ListWorkers())
+        return [worker.worker_id for worker in workers if worker.account == "ana"]
+
+    [moved_id] = await poll_until(list_moved_ids)
+    await train_on_worker(cluster, moved_id)
     status = await run_rollex_json("status", *flags)
     assert sum((await list_credits(cluster)).values()) == status["sample_counts"]["consumed"]
 
