@@ -118,6 +118,7 @@ def _reduce_cell(root: RootState, cell: CellState, deleted_digests: Container[by
     }
     end_work_in_flight(cell, kept_audit_ids=kept_audit_ids, keeps_suspicions=True)
     retain_audits(cell, cell.audits.values())
+    cell.drain_end_ms = 0
     for sample in samples:
         forfeit_credit(cell.workers[sample.worker_id])
         start_probation(cell, cell.workers[sample.worker_id])

@@ -16,7 +16,14 @@ from rollex.cluster.exit_codes import ExitCode
 from rollex.cluster.local.processes import LocalCluster
 from rollex.cluster.trainer import connect_learner
 from rollex.ledger.client.replica_protocol import Method
-from rollex.protocol.commands import AddBan, ImportAccounts, ImportedAccount, OpenSession, RemoveBan
+from rollex.protocol.commands import (
+    AddBan,
+    DrainChecks,
+    ImportAccounts,
+    ImportedAccount,
+    OpenSession,
+    RemoveBan,
+)
 from rollex.protocol.errors import Reason, RefusedError, UnavailableError
 from rollex.protocol.queries import ListAccounts, ListBans
 from rollex.transport.client import RpcClient
@@ -121,10 +128,9 @@ async def test_interrupted_command_has_no_effect_after_one_that_cannot_reach_its
         assert await cluster.clients.cells[1].ledger.query(ListAccounts()) == []
 
 
-async def test_command_that_arrives_after_its_timeout_has_no_effect(cluster):
+async def deliver_after_timeout(cluster, command):
     """No later command cancels it, as in a cell that the next command cannot reach."""
-    command, requests = ImportAccounts([ImportedAccount("late", 1, 0, bytes(32))]), []
-    start_call = RpcClient.start_call
+    start_call, requests = RpcClient.start_call, []
 
     def stall_call(client, method, *parts):
         if method != Method.SUBMIT:
@@ -137,7 +143,18 @@ async def test_command_that_arrives_after_its_timeout_has_no_effect(cluster):
             with pytest.raises(UnavailableError):
                 await cluster.ledger.submit(command, timeout_s=1)
     await deliver_request(cluster, requests[-1])
+
+
+async def test_command_that_arrives_after_its_timeout_has_no_effect(cluster):
+    await deliver_after_timeout(cluster, ImportAccounts([ImportedAccount("late", 1, 0, bytes(32))]))
     assert await cluster.ledger.query(ListAccounts()) == []
+
+
+async def test_drain_that_arrives_after_its_timeout_does_not_stop_intake(cluster):
+    await train_steps(cluster.config_path, 0)
+    await deliver_after_timeout(cluster, DrainChecks(10**9))
+    await start_worker(cluster, "laptop", "ana")
+    assert await train_steps(cluster.config_path, 1)
 
 
 async def test_late_import_does_not_undo_a_newer_one(cluster):

@@ -57,6 +57,13 @@ def test_restored_run_decides_an_audit_that_was_pending_at_the_backup(outcome, i
         assert ban.evidence.route and ban.evidence.earlier_run_id == bytes(16)
 
 
+def test_backup_during_a_drain_acknowledges_samples():
+    harness = Harness()
+    harness.apply(commands.DrainChecks())
+    reduce_to_backup(harness.exchange.state)
+    assert harness.add_volunteer().submit_samples(1)
+
+
 def test_audit_that_a_backup_ends_is_replaced_by_one_of_the_next_sample():
     harness = Harness(verification=VerificationSettings(0, 0))
     harness.import_account("veteran", 1, 10**9)

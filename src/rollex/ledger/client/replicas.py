@@ -24,7 +24,7 @@ from rollex.ledger.client.replica_protocol import (
     Method,
     NodeStatus,
 )
-from rollex.protocol.commands import Command
+from rollex.protocol.commands import Command, DrainChecks
 from rollex.protocol.decoding import decode_message
 from rollex.protocol.errors import RefusedError, UnavailableError
 from rollex.protocol.queries import GetPosition, Query
@@ -87,7 +87,8 @@ class LedgerClient:
         """Commit and apply `command`, once however often it is sent, and return its result."""
         sequencer, wait_until = self._sequencer, time.monotonic() + wait_s
         # The next command may not reach this cell, and then cannot cancel a late copy.
-        deadline = time.monotonic() + timeout_s if timeout_s and command.is_conditional else None
+        has_deadline = command.is_conditional or isinstance(command, DrainChecks)
+        deadline = time.monotonic() + timeout_s if timeout_s and has_deadline else None
         async with self._limit_duration(command, timeout_s):
             while True:
                 if sequencer.needs_position(command):
