@@ -19,3 +19,6 @@ the first problem was trained on again (tests/reproductions/rewards/new_weight_e
 **Limit.** A startup call is new, with all of its keys, if a launch in between started with another value for any of them. That includes a launch that crashed before it could repeat the call.
 
 **Tests.** tests/unit/exchange/test_repeated_calls_model.py, and `test_a_new_call_for_another_problem_does_not_end_the_repeats` in tests/integration/learner/test_replayed_calls.py.
+
+**A leak in the first version.** Two recursive nested functions formed reference cycles, and the applier runs without the cyclic collector.
+tests/simulation/test_reference_cycles.py showed it; they are now module-level functions.

@@ -220,27 +220,27 @@ def _record_open_step_call(
 
 def _list_task_keys(change: TaskChange) -> list[str]:
     """Return a name for each value of `change`, made of `from_version` and the value's path."""
+    return _list_paths(str(change.from_version), change.get_values())
 
-    def list_paths(path: str, value: object) -> list[str]:
-        if not isinstance(value, dict):
-            return [path]
-        return [each for key in value for each in list_paths(f"{path}.{key}", value[key])]
 
-    return list_paths(str(change.from_version), change.get_values())
+def _list_paths(path: str, value: object) -> list[str]:
+    if not isinstance(value, dict):
+        return [path]
+    return [each for key in value for each in _list_paths(f"{path}.{key}", value[key])]
 
 
 def _select_keys(change: TaskChange, keys: Set[int | str]) -> TaskChange:
     """Return the part of `change` that `keys`, from `_list_task_keys`, name."""
-
-    def select_values(path: str, table: dict[str, Any]) -> dict[str, Any]:
-        return {
-            key: select_values(f"{path}.{key}", value) if isinstance(value, dict) else value
-            for key, value in table.items()
-            if isinstance(value, dict) or f"{path}.{key}" in keys
-        }
-
-    values = select_values(str(change.from_version), change.get_values())
+    values = _select_values(str(change.from_version), change.get_values(), keys)
     return TaskChange(change.from_version, **values)
+
+
+def _select_values(path: str, table: dict[str, Any], keys: Set[int | str]) -> dict[str, Any]:
+    return {
+        key: _select_values(f"{path}.{key}", value, keys) if isinstance(value, dict) else value
+        for key, value in table.items()
+        if isinstance(value, dict) or f"{path}.{key}" in keys
+    }
 
 
 def _is_repeated_weight_call(root: RootState, command: SetProblemWeights) -> bool:

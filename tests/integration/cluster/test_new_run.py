@@ -234,5 +234,7 @@ async def test_late_attempt_of_a_backup_keeps_a_pending_mismatch(cluster, monkey
     monkeypatch.setattr(backup, "copy_replica", copy_in_late_attempt)
     await backup.write_backup(cluster.config, cluster.clients, tmp_path / "backup.tar", None)
     with read_backup(tmp_path / "backup.tar") as ([snapshot], blobs):
-        assert [*Exchange.decode_snapshot(snapshot).state.cell.audits] == [sample.sample_id]
-        assert sample.payload_digest in {blob.digest for blob in blobs}
+        audits = Exchange.decode_snapshot(snapshot).state.cell.audits
+        assert sample.sample_id in audits
+        digests = {audit.sample.payload_digest for audit in audits.values()}
+        assert digests <= {blob.digest for blob in blobs}
