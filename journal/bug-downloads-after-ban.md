@@ -8,10 +8,12 @@
 
 **Cost.** A task for each stream. If a relay is fetching with the banned worker's token, its other readers of that file repeat their request.
 
-**A second cause.** A relay relied on its upstream's answer for 10 s. `rollex relay` and the nginx configuration no longer store answers, so they refuse a request whenever the gateway would.
-The cost is one check for each piece instead of one for each file: 32 requests to the gateways for each delta that a relay serves in full, and as many round trips in that download.
+**A second cause.** A relay relied on its upstream's answer for 10 s. It now does so for 1 s, which costs the gateways one request, and the download one round trip, in each second.
+
+**Failed attempt.** Checking every request made a relay as strict as a gateway. But a worker requests a snapshot's 1,024 pieces in turn. An independent model tester of gateways
+measured 62 s instead of 3 s for 64 MB, with a round trip of 0.1 s to the upstream.
 
 **What remains.** A gateway needs up to a second to learn of a ban, and an open stream is checked once a second. Without that delay, an outage of the ledger would stop all downloads.
 Peers keep their links while their gateway is down. Stock nginx has no check during a response, so it finishes one that it authorized before the ban.
 
-**Tests.** `test_ban_ends_a_stream_in_progress` and `test_relay_refuses_a_worker_as_soon_as_it_is_banned`, which runs both kinds of relay as processes.
+**Tests.** `test_ban_ends_a_stream_in_progress`, `test_relay_refuses_a_worker_two_seconds_after_its_ban` and the two expected failures after it.

@@ -8,6 +8,7 @@ import contextlib
 import logging
 import random
 import time
+from collections import OrderedDict
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Sequence
 from ssl import SSLContext
 from typing import TypeVar
@@ -24,6 +25,7 @@ from rollex.weights.parallel import Bytes
 from rollex.weights.swarm.http_source import HttpSource
 from rollex.weights.swarm.pacing import Pacer
 from rollex.weights.swarm.server import (
+    ACCESS_LIFETIME_S,
     LISTED_PARAMETER,
     MAX_STREAMS_PER_PROCESS,
     ChunkServer,
@@ -111,6 +113,8 @@ class RelayService:
             self._transport.add_gateway(url)
         # The last valid token for each index digest, oldest first.
         self._tokens: dict[bytes, str] = {}
+        # By token and index digest, when the upstream's answer expires. Earliest first.
+        self._access_deadlines: OrderedDict[tuple[str, bytes], float] = OrderedDict()
         self._listed_digests: set[bytes] = set()
         self._upstreams = {
             url: HttpSource(self._transport, url, lambda digest: self._tokens.get(digest, ""))
@@ -139,7 +143,14 @@ class RelayService:
         await self._transport.close()
 
     async def _check_token(self, token: str, index_digest: bytes) -> None:
-        if await self._upstream.check_token(token, index_digest):
+        deadlines = self._access_deadlines
+        while deadlines and next(iter(deadlines.values())) <= time.monotonic():
+            deadlines.popitem(last=False)
+        if (token, index_digest) in deadlines:
+            return
+        is_listed = await self._upstream.check_token(token, index_digest)
+        deadlines.setdefault((token, index_digest), time.monotonic() + ACCESS_LIFETIME_S)
+        if is_listed:
             self._listed_digests.add(index_digest)
         else:
             self._listed_digests.discard(index_digest)
