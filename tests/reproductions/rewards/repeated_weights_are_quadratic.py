@@ -15,7 +15,7 @@ from rollex import Rank, connect_learner
 
 PROBLEM_COUNT = int(os.environ.get("PROBLEM_COUNT", "300000"))
 RANK_COUNT = int(os.environ.get("RANK_COUNT", "4"))
-MAX_SLOWDOWN = 3
+MAX_SLOWDOWN = 2
 
 
 async def train_step(client):
