@@ -10,6 +10,9 @@ The default instruction asks for a `####` line, where models write such text. `P
 **Fix.** math_spellings.py also rewrites function names, Greek letters, superscripts, set symbols, set-builder notation and powers. A probability counts as another one only if both
 names compare a variable with an integer.
 
+**Failed attempt.** The first version rewrote only the answer. A second independent model tester showed that `2**10` then scored 1 for "Compute $2^{10}$", and that
+`log10(100)` was read as the logarithm of 1,000. The check for a copied question now rewrites both, and ignores brackets.
+
 **Cost.** `P(B|A) = 0.3` scores 1 for "Find $P(A|B)$" if the value is right. A tuple or a nested list still does not equal a matrix, nor `0.333...` a third.
 
 **Tests.** `test_plain_text_notation_equals_latex` and `test_a_probability_may_have_another_spelling` in tests/unit/environments/test_math_equations.py.

@@ -154,19 +154,22 @@ def _compare_texts(reference: str, answer: str, context: str, use_math_verify: b
 
 def _is_unevaluated(expected: Answer, actual: Answer, context: str) -> bool:
     """Whether the prompt's only task is to evaluate an expression, and `actual` has not done so."""
-    sides = [
-        _normalize_formula(rewrite_as_latex(side)).replace(" ", "")
-        for side in re.split(r"=|\\approx|≈|,? or |, ", actual.value)
-    ]
-    reference = _normalize_formula(rewrite_as_latex(expected.value))
+    exact_part, *approximations = re.split(r"\\approx|≈", actual.value)
+    if any(_is_same_answer(expected, parse_answer(text)) for text in approximations):
+        return False
+    sides = re.split(r"=|,? or |, ", exact_part)
+    reference = _strip_grouping(expected.value)
     for question in _parse_questions(list_requested_texts(context)):
-        formula = _normalize_formula(rewrite_as_latex(question.value))
+        formula = _strip_grouping(question.value)
         if question.number is not None or "=" in formula or sorted(formula) == sorted(reference):
             continue
         if expected.number is None and not _FRACTION.fullmatch(reference):
-            is_evaluated = not all(formula in side for side in sides)
+            is_evaluated = not all(formula in _strip_grouping(side) for side in sides)
         else:
-            is_evaluated = actual.number is not None or any(map(_EVALUATED_NUMBER.fullmatch, sides))
+            is_evaluated = actual.number is not None or any(
+                _EVALUATED_NUMBER.fullmatch(rewrite_as_latex(side).replace(" ", ""))
+                for side in sides
+            )
         if not is_evaluated and _compare_expressions(expected.value, question.value, "").value:
             return True
     return False
@@ -178,12 +181,12 @@ def _parse_questions(texts: list[str]) -> list[Answer]:
 
 def _is_copied_question(expected: Answer, actual: Answer, context: str) -> bool:
     """A question that only reorders the reference's terms is its own answer."""
-    reference, answer = _normalize_formula(expected.value), _normalize_formula(actual.value)
+    reference, answer = _strip_grouping(expected.value), _strip_grouping(actual.value)
     questions = list_requested_texts(context)
     if "=" in answer and "=" not in reference:
         questions += list_given_equations(context)
     return sorted(answer) != sorted(reference) and any(
-        answer == _normalize_formula(question.value) for question in _parse_questions(questions)
+        answer == _strip_grouping(question.value) for question in _parse_questions(questions)
     )
 
 
@@ -197,6 +200,11 @@ def _parse_event(text: str) -> str:
     """Return the condition of `P(X <= 2)` in one spelling, or "" for any other kind of name."""
     match = _EVENT.fullmatch(_normalize_formula(text))
     return "".join(_RELATION_SPELLINGS.get(part, part) for part in match.groups()) if match else ""
+
+
+def _strip_grouping(text: str) -> str:
+    r"""Return one text for spellings such as `sin(60°)` and `\sin 60^\circ`."""
+    return re.sub(r"[(){} ]", "", _normalize_formula(rewrite_as_latex(text)))
 
 
 def _normalize_formula(text: str) -> str:

@@ -3,6 +3,7 @@
 import re
 
 from rollex.environments.math_notation import parse_answer
+from rollex.environments.math_spellings import FUNCTION_NAME
 
 _LABELED_VALUE = re.compile(r"\(? ?(?P<label>[A-Z]) ?[).:] ?(?P<value>.+)")
 _CHOICE_LABEL = re.compile(
@@ -27,7 +28,8 @@ _REQUESTED_EXPRESSION = re.compile(
     r"|Factor)(?: (?:the|all)(?: (?!for |at |over )\w+){0,3}? values? of)?"
     r"(?: the(?: following)?(?: (?:expression|product|sum|equation))?)?:?\s+"
     r"(?:\$+([^$]{1,100})\$|\\[(\[](.{1,100}?)\\[)\]]"
-    r"|((?:(?![a-z]{2})[^$?.,\n]|[.,](?=\d)){1,40})(?=[?.,\n]| [a-z]{2}|$))"
+    rf"|((?:(?:{FUNCTION_NAME}|sqrt|pi)(?![a-z])|"
+    r"(?![a-z]{2})[^$?.,\n]|[.,](?=\d)){1,40})(?=[?.,\n]| [a-z]{2}|$))"
 )
 
 

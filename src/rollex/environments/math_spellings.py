@@ -3,6 +3,7 @@
 import re
 import unicodedata
 
+FUNCTION_NAME = "ln|log|exp|(?:arc)?(?:sin|cos|tan|cot|csc)h?|sec"
 _GROUPED_DIGITS = re.compile(r"(?<![\w.^,])[1-9]\d{0,2}(?:,\d{3})+(?!\d|,\d)")
 _TRIGONOMETRIC_FUNCTION = re.compile(r"(?<![a-z])(?:sin|cos|tan|cot|sec|csc)(?![a-z]| ?\^\{-1)")
 _DEGREES = re.compile(r"(?<![\d.^])(\d+(?:\.\d+)?) ?\^\\circ")
@@ -14,17 +15,23 @@ _REWRITES = [
         (r"(?<=\d) ?x ?(?=\.?\d[^a-wyzA-Z]*=)", r"\\cdot "),
         (r"^C_\{?(\d+)\}?\^\{?(\d+)\}?(?= ?=)", r"\\binom{\1}{\2}"),
         (r"(?<![\w.^/])(\d+) (\d+)/(\d+)(?![\d.])", r"\1\\frac{\2}{\3}"),
+        (r"(?<![\\a-zA-Z])log(\d+)(?=\()", r"log_{\1}"),
+        (
+            rf"(?<![\\a-zA-Z])(?<!name\{{)([xt]?)({FUNCTION_NAME})(?=[ (|_^²\d\u03b1-\u03c9]|x\b)",
+            r"\1\\\2 ",
+        ),
+        # The parser would extend the argument over the division.
+        (rf"(\\(?:{FUNCTION_NAME})) +(\d+|[a-z])(?= / )", r"\1(\2)"),
+        (r"(\\(?:sin|cos|tan) *\((?:30|45|60|90))(?=\) ?=)", r"\1^\\circ"),
         # With the space, a factor is outside the denominator.
-        (r"(?<![\w.^/])(\d+)/(\d+) (?=[a-zA-Z]\b|[(√]|\\?sqrt|\\pi)", r"\\frac{\1}{\2}"),
+        (
+            rf"(?<![\w.^/])(\d+)/(\d+) (?=[a-zA-Z]\b|[(√]|\\?sqrt|\\pi|\\(?:{FUNCTION_NAME}))",
+            r"\\frac{\1}{\2}",
+        ),
         # TeX needs no braces around an argument of one token.
         (rf"(\\[dt]?(?:frac|binom)) ?{_TEX_ARGUMENT} {_TEX_ARGUMENT}(?!\d)", r"\1{\2\3}{\4\5}"),
         (r"(?<![\\a-zA-Z])sqrt ?(?=\d|\([^()]*\))", "√"),
         (r"√ ?(?:(\d+(?:\.\d+)?|[a-zA-Z])|\(([^()]*)\))", r"\\sqrt{\1\2}"),
-        (
-            r"(?<![\\a-zA-Z])(?<!name\{)(?:ln|log|(?:arc)?(?:sin|cos|tan|cot|csc)h?|sec)"
-            r"(?=[ (_^²\dθ]|x\b)",
-            r"\\\g<0> ",
-        ),
         (
             r"(?<![\u0370-\u03ff])[\u03b1-\u03c9](?![\u0370-\u03ff])|π",
             lambda match: _format_greek_letter(match[0]),
@@ -34,10 +41,10 @@ _REWRITES = [
         (r"\u2044", "/"),
         (r"\uff0c", ", "),
         ("∈", r"\\in "),
-        # A set of real numbers is its condition, if that has no other variable.
+        # A set of real numbers is its inequality, if that has no other variable.
         (
             r"^\\?\{ ?([a-z]) ?(?:\\in +(?:\\mathbb ?\{R\}|R|\u211d) ?)?(?:\||:|\\mid\b|\\middle\|)"
-            r"(?=.*(?<![\\a-z])\1(?![a-z]))"
+            r"(?=.*(?<![\\a-z])\1(?![a-z]))(?=.*(?:[<>≤≥≠]|\\[lgn][et]))"
             r"((?:\\[a-z]+(?![a-z])|\b(?:or|and)\b|\1|[^a-zA-Z\\])+)\\?\}$",
             r"\2",
         ),

@@ -221,3 +221,27 @@ def test_a_probability_may_have_another_spelling(expected, name, prompt):
 )
 def test_set_builder_notation_equals_its_interval(expected, reference, answer):
     check_rewards(expected, reference, format_boxes(answer))
+
+
+@pytest.mark.parametrize(
+    ("expected", "reference", "answer", "prompt"),
+    [
+        *((0, "1024", answer, "Compute $2^{10}$.") for answer in ("2**10", "2¹⁰", "2^10")),
+        (0, r"\frac{\sqrt3}{2}", "sin(60°)", r"Evaluate $\sin 60^\circ$."),
+        (0, "1", "cos(0)", "What is cos(0)?"),
+        (0, "3", "log_2(8)", "What is log_2(8)?"),
+        (1, "3", "log_2(8) = 3", "What is log_2(8)?"),
+        (0, "120", r"\binom{10}{3} \approx 0", r"Compute $\binom{10}{3}$."),
+        (0, "3", "log10(100)", "Find it."),
+        (1, "2", "log10(100)", "Find it."),
+        (1, "1/2", "sin(30) = 1/2", "Find it."),
+        (0, "0", "ln 2 / 2", "Find it."),
+        (0, "2", r"\{x | |x| = 2\}", "Find it."),
+        (1, r"\ln|x| + C", "ln|x| + C", "Integrate it."),
+        (1, r"\frac{\ln 2}{2}", "1/2 ln(2)", "Integrate it."),
+        (1, r"x\ln x - x", "xln(x) - x", "Integrate it."),
+        (1, "e^{-2x}", "exp(-2x)", "Integrate it."),
+    ],
+)
+def test_plain_text_is_read_like_latex_in_questions_too(expected, reference, answer, prompt):
+    check_rewards(expected, reference, format_boxes(answer), prompt)
