@@ -8,6 +8,9 @@
 
 **Fix.** The tests' process kills the program and waits for it. After a timeout, the caller kills the innermost process first.
 
+**Second cause.** The script still failed after that fix. The worker read the clock before it listed its processes, which can take seconds at the lowest priority, so its own share
+was computed over another interval than the machine's. It now reads the clock afterwards (tests/unit/worker/test_pause_policy.py).
+
 **Rejected.** Summing the increases of each process would miss the programs that run between two measurements.
 
 **Cost.** The tests' process may signal the program, which still cannot send signals. A timeout takes 1 s longer if the tests themselves are running, and that program's time is not counted.

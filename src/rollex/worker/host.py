@@ -87,7 +87,8 @@ class PausePolicy:
         if self._settings.max_owner_load is not None:
             # The first four times include those of children that have exited.
             own_cpu_s = _sum_over_own_processes(lambda process: sum(process.cpu_times()[:4]))
-            total_percent = psutil.cpu_percent()
+            # At the lowest priority, listing the processes can take seconds.
+            total_percent, now = psutil.cpu_percent(), time.monotonic()
             if self._measured_at is not None:
                 capacity_s = (now - self._measured_at) * (psutil.cpu_count() or 1)
                 own_percent = 100 * max(0.0, own_cpu_s - self._own_cpu_s) / capacity_s

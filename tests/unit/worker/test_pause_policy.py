@@ -58,3 +58,22 @@ def test_only_the_load_of_other_programs_pauses(tmp_path, monkeypatch):
     assert is_paused_after(10, own_core_count=2, other_core_count=2)
     assert is_paused_after(10, 0, 0)
     assert not is_paused_after(host.OWNER_IDLE_TIMEOUT_S, 0, 0)
+
+
+def test_a_slow_scan_of_the_processes_is_no_load_of_the_owner(tmp_path, monkeypatch):
+    clock, scan_durations = SimpleNamespace(now=0.0), iter([0, 3, 0, 0])
+
+    def sum_cpu_times(_measure):
+        """The worker has used the only core all the time."""
+        clock.now += next(scan_durations)
+        return clock.now
+
+    monkeypatch.setattr(host, "_sum_over_own_processes", sum_cpu_times)
+    fake_time = SimpleNamespace(monotonic=lambda: clock.now, localtime=host.time.localtime)
+    monkeypatch.setattr(host, "time", fake_time)
+    monkeypatch.setattr(host.psutil, "cpu_percent", lambda: 100.0)
+    monkeypatch.setattr(host.psutil, "cpu_count", lambda: 1)
+    policy = PausePolicy(tmp_path, Settings(max_owner_load=10, dedicated=True))
+    for _ in range(4):
+        assert policy.find_pause_reason() is None
+        clock.now += host.MEASUREMENT_INTERVAL_S
