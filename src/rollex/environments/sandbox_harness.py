@@ -7,6 +7,7 @@ return an object that equals everything, and whatever it prints or exits with is
 Only the standard library and the modules that this one imports exist in the sandbox.
 """
 
+import contextlib
 import ctypes
 import errno
 import json
@@ -15,6 +16,7 @@ import os
 import resource
 import signal
 import sys
+from os import getpid, kill, wait  # The tests may patch `os`.
 from typing import NoReturn
 
 from rollex.environments.sandbox_channel import TEST_MODULE_NAME, Channel
@@ -85,12 +87,14 @@ def exit_with_failure(channel: Channel) -> NoReturn:
 
 def exit_process(channel: Channel, exit_code: int) -> NoReturn:
     """Process 1 waits for the program, whose CPU time would otherwise count toward no ancestor."""
-    if os.getpid() != _PROGRAM_PID:
-        if not channel.has_peer_closed:
-            os.kill(_PROGRAM_PID, signal.SIGKILL)
-        _, status = os.wait()
-        if channel.has_peer_closed and os.WTERMSIG(status) in EXTERNAL_SIGNALS:
-            exit_code = EXIT_KILLED
+    if getpid() != _PROGRAM_PID:
+        # If the tests ignore SIGCHLD, the kernel reaps the program.
+        with contextlib.suppress(ProcessLookupError, ChildProcessError):
+            if not channel.has_peer_closed:
+                kill(_PROGRAM_PID, signal.SIGKILL)
+            _, status = wait()
+            if channel.has_peer_closed and os.WTERMSIG(status) in EXTERNAL_SIGNALS:
+                exit_code = EXIT_KILLED
     os._exit(exit_code)
 
 

@@ -274,3 +274,8 @@ def test_a_program_can_use_time_zones(sandbox):
 def test_a_program_can_run_an_event_loop(sandbox):
     program = "import asyncio\nf = lambda: asyncio.run(asyncio.sleep(0, 42))"
     assert sandbox.run_tests(program, "assert f() == 42", ["f"]) == PASSED
+
+
+@pytest.mark.parametrize("statement", ["os.kill = None", "signal(SIGCHLD, SIG_IGN)"])
+def test_the_verdict_survives_tests_that_change_process_handling(sandbox, statement):
+    assert sandbox.run_tests("", f"import os\nfrom signal import *\n{statement}", []) == PASSED
