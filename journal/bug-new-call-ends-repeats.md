@@ -13,6 +13,7 @@ the first problem was trained on again (tests/reproductions/rewards/new_weight_e
 | Startup calls A, B, A ended otherwise after a crash between them | The digest was of the rewritten call, and a repeated B did not count as the learner's own | The digest is of the call as it was made; a key is the learner's own once it has repeated all of the step's calls for it |
 
 **Failed attempt.** Counting every repeated call as the learner's own at once would let a second rank's startup call override the step's later calls.
+The first fix read all of the step's keys for each part of a large call. An independent model tester of rewards showed that this was quadratic; calls outside a part's range are now skipped.
 
 **Cost.** The root's state has the keys of each call of the latest step that made any, once for each rank that makes it.
 

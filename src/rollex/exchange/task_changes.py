@@ -1,6 +1,6 @@
 """Changes of the task and of its problems. The root stores them, and every cell follows."""
 
-from collections.abc import Set
+from collections.abc import Collection, Set
 from itertools import compress
 from typing import Any
 
@@ -70,7 +70,7 @@ def change_task(state: State, command: ChangeTask) -> None:
             _check_environment_sizes(root, task.list_environments(root.get_run()[0]))
     _update_schedule(state, changes, change.max_tokens or 0)
     if step_epoch is not None:
-        new_call = OpenStepCall(root.version, digest, step_epoch, [*keys])
+        new_call = OpenStepCall(root.version, digest, step_epoch, sorted(keys))
         _record_open_step_call(calls, new_call, applied_keys)
     startup_epoch = (command.epoch or 0) if command.is_startup else 0
     if repeated_call is not None:
@@ -123,7 +123,7 @@ def set_problem_weights(state: State, command: SetProblemWeights) -> None:
     if command.is_replayed or is_repeated:
         # A learner may undo its own startup call.
         epochs = root.startup_weight_epochs
-        own_keys = _list_own_keys(calls, root.version, step_epoch) if step_epoch else set()
+        own_keys = _list_own_keys(_list_calls_in_range(calls, weights), root.version, step_epoch)
         repeated_keys.update(
             index
             for index in weights
@@ -140,7 +140,7 @@ def set_problem_weights(state: State, command: SetProblemWeights) -> None:
     )
     if step_epoch is not None and (step_call or weights):
         keys = [*weights, *(step_call.keys if step_call else ())]
-        new_call = OpenStepCall(root.version, digest, step_epoch, keys)
+        new_call = OpenStepCall(root.version, digest, step_epoch, sorted(keys))
         _record_open_step_call(calls, new_call, set(weights))
     for index, weight in weights.items():
         root.weight_sequence += 1
@@ -191,6 +191,16 @@ def _find_open_step_call(
     return next((call for call in equal_calls if call.last_epoch < (epoch or 0)), None)
 
 
+def _list_calls_in_range(calls: list[OpenStepCall], keys: Collection[Any]) -> list[OpenStepCall]:
+    """Return the calls that may have one of `keys`. The parts of a large call are sorted."""
+    if not keys:
+        return []
+    min_key, max_key = min(keys), max(keys)
+    return [
+        call for call in calls if call.keys and min_key <= call.keys[-1] and max_key >= call.keys[0]
+    ]
+
+
 def _list_pending_keys(calls: list[OpenStepCall], step: int, epoch: int | None) -> set[int | str]:
     """Return the keys of the calls in `step` that `epoch` has not repeated yet."""
     pending_calls = (call for call in calls if call.step == step and call.last_epoch != epoch)
@@ -210,8 +220,8 @@ def _record_open_step_call(
     step, epoch = new_call.step, new_call.last_epoch
     if repeated_call := _find_open_step_call(calls, step, new_call.digest, epoch):
         repeated_call.last_epoch, repeated_call.keys = epoch, new_call.keys
-    for call in calls:
-        if call.last_epoch != epoch and applied_keys and not applied_keys.isdisjoint(call.keys):
+    for call in _list_calls_in_range(calls, applied_keys):
+        if call.last_epoch != epoch and not applied_keys.isdisjoint(call.keys):
             call.keys = [key for key in call.keys if key not in applied_keys]
     calls[:] = [call for call in calls if call.step == step and call.keys]
     if repeated_call is None and len(calls) < _MAX_OPEN_STEP_CALL_COUNT:

@@ -97,7 +97,7 @@ class OpenStepCall(Struct, array_like=True):
     step: int
     digest: bytes
     last_epoch: int
-    # Its problem indexes or task keys, except those that a later learner has overridden.
+    # Its sorted problem indexes or task keys, except those that a later learner has overridden.
     keys: list[int | str]
 
 
