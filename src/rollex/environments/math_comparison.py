@@ -204,7 +204,8 @@ def _parse_event(text: str) -> str:
 
 def _strip_grouping(text: str) -> str:
     r"""Return one text for spellings such as `sin(60°)` and `\sin 60^\circ`."""
-    return re.sub(r"[(){} ]", "", _normalize_formula(rewrite_as_latex(text)))
+    formula = _normalize_formula(rewrite_as_latex(text)).replace("}{", "/")
+    return re.sub(r"\\frac(?=\{)|[(){} ]", "", formula)
 
 
 def _normalize_formula(text: str) -> str:

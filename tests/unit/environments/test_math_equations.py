@@ -235,6 +235,7 @@ def test_set_builder_notation_equals_its_interval(expected, reference, answer):
         (0, "3", "log10(100)", "Find it."),
         (1, "2", "log10(100)", "Find it."),
         (1, "1/2", "sin(30) = 1/2", "Find it."),
+        (0, r"\frac{\sqrt2}{2}", "cos(π/4)", r"Evaluate $\cos\frac{\pi}{4}$."),
         (0, "0", "ln 2 / 2", "Find it."),
         (0, "2", r"\{x | |x| = 2\}", "Find it."),
         (1, r"\ln|x| + C", "ln|x| + C", "Integrate it."),
