@@ -24,3 +24,12 @@ Exit code 1 shows the bug, and 0 does not. The controls were not run on 0.5.0.
   tenth checkpoint. It now sets the default retention, which the original used. The table has the results with that setting.
 - tests/reproductions/cells/late_lift_in_other_cell.py has more cases, but is not as strict as the original. It does not check that the machine
   gets no acknowledgement or was refused as banned, accepts any nonzero exit code of `ban remove`, and sends no `ban remove` in its control. So both stay.
+
+## Other scripts that a fix made obsolete
+
+| Script | Why it no longer passes | What replaces it |
+|---|---|---|
+| `deleted_replica_directory.py` | [Bug 14](bug-014-deleted-files-confirm-writes.md): the replica exits, and nothing restarts it | Its `--restart-damaged-node` |
+| `pending_audit_is_forgiven_by_move.py` | Bug 31: `account move` waits for the audits, but the script starts the verifier only afterwards | tests/unit/exchange/test_pending_audits.py |
+| `full_disk_takes_log_reserve.py` | [Bug 73](bug-073-packs-take-log-reserve.md) | tests/reproductions/storage/full_disk_takes_log_reserve.py |
+| `later_invite_stops_worker.py`, `restore_ends_workers_of_newer_invite.py` | Bug 84: the worker retries, with another message than the scripts wait for | tests/reproductions/worker/restore_ends_workers_of_newer_invite.py |

@@ -7,6 +7,7 @@ of docs/guarantees.md or by the IDs of the promise list.
 
 import json
 import math
+import re
 import struct
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
@@ -22,6 +23,9 @@ LIVE_STATES = {"acknowledged", "verified", "claimed"}
 AUDIT_GRACE_VERSIONS = 4
 # After a change of run, processes of the earlier run may exit within this time.
 RUN_CHANGE_EXIT_S = 60.0
+FAULT_DIAGNOSIS = re.compile(
+    "error: .*(?:is faulty|would ban honest|self-test failed|fails on payloads|failed on every)"
+)
 # A move is suspended after this long without a report of its destination, or without a version.
 CELL_TIMEOUT_S, MIN_STALLED_STEP_S = 4.0, 30.0
 # A suspended move resumes within this time after its cause has ended.
@@ -419,7 +423,7 @@ class History:
                 for change in changes
             )
             # A verifier with wrong results must exit with a diagnosis. A slow one must not exit.
-            has_diagnosis = event["log"].rstrip().rpartition("\n")[2].startswith("error: ")
+            has_diagnosis = FAULT_DIAGNOSIS.match(event["log"].rstrip().rpartition("\n")[2])
             is_faulty = event["code"] == 1 and any(
                 fault["description"].startswith(f"verifier_fault {event['name']} ")
                 and ("_rate=" if has_diagnosis else "error_rate=") in fault["description"]
@@ -810,7 +814,7 @@ class Run:
 
     @cached_property
     def version_skips(self):
-        """The pairs of status reads between which a cell other than 0 may have skipped versions."""
+        """The pairs of status reads between which a fault may have made a cell skip versions."""
         times = [event["time"] for event in self.events["reveal"]]
         pairs = [
             (before, after)
@@ -818,6 +822,10 @@ class Run:
             for before, after in pairwise(reads)
             if cell and times and times[0] < after["time"] and before["invoked_at"] < times[-1]
             if (after["version"] or 0) > (before["version"] or 0) + 1
+            if any(
+                fault["started_at"] < after["time"] and before["invoked_at"] < fault["time"] + 30
+                for fault in self.events["fault"]
+            )
         ]
         return sorted(pairs, key=lambda pair: pair[1]["time"])
 

@@ -42,6 +42,7 @@ async def test_checkpoint_beyond_the_disk_limit_is_refused_before_its_upload(mon
 
 async def test_typed_memoryview_that_release_0_5_0_stored_is_restored(monkeypatch):
     monkeypatch.setattr(
-        "rollex.learner.publishing.store_file", lambda put, _: store_file(put, VALUES.data)
+        "rollex.learner.publishing.store_file",
+        lambda put, _, **options: store_file(put, VALUES.data, **options),
     )
     assert await restore_checkpoint(b"") == (VALUES.tobytes(), len(VALUES))
