@@ -8,12 +8,18 @@
 
 **Cost.** A task for each stream. If a relay is fetching with the banned worker's token, its other readers of that file repeat their request.
 
-**A second cause.** A relay relied on its upstream's answer for 10 s. It now does so for 1 s, which costs the gateways one request, and the download one round trip, in each second.
+**Still open.** A gateway needs up to a second to learn of a ban, and a relay relies on an answer for 10 s. Peers keep their links while their gateway is down, and
+nginx does not check an open stream. Without any delay, every chunk would need the ledger, and its outage would stop all downloads.
 
-**Failed attempt.** Checking every request made a relay as strict as a gateway. But a worker requests a snapshot's 1,024 pieces in turn. An independent model tester of gateways
-measured 62 s instead of 3 s for 64 MB, with a round trip of 0.1 s to the upstream.
+**Two failed attempts,** both undone after the finds of an independent model tester of gateways:
 
-**What remains.** A gateway needs up to a second to learn of a ban, and an open stream is checked once a second. Without that delay, an outage of the ledger would stop all downloads.
-Peers keep their links while their gateway is down. Stock nginx has no check during a response, so it finishes one that it authorized before the ban.
+| A relay relies on an answer for | A 64 MB snapshot, with 0.1 s to the upstream | Gateway CPU time for one delta of 3,000 readers behind nginx |
+|---|---|---|
+| 10 s | 3 s | 1 to 1.4 s |
+| No time | 67 s, since its 1,024 pieces are requested in turn | 15 to 22 s, and thousands of requests took over 5 s |
+| 1 s | 2 s | 10 s, and 1,700 requests took over 5 s |
 
-**Tests.** `test_ban_ends_a_stream_in_progress`, `test_relay_refuses_a_worker_two_seconds_after_its_ban` and the two expected failures after it.
+Probably a loaded relay serves a reader's requests over a second apart, so that each needs a check again. Workers leave a relay that takes over 5 s, which is worse than the bug.
+Not tried: a long poll with which `rollex relay` learns of bans. nginx could not use it.
+
+**Tests.** `test_ban_ends_a_stream_in_progress` in `tests/integration/weights/test_relay.py`, and the two expected failures after it.

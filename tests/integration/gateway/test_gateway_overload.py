@@ -7,15 +7,27 @@ from pathlib import Path
 
 import pytest
 
+from tests.support.known_issues import mark_known_issue
+
 SCRIPT_PATH = Path(__file__).parents[2] / "reproductions/gateway/overloaded_gateway_collapses.py"
 
-
-@pytest.mark.skipif(
+pytestmark = pytest.mark.skipif(
     not os.environ.get("RUN_OVERLOAD_TEST"),
     reason="it needs three minutes on idle cores; set RUN_OVERLOAD_TEST=1",
 )
+
+
 def test_gateway_with_a_third_of_its_cpu_time_keeps_acknowledging():
     result = subprocess.run([sys.executable, SCRIPT_PATH], capture_output=True, text=True)
     if "acknowledgements a second" not in result.stdout:
+        raise RuntimeError(f"the script failed: {result.stdout}{result.stderr}")
+    assert result.returncode == 0, result.stdout
+
+
+@mark_known_issue("requests without a token are not limited", is_deterministic=False)
+def test_client_without_a_token_gets_no_worker_disconnected():
+    script_path = SCRIPT_PATH.parents[1] / "storage/one_client_gets_workers_disconnected.py"
+    result = subprocess.run([sys.executable, script_path], capture_output=True, text=True)
+    if "the client sent" not in result.stdout:
         raise RuntimeError(f"the script failed: {result.stdout}{result.stderr}")
     assert result.returncode == 0, result.stdout

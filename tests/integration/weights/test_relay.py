@@ -153,6 +153,7 @@ async def test_ban_ends_a_stream_in_progress(
         await write(data)
         await asyncio.Event().wait()
 
+    monkeypatch.setattr("rollex.weights.swarm.relay.ACCESS_LIFETIME_S", 0)
     monkeypatch.setattr("rollex.weights.swarm.server.STREAM_TIMEOUT_S", 10**4)
     monkeypatch.setattr("rollex.weights.swarm.pacing.Pacer.send_bytes", send_first_bytes)
     digest = chain.artifacts[0].file.index_digest
@@ -166,25 +167,6 @@ async def test_ban_ends_a_stream_in_progress(
             swarm.service.banned_worker_ids.add(1)
             with pytest.raises(aiohttp.ClientPayloadError):
                 await asyncio.wait_for(response.read(), 20)
-
-
-@pytest.mark.parametrize("kind", ["rollex", "nginx"])
-async def test_relay_refuses_a_worker_two_seconds_after_its_ban(
-    chain: VersionChain, kind: str, tmp_path: Path
-) -> None:
-    digest = chain.artifacts[0].file.index_digest
-    with contextlib.closing(PortReservations()) as ports:
-        port = ports.reserve_port()
-        async with (
-            open_swarm(chain, WeightServiceOptions()) as swarm,
-            run_server(build_command(kind, port, swarm.url, tmp_path), port),
-        ):
-            url, token = f"http://{LOOPBACK}:{port}", swarm.service.create_token(1)
-            assert await fetch_status(url, digest, token) == 200
-            swarm.service.banned_worker_ids.add(1)
-            # nginx counts whole seconds.
-            await asyncio.sleep(2.1)
-            assert await fetch_status(url, digest, token) == 403
 
 
 @mark_known_issue("a relay relies on its upstream's answer for `ACCESS_LIFETIME_S`")

@@ -8,7 +8,6 @@ import contextlib
 import logging
 import random
 import time
-from collections import OrderedDict
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Sequence
 from ssl import SSLContext
 from typing import TypeVar
@@ -113,9 +112,10 @@ class RelayService:
             self._transport.add_gateway(url)
         # The last valid token for each index digest, oldest first.
         self._tokens: dict[bytes, str] = {}
-        # By token and index digest, when the upstream's answer expires. Earliest first.
-        self._access_deadlines: OrderedDict[tuple[str, bytes], float] = OrderedDict()
+        # By token and index digest, whether the upstream lists the file.
+        self._valid_requests: dict[tuple[str, bytes], bool] = {}
         self._listed_digests: set[bytes] = set()
+        self._valid_until = 0.0
         self._upstreams = {
             url: HttpSource(self._transport, url, lambda digest: self._tokens.get(digest, ""))
             for url in urls
@@ -143,13 +143,12 @@ class RelayService:
         await self._transport.close()
 
     async def _check_token(self, token: str, index_digest: bytes) -> None:
-        deadlines = self._access_deadlines
-        while deadlines and next(iter(deadlines.values())) <= time.monotonic():
-            deadlines.popitem(last=False)
-        if (token, index_digest) in deadlines:
-            return
-        is_listed = await self._upstream.check_token(token, index_digest)
-        deadlines.setdefault((token, index_digest), time.monotonic() + ACCESS_LIFETIME_S)
+        if time.monotonic() > self._valid_until:
+            self._valid_until = time.monotonic() + ACCESS_LIFETIME_S
+            self._valid_requests.clear()
+        if (is_listed := self._valid_requests.get((token, index_digest))) is None:
+            is_listed = await self._upstream.check_token(token, index_digest)
+            self._valid_requests[token, index_digest] = is_listed
         if is_listed:
             self._listed_digests.add(index_digest)
         else:

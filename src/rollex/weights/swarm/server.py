@@ -23,9 +23,8 @@ logger = logging.getLogger(__name__)
 MAX_STREAMS_PER_PROCESS = 16_384
 # A stream ends if its source or its reader makes no progress for one to two times this.
 STREAM_TIMEOUT_S = 30.0
-# How long a relay may rely on the answer that a token is valid. A worker requests up to 1,024
-# pieces in turn, so a check for each would add as many round trips.
-ACCESS_LIFETIME_S = 1
+# How long a relay may rely on the answer that a token is valid.
+ACCESS_LIFETIME_S = 10
 # A stream that lasts this long has its token checked again, since a ban may have come.
 TOKEN_CHECK_INTERVAL_S = 1.0
 # An access check with this query parameter gets it back as its body if the run lists the file.
