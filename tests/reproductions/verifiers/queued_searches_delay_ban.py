@@ -11,6 +11,20 @@ import time
 from verifiers_harness import NO_SCREEN, SMALL_STEPS, list_events, run_reproduction, wait_until
 
 WORKER_IDS_PER_CELL = 10**8
+FORGER_COUNT = 3
+# Only a wrong answer, half of all, can be overclaimed.
+MIN_LEASE_COUNT = 8
+
+
+def select_forgers(workers):
+    """Return workers of cell 1 that have leases to forge, or None if there are too few."""
+    forgers = [
+        worker
+        for worker in workers
+        if worker.worker_id // WORKER_IDS_PER_CELL == 1
+        and sum(s.stage == "generating" for s in worker.submissions.values()) >= MIN_LEASE_COUNT
+    ]
+    return forgers[:FORGER_COUNT] if len(forgers) >= FORGER_COUNT else None
 
 
 async def check_scenario(scenario, is_control):
@@ -21,7 +35,7 @@ async def check_scenario(scenario, is_control):
     options = {"generation_s": 3, "forgery_rate": 1.0}
     workers = [scenario.start_worker(32, invite, **options) for invite in invites.values()]
     await scenario.wait_for_versions(8)
-    forgers = [w for w in workers if w.worker_id // WORKER_IDS_PER_CELL == 1][:3]
+    forgers = await wait_until(lambda: select_forgers(workers), "leases for the forgers", 120)
     for forger in forgers:
         forger.is_withholding_reveals, forger.forgery_kind = True, "score"
     await asyncio.sleep(3)
@@ -44,6 +58,10 @@ async def check_scenario(scenario, is_control):
             for verdict in event["verdicts"]
             if verdict[2] == "fail"
         ]
+    forged_ids = {e["sample_id"] for e in list_events(scenario, "reveal") if e["forgery_kind"]}
+    acknowledged_ids = {event["sample_id"] for event in list_events(scenario, "acknowledged")}
+    forger_names = {owners[sample_id] for sample_id in forged_ids & acknowledged_ids}
+    assert len(forger_names) == FORGER_COUNT, f"only {forger_names} have an acknowledged forgery"
     print(f"failed verdicts: {sorted(set(failures))}")
     got = {"failed_worker_count": len({name for _, name in failures})}
     return {"failed_worker_count": len(forgers)}, got
