@@ -6,7 +6,9 @@
 
 **Fix.** The sandbox mounts /usr/share/zoneinfo read-only, where the machine has it.
 
-**`asyncio` is open.** Allowing socket pairs would give a program kernel buffers outside its memory limit, on a volunteer's machine. A loop without sockets would depend on
-private parts of `asyncio`. Neither was tried. A row whose own solution needs a loop is skipped.
+When a program imports `asyncio`, an import hook gives it a loop that sleeps until the next timer and has no socket pair. The filter is unchanged.
+The hook replaces three private methods of `asyncio`, and was run only on Python 3.11. A row whose tests use `asyncio` is still skipped.
 
-**Tests.** `test_a_program_can_use_time_zones` and the expected failure after it, in tests/unit/environments/test_sandbox.py.
+**Rejected.** Allowing socket pairs would give a program kernel buffers outside its memory limit, on a volunteer's machine.
+
+**Tests.** `test_a_program_can_use_time_zones` and the two tests after it, in tests/unit/environments/test_sandbox.py.

@@ -44,7 +44,13 @@ _SELF_TEST_TIMEOUT_S = 60.0
 _SELF_TEST_PROGRAM = "import dataclasses, fractions, heapq, math, random, typing\nanswer = 42"
 _LIBRARY_DIRECTORIES = ("/lib", "/lib64", "/usr/lib", "/usr/lib64")
 _TIME_ZONE_DIRECTORY = "/usr/share/zoneinfo"
-_HARNESS_MODULE_NAMES = ("sandbox_channel", "sandbox_proxies", "sandbox_sets", "sandbox_values")
+_HARNESS_MODULE_NAMES = (
+    "sandbox_asyncio",
+    "sandbox_channel",
+    "sandbox_proxies",
+    "sandbox_sets",
+    "sandbox_values",
+)
 _ISOLATION_FLAGS = (
     *("--unshare-all", "--unshare-user", "--uid", "65534", "--gid", "65534", "--cap-drop", "ALL"),
     *("--hostname", "sandbox", "--new-session", "--die-with-parent", "--as-pid-1"),

@@ -19,6 +19,7 @@ import sys
 from os import getpid, kill, wait  # The tests may patch `os`.
 from typing import NoReturn
 
+from rollex.environments.sandbox_asyncio import EventLoopFinder
 from rollex.environments.sandbox_channel import TEST_MODULE_NAME, Channel
 
 EXIT_PASSED, EXIT_FAILED = 64, 65
@@ -62,6 +63,7 @@ def serve_program(channel: Channel) -> None:
     channel.allow_dormant_containers(allows_dormancy)
     module = sys.modules["solution"] = type(sys)("solution")
     channel.variables = vars(module)
+    sys.meta_path.insert(0, EventLoopFinder())
     exec(program, vars(module))
     # This message carries the values of `shared_names`.
     channel.send_message()

@@ -15,7 +15,6 @@ import pytest
 from rollex.environments import sandbox as sandbox_module
 from rollex.environments.interface import Score, ScoreStatus
 from rollex.environments.sandbox import Sandbox, SandboxError, SandboxLimits
-from tests.support.known_issues import mark_known_issue
 from tests.support.problems import requires_sandbox
 from tests.support.waiting import wait_until
 
@@ -270,7 +269,39 @@ def test_a_program_can_use_time_zones(sandbox):
     assert sandbox.run_tests(program, tests, ["f"]) == PASSED
 
 
-@mark_known_issue("an event loop needs epoll and a socket pair, whose buffers no limit bounds")
+def test_an_event_loop_runs_tasks_and_timers_and_creates_no_socket_or_thread(sandbox):
+    program = """
+import socket, time
+from asyncio import Queue, TaskGroup, new_event_loop, run, sleep, to_thread, wait_for
+async def produce_items(queue):
+    for item in range(3):
+        await queue.put(await sleep(0.05, item))
+async def read_items(queue):
+    while True:
+        yield await queue.get()
+async def main():
+    queue, started_at = Queue(1), time.monotonic()
+    items = read_items(queue)
+    async with TaskGroup() as tasks:
+        tasks.create_task(produce_items(queue))
+        results.extend([await anext(items) for _ in range(3)])
+    results.append(time.monotonic() - started_at > 0.14)
+    await wait_for(queue.get(), 0.01)
+results = []
+for call in (
+    lambda: run(main()),
+    socket.socketpair,
+    lambda: new_event_loop().run_until_complete(to_thread(int)),
+):
+    try:
+        call()
+    except Exception as error:
+        results.append(type(error).__name__)
+"""
+    tests = "assert results == [0, 1, 2, True, 'TimeoutError', 'PermissionError', 'RuntimeError']"
+    assert sandbox.run_tests(program, tests, ["results"]) == PASSED
+
+
 def test_a_program_can_run_an_event_loop(sandbox):
     program = "import asyncio\nf = lambda: asyncio.run(asyncio.sleep(0, 42))"
     assert sandbox.run_tests(program, "assert f() == 42", ["f"]) == PASSED
