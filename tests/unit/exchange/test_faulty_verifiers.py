@@ -5,11 +5,18 @@ from msgspec.structs import replace
 
 from rollex.exchange.cell.assignments import is_sole_verifier
 from rollex.protocol.batches import CommittedBatch
-from rollex.protocol.commands import CommitBatch, EndRun, Outcome, PrepareBatch, ReportVerdicts
+from rollex.protocol.commands import (
+    CommitBatch,
+    EndRun,
+    Outcome,
+    PrepareBatch,
+    ReportVerdicts,
+    Verdict,
+)
 from rollex.protocol.errors import RefusedError
 from rollex.protocol.records import Trust
 from rollex.protocol.samples import SampleState
-from rollex.protocol.settings import VerificationSettings
+from rollex.protocol.settings import RetentionSettings, VerificationSettings
 from tests.support.exchange import Harness, check_invariants
 from tests.support.known_issues import mark_known_issue
 
@@ -21,8 +28,8 @@ ALL_AUDITS = VerificationSettings(1, 1, probation_count=0)
 class Scenario(Harness):
     """Both verifiers are online, and the faulty one holds the check of one sample."""
 
-    def __init__(self, is_audit):
-        super().__init__(verification=ALL_AUDITS if is_audit else NO_AUDITS)
+    def __init__(self, is_audit, **settings):
+        super().__init__(verification=ALL_AUDITS if is_audit else NO_AUDITS, **settings)
         self.is_audit = is_audit
         self.volunteer = self.add_volunteer()
         [self.lease] = self.volunteer.submit_samples(1)
@@ -396,3 +403,45 @@ def test_exit_without_controls_records_no_new_failure_of_controls():
     harness.apply(ReportVerdicts(FAULTY, [], **fields))
     checks = harness.take_checks()
     assert (checks.has_failed_controls, checks.failed_control_score) == (False, None)
+
+
+@pytest.mark.parametrize("last_outcome", [Outcome.ERROR, Outcome.SUSPECTED])
+def test_underclaim_passes_if_the_other_verifier_has_only_errors(last_outcome):
+    scenario = Scenario(is_audit=False)
+    sample_id = scenario.sample.sample_id
+    scenario.report_outcome(FAULTY, Outcome.ERROR)
+    assert scenario.take_samples(HEALTHY)
+    underclaim = Verdict(sample_id, False, Outcome.DOUBTFUL, 0.5, is_underclaim=True)
+    scenario.apply(ReportVerdicts(HEALTHY, [underclaim]))
+    for outcome in (Outcome.ERROR, last_outcome):
+        assert scenario.take_samples(FAULTY)
+        scenario.report_outcome(FAULTY, outcome)
+    if last_outcome is Outcome.ERROR:
+        assert scenario.sample_state is SampleState.VERIFIED
+        assert scenario.state.samples[sample_id].reward == 0.5
+    else:
+        assert scenario.sample_state is SampleState.REJECTED
+
+
+@pytest.mark.parametrize(
+    ("cause", "disk_limit_mb", "keeps_trust"),
+    [
+        ("verifier outage", 1000, True),
+        ("cell is behind the root", 1000, True),
+        ("slow checks", 1000, False),
+        ("verifier outage", None, False),
+    ],
+)
+def test_deleted_weights_keep_the_trust_only_after_an_outage(cause, disk_limit_mb, keeps_trust):
+    scenario = Scenario(True, retention=RetentionSettings(disk_limit_mb=disk_limit_mb))
+    if cause == "verifier outage":
+        scenario.advance_while_polling(6, [])
+    if cause != "cell is behind the root":
+        scenario.publish(20)
+    error = Verdict(scenario.sample.sample_id, True, Outcome.ERROR, has_no_weights=True)
+    assert scenario.state.audits
+    for verifier_id in [FAULTY, HEALTHY] * 3:
+        scenario.take_samples(verifier_id)
+        scenario.apply(ReportVerdicts(verifier_id, [error]))
+    assert not scenario.state.audits
+    assert scenario.worker.trust.sample_count == keeps_trust

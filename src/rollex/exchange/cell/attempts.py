@@ -24,6 +24,7 @@ def record_failed_attempt(state: CellState, verifier_id: int, verdict: Verdict) 
         _suspect_worker(state, Suspicion(sample_id, is_audit))
     elif verdict.outcome is Outcome.DOUBTFUL:
         own_attempts.has_doubt = True
+        own_attempts.underclaim_reward = verdict.reward if verdict.is_underclaim else None
     else:
         own_attempts.error_count += MAX_CHECK_ERRORS if verdict.is_too_lenient else 1
         own_attempts.is_too_lenient |= verdict.is_too_lenient

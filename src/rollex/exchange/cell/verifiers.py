@@ -52,6 +52,7 @@ from rollex.exchange.cell.enrollment_pacing import refund_working_key
 from rollex.exchange.cell.leases import discard_sample
 from rollex.exchange.cell.lifecycle import ACKNOWLEDGED, EXPIRED, REJECTED
 from rollex.exchange.cell.state import (
+    Audit,
     AuditKind,
     CellState,
     Suspicion,
@@ -60,6 +61,7 @@ from rollex.exchange.cell.state import (
     increment_count,
 )
 from rollex.exchange.cell.trust import deduct_credit_at_stake, defer_audit, forfeit_credit
+from rollex.protocol.cells import get_oldest_kept_version
 from rollex.protocol.commands import (
     AssignedChecks,
     Checks,
@@ -191,6 +193,9 @@ def expire_verifiers(state: CellState) -> None:
 def drop_audits_below(state: CellState, version: int, *, keeps_trust: bool = False) -> None:
     """Give up the audits of samples older than `version`, except those that are retained."""
     retain_stalled_audits(state)
+    if state.rules_version >= 5 and (keeps_trust or is_verifier_outage(state)):
+        for audit in state.audits.values():
+            audit.is_delayed_by_outage = True
     for sample_id in [key for key, audit in state.audits.items() if audit.sample.version < version]:
         audit = state.audits[sample_id]
         is_running = state.rules_version >= 5 and is_audit_running(state, sample_id)
@@ -415,15 +420,16 @@ def _apply_rescore_verdict(state: CellState, verifier_id: int, verdict: Verdict)
     if verdict.needs_audit:
         _start_requested_audit(state, sample)
     can_retry = not is_pass and _can_retry(state, verifier_id, verdict)
-    if verdict.is_underclaim:
+    reward = verdict.reward if is_pass else None
+    if not is_pass and not can_retry:
         # A rejection would let a worker withhold its failures without being throttled.
-        is_pass = not can_retry and not _is_rescore_suspected(state, sample)
-        if is_pass:
-            increment_count(state.totals.score_status_counts, "scored")
-    elif verdict.outcome is not Outcome.SUSPECTED:
+        reward = _find_underclaim_reward(state, sample)
+    if reward is not None and not is_pass:
+        increment_count(state.totals.score_status_counts, "scored")
+    elif verdict.outcome is not Outcome.SUSPECTED and not verdict.is_underclaim:
         increment_count(state.totals.score_status_counts, verdict.detail if is_pass else "error")
-    if is_pass:
-        sample.reward = verdict.reward
+    if reward is not None:
+        sample.reward = reward
         end_suspected_rescore(state, sample.sample_id)
         if worker.enrollment_source:
             refund_working_key(state, worker)
@@ -438,6 +444,15 @@ def _apply_rescore_verdict(state: CellState, verifier_id: int, verdict: Verdict)
         end_suspected_rescore(state, sample.sample_id)
         discard_sample(state, sample, REJECTED, is_failure=True)
     advance_worker(state, worker)
+
+
+def _find_underclaim_reward(state: CellState, sample: Sample) -> float | None:
+    """Return the lowest reported score above the claim, unless one below it was reported too."""
+    if _is_rescore_suspected(state, sample):
+        return None
+    attempts = state.failed_attempts[False].get(sample.sample_id, {}).values()
+    rewards = (each.underclaim_reward for each in attempts if each.underclaim_reward is not None)
+    return min(rewards, default=None)
 
 
 def _start_requested_audit(state: CellState, sample: Sample) -> None:
@@ -465,9 +480,18 @@ def _apply_audit_verdict(state: CellState, verifier_id: int, verdict: Verdict) -
     elif _can_retry(state, verifier_id, verdict):
         state.audit_queues[audit.kind][verdict.sample_id] = state.time_ms
     else:
-        attempts = state.failed_attempts[True].get(verdict.sample_id, {}).values()
-        keeps_trust = verdict.has_no_weights and not any(each.has_doubt for each in attempts)
+        keeps_trust = verdict.has_no_weights and _has_lost_weights_in_outage(state, audit)
         _drop_audit(state, verdict.sample_id, keeps_trust=keeps_trust)
+
+
+def _has_lost_weights_in_outage(state: CellState, audit: Audit) -> bool:
+    """Without an outage, a late reveal and slow checks may have outlasted the weights."""
+    attempts = state.failed_attempts[True].get(audit.sample.sample_id, {}).values()
+    if not state.settings.retention.disk_limit_mb or any(each.has_doubt for each in attempts):
+        return False
+    # The root deletes no version of its window, so this cell has missed publications.
+    is_cell_behind = audit.sample.version >= get_oldest_kept_version(state.min_context_version)
+    return audit.is_delayed_by_outage or is_cell_behind
 
 
 def _can_retry(state: CellState, verifier_id: int, verdict: Verdict) -> bool:
