@@ -7,7 +7,7 @@
 **Fix.** The sandbox mounts /usr/share/zoneinfo read-only, where the machine has it.
 
 When a program imports `asyncio`, an import hook gives it a loop that sleeps until the next timer and has no socket pair. The filter is unchanged.
-The hook replaces three private methods of `asyncio`, and was run only on Python 3.11. A row whose tests use `asyncio` is still skipped.
+The hook replaces three private methods of `asyncio`, and was run on Python 3.11 to 3.13. A row whose tests use `asyncio` is still skipped.
 
 **Rejected.** Allowing socket pairs would give a program kernel buffers outside its memory limit, on a volunteer's machine.
 

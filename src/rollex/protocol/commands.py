@@ -240,6 +240,8 @@ class ReportVerdicts(Command[None]):
     failed_control_score: float | None = None
     # With either of those: it exits only because it found no control, which shows no new fault.
     has_no_controls: bool = False
+    # The verifier exits because it gave this score above a claim, and its controls' scores rose.
+    lenient_control_score: float | None = None
 
 
 # The learner.

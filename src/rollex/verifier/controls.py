@@ -233,6 +233,10 @@ class Controls:
             return
         # An underclaim bans nobody and can recur, so its search must be short and rare.
         if detail := await self._find_lenient_scores(sample, score, _PAYLOADS_PER_READ):
+            # The controls may be deleted during the restart.
+            with suppress(RollexError):
+                report = ReportVerdicts(self._verifier_id, [], lenient_control_score=score)
+                await self._ledger.submit(report, timeout_s=_REPORT_TIMEOUT_S)
             raise MachineFaultError(f"sample {sample.sample_id}: {detail}")
         duration_s = time.monotonic() - started_at
         self._next_underclaim_check_at = started_at + _SEARCH_REUSE_RATIO * duration_s

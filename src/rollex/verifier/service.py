@@ -157,6 +157,7 @@ class _Verifier:
             for _ in range(_MAX_CONCURRENT_REPORTS):
                 tasks.create_task(self._verdicts.run())
             tasks.create_task(self._take_checks(tasks))
+            tasks.create_task(self._weights.prefetch_versions())
             async for view in views:
                 tasks.create_task(self._stored.fetch_added_sets(view.run))
                 await self._weights.update_manifest(view.manifest)

@@ -2,13 +2,13 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Coroutine
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
 from rollex.ledger.client.blobs import STALLED_READ_INTERVAL_S, BlobClient
-from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.errors import Reason, RefusedError, RollexError
 from rollex.protocol.manifests import Manifest, Weights
 from rollex.protocol.queries import RunView
 from rollex.weights.cache.download import Download
@@ -38,7 +38,6 @@ class VerifierWeights:
         self._source = BlobSource(partial(blobs.get_blobs, is_bulk=True))
         self._manifest = view.manifest
         self._manifest_changed = asyncio.Condition()
-        self._newest_fetched_version = -1
         version_count = view.settings.context_lag_limit + 2
         self._store = WeightStore(
             self,
@@ -57,16 +56,27 @@ class VerifierWeights:
             self._manifest = manifest
             self._manifest_changed.notify_all()
 
+    async def prefetch_versions(self) -> None:
+        """Fetch each new version until cancelled, since the root may be unreachable at an audit."""
+        while True:
+            version = self._manifest.version
+            # An audit that needs `version` repeats the fetch, and reports the error.
+            with suppress(RollexError):
+                await self.fetch_version(version)
+            await self._wait_for_manifest(version + 1)
+
+    async def _wait_for_manifest(self, min_version: int) -> None:
+        async with self._manifest_changed:
+            await self._manifest_changed.wait_for(lambda: self._manifest.version >= min_version)
+
     async def fetch_version(self, version: int) -> None:
         """Download the deltas up to `version`, so that `use_version` rarely waits for a store."""
-        if version > self._newest_fetched_version:
-            async with self.use_version(version):
-                self._newest_fetched_version = max(self._newest_fetched_version, version)
+        async with self.use_version(version):
+            pass
 
     @asynccontextmanager
     async def use_version(self, version: int) -> AsyncIterator[Weights]:
-        async with self._manifest_changed:
-            await self._manifest_changed.wait_for(lambda: self._manifest.version >= version)
+        await self._wait_for_manifest(version)
         async with self._store.use_version(self._manifest, version) as weights:
             yield weights
 

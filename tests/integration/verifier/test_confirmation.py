@@ -21,7 +21,7 @@ from rollex.protocol.pages import encode_bundle
 from rollex.protocol.queries import ListBundles, ListDeletedBlobs
 from rollex.protocol.roles import Role
 from rollex.protocol.samples import SampleState
-from rollex.protocol.settings import VerificationSettings
+from rollex.protocol.settings import RetentionSettings, VerificationSettings
 from rollex.verifier.controls import Controls
 from rollex.verifier.service import VerifierOptions, run_verifier
 from rollex.verifier.slots import VerifierSlots
@@ -661,13 +661,20 @@ async def test_score_above_the_claim_is_left_to_another_verifier(monkeypatch):
     monkeypatch.setattr(SyntheticEnvironment, "score_completion", lambda *_: Score(0.0))
     async with (
         open_memory_cluster() as cluster,
-        run_scripted_verifier(cluster, scores=(scores := [Score(1.0)] * 1000)),
+        run_scripted_verifier(cluster, scores=(scores := [Score(1.0)] * 1000)) as task,
         run_scripted_verifier(cluster),
     ):
         state, volunteer = cluster.state, cluster.add_volunteer()
         await wait_until(lambda: len(state.verifiers) == 2)
         while len(scores) == 1000:
             await volunteer.submit_samples()
+            await wait_until(
+                lambda: task.done() or not state.state_counts[SampleState.ACKNOWLEDGED]
+            )
+        if task.done():
+            # The other verifier had passed a control, so this one has exited and must time out.
+            assert "this verifier is faulty" in str(task.exception())
+            await cluster.ledger.advance_time(6)
             await wait_until(lambda: not state.state_counts[SampleState.ACKNOWLEDGED])
         assert {state.samples[key].reward for key in volunteer.acknowledged_ids} == {0.0}
 
@@ -800,7 +807,8 @@ async def test_confirmation_keeps_its_slot_from_the_control_through_the_repeat(m
 async def test_audit_whose_weights_are_deleted_costs_only_the_credit_at_stake(monkeypatch, reason):
     error = RefusedError(reason, "version 0")
     monkeypatch.setattr(VerifierWeights, "fetch_version", AsyncMock(side_effect=error))
-    async with open_memory_cluster(verification=ALL_AUDITS) as cluster:
+    retention = RetentionSettings(disk_limit_mb=1000)
+    async with open_memory_cluster(verification=ALL_AUDITS, retention=retention) as cluster:
         await cluster.add_volunteer().submit_samples()
         cluster.start_verifier()
         await wait_until(lambda: not cluster.state.audits)
@@ -881,3 +889,58 @@ async def test_ban_does_not_wait_for_weights_that_only_the_root_has(monkeypatch)
         with contextlib.suppress(TimeoutError):
             await wait_until(lambda: cluster.state.bans, timeout_s=3)
         assert cluster.state.bans
+
+
+async def test_idle_verifier_downloads_the_weights_that_a_confirmation_will_need(monkeypatch):
+    ready_caches, fetch_version = set(), VerifierWeights.fetch_version
+
+    async def record_fetch(self, version):
+        await fetch_version(self, version)
+        ready_caches.add(self)
+
+    async def read_unreachable_root(*_):
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr(VerifierWeights, "fetch_version", record_fetch)
+    async with (
+        open_memory_cluster(verification=ALL_AUDITS) as cluster,
+        run_scripted_verifier(cluster, audits=[MISMATCH] * 10),
+        run_scripted_verifier(cluster, audits=[MISMATCH] * 10),
+    ):
+        await wait_until(lambda: len(ready_caches) == len(cluster.state.verifiers) == 2)
+        monkeypatch.setattr(VerifierWeights, "complete_download", read_unreachable_root)
+        await cluster.add_volunteer().submit_samples()
+        await wait_until(lambda: cluster.state.bans)
+
+
+async def test_verifier_that_was_too_high_is_not_believed_once_its_controls_are_deleted(
+    monkeypatch,
+):
+    async with open_memory_cluster() as cluster:
+        state, volunteer = cluster.state, cluster.add_volunteer()
+        scores = []
+        async with run_scripted_verifier(cluster, scores=scores) as task:
+            await volunteer.submit_samples()
+            await wait_until(lambda: count_decided_samples(state))
+            scores += [Score(2.0)] * 10_000
+            await volunteer.submit_samples()
+            await wait_until(task.done)
+            assert isinstance(task.exception(), MachineFaultError)
+        await cluster.ledger.advance_time(6)
+        monkeypatch.setattr(Controls, "_find_controls", AsyncMock(return_value=[]))
+        async with run_scripted_verifier(cluster, scores=scores):
+            await wait_until(lambda: len(scores) < 9980 or count_decided_samples(state) == 2)
+            scores.clear()
+            await wait_until(lambda: count_decided_samples(state) == 2)
+        sample = state.samples[volunteer.acknowledged_ids[-1]]
+        assert sample.state is SampleState.VERIFIED and sample.reward != 2.0
+        assert state.lenient_control_score is None
+
+
+async def test_version_below_the_newest_is_also_downloaded_before_its_audit_takes_a_slot():
+    view = Mock(manifest=Mock(version=5), settings=Mock(context_lag_limit=4))
+    weights = VerifierWeights(Mock(), view, None)
+    weights._store = Mock(use_version=Mock(return_value=contextlib.nullcontext()))
+    for version in (5, 3):
+        await weights.fetch_version(version)
+        weights._store.use_version.assert_called_with(view.manifest, version)

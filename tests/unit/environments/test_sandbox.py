@@ -272,7 +272,8 @@ def test_a_program_can_use_time_zones(sandbox):
 def test_an_event_loop_runs_tasks_and_timers_and_creates_no_socket_or_thread(sandbox):
     program = """
 import socket, time
-from asyncio import Queue, TaskGroup, new_event_loop, run, sleep, to_thread, wait_for
+from asyncio import Queue, TaskGroup, new_event_loop, run, sleep, wait_for
+from concurrent.futures import ThreadPoolExecutor
 async def produce_items(queue):
     for item in range(3):
         await queue.put(await sleep(0.05, item))
@@ -291,7 +292,7 @@ results = []
 for call in (
     lambda: run(main()),
     socket.socketpair,
-    lambda: new_event_loop().run_until_complete(to_thread(int)),
+    lambda: new_event_loop().run_in_executor(ThreadPoolExecutor(1), int),
 ):
     try:
         call()

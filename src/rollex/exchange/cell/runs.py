@@ -89,6 +89,7 @@ def _carry_volunteers(cell: CellState, series: RunSeries) -> CellState:
         has_concurrent_verifiers=cell.has_concurrent_verifiers,
         has_failed_controls=cell.has_failed_controls,
         failed_control_score=cell.failed_control_score,
+        lenient_control_score=cell.lenient_control_score,
     )
 
 

@@ -148,6 +148,10 @@ def report_verdicts(state: CellState, command: ReportVerdicts) -> None:
     if (score := command.failed_control_score) is not None and not command.has_no_controls:
         last_score = state.failed_control_score
         state.failed_control_score = score if last_score is None else max(score, last_score)
+    if (score := command.lenient_control_score) is not None:
+        state.rescore_exits.clear()
+        last_score = state.lenient_control_score
+        state.lenient_control_score = score if last_score is None else min(score, last_score)
     for verdict in command.verdicts:
         assigned_ids = verifier.get_assigned_ids(verdict.is_audit)
         if verdict.sample_id in assigned_ids:
@@ -407,6 +411,9 @@ def _apply_rescore_verdict(state: CellState, verifier_id: int, verdict: Verdict)
     is_pass, failed_score = verdict.outcome is _PASS, state.failed_control_score
     if failed_score is not None and is_pass and verdict.reward > failed_score:
         state.failed_control_score = None
+    lenient_score = state.lenient_control_score
+    if lenient_score is not None and is_pass and verdict.reward < lenient_score:
+        state.lenient_control_score = None
     if sample is None or not is_unscored(sample):
         if verdict.outcome is Outcome.SUSPECTED:
             resume_ended_rescore(state, verdict.sample_id)
@@ -424,6 +431,10 @@ def _apply_rescore_verdict(state: CellState, verifier_id: int, verdict: Verdict)
     if not is_pass and not can_retry:
         # A rejection would let a worker withhold its failures without being throttled.
         reward = _find_underclaim_reward(state, sample)
+        if reward is not None and lenient_score is not None and reward >= lenient_score:
+            # No pass has shown a repair yet, so these scores must not count afterwards either.
+            del state.failed_attempts[False][sample.sample_id]
+            reward, can_retry = None, True
     if reward is not None and not is_pass:
         increment_count(state.totals.score_status_counts, "scored")
     elif verdict.outcome is not Outcome.SUSPECTED and not verdict.is_underclaim:
