@@ -9,7 +9,7 @@ below its newest, so it waited for an older one inside its slot, where that stop
 
 **Fix.** A verifier downloads each version when it is published, and always obtains an audit's versions before it takes a slot.
 
-**Result.** All 12 token forgers were banned within 1.4 s. The score forgers' stall is still open: in one of five instrumented runs of
+**Result.** All 12 token forgers were banned within 1.4 s. The score forgers' stall is still open: in one of nine completed, instrumented runs of
 tests/reproductions/verifiers/queued_searches_delay_ban.py, three suspected forgers were not banned within 25 s. Its cause was not captured.
 
 **Cost.** An idle verifier downloads every version. One with fewer copies than versions in use applies more deltas. Neither was measured.
