@@ -11,7 +11,8 @@ The default instruction asks for a `####` line, where models write such text. `P
 names compare a variable with an integer.
 
 **Failed attempt.** The first version rewrote only the answer. A second independent model tester showed that `2**10` then scored 1 for "Compute $2^{10}$", and that
-`log10(100)` was read as the logarithm of 1,000. The check for a copied question now rewrites both, and ignores brackets.
+`log10(100)` was read as the logarithm of 1,000. The check for a copied question now rewrites both. Its next version ignored all brackets, and a third tester
+showed that `25x²` then counted as containing "$(5x)^2$". Only the brackets of a function's argument are ignored.
 
 **Cost.** `P(B|A) = 0.3` scores 1 for "Find $P(A|B)$" if the value is right. A tuple or a nested list still does not equal a matrix, nor `0.333...` a third.
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import signal
+import time
 
 from checker import check_history, load_history
 from cluster import wait_until
@@ -22,6 +23,7 @@ async def check_scenario(scenario, _is_control):
     others = [name for name in cluster.list_cell_roles(1) if name not in verifiers]
     for _ in range(2):
         await scenario.wait_for_versions(6)
+        started_at = time.monotonic()
         cluster.signal_processes(signal.SIGSTOP, *verifiers)
         await asyncio.sleep(2.5)
         cluster.signal_processes(signal.SIGSTOP, *others)
@@ -29,6 +31,9 @@ async def check_scenario(scenario, _is_control):
         cluster.signal_processes(signal.SIGCONT, *others)
         await asyncio.sleep(1.5)
         cluster.signal_processes(signal.SIGCONT, *verifiers)
+        scenario.record_event(
+            "fault", description="pause", names=verifiers + others, started_at=started_at
+        )
         await scenario.wait_for_versions(15)
     await scenario.finish_run()
     scenario.event_file.flush()

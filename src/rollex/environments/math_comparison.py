@@ -24,7 +24,7 @@ from rollex.environments.math_prompts import (
     split_labeled_choice,
     split_labeled_reference,
 )
-from rollex.environments.math_spellings import rewrite_as_latex
+from rollex.environments.math_spellings import FUNCTION_NAME, rewrite_as_latex
 from rollex.environments.math_units import has_conflicting_measures, has_qualifier
 
 _MATH_VERIFY_TIMEOUT_S = 5
@@ -61,7 +61,7 @@ _FRACTION = re.compile(r"-?\d*\\frac[-\d{}]+")
 # A number, a fraction, a power or scientific notation, with no other operation.
 _EVALUATED_NUMBER = re.compile(
     r"(?:[\d.,{}^/:%]|(?<![\d)}])[-+(]|\)(?!\d)|(?:\\cdot|\\times|[*x])10\^|\+0i$"
-    r"|(?<=\d)[eE]|\\(?:[dt]?frac|overline|bar|dot|circ|%))+"
+    r"|(?<=\d)[eE]|\\(?:[dt]?frac|overline|over|bar|dot|circ|%))+"
 )
 _RELATION_SPELLINGS = {"≤": "<=", "≥": ">=", r"\le": "<=", r"\ge": ">="}
 _EVENT = re.compile(r"P\(([A-Z])([<>]?=|[<>≤≥]|\\[lg]e)(-?\d+)\)")
@@ -163,8 +163,8 @@ def _is_unevaluated(expected: Answer, actual: Answer, context: str) -> bool:
         formula = _strip_grouping(question.value)
         if question.number is not None or "=" in formula or sorted(formula) == sorted(reference):
             continue
-        if expected.number is None and not _FRACTION.fullmatch(reference):
-            is_evaluated = not all(formula in _strip_grouping(side) for side in sides)
+        if expected.number is None and not _FRACTION.fullmatch(_normalize_formula(expected.value)):
+            is_evaluated = not all(_contains_formula(side, question.value) for side in sides)
         else:
             is_evaluated = actual.number is not None or any(
                 _EVALUATED_NUMBER.fullmatch(rewrite_as_latex(side).replace(" ", ""))
@@ -173,6 +173,11 @@ def _is_unevaluated(expected: Answer, actual: Answer, context: str) -> bool:
         if not is_evaluated and _compare_expressions(expected.value, question.value, "").value:
             return True
     return False
+
+
+def _contains_formula(text: str, formula: str) -> bool:
+    text, formula = (_normalize_formula(rewrite_as_latex(each)) for each in (text, formula))
+    return re.search(rf"(?<!\d){re.escape(formula)}(?!\d)", text) is not None
 
 
 def _parse_questions(texts: list[str]) -> list[Answer]:
@@ -204,8 +209,13 @@ def _parse_event(text: str) -> str:
 
 def _strip_grouping(text: str) -> str:
     r"""Return one text for spellings such as `sin(60°)` and `\sin 60^\circ`."""
-    formula = _normalize_formula(rewrite_as_latex(text)).replace("}{", "/")
-    return re.sub(r"\\frac(?=\{)|[(){} ]", "", formula)
+    formula = _normalize_formula(rewrite_as_latex(text))
+    formula = re.sub(
+        r"(?<!\d)\\frac(?:\{([^{}]*)\}|(\d))(?:\{([^{}]*)\}|(\d))", r"\1\2/\3\4", formula
+    )
+    return re.sub(
+        r"[{} ]", "", re.sub(rf"(\\(?:{FUNCTION_NAME})(?:_\d)?)\(+([^()]*)\)+", r"\1\2", formula)
+    )
 
 
 def _normalize_formula(text: str) -> str:

@@ -10,8 +10,9 @@ import msgspec
 
 from rollex.environments.interface import Score, ScoreStatus
 from rollex.environments.math_answers import extract_answer, normalize_reference
-from rollex.environments.math_boxes import BOX
+from rollex.environments.math_boxes import BOX, MAX_ANSWER_LENGTH
 from rollex.environments.math_comparison import compare_answers
+from rollex.environments.math_notation import parse_answer
 from rollex.environments.problem_files import (
     Row,
     UnsolvableRowError,
@@ -34,7 +35,7 @@ RULES_VERSION = 4
 CORRECTNESS = "correctness"
 DEFAULT_INSTRUCTION = 'Think step by step, and give the final answer after "####".'
 _PROMPT_FIELDS = ("prompt", "question", "problem")
-_SENTENCE = re.compile(r"^\s*[A-Z][a-z]+(?: \S+){3,}\.\$?\s*$")
+_SENTENCE = re.compile(r"[A-Z][a-z]+(?: \S+){3}")
 _INTEGER_PAIR = re.compile(r"[-+]?\d+,\d+")
 
 
@@ -175,10 +176,16 @@ def _find_answer(row: Row) -> object:
         name: value for name, value in row.items() if value is not None or name not in fields
     }
     name, value = find_field(fields, "ground_truth", "answer", "solution")
-    is_prose = name == "solution" and isinstance(value, str) and _SENTENCE.search(value)
-    if is_prose and "\n" not in value.strip() and not (BOX.search(value) or "####" in value):
+    if name == "solution" and isinstance(value, str) and _is_unmarked_sentence(value.strip()):
         raise UnsolvableRowError("the solution is a sentence with no #### or \\boxed")
     return value
+
+
+def _is_unmarked_sentence(text: str) -> bool:
+    if len(text) > MAX_ANSWER_LENGTH or "\n" in text or "####" in text or BOX.search(text):
+        return False
+    # Parsing removes a label such as "The answer is", and the full stop.
+    return text.endswith((".", ".$")) and _SENTENCE.match(parse_answer(text).text) is not None
 
 
 def _select_columns(row: Row) -> dict[str, Any]:

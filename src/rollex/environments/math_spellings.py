@@ -22,7 +22,8 @@ _REWRITES = [
         ),
         # The parser would extend the argument over the division.
         (rf"(\\(?:{FUNCTION_NAME})) +(\d+|[a-z])(?= / )", r"\1(\2)"),
-        (r"(\\(?:sin|cos|tan) *\((?:30|45|60|90))(?=\) ?=)", r"\1^\\circ"),
+        # Before an equals sign, a multiple of 5 from 10 up is in degrees.
+        (r"(\\(?:sin|cos|tan|cot|sec|csc) *\(?-?[1-9]\d?[05])(?=\)? ?=)", r"\1^\\circ"),
         # With the space, a factor is outside the denominator.
         (
             rf"(?<![\w.^/])(\d+)/(\d+) (?=[a-zA-Z]\b|[(√]|\\?sqrt|\\pi|\\(?:{FUNCTION_NAME}))",

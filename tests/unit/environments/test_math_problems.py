@@ -376,3 +376,8 @@ def test_a_column_that_cannot_be_stored_is_refused_with_its_line(tmp_path):
     path = write_rows(tmp_path / "train.jsonl", [ROWS[0], {**ROWS[0], "hash": 2**64}])
     with pytest.raises(ProblemFileError, match=r"2: .*over 64 bits"):
         MathEnvironment(path, rewards={"correctness": 1, "other": 0}).load_problems()
+
+
+def test_a_solution_may_be_a_labeled_answer(tmp_path):
+    path = write_rows(tmp_path / "math.jsonl", [{"problem": "?", "solution": "The answer is 42."}])
+    assert MathEnvironment(path).load_problems()[0].reference["answer"] == "42"
