@@ -10,7 +10,7 @@ reasoning that never ended scored 1.
 **Fix.** `decode_continuation` restores that space after a prompt that ends with a line break, and starts inside the reasoning if the
 rendered prompt ends with a delimiter.
 
-**Cost.** Where the prompt changes the text, the score is not reproducible, because a worker of 0.5.0 claims another. So no overclaim on such
-a sample is a ban. Each score encodes the prompt once more.
+**Cost.** Where the prompt changes the text, the score is not reproducible, because a worker of 0.5.0 claims another. So an overclaim on such
+a sample is a ban [only if both texts have one score](bug-overclaim-in-open-reasoning.md). Each score encodes the prompt once more.
 
 **Test.** `tests/unit/policies/test_huggingface_texts.py`, on constructed tokenizers.

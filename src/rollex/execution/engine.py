@@ -59,6 +59,7 @@ class Engine:
         self._stepwise_policy = policy if isinstance(policy, StepwisePolicy) else None
         self._batch: ContinuousBatch | None = None
         self._scorer = None if environment is None else bind_scorer(environment)
+        self._environment = environment
 
     def generate_tokens(self, weights: Weights, jobs: Sequence[Job]) -> list[Generation | Failure]:
         requests = self._build_requests(jobs)
@@ -163,6 +164,7 @@ class Engine:
         texts = self._decode_continuation(job.problem.prompt, generation, completion)
         # The fingerprint does not cover decoding, and earlier releases decode without the prompt.
         depends_on_prompt = texts is not None and texts != (completion, get_final_text())
+        score_without_prompt = partial(self._scorer, job.problem, completion, get_final_text)
         if texts is not None:
             completion, get_final_text = texts[0], partial(str, texts[1])
         if job.encoded_environment:
@@ -171,7 +173,7 @@ class Engine:
             score = replace(score, is_reproducible=False)
         else:
             score = self._scorer(job.problem, completion, get_final_text)
-        if depends_on_prompt:
+        if depends_on_prompt and not self._is_same_score(score, score_without_prompt):
             score = replace(score, is_reproducible=False)
         # NaN fails this comparison too.
         if not abs(score.value) <= MAX_ABSOLUTE_SCORE:
@@ -179,6 +181,18 @@ class Engine:
                 f"the score is {score.value}; expected ±{MAX_ABSOLUTE_SCORE:g} at most"
             )
         return score if type(score.value) is float else replace(score, value=float(score.value))
+
+    def _is_same_score(self, score: Score, compute_other: Callable[[], Score]) -> bool:
+        """Return False without calling `compute_other` if no claim could convict anyway."""
+        environment = self._environment
+        if environment is None or not (environment.is_deterministic and score.is_reproducible):
+            return False
+        try:
+            other = compute_other()
+        except Exception:
+            # A plug-in's failure on the other text must not fail this score.
+            return False
+        return other.value == score.value and other.is_reproducible
 
     def _decode_continuation(
         self, prompt: str, generation: Generation, completion: str

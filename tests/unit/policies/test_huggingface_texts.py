@@ -18,6 +18,8 @@ from tests.unit.policies.test_huggingface import create_policy, tokenizers
 
 
 class RecordingEnvironment:
+    is_deterministic = False
+
     def score_completion(self, problem, completion, final_text):
         self.texts = completion, final_text
         return Score(1.0)
@@ -114,3 +116,18 @@ def test_a_stop_token_is_not_scored(tmp_path, is_special, stop_token, expected):
     (tmp_path / "generation_config.json").write_text(f'{{"eos_token_id": {token_ids[1]}}}')
     policy = load_policy(PluginSpec("huggingface", {"model": str(tmp_path)}))
     assert score_tokens(policy, "a", token_ids) == expected
+
+
+@pytest.mark.parametrize(("completion", "is_reproducible"), [(b"2", False), (b"3", True)])
+def test_a_claim_convicts_if_both_decodings_give_one_score(completion, is_reproducible):
+    class AnswerEnvironment:
+        is_deterministic = True
+
+        def score_completion(self, problem, completion, final_text):
+            return Score(float(final_text == "2"))
+
+    row = np.array(list(completion), np.uint32)
+    payload = Payload(Generation(row, np.zeros(1, np.float32), FinishReason.STOP), None)
+    engine = Engine(ScriptedPolicy([]), AnswerEnvironment(), SamplingParameters(16))
+    score = engine.score_payload(Job(1, 1, Problem("1+1? <think>\n"), 0), encode_payload(payload))
+    assert score == Score(0.0, is_reproducible=is_reproducible)
