@@ -150,8 +150,12 @@ class CellLink:
         deadline = due_at = started_at + 2 * CALL_TIMEOUT_S + byte_count / _MIN_READ_BYTES_PER_S
         progress_count = self._blobs.read_progress_count
         reading = self._start_task(self.reader.read_claimed_samples(records))
+        checked_at = started_at
         while not (await asyncio.wait([reading], timeout=CALL_TIMEOUT_S / 4))[0]:
+            # A pause of this process is no lack of progress.
+            deadline += max(0.0, loop.time() - checked_at - CALL_TIMEOUT_S / 2)
             await self.count_ready_samples()
+            checked_at = loop.time()
             if self._blobs.read_progress_count > progress_count:
                 progress_count = self._blobs.read_progress_count
                 deadline = max(deadline, loop.time() + 2 * CALL_TIMEOUT_S)

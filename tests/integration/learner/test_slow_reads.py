@@ -1,7 +1,9 @@
 """A learner of several cells whose link to one of them is slower than 2 MB/s."""
 
+import asyncio
 import contextlib
 import math
+import time
 from types import SimpleNamespace
 
 import pytest
@@ -38,13 +40,21 @@ class OtherCellLink:
 
 
 async def read_from_slow_cell(
-    tmp_path, other_ready_count, rate_ratio, payload_size, *, is_stalled=False, recorded_size=None
+    tmp_path,
+    other_ready_count,
+    rate_ratio,
+    payload_size,
+    *,
+    is_stalled=False,
+    recorded_size=None,
+    pause_s=0,
 ):
     """Return the number of samples read, and the rate that the learner measured for their cell."""
     sample = create_sample(1)
     sample.record = replace(sample.record, payload_size=recorded_size or payload_size)
 
     async def read_payload(_records):
+        asyncio.get_running_loop().call_soon(time.sleep, pause_s)
         await blobs.get_blobs(digests)
         return [sample]
 
@@ -97,4 +107,9 @@ async def test_read_that_is_not_overdue_continues_beside_a_faster_cell(tmp_path)
     sample_count, _ = await read_from_slow_cell(
         tmp_path, 1, math.inf, LINK_BYTES_PER_S, recorded_size=10**9
     )
+    assert sample_count == 1
+
+
+async def test_pause_of_the_learner_is_no_stall_of_its_read(tmp_path):
+    sample_count, _ = await read_from_slow_cell(tmp_path, 0, math.inf, LINK_BYTES_PER_S, pause_s=5)
     assert sample_count == 1
