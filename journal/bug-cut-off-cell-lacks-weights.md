@@ -19,4 +19,4 @@ tests/reproductions/verifiers/queued_searches_delay_ban.py, three suspected forg
 **Left.** The cut can interrupt a download, and a new verifier lacks older versions. A control's version, or one that is evicted before the audit gets its slot, is still awaited in the slot.
 
 **Tests.** `test_idle_verifier_downloads_the_weights_that_a_confirmation_will_need`, `test_version_below_the_newest_is_also_downloaded_before_its_audit_takes_a_slot`
-and the expected failure `test_ban_does_not_wait_for_weights_that_only_the_root_has`, in tests/integration/verifier/test_confirmation.py.
+and the expected failures `test_ban_does_not_wait_for_weights_that_only_the_root_has` and `test_audit_that_waits_for_weights_does_not_block_rescores`, in tests/integration/verifier/test_confirmation.py.

@@ -27,7 +27,7 @@ from rollex.verifier.service import VerifierOptions, run_verifier
 from rollex.verifier.slots import VerifierSlots
 from rollex.verifier.verdicts import MachineFaultError
 from rollex.verifier.weights import VerifierWeights
-from tests.support.known_issues import mark_known_issue
+from tests.support.known_issues import is_true_within, mark_known_issue
 from tests.support.volunteers import cancel_task, create_inline_runner, open_memory_cluster
 from tests.support.waiting import wait_until
 
@@ -944,3 +944,34 @@ async def test_version_below_the_newest_is_also_downloaded_before_its_audit_take
     for version in (5, 3):
         await weights.fetch_version(version)
         weights._store.use_version.assert_called_with(view.manifest, version)
+
+
+@mark_known_issue("the audit awaits the weights in the only slot")
+@pytest.mark.parametrize("missing_version", ["evicted", "control"])
+async def test_audit_that_waits_for_weights_does_not_block_rescores(monkeypatch, missing_version):
+    is_waiting, use_stored_version = asyncio.Event(), VerifierWeights.use_version
+
+    @contextlib.asynccontextmanager
+    async def use_version_without_root(self, version):
+        if missing_version == "evicted" or version == 1:
+            is_waiting.set()
+            await asyncio.Event().wait()
+        async with use_stored_version(self, version) as weights:
+            yield weights
+
+    async def run_control_of_version_1(_controls, _failed, use_version, _checks):
+        async with use_version(1):
+            return True
+
+    monkeypatch.setattr(VerifierWeights, "fetch_version", AsyncMock())
+    monkeypatch.setattr(VerifierWeights, "use_version", use_version_without_root)
+    monkeypatch.setattr(Controls, "check_policy", run_control_of_version_1)
+    async with (
+        open_memory_cluster(verification=ALL_AUDITS) as cluster,
+        run_scripted_verifier(cluster, audits=[MISMATCH] * 10, scores=(scores := [])),
+    ):
+        await cluster.add_volunteer().submit_samples()
+        await wait_until(is_waiting.is_set)
+        scores.append(Failure("removed from `scores` by the next rescore"))
+        await cluster.add_volunteer().submit_samples()
+        assert await is_true_within(lambda: not scores, timeout_s=3)

@@ -1,6 +1,8 @@
 """The search for control samples finds those that exist."""
 
 import asyncio
+from contextlib import closing
+from functools import partial
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -201,3 +203,61 @@ async def test_search_continues_after_a_lost_archive_page(monkeypatch):
     rows = [PASSED | {"outcome": Outcome.FAIL}] + [FORGED] * SAMPLE_COUNT
     on_read = Mock(side_effect=[CorruptDataError("no store holds the page"), None, None])
     assert not await is_scorer_accepted(monkeypatch, rows, on_read=on_read)
+
+
+@pytest.mark.parametrize(
+    "has_honest_sample",
+    [
+        pytest.param(True, marks=mark_known_issue("the audit awaits `_search_lock` in its slot")),
+        pytest.param(False, marks=mark_known_issue("each confirmation runs its own search")),
+    ],
+)
+def test_queued_searches_for_pending_controls_do_not_delay_bans(monkeypatch, has_honest_sample):
+    """Two forgers have 200 overclaims each, and a read of samples takes 50 ms of virtual time."""
+    rows = [DELETED | {"worker_id": 1}] + [PENDING | {"worker_id": 2}] * has_honest_sample
+    rows += [FORGED | {"worker_id": 3}] * 200 + [FORGED | {"worker_id": 4}] * 200
+    fields = {"problem_index": 0, "encoded_environment": b"", "version": 0, "segments": []}
+    samples = [
+        Mock(sample_id=index, payload_digest=index, is_reexecuted=index == 1, **fields | row)
+        for index, row in enumerate(rows, 1)
+    ]
+
+    async def read_samples(_ledger, _blobs, sample_ids, **_options):
+        return await asyncio.sleep(0.05, samples[sample_ids.start - 1 : sample_ids.stop - 1])
+
+    async def run_check(is_audit, *arguments):
+        return [Verdict(s.sample_id, is_audit, s.outcome, 1.0) for s in arguments[-2]]
+
+    payload = Mock(score=1.0)
+    read_payloads = AsyncMock(side_effect=lambda *arguments: [payload] * len(arguments[-1]))
+    monkeypatch.setattr(controls, "read_samples", read_samples)
+    monkeypatch.setattr(controls, "read_check_payloads", read_payloads)
+    monkeypatch.setattr(controls, "read_bundled_payloads", AsyncMock(return_value=[None]))
+    monkeypatch.setattr(controls, "decode_accepted_payload", lambda payload: payload)
+    monkeypatch.setattr(controls, "rescore_samples", partial(run_check, False))
+    monkeypatch.setattr(controls, "reexecute_samples", partial(run_check, True))
+    world = World(seed=0)
+    world.ms_per_tick = 1
+    ledger = AsyncMock(query=AsyncMock(return_value=[samples[0].payload_digest]))
+    subject = controls.Controls(ledger, Mock(), Mock(), [Mock()], verifier_id=1)
+    checks = Mock(failed_control_score=None, has_failed_controls=False, weights_hashes={0: b""})
+    slot, confirmed_worker_ids = asyncio.Semaphore(1), set()
+
+    async def confirm_overclaim(sample):
+        await subject.check_scorer(sample, 0.0, checks, slot)
+        async with slot:
+            confirmed_worker_ids.add(sample.worker_id)
+
+    async def confirm_audit():
+        async with slot:
+            await subject.check_policy(samples[-1], Mock(), checks)
+
+    with closing(VirtualLoop(world)) as loop:
+        monkeypatch.setattr(controls, "time", Mock(monotonic=loop.time))
+        for sample in samples[-400:]:
+            loop.create_task(confirm_overclaim(sample))
+        # The first search for pending controls is now running, and the others are queued.
+        world.run_for(200)
+        loop.create_task(confirm_audit())
+        world.run_for(20_000)
+    assert confirmed_worker_ids == {3, 4}

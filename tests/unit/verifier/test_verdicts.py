@@ -79,6 +79,7 @@ async def test_rescore(claimed, runner, outcome, reward):
     [verdict] = await rescore_samples(runner, PROBLEMS, [SAMPLE], [create_payload(claimed)])
     assert (verdict.outcome, verdict.reward) == (outcome, reward)
     assert (verdict.evidence == SAMPLE) == (outcome is Outcome.FAIL)
+    assert verdict.is_underclaim == (outcome is Outcome.DOUBTFUL)
 
 
 @pytest.mark.parametrize(
