@@ -285,7 +285,8 @@ class Controls:
                 raise await self._report_fault(check.failure_report, failures)
             has_deleted_controls = bool(check.pending_search.deleted_worker_ids)
             if is_required or controls or (has_deleted_controls and not has_earlier_pass):
-                async with self._search_lock:
+                # If `check.slot` is None, the caller holds a slot that the queued searches need.
+                async with self._search_lock if check.slot else nullcontext():
                     if has_new_pass():
                         return True
                     controls = await self._find_pending_controls(failed, check.pending_search)

@@ -208,7 +208,7 @@ async def test_search_continues_after_a_lost_archive_page(monkeypatch):
 @pytest.mark.parametrize(
     "has_honest_sample",
     [
-        pytest.param(True, marks=mark_known_issue("the audit awaits `_search_lock` in its slot")),
+        True,
         pytest.param(False, marks=mark_known_issue("each confirmation runs its own search")),
     ],
 )
