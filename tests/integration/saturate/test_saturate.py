@@ -43,14 +43,17 @@ def test_uneven_identities_load_the_gateways_evenly() -> None:
 
 
 def test_benchmark_reports_its_figures_and_removes_its_data(tmp_path: Path) -> None:
-    flags = ["--duration-s=4", "--warmup-s=0", "--identity-count=20", "--cores=2", "--json"]
-    command = [*ROLLEX_COMMAND, "bench", "saturate", *flags]
+    flags = ["--warmup-s=0", "--identity-count=20", "--cores=2", "--json"]
+    # On a busy machine, the first batch takes longer than the shortest measurement.
+    for duration_s in (4, 16, 64):
+        command = [*ROLLEX_COMMAND, "bench", "saturate", f"--duration-s={duration_s}", *flags]
+        process = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=False)
+        assert process.returncode == 0, process.stderr
+        figures = json.loads(process.stdout.splitlines()[-1])
+        assert figures["error_count"] == 0
+        if figures["consumed_per_s"]:
+            break
 
-    process = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=False)
-
-    assert process.returncode == 0, process.stderr
-    figures = json.loads(process.stdout.splitlines()[-1])
-    assert figures["error_count"] == 0
     assert figures["consumed_per_s"] > 0
     assert 0 < figures["ack_p50_ms"] <= figures["ack_p99_ms"]
     loop_cores, process_cores, machine_cores = (
