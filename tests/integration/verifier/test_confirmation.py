@@ -975,3 +975,22 @@ async def test_audit_that_waits_for_weights_does_not_block_rescores(monkeypatch,
         scores.append(Failure("removed from `scores` by the next rescore"))
         await cluster.add_volunteer().submit_samples()
         assert await is_true_within(lambda: not scores, timeout_s=3)
+
+
+@mark_known_issue("any verifier's pass clears lenient_control_score")
+async def test_verifier_that_was_too_high_is_not_believed_after_its_peers_pass(monkeypatch):
+    async with open_memory_cluster() as cluster:
+        state, volunteer = cluster.state, cluster.add_volunteer()
+        async with run_scripted_verifier(cluster, scores=[]):
+            await volunteer.submit_samples()
+            await wait_until(lambda: count_decided_samples(state))
+            state.lenient_control_score = 2.0
+            await volunteer.submit_samples()
+            await wait_until(lambda: count_decided_samples(state) == 2)
+        await cluster.ledger.advance_time(6)
+        monkeypatch.setattr(Controls, "_find_controls", AsyncMock(return_value=[]))
+        scores = [Score(2.0)] * 10_000
+        async with run_scripted_verifier(cluster, scores=scores):
+            await volunteer.submit_samples()
+            await wait_until(lambda: len(scores) < 9980 or count_decided_samples(state) == 3)
+        assert state.samples[volunteer.acknowledged_ids[-1]].reward != 2.0
