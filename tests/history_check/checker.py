@@ -824,7 +824,7 @@ class Run:
             if (after["version"] or 0) > (before["version"] or 0) + 1
             if any(
                 fault["started_at"] < after["time"] and before["invoked_at"] < fault["time"] + 30
-                for fault in self.events["fault"]
+                for fault in self.history.events["fault"]
             )
         ]
         return sorted(pairs, key=lambda pair: pair[1]["time"])
