@@ -6,7 +6,7 @@
 
 **Cause.** Its controls were deleted during the restart, a search without a result counted as a pass, and the ledger did not know of the exit.
 
-**Fix.** The verifier reports the score before it exits. Until a sample passes with a lower one, the ledger queues an underclaim with that score or more again.
+**Fix.** The verifier reports the score before it exits. Until [that verifier](bug-peer-pass-clears-lenient-record.md) passes a sample with a lower one, the ledger queues an underclaim with that score or more again.
 
 **Cost.** Until the repair, that verifier stays up and logs a warning for each repeat. Those samples expire, so the trainer gets only the samples whose claims it confirms.
 
@@ -14,7 +14,3 @@
 
 **Tests.** `test_verifier_that_was_too_high_is_not_believed_once_its_controls_are_deleted` in tests/integration/verifier/test_confirmation.py, and
 tests/reproductions/verifiers/high_scorer_runs_out_of_controls.py.
-
-**Still open.** Another independent model tester showed that a healthy peer's pass also clears the record (tests/reproductions/verifiers/peer_pass_clears_high_scorer.py).
-If that peer then stops, the unrepaired verifier is believed: 685 and 1,053 wrong rewards in two runs. No fix has been tried; only a verifier that registered after the report
-should clear it. While the record holds, status does not say that underclaims are requeued. `test_verifier_that_was_too_high_is_not_believed_after_its_peers_pass` is expected to fail.

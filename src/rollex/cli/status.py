@@ -147,7 +147,13 @@ def _summarize_cell(status: "Status | None") -> str:
 
 
 def _describe_training(status: "ClusterStatus") -> str:
-    return f"stopped: {cause}" if (cause := status.stall_cause) else "ok"
+    from rollex.admin.stalls import REQUEUED_UNDERCLAIMS_WARNING
+
+    if cause := status.stall_cause:
+        return f"stopped: {cause}"
+    if any(run.are_underclaims_requeued for run in status.runs_by_cell.values()):
+        return f"degraded: {REQUEUED_UNDERCLAIMS_WARNING}"
+    return "ok"
 
 
 def _describe_run(status: "Status | None") -> dict[str, object]:

@@ -160,6 +160,8 @@ class Status(Struct):
     are_audits_stalled: bool = False
     # The cell has verified samples, but none was sealed in the open step or the last one.
     are_samples_skipped: bool = False
+    # A score above a claim was recently discarded, because its verifier may be too lenient.
+    are_underclaims_requeued: bool = False
 
 
 class GetStatus(Query[Status]):

@@ -932,9 +932,13 @@ async def test_verifier_that_was_too_high_is_not_believed_once_its_controls_are_
             await wait_until(lambda: len(scores) < 9980 or count_decided_samples(state) == 2)
             scores.clear()
             await wait_until(lambda: count_decided_samples(state) == 2)
-        sample = state.samples[volunteer.acknowledged_ids[-1]]
-        assert sample.state is SampleState.VERIFIED and sample.reward != 2.0
-        assert state.lenient_control_score is None
+            sample = state.samples[volunteer.acknowledged_ids[-1]]
+            assert sample.state is SampleState.VERIFIED and sample.reward != 2.0
+            # That pass has shown the repair, so the next underclaim gets the verifier's score.
+            scores += [Score(2.0)] * 10_000
+            await volunteer.submit_samples()
+            await wait_until(lambda: count_decided_samples(state) == 3)
+        assert state.samples[volunteer.acknowledged_ids[-1]].reward == 2.0
 
 
 async def test_version_below_the_newest_is_also_downloaded_before_its_audit_takes_a_slot():
@@ -977,7 +981,6 @@ async def test_audit_that_waits_for_weights_does_not_block_rescores(monkeypatch,
         assert await is_true_within(lambda: not scores, timeout_s=3)
 
 
-@mark_known_issue("any verifier's pass clears lenient_control_score")
 async def test_verifier_that_was_too_high_is_not_believed_after_its_peers_pass(monkeypatch):
     async with open_memory_cluster() as cluster:
         state, volunteer = cluster.state, cluster.add_volunteer()

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from rollex.admin.stalls import explain_stall
 from rollex.exchange.cell.assignments import is_sole_verifier
 from rollex.protocol.batches import CommittedBatch
 from rollex.protocol.commands import (
@@ -14,6 +15,7 @@ from rollex.protocol.commands import (
     Verdict,
 )
 from rollex.protocol.errors import RefusedError
+from rollex.protocol.queries import GetStatus
 from rollex.protocol.records import Trust
 from rollex.protocol.samples import SampleState
 from rollex.protocol.settings import RetentionSettings, VerificationSettings
@@ -445,3 +447,57 @@ def test_deleted_weights_keep_the_trust_only_after_an_outage(cause, disk_limit_m
         scenario.apply(ReportVerdicts(verifier_id, [error]))
     assert not scenario.state.audits
     assert scenario.worker.trust.sample_count == keeps_trust
+
+
+class LenientScenario(Scenario):
+    """A verifier has reported a `lenient_control_score` of 1, and `HEALTHY` has passed a 0."""
+
+    def __init__(self):
+        super().__init__(is_audit=False)
+        self.report_lenient_score()
+        self.report_low_pass(HEALTHY)
+
+    def report_lenient_score(self):
+        self.apply(ReportVerdicts(RESTARTED, [], lenient_control_score=1.0))
+
+    def report_low_pass(self, verifier_id):
+        [lease] = self.add_volunteer().submit_samples(1)
+        verdict = Verdict(lease.sample_id, False, Outcome.PASS, 0.0, "scored")
+        self.apply(ReportVerdicts(verifier_id, [verdict]))
+
+    def report_underclaims(self, verifier_ids, reward=1.0):
+        """Return the sample's reward afterwards."""
+        verdict = Verdict(self.sample.sample_id, False, Outcome.DOUBTFUL, reward)
+        for verifier_id in verifier_ids:
+            self.take_samples(verifier_id)
+            self.apply(ReportVerdicts(verifier_id, [replace(verdict, is_underclaim=True)]))
+        check_invariants(self.state)
+        return self.state.samples[self.sample.sample_id].reward
+
+
+def test_low_pass_restores_trust_only_in_the_verifier_that_reported_it():
+    scenario = LenientScenario()
+    scenario.advance_while_polling(12, [FAULTY])
+    assert not scenario.exchange.query(GetStatus()).are_underclaims_requeued
+    assert scenario.report_underclaims([FAULTY]) is None
+    status = scenario.exchange.query(GetStatus())
+    status.step = replace(status.step, usual_duration_ms=0, needed_count=100)
+    assert "this verifier is faulty" in explain_stall(status)
+    scenario.report_low_pass(FAULTY)
+    assert scenario.report_underclaims([FAULTY]) == 1.0
+    scenario.advance_while_polling(31, [FAULTY])
+    assert not scenario.exchange.query(GetStatus()).are_underclaims_requeued
+
+
+def test_each_lenient_report_requires_a_new_low_pass_from_one_of_the_scorers():
+    scenario = LenientScenario()
+    scenario.report_lenient_score()
+    assert scenario.report_underclaims([FAULTY, HEALTHY]) is None
+    scenario.report_low_pass(HEALTHY)
+    assert scenario.report_underclaims([FAULTY, HEALTHY]) == 1.0
+
+
+def test_underclaim_below_the_lenient_score_requires_no_pass():
+    scenario = LenientScenario()
+    scenario.advance_while_polling(6, [FAULTY])
+    assert scenario.report_underclaims([FAULTY], 0.5) == 0.5

@@ -25,6 +25,7 @@ from rollex.protocol.samples import SampleState
 from rollex.protocol.task_changes import resolve_task_settings
 
 _RECENT_STEP_COUNT = 10
+_RECENT_REQUEUE_MS = 30_000
 
 
 def get_status(state: CellState, _query: GetStatus) -> Status:
@@ -69,6 +70,7 @@ def get_status(state: CellState, _query: GetStatus) -> Status:
         run_id=state.run_id.hex(),
         are_audits_stalled=_are_audits_stalled(state),
         are_samples_skipped=_are_samples_skipped(state),
+        are_underclaims_requeued=_are_underclaims_requeued(state),
     )
 
 
@@ -137,6 +139,11 @@ def _are_samples_skipped(state: CellState) -> bool:
     lag_counts = [summary.lag_counts for summary in state.step_summaries[-1:]]
     has_samples = state.complete_sample_count + state.state_counts[SampleState.CLAIMED] > 0
     return has_samples and not any(map(any, [*lag_counts, state.step.lag_counts]))
+
+
+def _are_underclaims_requeued(state: CellState) -> bool:
+    requeued_at_ms = state.underclaim_requeued_at_ms
+    return requeued_at_ms is not None and state.time_ms - requeued_at_ms < _RECENT_REQUEUE_MS
 
 
 def _describe_open_step(state: CellState) -> StepProgress:

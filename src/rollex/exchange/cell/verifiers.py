@@ -152,6 +152,8 @@ def report_verdicts(state: CellState, command: ReportVerdicts) -> None:
         state.rescore_exits.clear()
         last_score = state.lenient_control_score
         state.lenient_control_score = score if last_score is None else min(score, last_score)
+        for each in state.verifiers.values():
+            each.has_passed_low_score = False
     for verdict in command.verdicts:
         assigned_ids = verifier.get_assigned_ids(verdict.is_audit)
         if verdict.sample_id in assigned_ids:
@@ -411,9 +413,9 @@ def _apply_rescore_verdict(state: CellState, verifier_id: int, verdict: Verdict)
     is_pass, failed_score = verdict.outcome is _PASS, state.failed_control_score
     if failed_score is not None and is_pass and verdict.reward > failed_score:
         state.failed_control_score = None
-    lenient_score = state.lenient_control_score
-    if lenient_score is not None and is_pass and verdict.reward < lenient_score:
-        state.lenient_control_score = None
+    lenient_score, verifier = state.lenient_control_score, state.verifiers.get(verifier_id)
+    if verifier is not None and lenient_score is not None and is_pass:
+        verifier.has_passed_low_score |= verdict.reward < lenient_score
     if sample is None or not is_unscored(sample):
         if verdict.outcome is Outcome.SUSPECTED:
             resume_ended_rescore(state, verdict.sample_id)
@@ -431,10 +433,11 @@ def _apply_rescore_verdict(state: CellState, verifier_id: int, verdict: Verdict)
     if not is_pass and not can_retry:
         # A rejection would let a worker withhold its failures without being throttled.
         reward = _find_underclaim_reward(state, sample)
-        if reward is not None and lenient_score is not None and reward >= lenient_score:
+        if reward is not None and not _is_underclaim_trusted(state, sample, reward):
             # No pass has shown a repair yet, so these scores must not count afterwards either.
             del state.failed_attempts[False][sample.sample_id]
             reward, can_retry = None, True
+            state.underclaim_requeued_at_ms = state.time_ms
     if reward is not None and not is_pass:
         increment_count(state.totals.score_status_counts, "scored")
     elif verdict.outcome is not Outcome.SUSPECTED and not verdict.is_underclaim:
@@ -464,6 +467,17 @@ def _find_underclaim_reward(state: CellState, sample: Sample) -> float | None:
     attempts = state.failed_attempts[False].get(sample.sample_id, {}).values()
     rewards = (each.underclaim_reward for each in attempts if each.underclaim_reward is not None)
     return min(rewards, default=None)
+
+
+def _is_underclaim_trusted(state: CellState, sample: Sample, reward: float) -> bool:
+    """A restart changes a verifier's ID, so any one may have reported `lenient_control_score`."""
+    if state.lenient_control_score is None or reward < state.lenient_control_score:
+        return True
+    return any(
+        state.verifiers[verifier_id].has_passed_low_score
+        for verifier_id, attempts in state.failed_attempts[False][sample.sample_id].items()
+        if attempts.underclaim_reward is not None and verifier_id in state.verifiers
+    )
 
 
 def _start_requested_audit(state: CellState, sample: Sample) -> None:
