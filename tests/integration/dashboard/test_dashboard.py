@@ -61,7 +61,7 @@ async def wait_for_metric(cluster, line):
 
     async def read_metrics():
         async with aiohttp.request("GET", url, headers=headers) as response:
-            return line in (text := await response.text()) and text
+            return line in (text := await response.text()).splitlines() and text
 
     return await poll_until(read_metrics)
 
@@ -188,7 +188,7 @@ async def test_page_opened_in_an_outage_has_the_figures_from_just_before_it(page
     for name in ("ledger-0", "ledger-1"):
         cluster.signal_process(name, signal.SIGSTOP)
     try:
-        await wait_for_metric(cluster, "rollex_cluster_has_quorum 0")
+        await wait_for_metric(cluster, "rollex_cluster_has_quorum 0.0")
         await page.goto(url)
         await expect(page.locator("#notice")).to_contain_text(re.compile(r"no quorum.*\d+ s old"))
         await expect(page.locator("#supply")).to_contain_text("version 3,")
@@ -305,6 +305,6 @@ async def test_the_admin_port_has_the_metrics_of_the_whole_cluster(cluster):
     assert not await find_health_problem(
         cluster.config, "127.0.0.1", cluster.admin_ports["dashboard"]
     )
-    text = await wait_for_metric(cluster, "rollex_cluster_has_quorum 1")
+    text = await wait_for_metric(cluster, "rollex_cluster_has_quorum 1.0")
     assert "rollex_cluster_version 1.0" in text
     assert f'rollex_cluster_samples{{state="consumed"}} {BATCH_SAMPLE_COUNT}.0' in text
