@@ -31,6 +31,8 @@ CELL_TIMEOUT_S, MIN_STALLED_STEP_S = 4.0, 30.0
 # A suspended move resumes within this time after its cause has ended.
 MOVE_RESUMPTION_S = 5.0
 MAX_SUSPENSION_COUNT = 3
+# A move has ended this many versions after its account's last sample and check have.
+MOVE_DELAY_VERSIONS = 2
 # A forfeit of credit shows as this many audits above the floor among so many consecutive samples.
 FORFEIT_AUDIT_COUNT, FORFEIT_SAMPLE_COUNT = 16, 60
 # After an audit that never ran, its worker has this audit rate for a secret number of samples.
@@ -372,15 +374,29 @@ class History:
             self.report_violation(
                 "C7", f"the move of {account} is suspended {len(used_indexes)} times"
             )
-        max_duration = max(trainer["max_context_lag"] for trainer in self.trainers.values()) + 2
+        self.check_move_duration(account, reads, suspensions, admission_times)
+
+    def check_move_duration(self, account, reads, suspensions, admission_times):
+        """Once the account's samples have expired, only its own pending checks delay the move."""
+        expiry_versions = max(trainer["max_context_lag"] for trainer in self.trainers.values()) + 1
         first = reads[0]
-        for read in reads:
-            if any(first["time"] < at_time < read["time"] for at_time in admission_times):
+        for index, read in enumerate(reads):
+            version = read["version"] or 0
+            if version < (first["version"] or 0) or any(
+                first["time"] < at_time < read["time"] for at_time in admission_times
+            ):
                 first = read
-            versions = first["version"] or 0, read["version"] or 0
+            due_version = version - MOVE_DELAY_VERSIONS
             is_suspended = find_overlap(suspensions, read["invoked_at"], read["time"]) is not None
-            if versions[1] - versions[0] > max_duration and not is_suspended:
-                self.report_violation("C7", f"{account} moves from {versions[0]} to {versions[1]}")
+            if is_suspended or due_version < (first["version"] or 0) + expiry_versions:
+                continue
+            due = next(e for e in reversed(reads[:index]) if (e["version"] or 0) <= due_version)
+            checks = [each for run in self.runs.values() for each in run.check_intervals[account]]
+            if find_overlap(checks, due["invoked_at"], read["time"]) is None:
+                detail = f"{account} moves from {first['version']} to {version} at {read['time']}"
+                self.report_violation("C7", f"{detail} without a pending check")
+            else:
+                self.counts["move_reads_with_pending_checks"] += 1
 
     def check_completed_moves(self):
         """After a move has succeeded, only its destination admits the account, until a restore."""
@@ -495,7 +511,8 @@ class Run:
             *(self.check_acknowledgements, self.check_versions, self.check_sessions),
             *(self.check_duplicate_refusals, self.check_ban_reports, self.check_weight_exports),
             *(self.check_suspicions, self.check_inconclusive_audits, self.check_kept_trust),
-            *(self.check_final_state, self.check_restore, self.measure_bans, self.measure_steps),
+            *(self.check_final_state, self.check_restore, self.check_audits_before_moves),
+            *(self.measure_bans, self.measure_steps),
         ):
             check()
 
@@ -675,7 +692,7 @@ class Run:
         scale = history.settings["verification.probation_count"]
         floor = history.settings.get("verification.min_audit_rate", 0.05)
         assigned_ids = {k for event in self.events["audits_assigned"] for k in event["sample_ids"]}
-        all_reveals = group_events(history.events["reveal"], "name")
+        all_reveals, self.drawn_ids = group_events(history.events["reveal"], "name"), set()
         for (name, _), reveals in group_events(self.events["reveal"], "name", "worker_id").items():
             account, all_times = reveals[0]["account"], [e["time"] for e in all_reveals[name]]
             bans, times = self.list_account_bans(account), [e["time"] for e in reveals]
@@ -696,6 +713,7 @@ class Run:
                     self.records.get(sample_id, {"state": "duplicate"})["state"] == "duplicate"
                 )
                 if is_drawn and end < math.inf and not is_check:
+                    self.drawn_ids.add(sample_id)
                     outcomes = "pass", "doubtful", "error"
                     drawn.append((reveal, end, self.find_verdict_time(sample_id, True, outcomes)))
                 if sample_id not in self.seals:
@@ -718,6 +736,55 @@ class Run:
                         and not history.may_be_lifted(name, earlier["time"], reveal["time"])
                     ):
                         self.report_violation("V3", f"{reveal} overtook the audit of {earlier}")
+
+    @cached_property
+    def check_intervals(self):
+        """By account, the intervals in which cell 0 had a pending audit or suspected rescore.
+
+        One ends at the reply to its first pass or failure, or else at its last assignment or
+        verdict. A drawn audit without any of those ends with its grace period.
+        """
+        last_times, end_times, suspicion_times = defaultdict(float), {}, {}
+        for event in self.events["audits_assigned"]:
+            last_times.update(((key, True), event["time"]) for key in event["sample_ids"])
+        for event in self.events["report_invoked"] + self.events["report_returned"]:
+            for sample_id, is_audit, outcome, *_ in event["verdicts"]:
+                key = sample_id, is_audit
+                last_times[key] = max(last_times[key], event["time"])
+                if outcome == "suspected":
+                    suspicion_times.setdefault(key, event["time"])
+                elif outcome in ("pass", "fail") and event["kind"] == "report_returned":
+                    end_times.setdefault(key, event["time"])
+        window = self.certain_window
+        for sample_id in self.drawn_ids:
+            last_version = self.reveals[sample_id]["segments"][0][0] + AUDIT_GRACE_VERSIONS
+            count = min(bisect_right(window.min_first_versions, last_version), len(window.times))
+            last_times.setdefault((sample_id, True), window.times[count - 1])
+        intervals = defaultdict(list)
+        for key, last_time in last_times.items():
+            (sample_id, is_audit), reveal = key, self.find_reveal(key[0], "")[1]
+            if reveal and sample_id < SAMPLE_IDS_PER_CELL and (is_audit or key in suspicion_times):
+                start = reveal["time"] if is_audit else suspicion_times[key]
+                start = max(start, self.restore["invoked_at"]) if self.restore else start
+                intervals[reveal["account"]].append((start, end_times.get(key, last_time)))
+        return intervals
+
+    def check_audits_before_moves(self):
+        """A machine enters another cell only after each of its assigned audits has a verdict."""
+        faults = self.history.events["fault"]
+        # The moves of 0.5.0 did not wait for audits.
+        start = max((f["time"] for f in faults if "upgrade" in f["description"]), default=-math.inf)
+        arrival_times = {}
+        for event in self.events["welcome"]:
+            if event["worker_id"] >= WORKER_IDS_PER_CELL:
+                arrival_times.setdefault(event["account"], event["time"])
+        for sample_id in {key for e in self.events["audits_assigned"] for key in e["sample_ids"]}:
+            reveal = sample_id < SAMPLE_IDS_PER_CELL and self.reveals.get(sample_id)
+            if reveal and reveal["time"] > start and reveal["account"] in arrival_times:
+                self.counts["audits_before_a_move"] += 1
+                arrived_at = arrival_times[reveal["account"]]
+                if not any(v[1] and v[0] < arrived_at for v in self.verdicts.get(sample_id, ())):
+                    self.report_violation("C7", f"a move ends during the audit of {reveal}")
 
     def list_seals_by_name(self):
         seals = defaultdict(list)

@@ -3,7 +3,13 @@
 import copy
 import math
 
-from checker import RAISED_AUDIT_RATE, SAMPLE_IDS_PER_CELL, History, check_history
+from checker import (
+    RAISED_AUDIT_RATE,
+    SAMPLE_IDS_PER_CELL,
+    WORKER_IDS_PER_CELL,
+    History,
+    check_history,
+)
 
 
 class MutationBuilder:
@@ -408,6 +414,51 @@ class MutationBuilder:
         arguments = ["account", "move", "--to", "1", self.reveal["account"]]
         later = self.create_command("move", self.end_time + 200, "", arguments=arguments, code=1)
         return "C7", removed, [*added, later]
+
+    def add_move_with_check(self, assignment_offsets, verdicts, account=None):
+        """Add a move and a sample's checks. A verdict is (offset_s, is_audit, outcome)."""
+        sample_id, start = SAMPLE_IDS_PER_CELL - 1, self.end_time
+        reveal = self.reveal | {
+            "sample_id": sample_id,
+            "account": account or self.reveal["account"],
+        }
+        added = [*self.add_move(1, 0)[1], reveal]
+        for offset in assignment_offsets:
+            added.append(
+                self.create_event("audits_assigned", start + offset, sample_ids=[sample_id])
+            )
+        for offset, is_audit, outcome in verdicts:
+            fields = {"verdicts": [[sample_id, is_audit, outcome, 0.0, ""]]}
+            for kind in ("report_invoked", "report_returned"):
+                added.append(self.create_event(kind, start + offset, **fields))
+        return "C7", [], added
+
+    def plant_move_after_passed_audit(self):
+        """The move lasts two more versions. A second verifier's late pass does not extend it."""
+        return self.add_move_with_check([0, 3], [(96.5, True, "pass"), (101, True, "pass")])
+
+    def plant_move_after_refuted_suspicion(self):
+        return self.add_move_with_check([], [(0, False, "suspected"), (96.5, False, "pass")])
+
+    def plant_move_during_abandoned_audit(self):
+        return self.add_move_with_check([0], [])
+
+    def plant_move_during_unsuspected_rescore(self):
+        return self.add_move_with_check([], [(101, False, "pass")])
+
+    def plant_move_during_audit_of_other_account(self):
+        return self.add_move_with_check([0], [(101, True, "pass")], account="other")
+
+    def plant_move_before_audit_verdict(self):
+        sample_id, fields = SAMPLE_IDS_PER_CELL - 1, {"account": self.reveal["account"]}
+        added = [
+            self.reveal | {"sample_id": sample_id},
+            self.create_event("audits_assigned", self.end_time, sample_ids=[sample_id]),
+            self.create_event(
+                "welcome", self.end_time + 1, worker_id=WORKER_IDS_PER_CELL, **fields
+            ),
+        ]
+        return "C7", [], added
 
     def plant_admission_during_move(self):
         return "C7", *self.add_move(0, 1)
