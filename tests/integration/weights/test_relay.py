@@ -169,6 +169,25 @@ async def test_ban_ends_a_stream_in_progress(
                 await asyncio.wait_for(response.read(), 20)
 
 
+@pytest.mark.parametrize("kind", ["rollex", "nginx"])
+async def test_relay_does_not_give_its_cached_answer_to_a_downstream_relay(
+    chain: VersionChain, kind: str, tmp_path: Path
+) -> None:
+    digest = chain.artifacts[0].file.index_digest
+    with contextlib.closing(PortReservations()) as ports:
+        port = ports.reserve_port()
+        upstream_url = f"http://{LOOPBACK}:{port}"
+        async with (
+            open_swarm(chain, WeightServiceOptions()) as swarm,
+            run_server(build_command(kind, port, swarm.url, tmp_path), port),
+        ):
+            tokens = [swarm.service.create_token(worker_id) for worker_id in (0, 1)]
+            for expected in ([200, 200], [200, 403]):
+                async with serve_relay(upstream_url) as url:
+                    assert [await fetch_status(url, digest, token) for token in tokens] == expected
+                swarm.service.banned_worker_ids.add(1)
+
+
 @mark_known_issue("a relay relies on its upstream's answer for `ACCESS_LIFETIME_S`")
 async def test_relay_refuses_a_worker_as_soon_as_it_is_banned(
     chain: VersionChain, monkeypatch: pytest.MonkeyPatch

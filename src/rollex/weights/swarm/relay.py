@@ -9,6 +9,7 @@ import logging
 import random
 import time
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Sequence
+from functools import partial
 from ssl import SSLContext
 from typing import TypeVar
 
@@ -127,7 +128,11 @@ class RelayService:
 
     def create_routes(self) -> list[web.RouteDef]:
         server = ChunkServer(
-            self._cache, self._pacer.send_bytes, self._check_token, MAX_STREAMS_PER_PROCESS
+            self._cache,
+            self._pacer.send_bytes,
+            self._check_token,
+            MAX_STREAMS_PER_PROCESS,
+            recheck_token=partial(self._check_token, uses_cache=False),
         )
         return server.create_routes()
 
@@ -142,11 +147,12 @@ class RelayService:
         await self._cache.close()
         await self._transport.close()
 
-    async def _check_token(self, token: str, index_digest: bytes) -> None:
+    async def _check_token(self, token: str, index_digest: bytes, uses_cache: bool = True) -> None:
         if time.monotonic() > self._valid_until:
             self._valid_until = time.monotonic() + ACCESS_LIFETIME_S
             self._valid_requests.clear()
-        if (is_listed := self._valid_requests.get((token, index_digest))) is None:
+        is_listed = self._valid_requests.get((token, index_digest))
+        if is_listed is None or not uses_cache:
             is_listed = await self._upstream.check_token(token, index_digest)
             self._valid_requests[token, index_digest] = is_listed
         if is_listed:

@@ -42,6 +42,8 @@ class ChunkServer:
     """Serves `source` through `send_body`, which applies the rate cap.
 
     `check_token` gets a request's token and index digest, and raises `RefusedError` to refuse it.
+    `recheck_token` does the same without a cache. It answers the access checks of relays, which
+    would otherwise add their `ACCESS_LIFETIME_S` to the age of a cached answer.
     """
 
     def __init__(
@@ -50,10 +52,12 @@ class ChunkServer:
         send_body: Callable[[Write, Bytes, Priority], Awaitable[None]],
         check_token: Callable[[str, bytes], Awaitable[None]],
         max_stream_count: int,
+        recheck_token: Callable[[str, bytes], Awaitable[None]] | None = None,
     ) -> None:
         self._source = source
         self._send_body = send_body
         self._check_token = check_token
+        self._recheck_token = recheck_token or check_token
         self._readers = Readers(max_stream_count)
 
     def create_routes(self) -> list[web.RouteDef]:
@@ -66,13 +70,13 @@ class ChunkServer:
         ]
 
     async def _handle_access_check(self, request: web.Request) -> web.Response:
-        _, index_digest = await self._authorize_request(request)
+        _, index_digest = await self._authorize_request(request, self._recheck_token)
         if LISTED_PARAMETER in request.query and index_digest in self._source.listed_digests:
             return web.Response(text=LISTED_PARAMETER, headers=_ACCESS_GRANTED)
         return web.Response(headers=_ACCESS_GRANTED)
 
     async def _handle_request(self, request: web.Request) -> web.StreamResponse:
-        worker_id, index_digest = await self._authorize_request(request)
+        worker_id, index_digest = await self._authorize_request(request, self._check_token)
         try:
             with self._readers.open_stream(worker_id):
                 index = await self._fetch_index(index_digest, worker_id)
@@ -82,13 +86,15 @@ class ChunkServer:
         except RefusedError as error:
             raise web.HTTPServiceUnavailable(headers=_UNCACHEABLE, text=error.detail) from error
 
-    async def _authorize_request(self, request: web.Request) -> tuple[int, bytes]:
+    async def _authorize_request(
+        self, request: web.Request, check_token: Callable[[str, bytes], Awaitable[None]]
+    ) -> tuple[int, bytes]:
         """Return the worker ID and the index digest of a request whose token is valid."""
         token = _get_token(request)
         index_digest = bytes.fromhex(request.match_info["digest"])
         try:
             worker_id = parse_worker_id(token)
-            await self._check_token(token, index_digest)
+            await check_token(token, index_digest)
         except RefusedError as error:
             raise web.HTTPForbidden(headers=_UNCACHEABLE, text=error.detail) from error
         except RollexError as error:
