@@ -11,4 +11,9 @@
 **Limits.** A restore cannot know the lost IDs, so it assumes fewer than 100,000 lost enrollments in a cell. The ranges of two restores of one backup overlap with a probability of about n / 450,000, for n enrollments after each.
 Restores stop skipping after 90 million IDs, which takes about 160 in succession. The lost ban of a new machine can be repeated only once it has returned.
 
-**Tests.** tests/unit/exchange/test_restored_worker_ids.py and tests/reproductions/operator/repeated_ban_names_another_machine.py.
+**Still open.** If those ranges overlap, an ID from the first restored run names another machine in the second, and `ban add` with it bans that machine. This was reproduced in the
+state machine, with chosen run IDs. Verifiers' bans and `ban report` use only the restored ledger, where each ID has one key.
+No complete fix exists without a clock: two restores of copies of one backup, on two new machines, have equal inputs. A file beside the node's directory would cover only restores on the
+same machine, and a wider range would leave fewer restores. Neither was built.
+
+**Tests.** tests/unit/exchange/test_restored_worker_ids.py, the expected failure for a second restore in tests/integration/known_issues/test_restores.py, and tests/reproductions/operator/repeated_ban_names_another_machine.py.

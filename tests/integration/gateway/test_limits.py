@@ -34,6 +34,7 @@ from rollex.protocol.operations import AttachSession
 from rollex.protocol.queries import GetPosition, LedgerPosition
 from rollex.protocol.samples import SampleState, get_page_index
 from rollex.protocol.signing import sign_challenge, sign_commitment
+from tests.support.known_issues import mark_known_issue
 from tests.support.volunteers import INVITE_TOKEN, cancel_task, open_memory_cluster
 from tests.support.waiting import wait_until
 
@@ -186,6 +187,37 @@ async def test_waiting_retries_share_the_read_of_their_archive_page(cluster, soc
             reasons[reply.sample_id] = reply.reason
     assert reasons == {key: Reason.STALE if key % 2 else Reason.UNKNOWN_LEASE for key in sample_ids}
     assert read_pages == [{0}, {0}, {1}]
+
+
+@mark_known_issue("one interval covers all waiting requests for an archive page")
+async def test_each_request_for_an_archived_sample_takes_one_interval(cluster, socket, monkeypatch):
+    interval_count, are_retries_waiting, sleep = 0, asyncio.Event(), asyncio.sleep
+
+    async def count_intervals(delay, *arguments):
+        nonlocal interval_count
+        if delay is not submissions._ARCHIVE_READ_INTERVAL_S:
+            return await sleep(delay, *arguments)
+        interval_count += 1
+        return await are_retries_waiting.wait()
+
+    async def read_no_samples(_ledger, _blobs, sample_ids, _decode):
+        return [None] * len(sample_ids)
+
+    monkeypatch.setattr(asyncio, "sleep", count_intervals)
+    monkeypatch.setattr(submissions, "_ARCHIVE_READ_INTERVAL_S", object())
+    monkeypatch.setattr(submissions, "read_samples", read_no_samples)
+    cluster.state.archived_pages[0] = digest = bytes(32)
+    signature = sign_commitment(await attach_worker(cluster, socket), digest)
+    pending_ids = set(range(1, 21))
+    for sample_id in pending_ids:
+        commit = Commit(sample_id, 0, 0, 0, digest, digest, signature)
+        await socket.send_bytes(msgspec.msgpack.encode(commit))
+    await exchange_message(socket, Demand(0, 0, 0), Grant)
+    are_retries_waiting.set()
+    while pending_ids:
+        if isinstance(reply := decode_gateway_message(await socket.receive_bytes()), Refusal):
+            pending_ids.discard(reply.sample_id)
+    assert interval_count == 20
 
 
 async def test_retry_is_not_answered_from_the_next_run(cluster, socket, monkeypatch):

@@ -1,8 +1,12 @@
-"""False log-probabilities that the group comparison does not select for re-execution."""
+"""False log-probabilities that the group comparison misses, and freely chosen switches."""
+
+import contextlib
 
 from rollex.learner.group_comparison import GroupComparison
+from rollex.protocol.errors import RefusedError
 from rollex.protocol.segments import Segment
 from tests.support.known_issues import mark_known_issue
+from tests.unit.exchange.test_segments import lease_and_publish
 from tests.unit.learner.test_group_comparison import create_sample, select_suspects
 
 
@@ -22,3 +26,14 @@ def test_raised_tolerance_does_not_hide_an_error_from_a_single_other_worker():
         ]
     )
     assert comparison.select_suspects([create_sample(2), create_sample(3, errors=0.2)])
+
+
+@mark_known_issue("no commitment fixes the position before the worker generates the sample")
+def test_ledger_accepts_only_one_switch_position_for_a_lease():
+    accepted_positions = []
+    for position in (25, 50, 75):
+        _, volunteer, [lease] = lease_and_publish(1)
+        with contextlib.suppress(RefusedError):
+            volunteer.submit_segments(lease, {0: position, 1: 100 - position})
+            accepted_positions.append(position)
+    assert len(accepted_positions) <= 1

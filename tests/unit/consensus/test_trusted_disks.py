@@ -1,5 +1,7 @@
 """The return of the third node, after the other two have resumed with `--trust-disk`."""
 
+import contextlib
+
 import msgspec
 import pytest
 from msgspec.structs import replace
@@ -9,6 +11,7 @@ from rollex.consensus.log import Position, Snapshot
 from rollex.consensus.messages import ProbeReply
 from rollex.consensus.state import InconsistentLogError
 from tests.simulation.disk import SimulatedDisk
+from tests.support.known_issues import mark_known_issue
 from tests.unit.consensus.test_scenarios import STEP_MS, Nodes
 from tests.unit.consensus.test_storage import open_storage
 
@@ -129,6 +132,25 @@ def test_third_node_saves_an_entry_whose_commit_it_had_not_recorded(
     record = msgspec.msgpack.decode(path.read_bytes(), type=Record)
     assert record.entries[-1].command == b"lost"
     assert str(path) in caplog.text
+
+
+@pytest.mark.parametrize(
+    "lost_count", [2, pytest.param(1, marks=mark_known_issue("the next write records a commit"))]
+)
+def test_third_node_stops_if_any_committed_entry_was_lost(lost_count):
+    nodes = Nodes()
+    nodes.commit(b"first")
+    old_image = nodes.disks[nodes.b].image.clone()
+    nodes.kill(nodes.c)
+    if not all(nodes.commit(b"lost") for _ in range(lost_count)):
+        pytest.fail("two nodes did not commit")
+    nodes.kill(nodes.a, nodes.b)
+    nodes.disks[nodes.b].image = old_image
+    resume_with_trusted_disks(nodes, nodes.b, nodes.c)
+    nodes.start(nodes.a)
+    with contextlib.suppress(InconsistentLogError):
+        nodes.run_for(5000)
+        raise AssertionError("the third node has rejoined")
 
 
 def test_trusted_nodes_resume_although_the_lost_node_had_answered():
