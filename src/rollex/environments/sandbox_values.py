@@ -40,7 +40,7 @@ _VIEW_METHODS: dict[type, str] = {
     type({}.values()): "values",
     type({}.items()): "items",
 }
-_CLOCK_FIELDS = ("hour", "minute", "second", "microsecond", "tzinfo")
+_CLOCK_FIELDS = ("hour", "minute", "second", "microsecond", "tzinfo", "fold")
 # The parts of each immutable type, and the function that takes them.
 _VALUE_TYPES: dict[type, tuple[Callable[[Any], Any], Callable[..., object]]] = {
     tuple: (iter, lambda *items: items),
@@ -53,8 +53,14 @@ _VALUE_TYPES: dict[type, tuple[Callable[[Any], Any], Callable[..., object]]] = {
     Fraction: (Fraction.as_integer_ratio, Fraction),
     Decimal: (lambda value: [str(value)], Decimal),
     date: (operator.attrgetter("year", "month", "day"), date),
-    time: (operator.attrgetter(*_CLOCK_FIELDS), time),
-    datetime: (operator.attrgetter("year", "month", "day", *_CLOCK_FIELDS), datetime),
+    time: (
+        operator.attrgetter(*_CLOCK_FIELDS),
+        lambda *parts: time(*parts[:-1]).replace(fold=parts[-1]),
+    ),
+    datetime: (
+        operator.attrgetter("year", "month", "day", *_CLOCK_FIELDS),
+        lambda *parts: datetime(*parts[:-1]).replace(fold=parts[-1]),
+    ),
     timedelta: (operator.attrgetter("days", "seconds", "microseconds"), timedelta),
     timezone: (operator.methodcaller("__getinitargs__"), timezone),
     type({}.keys()): (iter, lambda *keys: dict.fromkeys(keys).keys()),

@@ -172,6 +172,12 @@ def test_an_object_keeps_its_name_and_base_class(sandbox, program, tests):
     check_plain_reward(sandbox, program, tests, 1)
 
 
+@pytest.mark.parametrize("value", ["time(1, 30, fold=1)", "datetime(2020, 11, 1, 1, 30, fold=1)"])
+def test_a_time_keeps_its_fold(sandbox, value):
+    program = f"from datetime import *\nf = lambda: {value}"
+    check_plain_reward(sandbox, program, "assert f().fold == 1", 1)
+
+
 @pytest.mark.parametrize(
     ("program", "tests"),
     [
