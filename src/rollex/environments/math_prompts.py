@@ -25,7 +25,8 @@ _ROUNDING_REQUEST = re.compile(r"(?i)\b(?:to the nearest|decimal places?|signifi
 # A request, and then a formula or the plain text up to the next word.
 _REQUESTED_EXPRESSION = re.compile(
     r"\b(?:(?i:find|compute|determine|evaluate|calculate|what is|solve(?: for)?|simplify|expand)"
-    r"|Factor)(?: (?:the|all)(?: (?!for |at |over )\w+){0,3}? values? of)?"
+    r"|Factor|(?i:rationali[sz]e the denominator(?: of| in)?))"
+    r"(?: (?:the|all)(?: (?!for |at |over )\w+){0,3}? values? of)?"
     r"(?: the(?: following)?(?: (?:expression|product|sum|equation))?)?:?\s+"
     r"(?:\$+([^$]{1,100})\$|\\[(\[](.{1,100}?)\\[)\]]"
     rf"|((?:(?:{FUNCTION_NAME}|sqrt|pi)(?![a-z])|"

@@ -160,6 +160,10 @@ def test_a_request_to_evaluate_needs_an_evaluated_answer(expected, reference, an
 
 
 @pytest.mark.xfail(strict=True, reason="only a rational reference has a canonical form")
+def test_a_rewritten_question_is_not_an_expansion():
+    check_rewards(0, "x^2+2x+1", format_boxes("(x+1)(x+1)"), "Expand $(x+1)^2$.")
+
+
 def test_a_reordered_question_is_not_an_expansion():
     check_rewards(0, "x^2+2x+1", format_boxes("(1+x)^2"), "Expand $(x+1)^2$.")
 
@@ -253,3 +257,53 @@ def test_set_builder_notation_equals_its_interval(expected, reference, answer):
 )
 def test_plain_text_is_read_like_latex_in_questions_too(expected, reference, answer, prompt):
     check_rewards(expected, reference, format_boxes(answer), prompt)
+
+
+@pytest.mark.parametrize(
+    ("prompt", "reference", "copy"),
+    [
+        (r"Simplify $\frac{x^2-1}{x-1}$.", "x+1", "(x² - 1)/(x - 1)"),
+        (r"Simplify $\frac{6}{\sqrt{3}}$.", r"2\sqrt{3}", "6/√3"),
+        (r"Simplify $1-\sin^2 x$.", r"\cos^2 x", "1 - sin^2(x)"),
+        (r"Simplify $e^{2\ln x}$.", "x^2", "e^(2 ln x)"),
+        (r"Evaluate $\tan 75^\circ$.", r"2+\sqrt3", "tan(75°) ≈ 9"),
+        ("Evaluate $8^{2/3}$.", "4", "8^(2/3)"),
+        ("Evaluate $5^{-2}$.", r"\frac{1}{25}", "5^(-2)"),
+        (r"Rationalize the denominator of $\frac{6}{\sqrt3}$.", r"2\sqrt3", r"\frac{6}{\sqrt3}"),
+    ],
+)
+def test_a_copied_question_scores_zero_with_any_brackets(prompt, reference, copy):
+    check_rewards(0, reference, format_boxes(copy), prompt)
+
+
+@pytest.mark.parametrize(
+    ("reference", "answer", "wrong_answer"),
+    [
+        ("-0.544", "sin(10) = -0.544", "sin(20) = -0.544"),
+        (r"\frac12", r"\sin{30} = 0.5", r"\sin{60} = 0.5"),
+        (r"\frac12", "sin 30 = 1/2", "sin 60 = 1/2"),
+        (r"\frac13", "0.333...", "0.333"),
+        (r"\frac16", r"0.1666\ldots", "0.161616…"),
+        (r"-\frac{14}{11}", "-1.272727...", "1.272727..."),
+        ("0.333", "0.333...", "0.444..."),
+        (r"\begin{pmatrix}1&2\\3&-4\end{pmatrix}", "[[1, 2], [3, -4]]", "[[1, 3], [2, -4]]"),
+    ],
+)
+def test_ambiguous_notation_has_each_of_its_readings(reference, answer, wrong_answer):
+    check_rewards(1, reference, [*format_boxes(answer), f"#### {answer}"])
+    check_rewards(0, reference, [*format_boxes(wrong_answer), f"#### {wrong_answer}"])
+
+
+def test_cfrac_is_an_evaluated_number():
+    check_rewards(1, r"\dfrac54", format_boxes(r"\cfrac{5}{4}"), r"Compute $\frac34 + \frac12$.")
+
+
+@pytest.mark.xfail(strict=True, reason="the notation is not rewritten")
+@pytest.mark.parametrize("answer", [r"\nicefrac{5}{4}", "5/4 (or 1.25)"])
+def test_any_notation_of_a_fraction_is_read(answer):
+    check_rewards(1, r"\dfrac54", format_boxes(answer), r"Compute $\frac34 + \frac12$.")
+
+
+@pytest.mark.xfail(strict=True, reason="a quotient counts as an evaluated number")
+def test_a_rewritten_division_is_not_evaluated():
+    check_rewards(0, r"\frac23", format_boxes("(1/2)/(3/4)"), r"Compute $\frac12 \div \frac34$.")
