@@ -169,6 +169,26 @@ def test_failed_backups_evict_only_a_backup_that_is_not_running():
         harness.apply(RecordBackup(2, 24, is_complete=True))
 
 
+@pytest.mark.parametrize("outcome", ["failed", "running", "copied", "failed under 0.5.0"])
+def test_later_backups_release_only_the_checkpoints_of_a_failed_one(outcome):
+    retention = RetentionSettings(keep_checkpoint_every_versions=10, kept_checkpoint_count=1)
+    harness = CheckpointHarness(4 if "0.5.0" in outcome else RULES_VERSION, retention=retention)
+    harness.is_external = True
+    harness.publish(15)
+    harness.apply(RecordBackup(1, 24, is_complete=False))
+    if outcome == "copied":
+        harness.apply(RecordBackup(1, 24, is_complete=False, is_copied=True))
+    harness.rules_version = RULES_VERSION
+    if outcome != "running":
+        harness.apply(EndStaging(1))
+    uris = {"checkpoint 0-10", "checkpoint 0-15"}
+    for backup_id in (2, 3, 4):
+        harness.publish(10)
+        assert uris <= list_needed_uris(harness)
+        record_backup(harness, backup_id, kept_count=2)
+    assert uris & list_needed_uris(harness) == (set() if "failed" in outcome else uris)
+
+
 def test_failed_backups_do_not_evict_one_whose_completion_was_lost():
     harness = CheckpointHarness()
     harness.is_external = True

@@ -30,6 +30,7 @@ def record_backup(
         state.complete_backups = dict([*complete.items()][-command.kept_count :])
         if rules_version >= 5:
             state.kept_backup_count = command.kept_count
+            _merge_failed_backups(state, command.backup_id, running_ids)
     elif not command.is_complete:
         state.backup_count += 1
         started[command.backup_id] = state.checkpoint
@@ -81,6 +82,17 @@ def list_needed_checkpoints(state: RootState, _query: ListNeededCheckpoints) -> 
     named = (*state.complete_backups.values(), *state.started_backups.values(), state.checkpoint)
     others = chain.from_iterable(state.backup_checkpoints.values())
     return list(dict.fromkeys(filter(None, (*others, *_list_kept_checkpoints(state), *named))))
+
+
+def _merge_failed_backups(state: RootState, backup_id: int, running_ids: Container[int]) -> None:
+    """List their checkpoints only for as long as those of the complete backup `backup_id`.
+
+    Not shorter: a start that 0.5.0 recorded may belong to a whole backup whose completion was lost.
+    """
+    for key in [*state.started_backups]:
+        if key not in running_ids and key not in state.copied_backup_ids:
+            checkpoints = (state.started_backups.pop(key), *state.backup_checkpoints.get(key, ()))
+            _add_backup_checkpoints(state, backup_id, filter(None, checkpoints))
 
 
 def _list_kept_checkpoints(state: RootState) -> list[Checkpoint]:
