@@ -9,6 +9,7 @@ Three runs trained on 685, 1,053 and 1,859 wrong rewards. A fourth had none, bec
 
 **Fix.** The record stays. An underclaim with that score or more counts only if a verifier process that scored it has passed a lower score since the last such exit.
 Two runs of the same case had no wrong reward. Status, which said `ok` while underclaims were queued again, now says `degraded` and names the cause.
+A verifier that finds itself too high while it refutes an overclaim now sets the record too.
 
 **Rejected.** Letting only a verifier that registered after the exit clear the record fails when the healthy peer restarts, or the operator adds one.
 If the faulty verifier never returns, it would also leave the peer distrusted.

@@ -240,7 +240,7 @@ class ReportVerdicts(Command[None]):
     failed_control_score: float | None = None
     # With either of those: it exits only because it found no control, which shows no new fault.
     has_no_controls: bool = False
-    # The verifier exits because it gave this score above a claim, and its controls' scores rose.
+    # The verifier exits because its controls with rewards below this score now score higher.
     lenient_control_score: float | None = None
 
 

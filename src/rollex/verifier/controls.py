@@ -68,7 +68,7 @@ class _Search:
     max_control_count: int = _MAX_CONTROL_COUNT
     # If set, only this many candidates are read, all from the first range of IDs that has any.
     max_candidate_count: int | None = None
-    # The workers of the candidates whose payloads are deleted.
+    # The workers of the candidates whose payloads or weights are deleted.
     deleted_worker_ids: set[int] = field(default_factory=set)
 
 
@@ -123,6 +123,8 @@ class Controls:
         # By encoded environment.
         self._last_searches: dict[bytes, _SearchResult] = {}
         self._search_lock = asyncio.Lock()
+        # Separate, because checks that hold a slot wait for `_search_lock`.
+        self._pending_search_lock = asyncio.Lock()
         self._ledger = ledger
         self._blobs = blobs
         self._runner = runner
@@ -148,7 +150,14 @@ class Controls:
                 return None
             return abs(sample.version - failed.version) + len(sample.segments)
 
-        search = _Search(lambda sample: rank_sample(sample) if sample.is_reexecuted else None)
+        def rank_passed_sample(sample: Sample) -> float | None:
+            if not sample.is_reexecuted:
+                return None
+            if (rank := rank_sample(sample)) is None:
+                search.deleted_worker_ids.add(sample.worker_id)
+            return rank
+
+        search = _Search(rank_passed_sample)
         check = _ControlCheck(
             partial(self._find_controls, failed, search),
             _Search(rank_sample, deleted_worker_ids=search.deleted_worker_ids),
@@ -225,6 +234,7 @@ class Controls:
         if (detail := await self._find_lenient_scores(disputed, passed.reward)) is None:
             self._next_refutation_check_at = time.monotonic() + _REFUTATION_CHECK_INTERVAL_S
             return passed
+        await self._report_lenient_score(passed.reward)
         return replace(create_verdict(disputed, False, Outcome.ERROR, detail), is_too_lenient=True)
 
     async def check_underclaim(self, sample: Sample, score: float) -> None:
@@ -233,13 +243,16 @@ class Controls:
             return
         # An underclaim bans nobody and can recur, so its search must be short and rare.
         if detail := await self._find_lenient_scores(sample, score, _PAYLOADS_PER_READ):
-            # The controls may be deleted during the restart.
-            with suppress(RollexError):
-                report = ReportVerdicts(self._verifier_id, [], lenient_control_score=score)
-                await self._ledger.submit(report, timeout_s=_REPORT_TIMEOUT_S)
+            await self._report_lenient_score(score)
             raise MachineFaultError(f"sample {sample.sample_id}: {detail}")
         duration_s = time.monotonic() - started_at
         self._next_underclaim_check_at = started_at + _SEARCH_REUSE_RATIO * duration_s
+
+    async def _report_lenient_score(self, score: float) -> None:
+        """The controls may be deleted during the restart."""
+        with suppress(RollexError):
+            report = ReportVerdicts(self._verifier_id, [], lenient_control_score=score)
+            await self._ledger.submit(report, timeout_s=_REPORT_TIMEOUT_S)
 
     async def _find_lenient_scores(
         self, disputed: Sample, score: float, max_candidate_count: int | None = None
@@ -286,7 +299,7 @@ class Controls:
             has_deleted_controls = bool(check.pending_search.deleted_worker_ids)
             if is_required or controls or (has_deleted_controls and not has_earlier_pass):
                 # If `check.slot` is None, the caller holds a slot that the queued searches need.
-                async with self._search_lock if check.slot else nullcontext():
+                async with self._pending_search_lock if check.slot else nullcontext():
                     if has_new_pass():
                         return True
                     controls = await self._find_pending_controls(failed, check.pending_search)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from functools import partial
 from unittest.mock import AsyncMock, Mock
 
@@ -297,6 +298,35 @@ async def test_lasting_fault_on_the_only_verifier_bans_nobody():
         assert not cluster.state.bans
 
 
+async def decide_first_sample(verifier_count, **results):
+    """Return a run's first sample once verifiers that share `results` have decided it."""
+    async with (
+        open_memory_cluster(verification=ALL_AUDITS) as cluster,
+        contextlib.AsyncExitStack() as stack,
+    ):
+        for _ in range(verifier_count):
+            await stack.enter_async_context(run_scripted_verifier(cluster, **results))
+        await wait_until(lambda: len(cluster.state.verifiers) == verifier_count)
+        await cluster.add_volunteer().submit_samples()
+        await wait_until(lambda: count_decided_samples(cluster.state))
+        return cluster.state.samples[1]
+
+
+@mark_known_issue("no sample has passed, so the reports equal correct verifiers' on a forgery")
+@pytest.mark.parametrize(
+    ("verifier_count", "check", "result"),
+    [
+        (1, "audits", Comparison(Agreement.DOUBTFUL)),
+        (1, "scores", Score(-1.0)),
+        (2, "audits", MISMATCH),
+        (2, "scores", Score(-1.0)),
+    ],
+)
+async def test_fault_that_is_as_old_as_the_run_costs_no_sample(verifier_count, check, result):
+    sample = await decide_first_sample(verifier_count, **{check: [result] * 1000})
+    assert sample.state is SampleState.VERIFIED
+
+
 @pytest.mark.parametrize("agreement", [Agreement.MATCH, Agreement.DOUBTFUL])
 async def test_verifier_that_detects_no_forgery_refutes_no_mismatch(agreement):
     async with (
@@ -343,6 +373,7 @@ async def test_verifier_whose_scores_are_too_high_refutes_no_overclaim(monkeypat
             await volunteer.submit_samples()
             await wait_until(lambda: not state.state_counts[SampleState.ACKNOWLEDGED])
         assert state.bans
+        assert state.lenient_control_score == 1.0
 
 
 @mark_known_issue("a scorer that is too high only for the disputed answer passes its controls")
@@ -841,6 +872,30 @@ async def test_only_verifier_that_is_briefly_too_high_gives_no_wrong_reward():
         assert cluster.state.samples[1].reward != 2.0
 
 
+@mark_known_issue("no control fails, so their reports equal correct verifiers' on an underclaim")
+async def test_two_verifiers_that_are_too_high_give_no_wrong_reward():
+    sample = await decide_first_sample(2, scores=[Score(2.0)] * 1000)
+    assert sample.reward != 2.0
+
+
+@mark_known_issue("one verifier scores each sample, and workers claim no such score")
+async def test_wrong_score_of_a_nondeterministic_scorer_is_no_reward(monkeypatch):
+    monkeypatch.setattr(SyntheticEnvironment, "is_deterministic", False)
+    sample = await decide_first_sample(2, scores=[Score(2.0)])
+    assert sample.reward != 2.0
+
+
+@mark_known_issue("one verifier scores each sample, and its score equals the claim")
+async def test_wrong_score_that_a_forger_claims_is_no_reward(monkeypatch):
+    # The first score is the worker's claim, and the later ones are correct.
+    scores = iter([Score(2.0)])
+    monkeypatch.setattr(
+        SyntheticEnvironment, "score_completion", lambda *_: next(scores, Score(0.0))
+    )
+    sample = await decide_first_sample(2, scores=[Score(2.0)])
+    assert sample.reward != 2.0
+
+
 @pytest.mark.parametrize(
     "repeat_results",
     [[Score(1.0)], [Score(0.0), Score(1.0)], [FingerprintChangedError(b"new", b"old")]],
@@ -997,3 +1052,55 @@ async def test_verifier_that_was_too_high_is_not_believed_after_its_peers_pass(m
             await volunteer.submit_samples()
             await wait_until(lambda: len(scores) < 9980 or count_decided_samples(state) == 3)
         assert state.samples[volunteer.acknowledged_ids[-1]].reward != 2.0
+
+
+async def expire_controls(cluster, worker_count=3):
+    """Leave one passed audit whose weights have expired, and a pending sample of each worker."""
+    state = cluster.state
+    async with run_scripted_verifier(cluster):
+        await cluster.add_volunteer().submit_samples()
+        await wait_until(lambda: count_decided_samples(state))
+    async for _ in cluster.learner.stream_batches():
+        pass
+    while 0 in state.weights_hashes:
+        await cluster.publish_versions()
+    await cluster.ledger.advance_time(6)
+    for _ in range(worker_count):
+        await cluster.add_volunteer().submit_samples()
+
+
+@pytest.mark.parametrize("is_faulty", [False, True])
+async def test_pending_samples_replace_controls_whose_weights_have_expired(monkeypatch, is_faulty):
+    async def verify_payloads(_runner, _weights, jobs, _payloads):
+        match = Comparison(Agreement.MATCH)
+        return [MISMATCH if is_faulty or job.sample_id != honest_id else match for job in jobs]
+
+    async with open_memory_cluster(verification=ALL_AUDITS, min_batch_samples=1) as cluster:
+        await expire_controls(cluster)
+        honest_id = max(cluster.state.audits)
+        monkeypatch.setattr(ScriptedRunner, "verify_payloads", verify_payloads)
+        async with run_scripted_verifier(cluster) as task:
+            await wait_until(lambda: task.done() or len(cluster.state.bans) >= 2)
+            assert len(cluster.state.bans) == (0 if is_faulty else 2)
+            assert not is_faulty or "would ban honest workers" in str(task.exception())
+
+
+@mark_known_issue("the audit repeats its search for controls in the only slot")
+async def test_audit_whose_pending_controls_fail_does_not_block_rescores(monkeypatch):
+    monkeypatch.setattr("rollex.verifier.controls._CONTROL_WAIT_TIMEOUT_S", math.inf)
+    async with open_memory_cluster(verification=ALL_AUDITS, min_batch_samples=1) as cluster:
+        await expire_controls(cluster)
+        async with run_scripted_verifier(cluster, audits=[MISMATCH] * 1000):
+            await wait_until(lambda: cluster.state.suspicions)
+            await (volunteer := cluster.add_volunteer()).submit_samples()
+            sample = cluster.state.samples[volunteer.acknowledged_ids[-1]]
+            assert await is_true_within(lambda: sample.reward is not None, timeout_s=3)
+
+
+@mark_known_issue("one failed pending control may be a second forger's")
+async def test_faulty_verifier_with_one_pending_control_bans_nobody():
+    async with open_memory_cluster(verification=ALL_AUDITS, min_batch_samples=1) as cluster:
+        await expire_controls(cluster, worker_count=2)
+        async with run_scripted_verifier(cluster, audits=[MISMATCH] * 1000) as task:
+            await wait_until(lambda: task.done() or cluster.state.bans)
+            assert not cluster.state.bans

@@ -206,13 +206,16 @@ async def test_search_continues_after_a_lost_archive_page(monkeypatch):
 
 
 @pytest.mark.parametrize(
-    "has_honest_sample",
+    ("has_honest_sample", "is_audit"),
     [
-        True,
-        pytest.param(False, marks=mark_known_issue("each confirmation runs its own search")),
+        (True, True),
+        (True, False),
+        pytest.param(False, True, marks=mark_known_issue("each confirmation runs its own search")),
     ],
 )
-def test_queued_searches_for_pending_controls_do_not_delay_bans(monkeypatch, has_honest_sample):
+def test_queued_searches_for_pending_controls_do_not_delay_bans(
+    monkeypatch, has_honest_sample, is_audit
+):
     """Two forgers have 200 overclaims each, and a read of samples takes 50 ms of virtual time."""
     rows = [DELETED | {"worker_id": 1}] + [PENDING | {"worker_id": 2}] * has_honest_sample
     rows += [FORGED | {"worker_id": 3}] * 200 + [FORGED | {"worker_id": 4}] * 200
@@ -248,9 +251,12 @@ def test_queued_searches_for_pending_controls_do_not_delay_bans(monkeypatch, has
         async with slot:
             confirmed_worker_ids.add(sample.worker_id)
 
-    async def confirm_audit():
+    async def confirm_in_slot():
         async with slot:
-            await subject.check_policy(samples[-1], Mock(), checks)
+            if is_audit:
+                await subject.check_policy(samples[-1], Mock(), checks)
+            else:
+                await subject.check_scorer(samples[-1], 0.0, checks)
 
     with closing(VirtualLoop(world)) as loop:
         monkeypatch.setattr(controls, "time", Mock(monotonic=loop.time))
@@ -258,6 +264,6 @@ def test_queued_searches_for_pending_controls_do_not_delay_bans(monkeypatch, has
             loop.create_task(confirm_overclaim(sample))
         # The first search for pending controls is now running, and the others are queued.
         world.run_for(200)
-        loop.create_task(confirm_audit())
+        loop.create_task(confirm_in_slot())
         world.run_for(20_000)
     assert confirmed_worker_ids == {3, 4}
