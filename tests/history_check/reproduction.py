@@ -12,7 +12,9 @@ import uvloop
 from scenario import Scenario
 
 
-def run_reproduction(check_scenario, cell_count=1, run_settings=(), trainer_options=()):
+def run_reproduction(
+    check_scenario, cell_count=1, run_settings=(), trainer_options=(), timeout_s=600
+):
     """`check_scenario(scenario, is_control)` returns (expected, got). Exit 1 if they differ."""
 
     async def run_scenario(directory):
@@ -20,7 +22,7 @@ def run_reproduction(check_scenario, cell_count=1, run_settings=(), trainer_opti
         for signal_number in (signal.SIGINT, signal.SIGTERM):
             loop.add_signal_handler(signal_number, asyncio.current_task().cancel)
         arguments = directory, base_port, cell_count, run_settings, trainer_options
-        async with asyncio.timeout(600), Scenario(*arguments) as scenario:
+        async with asyncio.timeout(timeout_s), Scenario(*arguments) as scenario:
             return await check_scenario(scenario, "--control" in sys.argv)
 
     try:
