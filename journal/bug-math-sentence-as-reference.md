@@ -9,6 +9,6 @@ of over 64 bits in any field raised `OverflowError` without the row's line.
 
 **Fix.** `\framebox` is a box. A `solution` that is a capitalized sentence of four words or more, with a full stop and no marker, is skipped with its line. The large integer is refused with its line.
 
-**Failed attempt.** The first version also skipped "The answer is 42.", as another independent model tester showed.
+**Failed attempt.** The first version also skipped "The answer is 42.", as another independent model tester showed. A third saw that a comma after the first word hid a sentence.
 
 **Tests.** `test_a_sentence_in_the_solution_field_is_no_reference` and `test_a_column_that_cannot_be_stored_is_refused_with_its_line` in tests/unit/environments/test_math_problems.py.

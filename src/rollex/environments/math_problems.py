@@ -35,7 +35,7 @@ RULES_VERSION = 4
 CORRECTNESS = "correctness"
 DEFAULT_INSTRUCTION = 'Think step by step, and give the final answer after "####".'
 _PROMPT_FIELDS = ("prompt", "question", "problem")
-_SENTENCE = re.compile(r"[A-Z][a-z]+(?: \S+){3}")
+_SENTENCE = re.compile(r"[A-Z][a-z]+(?:,(?= [a-z]+ ))?(?: \S+){3}")
 _INTEGER_PAIR = re.compile(r"[-+]?\d+,\d+")
 
 

@@ -362,13 +362,16 @@ def test_parquet_may_have_a_column_of_nanoseconds(tmp_path, column_type):
 def test_a_sentence_in_the_solution_field_is_no_reference(tmp_path, caplog):
     solutions = [
         "Adding both numbers gives a total of 7.",
+        "Therefore, she has 42 apples left.",
         r"It is $\framebox{8}$.",
         "9",
         "no solution",
+        "Red, green, and blue.",
     ]
     path = write_rows(tmp_path / "math.jsonl", [{"problem": "?", "solution": s} for s in solutions])
     problems = MathEnvironment(path).load_problems()
-    assert [problem.reference["answer"] for problem in problems] == ["8", "9", "no solution"]
+    answers = [problem.reference["answer"] for problem in problems]
+    assert answers == ["8", "9", "no solution", "Red, green, and blue."]
     assert "is a sentence" in caplog.text
 
 
