@@ -10,3 +10,6 @@ the original failure is inferred.
 **Fix.** The deadline moves by the time that its timer fires late, beyond 0.5 s.
 
 **Test.** `test_pause_of_the_learner_is_no_stall_of_its_read` in that file.
+
+**Incomplete fix.** An independent model tester of the clients paused a trainer 20 times, and it suspended a healthy cell 14 times: a call's timeout also counted the pause.
+That timeout is now four intervals, of which a pause uses up one (tests/unit/learner/test_cell_link.py).

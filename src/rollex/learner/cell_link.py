@@ -40,6 +40,7 @@ _MIN_READ_BYTES_PER_S = 2e6
 # The event loop's clock may count whole milliseconds.
 _MIN_READ_DURATION_S = 0.001
 _POLL_INTERVAL_S = 0.1
+_WAIT_COUNT = 4
 
 
 class CellLink:
@@ -192,7 +193,10 @@ class CellLink:
             if self._late_answer_count > 1:
                 self._set_timeout(max(self._timeout_s, 2 * timeout_s))
 
-        await asyncio.wait([call], timeout=timeout_s)
+        # A pause of this process uses up only one of the intervals.
+        for _ in range(_WAIT_COUNT):
+            if (await asyncio.wait([call], timeout=timeout_s / _WAIT_COUNT))[0]:
+                break
         if (result := _get_result(call) if call.done() else None) is None:
             self._suspend(call, handle_late_result)
         return result
