@@ -7,9 +7,16 @@
 **Cause.** [An earlier fix](bug-math-plain-text-notation.md) kept brackets when it searched the answer for the question, and plain text needs brackets where LaTeX has braces.
 It also read a bare multiple of 5 only in degrees.
 
-**Fix.** A side with the question's symbols in any order, apart from brackets, is a copy, unless the reference has those symbols too. "Rationalize the denominator" is a request.
-Degrees are a second reading of an answer, as are a periodic `0.333...` and a nested list as a matrix.
+**Fix.** A side that only adds brackets to the question is a copy, unless the reference has the same symbols. "Rationalize the denominator" is a request.
 
-**Cost.** One more comparison for a wrong answer in such notation. Other rewrites of the question, and unknown notation, are known issues.
+**Failed attempts.** A second independent model tester broke each of these (tests/reproductions/rewards/second_reading_changes_rewards.py), and they were removed.
 
-**Tests.** `test_a_copied_question_scores_zero_with_any_brackets` and `test_ambiguous_notation_has_each_of_its_readings` in tests/unit/environments/test_math_equations.py.
+| Attempt | Result |
+|---|---|
+| The question's symbols in any order are a copy, to refuse `(1+x)^2` for $(x+1)^2$ | `-\frac{x}{2}` scored 0 for "Simplify $\frac{x}{-2}$" |
+| A second reading of `0.333...` as periodic, and of a nested list as a matrix | Copies of questions in that notation scored 1 |
+| Degrees only in that second reading, so that radians work too | It ran before markup was removed, so `$\sin 30$ = 1/2` scored 0 |
+
+**Cost.** Other rewrites of the question, and those notations, are known issues.
+
+**Tests.** `test_a_copied_question_scores_zero_with_any_brackets` and `test_a_simplification_may_have_the_symbols_of_its_question` in tests/unit/environments/test_math_equations.py.

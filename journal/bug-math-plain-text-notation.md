@@ -14,6 +14,6 @@ names compare a variable with an integer.
 `log10(100)` was read as the logarithm of 1,000. The check for a copied question now rewrites both. Its next version ignored all brackets, and a third tester
 showed that `25x²` then counted as containing "$(5x)^2$". Only the brackets of a function's argument are ignored.
 
-**Cost.** `P(B|A) = 0.3` scores 1 for "Find $P(A|B)$" if the value is right. A tuple does not equal a matrix.
+**Cost.** `P(B|A) = 0.3` scores 1 for "Find $P(A|B)$" if the value is right. A tuple or a nested list still does not equal a matrix, nor `0.333...` a third.
 
 **Tests.** `test_plain_text_notation_equals_latex` and `test_a_probability_may_have_another_spelling` in tests/unit/environments/test_math_equations.py.

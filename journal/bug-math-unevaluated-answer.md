@@ -12,6 +12,6 @@ scientific notation on some side of the answer. Any other reference needs a side
 **Rejected design.** Refusing an answer with more operands than both the question and the reference. For "Find $\sin 75^\circ$" it would refuse
 `\frac{\sqrt6}4+\frac{\sqrt2}4`.
 
-**Cost.** One more comparison, for such answers only. `(x+1)(x+1)` for "Expand $(x+1)^2$" still scores 1, and is a known issue.
+**Cost.** One more comparison, for such answers only. `(1+x)^2` for "Expand $(x+1)^2$" still scores 1, and is a known issue.
 
 **Test.** `tests/unit/environments/test_math_equations.py::test_a_request_to_evaluate_needs_an_evaluated_answer`.

@@ -24,11 +24,7 @@ from rollex.environments.math_prompts import (
     split_labeled_choice,
     split_labeled_reference,
 )
-from rollex.environments.math_spellings import (
-    FUNCTION_NAME,
-    rewrite_ambiguous_notation,
-    rewrite_as_latex,
-)
+from rollex.environments.math_spellings import FUNCTION_NAME, rewrite_as_latex
 from rollex.environments.math_units import has_conflicting_measures, has_qualifier
 
 _MATH_VERIFY_TIMEOUT_S = 5
@@ -95,11 +91,6 @@ def _compare_forms(reference: str, answer: str, use_math_verify: bool, problem_t
         label, value = choice
         answer = label if re.fullmatch(r"\(?[A-Z]\)?", parse_answer(reference).text) else value
     score = _compare_texts(reference, answer, context, use_math_verify)
-    alternative = rewrite_ambiguous_notation(answer) if use_math_verify else answer
-    if not score.value and score.status is ScoreStatus.SCORED and alternative != answer:
-        if _compare_texts(reference, alternative, context, use_math_verify).value:
-            return Score(1.0, is_reproducible=False)
-        score = Score(0.0, is_reproducible=False)
     unscaled = [remove_requested_scale(text, problem_text) for text in (reference, answer)]
     if score == Score(0.0) and unscaled != [reference, answer]:
         return _compare_texts(unscaled[0], unscaled[1], context, use_math_verify)
@@ -172,7 +163,7 @@ def _is_unevaluated(expected: Answer, actual: Answer, context: str) -> bool:
         formula = _strip_grouping(question.value)
         if question.number is not None or "=" in formula or sorted(formula) == sorted(reference):
             continue
-        new_sides = [side for side in sides if not _is_rearranged(side, question, expected)]
+        new_sides = [side for side in sides if not _is_bracketed_copy(side, question, expected)]
         if expected.number is None and not _FRACTION.fullmatch(_normalize_formula(expected.value)):
             is_evaluated = not all(_contains_formula(side, question.value) for side in new_sides)
         else:
@@ -185,15 +176,19 @@ def _is_unevaluated(expected: Answer, actual: Answer, context: str) -> bool:
     return False
 
 
-def _is_rearranged(text: str, question: Answer, expected: Answer) -> bool:
-    """Whether `text` has the question's symbols, and the reference has others."""
-    return _sort_symbols(text) == _sort_symbols(question.value) != _sort_symbols(expected.value)
+def _is_bracketed_copy(text: str, question: Answer, expected: Answer) -> bool:
+    """Whether `text` only adds brackets to a question whose symbols are not the reference's."""
+    formula = _strip_brackets(question.value)
+    return (
+        _strip_brackets(text) == formula
+        and text.count("(") >= question.value.count("(")
+        and sorted(formula) != sorted(_strip_brackets(expected.value))
+    )
 
 
-def _sort_symbols(text: str) -> list[str]:
-    """Return the characters of a formula, without brackets and asterisks."""
-    formula = _normalize_formula(rewrite_as_latex(text)).replace(r"\frac", "/")
-    return sorted(re.sub(r"[(){} *]", "", formula))
+def _strip_brackets(text: str) -> str:
+    formula = _normalize_formula(rewrite_as_latex(text)).replace("}{", "/")
+    return re.sub(r"\\frac(?=\{)|[(){} *]", "", formula)
 
 
 def _contains_formula(text: str, formula: str) -> bool:

@@ -9,12 +9,6 @@ _TRIGONOMETRIC_FUNCTION = re.compile(r"(?<![a-z])(?:sin|cos|tan|cot|sec|csc)(?![
 _DEGREES = re.compile(r"(?<![\d.^])(\d+(?:\.\d+)?) ?\^\\circ")
 _SUPERSCRIPTS = str.maketrans("⁻⁰¹²³⁴⁵⁶⁷⁸⁹", "-0123456789")
 _TEX_ARGUMENT = r"(?:\{([^{}]*)\}|(\w|\\[a-z]+\b(?!\{)))"
-# Before an equals sign, a multiple of 5 from 10 up may be in degrees.
-_BARE_ANGLE = re.compile(
-    r"(?:sin|cos|tan|cot|sec|csc) ?(?:\\left)?[({]?-?[1-9]\d?[05](?=(?:\\right)?[)}]? ?=)"
-)
-_REPEATED_DIGITS = re.compile(r"(?<=\.)(\d{0,6}?)(\d{1,6}?)\2{2,20} ?(?:\.\.\.|…|\\[lc]?dots\b)")
-_NESTED_LIST = re.compile(r"\[\[([^\[\]]+(?:\], ?\[[^\[\]]+)+)\]\]")
 _REWRITES = [
     (re.compile(pattern), replacement)
     for pattern, replacement in (
@@ -28,6 +22,8 @@ _REWRITES = [
         ),
         # The parser would extend the argument over the division.
         (rf"(\\(?:{FUNCTION_NAME})) +(\d+|[a-z])(?= / )", r"\1(\2)"),
+        # Before an equals sign, a multiple of 5 from 10 up is in degrees.
+        (r"(\\(?:sin|cos|tan|cot|sec|csc) *[({]?-?[1-9]\d?[05])(?=[)}]? ?=)", r"\1^\\circ"),
         # With the space, a factor is outside the denominator.
         (
             rf"(?<![\w.^/])(\d+)/(\d+) (?=[a-zA-Z]\b|[(√]|\\?sqrt|\\pi|\\(?:{FUNCTION_NAME}))",
@@ -91,18 +87,6 @@ def rewrite_as_latex(text: str) -> str:
     if _TRIGONOMETRIC_FUNCTION.search(text):
         text = _DEGREES.sub(r"(\\frac{\1\\pi}{180})", text)
     return text
-
-
-def rewrite_ambiguous_notation(text: str) -> str:
-    """Read `sin 30 =` in degrees, `0.333...` as periodic, and `[[1], [2]]` as a matrix."""
-    text = _BARE_ANGLE.sub(r"\g<0>^\\circ", text)
-    text = _REPEATED_DIGITS.sub(r"\1\\overline{\2}", text)
-    return _NESTED_LIST.sub(_format_matrix, text)
-
-
-def _format_matrix(match: re.Match[str]) -> str:
-    rows = (row.replace(",", "&") for row in re.split(r"\], ?\[", match[1]))
-    return r"\begin{pmatrix}" + r"\\".join(rows) + r"\end{pmatrix}"
 
 
 def _format_greek_letter(letter: str) -> str:
