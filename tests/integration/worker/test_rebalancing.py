@@ -1,6 +1,7 @@
 """Workers return to a gateway that restarts, and move to one that is added."""
 
 import asyncio
+import time
 
 import msgspec
 import pytest
@@ -58,12 +59,13 @@ async def test_unanswered_request_delays_a_move_and_is_repeated_after_it(cluster
     volunteer.link.filter_received = lambda message: (
         None if isinstance(message, Acknowledged) else message
     )
+    started_at = time.monotonic()
     volunteer.permit_batches()
     await volunteer.wait_until(lambda: volunteer.events["reveal_sent"])
     await cluster.start_gateway(url)
-    await asyncio.sleep(5 * MOVE_DELAY_S)
-    assert volunteer.gateway_url != url
     await volunteer.wait_until(lambda: volunteer.gateway_url == url)
+    # A pause of this process can only lengthen the interval.
+    assert time.monotonic() - started_at > 6 * MOVE_DELAY_S
     volunteer.link.filter_received = lambda message: message
     await volunteer.wait_for_acknowledged(1)
     assert volunteer.acknowledged_ids == [1]
