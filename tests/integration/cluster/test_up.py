@@ -11,6 +11,7 @@ import pytest
 
 from rollex.cluster.config.schema import load_config
 from rollex.cluster.config.writer import update_config_file
+from rollex.cluster.local.ports import PortReservations
 from rollex.cluster.local.supervisor import ROLLEX_COMMAND
 from rollex.cluster.trainer import connect_learner
 from tests.support.cluster import is_running, run_rollex, run_rollex_json
@@ -51,7 +52,7 @@ async def wait_for_version(directory, version):
     await poll_until(has_version)
 
 
-async def test_a_run_bans_cheats_resumes_and_survives_its_learner(tmp_path):
+async def test_a_run_bans_cheats_resumes_and_survives_its_learner(tmp_path, request):
     directory = tmp_path / "run"
     cheats = ["--cheat=fake-score", "--cheat=forge-tokens"]
     target = "--set=learner.until_version=2"
@@ -66,6 +67,10 @@ async def test_a_run_bans_cheats_resumes_and_survives_its_learner(tmp_path):
     }
     assert (first["version"], first["consumed_count"], first["banned_worker_count"]) == (2, 64, 0)
     urls = load_config(directory).gateway.urls
+    # Between two starts, the kernel could give the port to a concurrent test.
+    ports = PortReservations()
+    request.addfinalizer(ports.close)
+    ports.reserve_port(load_config(directory).gateway.port)
 
     update_config_file(directory / "rollex.toml", {"learner.until_version": 10**6})
 
