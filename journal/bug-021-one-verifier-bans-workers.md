@@ -28,6 +28,9 @@ on a verifier that computes it wrongly, and a forged one on a correct verifier, 
 decide it, since they may collude. A limit on the share of workers that one verifier bans would let a forger with enough keys disable bans. Exiting
 if any one control fails would let a forgery that a faulty verifier once passed stop a healthy one. A cell that is cut off from the root finds no controls.
 
+**Failed attempt.** Pending controls also at the start of a run stop a verifier whose fault is that old. But in the unit tests' harness, a healthy verifier then exited on
+three forgers, and on 40 even with an honest sample pending. Forgers could repeat that at the start of every run, so it was not kept.
+
 **Cost.** A ban takes a second check. On a sole verifier it also takes a read of 512 records and one control, or 3 s in a cell that is cut off.
 
 **Tests.** `tests/unit/exchange/test_faulty_verifiers.py`, `tests/integration/verifier/test_confirmation.py` and

@@ -190,6 +190,8 @@ class TakeChecks(Command[AssignedChecks]):
     capacity: Natural
     rescore_count: _BatchCount
     audit_count: _BatchCount
+    # A read of weights has outlasted two publications, and no read has succeeded since.
+    is_download_stalled: bool = False
 
 
 class Outcome(StrEnum):

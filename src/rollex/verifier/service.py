@@ -177,6 +177,7 @@ class _Verifier:
                 capacity,
                 min(rescore_count, MAX_SAMPLES_PER_COMMAND),
                 min(capacity - self._open_counts[True], MAX_SAMPLES_PER_COMMAND),
+                self._weights.is_download_stalled,
             )
             # While checks are open, the counts in the command soon become too low.
             wait_s = _BUSY_POLL_S if any(self._open_counts.values()) else _IDLE_POLL_S

@@ -22,6 +22,8 @@ T = TypeVar("T")
 
 # Of the machine's memory, for copies of the model. Deltas move them to the versions in use.
 MAX_MEMORY_SHARE = 0.25
+# A read of any duration can overlap one publication.
+_STALLED_PUBLICATION_COUNT = 2
 
 
 class VerifierWeights:
@@ -35,6 +37,7 @@ class VerifierWeights:
         *,
         updates_in_place: bool = False,
     ) -> None:
+        self.is_download_stalled = False
         self._source = BlobSource(partial(blobs.get_blobs, is_bulk=True))
         self._manifest = view.manifest
         self._manifest_changed = asyncio.Condition()
@@ -91,12 +94,15 @@ class VerifierWeights:
     async def _read_while_listed(self, index_digest: bytes, read: Coroutine[Any, Any, T]) -> T:
         """The stores delete a file once the manifest no longer lists it."""
         reading = asyncio.create_task(read)
+        stalled_version = self._manifest.version + _STALLED_PUBLICATION_COUNT
         try:
             while any(
                 artifact.file.index_digest == index_digest for artifact in self._manifest.artifacts
             ):
                 if (await asyncio.wait([reading], timeout=STALLED_READ_INTERVAL_S))[0]:
-                    return reading.result()
+                    result, self.is_download_stalled = reading.result(), False
+                    return result
+                self.is_download_stalled |= self._manifest.version >= stalled_version
         finally:
             reading.cancel()
         raise RefusedError(Reason.NOT_FOUND, f"file {index_digest.hex()} is no longer kept")

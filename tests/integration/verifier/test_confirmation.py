@@ -1104,3 +1104,25 @@ async def test_faulty_verifier_with_one_pending_control_bans_nobody():
         async with run_scripted_verifier(cluster, audits=[MISMATCH] * 1000) as task:
             await wait_until(lambda: task.done() or cluster.state.bans)
             assert not cluster.state.bans
+
+
+async def test_verifier_reports_a_stalled_download_until_a_read_succeeds():
+    async with open_memory_cluster() as cluster:
+        is_root_reachable, get_blobs = asyncio.Event(), cluster.stores.get_blobs
+
+        async def get_blobs_unless_cut_off(digests, is_bulk=False, **_options):
+            if is_bulk and cluster.state.verifiers:
+                await is_root_reachable.wait()
+            return await get_blobs(digests)
+
+        def is_stall_reported():
+            return any(each.is_download_stalled for each in cluster.state.verifiers.values())
+
+        cluster.stores.get_blobs = get_blobs_unless_cut_off
+        cluster.start_verifier()
+        await wait_until(lambda: cluster.state.verifiers)
+        async with asyncio.timeout(60):
+            while not await is_true_within(is_stall_reported, timeout_s=0.5):
+                await cluster.publish_versions()
+        is_root_reachable.set()
+        await wait_until(lambda: cluster.state.verifiers and not is_stall_reported())

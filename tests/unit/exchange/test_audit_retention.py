@@ -1,12 +1,14 @@
 """An audit that is running, or that no verifier could take, outlives its versions."""
 
+import itertools
+
 import pytest
 
 from rollex.exchange.root.artifacts import find_route
 from rollex.protocol import commands
 from rollex.protocol.commands import Outcome
 from rollex.protocol.records import Trust
-from rollex.protocol.settings import VerificationSettings
+from rollex.protocol.settings import RetentionSettings, VerificationSettings
 from tests.support.exchange import Harness, check_invariants, create_artifact
 from tests.unit.exchange.test_cells import TwoCells
 
@@ -136,3 +138,29 @@ def test_root_keeps_the_weights_of_an_audit_in_another_cell():
         publish_snapshots(cells, 1)
         cells.reconcile_cell()
     assert find_route(cells.root, 0)
+
+
+@pytest.mark.parametrize("stalled_count", [0, 1, 2])
+@pytest.mark.parametrize("are_weights_deleted", [False, True])
+def test_stalled_downloads_of_all_verifiers_are_an_outage(are_weights_deleted, stalled_count):
+    def poll_for_audits():
+        for verifier_id in (1, 2):
+            is_stalled = verifier_id <= stalled_count
+            harness.apply(commands.TakeChecks(verifier_id, next(sequences), 1, 0, 1, is_stalled))
+
+    retention, sequences = RetentionSettings(disk_limit_mb=1000), itertools.count()
+    harness = Harness(verification=VerificationSettings(1, 1), retention=retention)
+    harness.import_account("veteran", 1, 1000)
+    [lease] = harness.add_volunteer(account="veteran").submit_samples(1)
+    for _ in range(1 if are_weights_deleted else 200):
+        poll_for_audits()
+        harness.advance_time(4)
+    for _ in range(20):
+        poll_for_audits()
+        harness.publish()
+    error = commands.Verdict(lease.sample_id, True, Outcome.ERROR, has_no_weights=True)
+    for verifier_id in [1, 2] * 3 * are_weights_deleted:
+        poll_for_audits()
+        harness.apply(commands.ReportVerdicts(verifier_id, [error]))
+    assert bool(harness.state.audits) != are_weights_deleted
+    assert (harness.state.workers[0].trust.reputation > 0) == (stalled_count == 2)

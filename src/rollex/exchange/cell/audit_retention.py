@@ -18,8 +18,15 @@ def retain_audits(state: CellState, audits: Iterable[Audit]) -> None:
 
 
 def retain_stalled_audits(state: CellState) -> None:
-    """Queued audits also stay while every verifier is stalled, such as for lack of weights."""
-    if state.rules_version >= 5 and state.verifiers and not has_responsive_verifier(state, True):
+    """Queued audits also stay while every verifier is stalled.
+
+    If they all lack weights, no payload is the cause, so assigned audits stay too.
+    """
+    if state.rules_version < 5 or not state.verifiers:
+        return
+    if is_audit_outage(state):
+        retain_audits(state, state.audits.values())
+    elif not has_responsive_verifier(state, True):
         retain_audits(state, (each for each in state.audits.values() if not each.assignment_count))
 
 
@@ -49,6 +56,11 @@ def is_audit_running(state: CellState, sample_id: int) -> bool:
 
 def is_verifier_outage(state: CellState) -> bool:
     return not state.verifiers
+
+
+def is_audit_outage(state: CellState) -> bool:
+    """Return whether no verifier is online and able to download weights."""
+    return all(verifier.is_download_stalled for verifier in state.verifiers.values())
 
 
 def list_audit_versions(state: CellState) -> list[int]:

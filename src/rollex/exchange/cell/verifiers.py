@@ -28,6 +28,7 @@ from rollex.exchange.cell.attempts import (
     suspend_refuted_verifiers,
 )
 from rollex.exchange.cell.audit_retention import (
+    is_audit_outage,
     is_audit_retained,
     is_audit_running,
     is_audit_suspected,
@@ -114,6 +115,7 @@ def take_checks(state: CellState, command: TakeChecks) -> Checks:
     if command.sequence > verifier.sequence:
         verifier.sequence = command.sequence
         if state.rules_version >= 5:
+            verifier.is_download_stalled = command.is_download_stalled
             verifier.last_rescore_ids = _assign_checks(
                 state, verifier_id, False, command.rescore_count
             )
@@ -199,7 +201,7 @@ def expire_verifiers(state: CellState) -> None:
 def drop_audits_below(state: CellState, version: int, *, keeps_trust: bool = False) -> None:
     """Give up the audits of samples older than `version`, except those that are retained."""
     retain_stalled_audits(state)
-    if state.rules_version >= 5 and (keeps_trust or is_verifier_outage(state)):
+    if state.rules_version >= 5 and (keeps_trust or is_audit_outage(state)):
         for audit in state.audits.values():
             audit.is_delayed_by_outage = True
     for sample_id in [key for key, audit in state.audits.items() if audit.sample.version < version]:
