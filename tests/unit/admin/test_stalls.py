@@ -64,6 +64,18 @@ def test_slow_audits_are_a_stall_only_until_the_first_ends():
     assert are_stalled == [True, False, False, True]
 
 
+def test_idle_time_ends_the_allowance_for_an_earlier_stall():
+    harness = Harness(verification=VerificationSettings(min_audit_rate=1, max_audit_rate=1))
+    for _ in range(2):
+        harness.add_volunteer().submit_samples(1)
+        audits = harness.take_checks().audits
+        harness.advance_time_while_online(80)
+        harness.take_checks()
+        assert harness.exchange.query(GetStatus()).are_audits_stalled
+        harness.report_verdicts(audits, True, Outcome.PASS)
+        harness.advance_time_while_online(80)
+
+
 def test_missing_role_is_named():
     assert "quorum" in ClusterStatus([CellStatus(None, [None] * 3)]).stall_cause
     assert "no learner" in explain_stall(Exchange().query(GetStatus()))

@@ -324,6 +324,8 @@ def _assign_checks(state: CellState, verifier_id: int, is_audit: bool, count: in
     verifier = state.verifiers[verifier_id]
     progress = verifier.progress[is_audit]
     if not verifier.get_assigned_ids(is_audit):
+        idle_ms = state.time_ms - progress.last_progress_ms
+        progress.recent_interval_ms = max(0, progress.recent_interval_ms - idle_ms)
         progress.last_progress_ms = state.time_ms
     progress.assignment_times_ms.update(dict.fromkeys(sample_ids, state.time_ms))
     return sample_ids
