@@ -12,6 +12,7 @@ from pathlib import Path
 from blake3 import blake3
 
 from rollex import Agreement, Comparison, Score
+from rollex.environments.interface import ScoreStatus
 from rollex.environments.synthetic import SyntheticEnvironment
 from rollex.policies.synthetic import SyntheticPolicy
 
@@ -98,6 +99,10 @@ class FaultyEnvironment(SyntheticEnvironment):
             time.sleep(delay_s)
         if draw_fault("score_error_rate"):
             raise RuntimeError("injected scorer error")
+        hash_fraction = blake3(completion.encode()).digest()[0] / 256
+        is_unparsed = hash_fraction < read_fault_value("unparsed_rate")
+        if is_unparsed and completion != problem.reference:
+            return Score(0.0, ScoreStatus.UNPARSED)
         if draw_fault("full_score_rate"):
             return Score(1.0)
         if os.getpid() in (read_fault_value("zero_score_pids") or ()):
