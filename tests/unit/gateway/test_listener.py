@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import select
 import socket
 import sys
@@ -110,6 +111,8 @@ async def test_silent_connection_is_accepted_only_after_it_sends_data(server):
 
 async def test_silent_connections_evict_only_each_other(server, monkeypatch):
     monkeypatch.setattr(listener, "MAX_QUEUED_CONNECTIONS", 4)
+    # With one accept per batch, `active` is still queued when `silent` connects.
+    monkeypatch.setattr(listener, "MAX_ACCEPT_INTERVAL_S", math.inf)
     active = server.connect_clients(4)
     await run_busy_loop(server, 1, iteration_s=0)
     silent = server.connect_clients(6, data=b"")

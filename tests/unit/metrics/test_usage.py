@@ -1,5 +1,4 @@
 import asyncio
-import contextlib
 import os
 import subprocess
 import time
@@ -25,11 +24,16 @@ async def test_the_page_tables_of_an_executed_child_are_not_read(
 
     monkeypatch.setattr(psutil.Process, "memory_full_info", record_read)
     monitor = UsageMonitor(lambda: {"node": [os.getpid()]}, {})
+    usage = monitor.usages["node"]
     child = await asyncio.create_subprocess_exec("cat", stdin=subprocess.PIPE)
-    with contextlib.suppress(TimeoutError):
-        await asyncio.wait_for(monitor.run(Interval(0, 1)), 2 * SAMPLE_INTERVAL_S)
-    await child.communicate(b"end")
-    assert monitor.usages["node"].peak_rss_mb > 0
+    task = asyncio.create_task(monitor.run(Interval(0, 1)))
+    try:
+        # `peak_cores` requires two samples.
+        await wait_until(lambda: usage.peak_cores > 0)
+    finally:
+        task.cancel()
+        await child.communicate(b"end")
+    assert usage.peak_rss_mb > 0
     assert child.pid not in read_process_ids
 
 

@@ -6,6 +6,7 @@ import sys
 from collections.abc import AsyncIterator, Mapping
 from dataclasses import replace
 from pathlib import Path
+from unittest import mock
 
 import msgspec
 import pytest
@@ -46,6 +47,12 @@ async def connect_pair(
         address = await server.listen("127.0.0.1:0")
         with contextlib.closing(RpcClient(address, client_security, **client_options)) as client:
             yield client
+
+
+def freeze_loop_clock() -> contextlib.AbstractContextManager[object]:
+    """`silence_timeout_s` also bounds the TCP connect, which a stall of this process can exceed."""
+    loop = asyncio.get_running_loop()
+    return mock.patch.object(loop, "time", return_value=loop.time())
 
 
 def create_tls_security(directory: Path) -> Security:
@@ -92,8 +99,9 @@ async def test_slow_call_blocks_no_other_and_outlasts_the_silence_timeout() -> N
         request.reply(b"late")
 
     async with connect_pair({1: reply_late, 2: echo_request}, silence_timeout_s=0.75) as client:
-        slow_call = client.start_call(1)
-        assert await client.call(2, b"early") == b"early"
+        with freeze_loop_clock():
+            slow_call = client.start_call(1)
+            assert await client.call(2, b"early") == b"early"
         assert not slow_call.done()
         assert await slow_call == b"late"
 
@@ -208,8 +216,12 @@ async def test_client_sends_nothing_to_a_server_without_the_secret() -> None:
 async def test_silent_server_fails_calls_and_holds_bounded_memory() -> None:
     with listen_silently() as address:
         client = RpcClient(address, SECURITY, silence_timeout_s=0.2, max_backlog_bytes=1000)
+        client._watch_connection = watch_connection = mock.Mock(wraps=client._watch_connection)
         call = client.start_call(1, bytes(2000))
         assert not client.send_message(1, b"dropped")
+        with freeze_loop_clock():
+            while not (call.done() or watch_connection.called):
+                await asyncio.sleep(0)
         with pytest.raises(UnavailableError, match="silent"):
             await call
         assert client.backlog_bytes == 0

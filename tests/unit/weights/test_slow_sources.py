@@ -1,17 +1,20 @@
 """A relay or an upstream that is slow, but reports no error, is replaced."""
 
 import asyncio
+from contextlib import closing
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from rollex.weights.swarm import grant_download, relay, relay_speed
+from tests.simulation.world import World
+from tests.support.virtual_time import VirtualLoop
 
 PIECE_BYTES = 1000
 
 
 @pytest.mark.parametrize("is_link_slow", [False, True])
-async def test_slow_relay_fails_only_if_the_gateway_is_faster(monkeypatch, is_link_slow):
+def test_slow_relay_fails_only_if_the_gateway_is_faster(monkeypatch, is_link_slow):
     monkeypatch.setattr(relay_speed, "MAX_LAG_S", 0.5)
     monkeypatch.setattr(relay_speed, "PROBE_DURATION_S", 0.1)
     transfer = Mock(open_mask=2**32 - 1, file=Mock(piece_bytes=PIECE_BYTES))
@@ -27,7 +30,13 @@ async def test_slow_relay_fails_only_if_the_gateway_is_faster(monkeypatch, is_li
         grant, transfer, relay_source, gateway_source, relay_speed.RelaySpeed()
     )
     monkeypatch.setattr(download, "_fetch_pieces", fetch_pieces)
-    await download.run()
+    world = World(seed=0)
+    world.ms_per_tick = 1
+    with closing(VirtualLoop(world)) as loop:
+        monkeypatch.setattr(grant_download, "time", Mock(monotonic=loop.time))
+        task = loop.create_task(download.run())
+        world.run_for(60_000)
+        assert task.done()
     assert gateway_source in used_sources
     assert download.get_report().has_relay_failed is not is_link_slow
 
