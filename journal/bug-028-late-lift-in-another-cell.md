@@ -8,7 +8,7 @@ then succeeded. The delayed request still lifted the ban.
 **Cause.** A log orders only its own conditional commands, and the later command went to cell 0. A forwarded ban was not conditional, and
 changed nothing for a worker that was still banned.
 
-**Fix.** Before each conditional command, the command line sends `FenceCommands` to every other cell (admin/fencing.py). A forwarded ban also
+**Fix.** Before its first conditional command, the command line sends `FenceCommands` to every other cell (admin/fencing.py). A forwarded ban also
 fences its cell, so `ban add` of an old ID holds even if the operator cannot reach that cell.
 
 A cell that the next command cannot reach gets no fence. So each command also carries its timeout, as a term and a value of that term's leader's

@@ -1,6 +1,7 @@
 """Makes an operator's command cancel, in every cell, the earlier ones that have not arrived.
 
 A log orders only its own conditional commands, so each other cell gets an empty one first.
+One for each process suffices, since it follows every command from before that process.
 """
 
 import asyncio
@@ -27,20 +28,20 @@ _FENCE_TIMEOUT_S = ADMIN_TIMEOUT_S
 
 
 class _FencingLedgerClient(LedgerClient):
-    """`reachable_indexes` is shared by the clients of all cells."""
+    """`unfenced_indexes` is shared by the clients of all cells."""
 
-    def __init__(self, config: Config, cell_index: int, reachable_indexes: set[int]) -> None:
+    def __init__(self, config: Config, cell_index: int, unfenced_indexes: set[int]) -> None:
         own = config.select_cell(cell_index)
         super().__init__(own.get_own_cell().replica_addresses, load_security(own))
         self._config = config
         self._cell_index = cell_index
-        self._reachable_indexes = reachable_indexes
+        self._unfenced_indexes = unfenced_indexes
 
     async def submit(
         self, command: Command[R], *, wait_s: float = 0, timeout_s: float | None = None
     ) -> R:
         if command.is_conditional:
-            other_indexes = self._reachable_indexes - {self._cell_index}
+            other_indexes = self._unfenced_indexes - {self._cell_index}
             await asyncio.gather(*map(self._fence_cell, other_indexes))
         return await super().submit(command, wait_s=wait_s, timeout_s=timeout_s)
 
@@ -50,20 +51,20 @@ class _FencingLedgerClient(LedgerClient):
         try:
             await ledger.submit(FenceCommands(), timeout_s=_FENCE_TIMEOUT_S)
         except RollexError as error:
-            self._reachable_indexes.discard(cell_index)
             logger.warning(
                 "a command that timed out in cell %d may still take effect: %s", cell_index, error
             )
         finally:
             await ledger.close()
+        self._unfenced_indexes.discard(cell_index)
 
 
 @contextlib.asynccontextmanager
 async def open_operator_clients(config: Config) -> AsyncIterator[Clients]:
     async with open_clients(config) as clients, contextlib.AsyncExitStack() as stack:
-        reachable_indexes, cells = set(range(len(clients.cells))), []
+        unfenced_indexes, cells = set(range(len(clients.cells))), []
         for index, cell in enumerate(clients.cells):
-            ledger = _FencingLedgerClient(config, index, reachable_indexes)
+            ledger = _FencingLedgerClient(config, index, unfenced_indexes)
             stack.push_async_callback(ledger.close)
             cells.append(dataclasses.replace(cell, ledger=ledger))
         yield Clients(cells[0].ledger, cells[0].blobs, cells[1:])
