@@ -21,6 +21,8 @@ from blake3 import blake3
 SAMPLE_IDS_PER_CELL, WORKER_IDS_PER_CELL = 10**13, 10**8
 LIVE_STATES = {"acknowledged", "verified", "claimed"}
 AUDIT_GRACE_VERSIONS = 4
+# An audit with more assignments does not outlast its grace period.
+MAX_RETAINED_ASSIGNMENTS = 8
 # After a change of run, processes of the earlier run may exit within this time.
 RUN_CHANGE_EXIT_S = 60.0
 FAULT_DIAGNOSIS = re.compile(
@@ -742,7 +744,7 @@ class Run:
         """By account, the intervals in which cell 0 had a pending audit or suspected rescore.
 
         One ends at the reply to its first pass or failure, or else at its last assignment or
-        verdict. A drawn audit without any of those ends with its grace period.
+        verdict, but not after its deadline. A drawn audit without any ends with its grace period.
         """
         last_times, end_times, suspicion_times = defaultdict(float), {}, {}
         for event in self.events["audits_assigned"]:
@@ -755,22 +757,50 @@ class Run:
                     suspicion_times.setdefault(key, event["time"])
                 elif outcome in ("pass", "fail") and event["kind"] == "report_returned":
                     end_times.setdefault(key, event["time"])
-        window = self.certain_window
         for sample_id in self.drawn_ids:
-            last_version = self.reveals[sample_id]["segments"][0][0] + AUDIT_GRACE_VERSIONS
-            count = min(bisect_right(window.min_first_versions, last_version), len(window.times))
-            last_times.setdefault((sample_id, True), window.times[count - 1])
-        intervals = defaultdict(list)
+            last_times.setdefault((sample_id, True), self.find_grace_end_time(sample_id))
+        intervals, deadlines = defaultdict(list), self.find_audit_deadlines(suspicion_times)
         for key, last_time in last_times.items():
             (sample_id, is_audit), reveal = key, self.find_reveal(key[0], "")[1]
             if reveal and sample_id < SAMPLE_IDS_PER_CELL and (is_audit or key in suspicion_times):
                 start = reveal["time"] if is_audit else suspicion_times[key]
                 start = max(start, self.restore["invoked_at"]) if self.restore else start
-                intervals[reveal["account"]].append((start, end_times.get(key, last_time)))
+                end = min(end_times.get(key, last_time), deadlines.get(key, math.inf))
+                intervals[reveal["account"]].append((start, end))
         return intervals
 
+    def find_grace_end_time(self, sample_id):
+        window = self.certain_window
+        last_version = self.reveals[sample_id]["segments"][0][0] + AUDIT_GRACE_VERSIONS
+        count = min(bisect_right(window.min_first_versions, last_version), len(window.times))
+        return window.times[count - 1]
+
+    def find_audit_deadlines(self, suspected_keys):
+        """By (sample_id, True), the time by which errors or two doubts have ended the audit."""
+        deadlines, doubting_ids = {}, defaultdict(set)
+        # A report of failed controls has no verdicts, and resets the counts of assignments.
+        reset_times = [e["time"] for e in self.events["report_invoked"] if not e["verdicts"]]
+        publications = [e for e in self.events["publish_returned"] if not e["is_replay"]]
+        for sample_id, verdicts in self.verdicts.items():
+            error_times = [v[0] for v in verdicts if v[1] and v[2] == "error"]
+            key, reveal = (sample_id, True), self.reveals.get(sample_id)
+            if len(error_times) > MAX_RETAINED_ASSIGNMENTS and reveal and key not in suspected_keys:
+                due = max(
+                    error_times[MAX_RETAINED_ASSIGNMENTS], self.find_grace_end_time(sample_id)
+                )
+                end = next((e["time"] for e in publications if e["invoked_at"] > due), math.inf)
+                if not any(reveal["time"] < reset_at < end for reset_at in reset_times):
+                    deadlines[key] = end
+        for event in self.events["report_returned"]:
+            for sample_id, is_audit, outcome, *_ in event["verdicts"]:
+                if is_audit and outcome == "doubtful":
+                    doubting_ids[key := (sample_id, True)].add(event.get("verifier_id"))
+                    if len(doubting_ids[key]) > 1:
+                        deadlines[key] = min(event["time"], deadlines.get(key, math.inf))
+        return deadlines
+
     def check_audits_before_moves(self):
-        """A machine enters another cell only after each of its assigned audits has a verdict."""
+        """A machine enters another cell only after its audits and mismatches have verdicts."""
         faults = self.history.events["fault"]
         # The moves of 0.5.0 did not wait for audits.
         start = max((f["time"] for f in faults if "upgrade" in f["description"]), default=-math.inf)
@@ -785,6 +815,32 @@ class Run:
                 arrived_at = arrival_times[reveal["account"]]
                 if not any(v[1] and v[0] < arrived_at for v in self.verdicts.get(sample_id, ())):
                     self.report_violation("C7", f"a move ends during the audit of {reveal}")
+        for event in self.events["suspicion_returned"]:
+            sample_id = event["sample_id"]
+            reveal = sample_id < SAMPLE_IDS_PER_CELL and self.reveals.get(sample_id)
+            if reveal and event["time"] < arrival_times.get(reveal["account"], -math.inf):
+                self.counts["suspicions_before_a_move"] += 1
+                if self.is_awaiting_confirmation(event, arrival_times[reveal["account"]]):
+                    self.report_violation("C7", f"a move ends before the confirmation of {event}")
+
+    def is_awaiting_confirmation(self, suspicion, at_time):
+        """Return False if another verdict, a ban or an expiry may have ended the check."""
+        sample_id, is_audit = suspicion["sample_id"], suspicion["is_audit"]
+        history, reveal = self.history, self.reveals[sample_id]
+        outcomes = [v[2] for v in self.verdicts[sample_id] if v[1] == is_audit and v[0] < at_time]
+        has_ban = any(
+            reveal["leased_at"] - 15 < caused_at < at_time
+            for name in history.names_by_account[reveal["account"]]
+            for caused_at in history.ban_causes[name]
+        )
+        if is_audit:
+            events = self.events["audits_assigned"]
+            can_expire = (
+                sum(sample_id in e["sample_ids"] for e in events) > MAX_RETAINED_ASSIGNMENTS
+            )
+        else:
+            can_expire = self.possible_window.is_stale(reveal, suspicion["time"])
+        return set(outcomes) == {"suspected"} and not has_ban and not can_expire
 
     def list_seals_by_name(self):
         seals = defaultdict(list)

@@ -427,8 +427,8 @@ class MutationBuilder:
             added.append(
                 self.create_event("audits_assigned", start + offset, sample_ids=[sample_id])
             )
-        for offset, is_audit, outcome in verdicts:
-            fields = {"verdicts": [[sample_id, is_audit, outcome, 0.0, ""]]}
+        for index, (offset, is_audit, outcome) in enumerate(verdicts):
+            fields = {"verdicts": [[sample_id, is_audit, outcome, 0.0, ""]], "verifier_id": index}
             for kind in ("report_invoked", "report_returned"):
                 added.append(self.create_event(kind, start + offset, **fields))
         return "C7", [], added
@@ -442,6 +442,18 @@ class MutationBuilder:
 
     def plant_move_during_abandoned_audit(self):
         return self.add_move_with_check([0], [])
+
+    def plant_move_during_endless_audit_errors(self):
+        """The audit's grace period has ended before the move."""
+        offsets = range(0, 102, 2)
+        added = self.add_move_with_check(offsets, [(t + 1, True, "error") for t in offsets])[2]
+        reveal = next(event for event in added if event["kind"] == "reveal")
+        reveal["segments"] = [[0, *rest] for _, *rest in reveal["segments"]]
+        return "C7", [], added
+
+    def plant_move_after_two_doubts(self):
+        verdicts = [(1, True, "doubtful"), (2, True, "doubtful"), (101, True, "pass")]
+        return self.add_move_with_check([0, 0.5, 1], verdicts)
 
     def plant_move_during_unsuspected_rescore(self):
         return self.add_move_with_check([], [(101, False, "pass")])
@@ -459,6 +471,23 @@ class MutationBuilder:
             ),
         ]
         return "C7", [], added
+
+    def plant_move_before_audit_confirmation(self, is_audit=True):
+        reveal, _, welcome = self.plant_move_before_audit_verdict()[2]
+        sample_id, at_time = reveal["sample_id"], reveal["time"]
+        verdicts = [[sample_id, is_audit, "suspected", 0.0, ""]]
+        added = [
+            reveal,
+            self.create_event("report_invoked", at_time, verdicts=verdicts),
+            self.create_event(
+                "suspicion_returned", at_time, sample_id=sample_id, is_audit=is_audit
+            ),
+            welcome,
+        ]
+        return "C7", [], added
+
+    def plant_move_before_rescore_confirmation(self):
+        return self.plant_move_before_audit_confirmation(is_audit=False)
 
     def plant_admission_during_move(self):
         return "C7", *self.add_move(0, 1)

@@ -71,8 +71,8 @@ class CommandRecorder:
             fields = {"sample_ids": sample_ids, "spare_count": result.get("spare_count", 0)}
             record_event("audits_assigned", run_id=run_id, **fields)
         elif command[0] == "ReportVerdicts":
-            verdicts = [verdict[:3] for verdict in command[2]]
-            record_event("report_returned", run_id=run_id, verdicts=verdicts)
+            fields = {"verdicts": [each[:3] for each in command[2]], "verifier_id": command[1]}
+            record_event("report_returned", run_id=run_id, **fields)
             for verdict in command[2]:
                 if verdict[2] == "suspected":
                     fields = {"sample_id": verdict[0], "is_audit": verdict[1]}
