@@ -52,6 +52,7 @@ def _find_cause(status: Status) -> str:
             is_backlogged or step.admission_block is WaitReason.VERIFIERS_BUSY,
             f"the verifiers are behind, with {counts['acknowledged']} samples to check",
         ),
+        (status.is_draining, "`rollex run new` has paused the acknowledgement of samples"),
         (status.online_worker_count == 0, "no worker is online; check the gateways and invites"),
         (step.ready_session_count == 0, "no online worker has recent weights"),
     ]

@@ -35,6 +35,7 @@ def merge_statuses(statuses: Sequence[Status]) -> Status:
     merged.are_audits_stalled = any(status.are_audits_stalled for status in statuses)
     merged.are_samples_skipped = all(status.are_samples_skipped for status in statuses)
     merged.are_underclaims_requeued = any(status.are_underclaims_requeued for status in statuses)
+    merged.is_draining = any(status.is_draining for status in statuses)
     free_bytes = [status.free_bytes for status in statuses if status.free_bytes is not None]
     merged.free_bytes = min(free_bytes, default=None)
     merged.split_share = _average_shares(statuses, "split_share")

@@ -162,6 +162,8 @@ class Status(Struct):
     are_samples_skipped: bool = False
     # A score above a claim was recently discarded, because its verifier may be too lenient.
     are_underclaims_requeued: bool = False
+    # The cell acknowledges no sample. See `DrainChecks`.
+    is_draining: bool = False
 
 
 class GetStatus(Query[Status]):

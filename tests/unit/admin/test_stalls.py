@@ -8,7 +8,7 @@ from rollex.admin.stalls import explain_stall
 from rollex.admin.status import CellStatus, ClusterStatus, get_cell_status
 from rollex.exchange.machine import Exchange
 from rollex.ledger.client.replica_protocol import NodeStatus
-from rollex.protocol.commands import Outcome
+from rollex.protocol.commands import DrainChecks, Outcome
 from rollex.protocol.queries import GetStatus
 from rollex.protocol.settings import RetentionSettings, VerificationSettings
 from tests.support.exchange import Harness
@@ -32,6 +32,14 @@ def explain_after_waiting(harness, volunteer=None, version=None, has_verifier=Tr
 
 def test_run_within_its_usual_step_duration_has_no_cause():
     assert explain_stall(Harness().exchange.query(GetStatus())) is None
+
+
+def test_drain_is_the_cause_only_until_it_ends():
+    harness = Harness()
+    volunteer = harness.add_volunteer()
+    harness.apply(DrainChecks(150_000))
+    assert "`rollex run new` has paused" in explain_after_waiting(harness, volunteer)
+    assert "online workers have delivered 0" in explain_after_waiting(harness, volunteer)
 
 
 def test_cell_whose_verifiers_finish_no_audit_is_named():

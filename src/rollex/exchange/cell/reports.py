@@ -71,6 +71,7 @@ def get_status(state: CellState, _query: GetStatus) -> Status:
         are_audits_stalled=_are_audits_stalled(state),
         are_samples_skipped=_are_samples_skipped(state),
         are_underclaims_requeued=_are_underclaims_requeued(state),
+        is_draining=state.time_ms < state.drain_end_ms,
     )
 
 
