@@ -14,6 +14,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from rollex.environments.interface import ScoreStatus
 from rollex.execution.interface import Runner, UseVersion
 from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.replicas import LedgerClient
@@ -48,6 +49,8 @@ _SEARCH_INTERVAL_S = 1.0
 _REPORT_TIMEOUT_S = 10.0
 # A faulty peer may suspect thousands of samples at once.
 _REFUTATION_CHECK_INTERVAL_S = 1.0
+# A scorer that accepts every answer still gives these samples a low score.
+_UNSCORED_STATUSES = (ScoreStatus.UNPARSED, ScoreStatus.TIMEOUT)
 # A suspicion makes verified samples ACKNOWLEDGED again, and they keep their results.
 _CONTROL_STATES = (
     SampleState.ACKNOWLEDGED,
@@ -270,7 +273,7 @@ class Controls:
             [verdict] = await rescore_samples(self._runner, self._problems, [sample], [payload])
             if verdict.is_underclaim:
                 raised_ids.append(sample.sample_id)
-            elif verdict.outcome is not Outcome.ERROR:
+            elif verdict.outcome is not Outcome.ERROR and verdict.detail not in _UNSCORED_STATUSES:
                 return None
         if not raised_ids:
             return None

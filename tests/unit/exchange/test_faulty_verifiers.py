@@ -460,9 +460,9 @@ class LenientScenario(Scenario):
     def report_lenient_score(self):
         self.apply(ReportVerdicts(RESTARTED, [], lenient_control_score=1.0))
 
-    def report_low_pass(self, verifier_id):
+    def report_low_pass(self, verifier_id, score_status="scored"):
         [lease] = self.add_volunteer().submit_samples(1)
-        verdict = Verdict(lease.sample_id, False, Outcome.PASS, 0.0, "scored")
+        verdict = Verdict(lease.sample_id, False, Outcome.PASS, 0.0, score_status)
         self.apply(ReportVerdicts(verifier_id, [verdict]))
 
     def report_underclaims(self, verifier_ids, reward=1.0):
@@ -501,3 +501,11 @@ def test_underclaim_below_the_lenient_score_requires_no_pass():
     scenario = LenientScenario()
     scenario.advance_while_polling(6, [FAULTY])
     assert scenario.report_underclaims([FAULTY], 0.5) == 0.5
+
+
+@pytest.mark.parametrize("score_status", ["unparsed", "timeout"])
+def test_pass_without_a_comparison_shows_no_repair(score_status):
+    scenario = LenientScenario()
+    scenario.advance_while_polling(6, [FAULTY])
+    scenario.report_low_pass(FAULTY, score_status)
+    assert scenario.report_underclaims([FAULTY]) is None

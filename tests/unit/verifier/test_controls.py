@@ -1,7 +1,7 @@
 """The search for control samples finds those that exist."""
 
 import asyncio
-from contextlib import closing
+from contextlib import closing, nullcontext
 from functools import partial
 from unittest.mock import AsyncMock, Mock
 
@@ -267,3 +267,14 @@ def test_queued_searches_for_pending_controls_do_not_delay_bans(
         loop.create_task(confirm_in_slot())
         world.run_for(20_000)
     assert confirmed_worker_ids == {3, 4}
+
+
+@pytest.mark.parametrize("score_status", ["unparsed", "timeout", "scored"])
+async def test_only_a_scored_control_excuses_a_control_that_rises(monkeypatch, score_status):
+    passed = Verdict(1, False, Outcome.PASS, 0.0, score_status)
+    raised = Verdict(2, False, Outcome.DOUBTFUL, 1.0, is_underclaim=True)
+    monkeypatch.setattr(controls, "rescore_samples", AsyncMock(side_effect=[[passed], [raised]]))
+    subject = controls.Controls(AsyncMock(), Mock(), Mock(), [], verifier_id=1)
+    subject._find_controls = AsyncMock(return_value=[(Mock(), b"")] * 2)
+    with nullcontext() if score_status == "scored" else pytest.raises(MachineFaultError):
+        await subject.check_underclaim(Mock(), 1.0)

@@ -418,7 +418,9 @@ def _apply_rescore_verdict(state: CellState, verifier_id: int, verdict: Verdict)
     if failed_score is not None and is_pass and verdict.reward > failed_score:
         state.failed_control_score = None
     lenient_score, verifier = state.lenient_control_score, state.verifiers.get(verifier_id)
-    if verifier is not None and lenient_score is not None and is_pass:
+    # A scorer that accepts every answer still gives 0 to an unparsed completion or a timeout.
+    is_scored = is_pass and verdict.detail == "scored"
+    if verifier is not None and lenient_score is not None and is_scored:
         verifier.has_passed_low_score |= verdict.reward < lenient_score
     if sample is None or not is_unscored(sample):
         if verdict.outcome is Outcome.SUSPECTED:
