@@ -2,7 +2,8 @@
 
 They still poll their own cell, so it records no outage. With --disk-limit, the partition lasts 20
 versions and the root deletes the audits' weights. Otherwise it lasts 11 minutes, and the audits
-expire. With --control, the verifiers are killed for that time instead.
+expire. With --control, the verifiers are killed for that time instead. With --disk-limit and
+--slow-link, the links have a latency instead, at which no single read counts as stalled.
 """
 
 import asyncio
@@ -11,11 +12,20 @@ import time
 from collections import Counter
 
 from blake3 import blake3
-from verifiers_harness import NO_SCREEN, list_events, list_verdicts, run_reproduction, wait_until
+from verifiers_harness import (
+    NO_SCREEN,
+    Shaper,
+    list_events,
+    list_verdicts,
+    run_reproduction,
+    wait_until,
+)
 
 from rollex.protocol.queries import GetCellUpdate, ListWorkers
 
 HAS_DISK_LIMIT = "--disk-limit" in sys.argv
+HAS_SLOW_LINK = "--slow-link" in sys.argv
+LATENCY_S = 0.6
 LONG_PARTITION_S = 640
 RAISED_AUDIT_RATE = 0.25
 
@@ -37,12 +47,13 @@ async def check_scenario(scenario, is_control):
     scenario.start_trainer()
     await wait_until(lambda: scenario.read_run_id(1), "the run in cell 1")
     for invite in invites.values():
-        scenario.start_worker(4, invite)
+        scenario.start_worker(4, invite, **({"generation_s": 0.3} if HAS_SLOW_LINK else {}))
     await scenario.wait_for_versions(10)
     verifiers = cluster.list_names("verifier", 1)
     started_at = time.monotonic()
     await cluster.kill_processes(*(verifiers if is_control else []))
-    with cluster.block_links(cluster.list_links(verifiers, cluster.list_cell_roles(0))):
+    links = cluster.list_links(verifiers, cluster.list_cell_roles(0))
+    with Shaper(links, LATENCY_S) if HAS_SLOW_LINK else cluster.block_links(links):
         if not HAS_DISK_LIMIT:
             expected = {"probation_worker_ids": await list_probation_worker_ids(scenario)}
             for _ in range(LONG_PARTITION_S // 80):
@@ -80,4 +91,7 @@ if HAS_DISK_LIMIT:
 else:
     settings["max_batch_samples"] = 128
     trainer_options = NO_SCREEN | {"min_step_s": 3}
+if HAS_SLOW_LINK:
+    settings |= {"min_batch_samples": 4, "group_size": 1}
+    trainer_options["checkpoint_interval"] = 4
 run_reproduction(check_scenario, 2, settings, trainer_options, timeout_s=900)
