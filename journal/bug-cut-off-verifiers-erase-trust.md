@@ -14,5 +14,9 @@ The tester's two cases then cost no worker its trust.
 
 **Cost.** One field in `TakeChecks`. Assigned audits keep their payloads and weights, and hold their workers' samples, for as long as the partition lasts.
 
+**Open.** Another independent model tester showed the loss near `disk_limit_mb` on a slow link: with 0.4 to 0.6 s of latency and steps of 1.5 s, 1 to 7 of 8 workers lost their trust.
+No single read outlasts two publications. No fix has been tried. The lag of the prefetch would show it, but by reading, a forger's slow audit also delays the prefetch of a verifier with one copy of the weights.
+tests/unit/verifier/test_download_stalls.py is expected to fail, and the script shows it with `--disk-limit --slow-link`.
+
 **Tests.** `test_stalled_downloads_of_all_verifiers_are_an_outage` in tests/unit/exchange/test_audit_retention.py, `test_verifier_reports_a_stalled_download_until_a_read_succeeds` in
 tests/integration/verifier/test_confirmation.py, and tests/reproductions/verifiers/cut_off_verifiers_erase_trust.py.
