@@ -18,10 +18,11 @@ from rollex.gateway.weights import Relay, WeightService, WeightServiceOptions
 from rollex.protocol.cells import WORKER_IDS_PER_CELL
 from rollex.protocol.errors import CorruptDataError, RollexError
 from rollex.protocol.swarm import Priority
+from rollex.transport.http import serve_http
 from rollex.weights.files import fetch_file, store_file
 from rollex.weights.format.index import encode_index
 from rollex.weights.swarm.http_source import PATH_PREFIX, HttpSource
-from rollex.weights.swarm.relay import RelayOptions, RelayService
+from rollex.weights.swarm.relay import FailoverSource, RelayOptions, RelayService
 from rollex.weights.swarm.server import SENT_BYTES
 from rollex.weights.swarm.tokens import create_token
 from rollex.weights.swarm.transport import HttpTransport
@@ -186,6 +187,36 @@ async def test_relay_does_not_give_its_cached_answer_to_a_downstream_relay(
                 async with serve_relay(upstream_url) as url:
                     assert [await fetch_status(url, digest, token) for token in tokens] == expected
                 swarm.service.banned_worker_ids.add(1)
+
+
+@pytest.mark.parametrize(
+    "has_cycle", [False, pytest.param(True, marks=mark_known_issue("a request has no hop count"))]
+)
+async def test_refused_token_is_checked_a_bounded_number_of_times(
+    chain: VersionChain, has_cycle: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    check_count, max_check_count, check_token = 0, 20, FailoverSource.check_token
+
+    async def count_check(*arguments) -> bool:
+        nonlocal check_count
+        if (check_count := check_count + 1) >= max_check_count:
+            raise RollexError(f"check_count has reached {max_check_count}")
+        return await check_token(*arguments)
+
+    monkeypatch.setattr(FailoverSource, "check_token", count_check)
+    async with contextlib.AsyncExitStack() as stack:
+        swarm = await stack.enter_async_context(open_swarm(chain, WeightServiceOptions()))
+        port = stack.enter_context(contextlib.closing(PortReservations())).reserve_port()
+        url = f"http://{LOOPBACK}:{port}"
+        other_url = await stack.enter_async_context(serve_relay(swarm.url, *[url] * has_cycle))
+        relay = RelayService(RelayOptions(upstream_urls=[swarm.url, other_url], cache_bytes=10**7))
+        stack.push_async_callback(relay.aclose)
+        app = web.Application()
+        app.add_routes(relay.create_routes())
+        await stack.enter_async_context(serve_http(app, LOOPBACK, port))
+        swarm.service.banned_worker_ids.add(1)
+        await fetch_status(url, chain.artifacts[0].file.index_digest, swarm.service.create_token(1))
+    assert 0 < check_count < max_check_count
 
 
 @mark_known_issue("a relay relies on its upstream's answer for `ACCESS_LIFETIME_S`")
