@@ -198,7 +198,8 @@ class CellLink:
             if (await asyncio.wait([call], timeout=timeout_s / _WAIT_COUNT))[0]:
                 break
         if (result := _get_result(call) if call.done() else None) is None:
-            self._suspend(call, handle_late_result)
+            # The concurrent calls of one outage count as one late answer.
+            self._suspend(call, undo if self._suspension_count else handle_late_result)
         return result
 
     def _set_timeout(self, timeout_s: float) -> None:

@@ -3,10 +3,11 @@
 import asyncio
 import itertools
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
-from rollex.learner.cell_link import CALL_TIMEOUT_S
+from rollex.learner.cell_link import CALL_TIMEOUT_S, CellLink
 from rollex.learner.cells import MultiCellSupply
 from rollex.protocol.batches import BatchId, ClaimedSamples, PreparedPart, SampleCounts
 from rollex.protocol.cells import SAMPLE_IDS_PER_CELL, get_sample_cell_index
@@ -80,3 +81,24 @@ def test_timeout_shrinks_again_once_another_cell_is_fast():
     assert any(1 in indexes for _, indexes in seals)
     times_s = [time_s for time_s, _ in seals if time_s > 800]
     assert max(b - a for a, b in itertools.pairwise(times_s)) < CALL_TIMEOUT_S + 0.5
+
+
+def test_concurrent_calls_in_one_outage_do_not_raise_the_timeout():
+    world = World(seed=0)
+    world.ms_per_tick = 1
+    loop = VirtualLoop(world)
+    clients = SimpleNamespace(ledger=SlowLedger(0, lambda _: 9), blobs=None)
+    link = CellLink(0, clients, None, 1, AsyncMock(return_value=[0]), AsyncMock())
+    command = ClaimSamples(1, 0, 0, 1, 10)
+
+    async def measure_second_timeout():
+        await asyncio.gather(link.claim_samples(command), link.claim_samples(command))
+        await asyncio.sleep(10)
+        started_at = loop.time()
+        await link.claim_samples(command)
+        return loop.time() - started_at
+
+    task = loop.create_task(measure_second_timeout())
+    world.run_for(60_000)
+    loop.close()
+    assert task.result() == pytest.approx(CALL_TIMEOUT_S, abs=0.1)
