@@ -44,7 +44,7 @@ def test_uneven_identities_load_the_gateways_evenly() -> None:
 
 def test_benchmark_reports_its_figures_and_removes_its_data(tmp_path: Path) -> None:
     flags = ["--warmup-s=0", "--identity-count=20", "--cores=2", "--json"]
-    # On a busy machine, the first batch takes longer than the shortest measurement.
+    # On a busy machine, a batch takes longer than the shortest measurement.
     for duration_s in (4, 16, 64):
         command = [*ROLLEX_COMMAND, "bench", "saturate", f"--duration-s={duration_s}", *flags]
         process = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=False)

@@ -36,7 +36,7 @@ def test_slow_relay_fails_only_if_the_gateway_is_faster(monkeypatch, is_link_slo
         monkeypatch.setattr(grant_download, "time", Mock(monotonic=loop.time))
         task = loop.create_task(download.run())
         world.run_for(60_000)
-        assert task.done()
+        task.result()
     assert gateway_source in used_sources
     assert download.get_report().has_relay_failed is not is_link_slow
 
