@@ -10,7 +10,7 @@
 
 **Cost.** One control that rises now ends a verifier if the others are unparsed.
 
-**Left.** If all of the up to four controls are unparsed, they miss the fault. A scorer that accepts only some wrong answers passes a low score, and is believed.
+**Left.** Four unparsed controls [missed the fault](bug-unparsed-controls-miss-lenient-verifier.md). A scorer that accepts only some wrong answers passes a low score, and is believed.
 
 **Tests.** `test_pass_without_a_comparison_shows_no_repair` in tests/unit/exchange/test_faulty_verifiers.py, `test_only_a_scored_control_excuses_a_control_that_rises` in
 tests/unit/verifier/test_controls.py, and tests/reproductions/verifiers/unparsed_answer_clears_high_scorer.py.

@@ -275,6 +275,32 @@ async def test_only_a_scored_control_excuses_a_control_that_rises(monkeypatch, s
     raised = Verdict(2, False, Outcome.DOUBTFUL, 1.0, is_underclaim=True)
     monkeypatch.setattr(controls, "rescore_samples", AsyncMock(side_effect=[[passed], [raised]]))
     subject = controls.Controls(AsyncMock(), Mock(), Mock(), [], verifier_id=1)
-    subject._find_controls = AsyncMock(return_value=[(Mock(), b"")] * 2)
+    subject._find_controls = AsyncMock(return_value=[(Mock(), b""), (Mock(), b"")])
     with nullcontext() if score_status == "scored" else pytest.raises(MachineFaultError):
         await subject.check_underclaim(Mock(), 1.0)
+
+
+@pytest.mark.parametrize(
+    "unparsed_count",
+    [4, 60, pytest.param(64, marks=mark_known_issue("the search for scored controls is bounded"))],
+)
+async def test_unparsed_controls_are_replaced(monkeypatch, unparsed_count):
+    samples = [
+        Mock(sample_id=index, reward=0.0, encoded_environment=b"")
+        for index in range(unparsed_count + 1)
+    ]
+
+    async def find_controls(_disputed, search):
+        return [(each, b"") for each in samples if search.rank_sample(each) is not None][:4]
+
+    async def rescore_samples(_runner, _problems, batch, _payloads):
+        if (sample_id := batch[0].sample_id) < unparsed_count:
+            return [Verdict(sample_id, False, Outcome.PASS, 0.0, "unparsed")]
+        return [Verdict(sample_id, False, Outcome.DOUBTFUL, 1.0, is_underclaim=True)]
+
+    monkeypatch.setattr(controls, "rescore_samples", rescore_samples)
+    subject = controls.Controls(AsyncMock(), Mock(), Mock(), [], verifier_id=1)
+    subject._find_controls = find_controls
+    check = subject.check_underclaim(Mock(encoded_environment=b""), 1.0)
+    [result] = await asyncio.gather(check, return_exceptions=True)
+    assert isinstance(result, MachineFaultError)
