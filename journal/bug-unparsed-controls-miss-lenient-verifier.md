@@ -6,10 +6,10 @@
 
 **Cause.** If all four controls were unparsed, the higher score was accepted. After that, only unparsed samples got an agreed 0, so later searches missed the fault too.
 
-**Fix.** While all controls are unparsed, the verifier searches for others, up to 16 times. In five runs of the same cases, it exited and no reward was wrong.
+**Failed attempt.** While all controls were unparsed, the verifier searched for others, up to 16 times. In five runs of the same cases, it exited and no reward was wrong.
+But another independent model tester showed that each refutation then stopped training for 10 to 15 s on a link with 50 to 100 ms of latency. The longer search also reached a single wrong 0 of a faulty peer,
+which ended the healthy verifier, and honest workers were then banned in two of three runs (tests/reproductions/verifiers/unparsed_search_cost.py). The change was reverted.
 
-**Cost.** Up to 16 searches and 64 rescores for one underclaim or refutation.
+**Open.** Both this miss and that exit, which also occurs with four controls, are known issues.
 
-**Left.** The fault is missed if all of those are unparsed, or if a search finds only those and timeouts.
-
-**Tests.** `test_unparsed_controls_are_replaced` in tests/unit/verifier/test_controls.py, whose last case is expected to fail, and tests/reproductions/verifiers/unparsed_controls_miss_high_scorer.py.
+**Tests.** `test_unparsed_controls_are_replaced` in tests/unit/verifier/test_controls.py, which is expected to fail, and tests/reproductions/verifiers/unparsed_controls_miss_high_scorer.py.

@@ -49,9 +49,8 @@ _SEARCH_INTERVAL_S = 1.0
 _REPORT_TIMEOUT_S = 10.0
 # A faulty peer may suspect thousands of samples at once.
 _REFUTATION_CHECK_INTERVAL_S = 1.0
-# A scorer that accepts every answer still gives a low score to an unparsed control or a timeout.
-# Only unparsed ones are replaced by another search, because timeouts are slow to rescore.
-_MAX_LENIENCY_SEARCH_COUNT = 16
+# A scorer that accepts every answer still gives these samples a low score.
+_UNSCORED_STATUSES = (ScoreStatus.UNPARSED, ScoreStatus.TIMEOUT)
 # A suspicion makes verified samples ACKNOWLEDGED again, and they keep their results.
 _CONTROL_STATES = (
     SampleState.ACKNOWLEDGED,
@@ -264,27 +263,18 @@ class Controls:
         """Return an error message if all controls with a reward below `score` now score higher."""
 
         def rank_sample(sample: Sample) -> float | None:
-            if sample.sample_id in unparsed_ids:
-                return None
             is_comparable = sample.encoded_environment == disputed.encoded_environment
             is_lower = sample.reward is not None and sample.reward < score
             return sample.reward if is_comparable and is_lower else None
 
         raised_ids = []
-        unparsed_ids: set[int] = set()
         search = _Search(rank_sample, _has_agreed_score, max_candidate_count=max_candidate_count)
-        for _ in range(_MAX_LENIENCY_SEARCH_COUNT):
-            controls = await self._find_controls(disputed, search)
-            for sample, payload in controls:
-                [verdict] = await rescore_samples(self._runner, self._problems, [sample], [payload])
-                if verdict.is_underclaim:
-                    raised_ids.append(sample.sample_id)
-                elif verdict.detail == ScoreStatus.UNPARSED:
-                    unparsed_ids.add(sample.sample_id)
-                elif verdict.outcome is not Outcome.ERROR and verdict.detail != ScoreStatus.TIMEOUT:
-                    return None
-            if not controls or any(each.sample_id not in unparsed_ids for each, _ in controls):
-                break
+        for sample, payload in await self._find_controls(disputed, search):
+            [verdict] = await rescore_samples(self._runner, self._problems, [sample], [payload])
+            if verdict.is_underclaim:
+                raised_ids.append(sample.sample_id)
+            elif verdict.outcome is not Outcome.ERROR and verdict.detail not in _UNSCORED_STATUSES:
+                return None
         if not raised_ids:
             return None
         return f"this verifier is faulty: it scores samples {raised_ids} above their rewards"
