@@ -34,11 +34,9 @@ def compute_stall_timeout_ms(state: CellState, is_audit: bool) -> float:
     return max(_MIN_STALL_MS, _STALL_TO_TIMEOUT_RATIO * compute_check_timeout_ms(state, is_audit))
 
 
-def record_check_latency(state: CellState, is_audit: bool, assigned_at_ms: int | None) -> None:
-    """`assigned_at_ms` is None after a timeout. One outage must not lengthen the timeout much."""
-    latency_ms = 2 * compute_check_timeout_ms(state, is_audit)
-    if assigned_at_ms is not None:
-        latency_ms = min(latency_ms, state.time_ms - assigned_at_ms)
+def record_check_latency(state: CellState, is_audit: bool, assigned_at_ms: int) -> None:
+    """One slow check must not lengthen the timeout much."""
+    latency_ms = min(2 * compute_check_timeout_ms(state, is_audit), state.time_ms - assigned_at_ms)
     latencies_ms = state.check_latencies_ms
     latencies_ms[is_audit] += _LATENCY_SMOOTHING * (latency_ms - latencies_ms[is_audit])
 
@@ -170,7 +168,7 @@ def requeue_overdue_checks(state: CellState) -> None:
                 # Nobody could take it from the queue, where it would stop admission.
                 if _is_held_by_all(state, is_audit, sample_id):
                     continue
-                del times_ms[sample_id]
+                verifier.progress[is_audit].overdue_assigned_at_ms = times_ms.pop(sample_id)
                 if (queue := find_check_queue(state, is_audit, sample_id)) is not None:
                     queue.setdefault(sample_id, state.time_ms)
 

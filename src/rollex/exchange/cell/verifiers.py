@@ -366,7 +366,9 @@ def _record_progress(state: CellState, verifier: Verifier, verdict: Verdict) -> 
         interval_ms = min(state.time_ms - progress.last_progress_ms, _MAX_REPORT_INTERVAL_MS)
         progress.recent_interval_ms = max(interval_ms, progress.recent_interval_ms - interval_ms)
         progress.last_progress_ms = state.time_ms
-    assigned_at_ms = progress.assignment_times_ms.pop(verdict.sample_id, None)
+    assigned_at_ms = progress.assignment_times_ms.pop(
+        verdict.sample_id, progress.overdue_assigned_at_ms
+    )
     # The backlog of a verifier that resumes says nothing about the time that a check needs.
     is_pending = find_check_queue(state, verdict.is_audit, verdict.sample_id) is not None
     if verdict.outcome is _PASS and is_pending:
