@@ -10,6 +10,7 @@ from rollex.protocol.commands import Outcome
 from rollex.protocol.records import Trust
 from rollex.protocol.settings import RetentionSettings, VerificationSettings
 from tests.support.exchange import Harness, check_invariants, create_artifact
+from tests.support.known_issues import mark_known_issue
 from tests.unit.exchange.test_cells import TwoCells
 
 
@@ -164,3 +165,10 @@ def test_stalled_downloads_of_all_verifiers_are_an_outage(are_weights_deleted, s
         harness.apply(commands.ReportVerdicts(verifier_id, [error]))
     assert bool(harness.state.audits) != are_weights_deleted
     assert (harness.state.workers[0].trust.reputation > 0) == (stalled_count == 2)
+
+
+@mark_known_issue("a queued audit is retained only while no verifier is responsive")
+def test_audit_that_no_verifier_has_taken_keeps_the_trust(harness):
+    harness.advance_time_while_online(10)
+    harness.publish(20)
+    assert harness.state.workers[0].trust.reputation == 1000

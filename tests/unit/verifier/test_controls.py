@@ -302,3 +302,14 @@ async def test_unparsed_controls_are_replaced(monkeypatch, unparsed_count):
     check = subject.check_underclaim(Mock(encoded_environment=b""), 1.0)
     [result] = await asyncio.gather(check, return_exceptions=True)
     assert isinstance(result, MachineFaultError)
+
+
+@mark_known_issue("one control that rises ends a verifier if the others are unparsed")
+async def test_one_wrong_zero_among_unparsed_controls_ends_no_healthy_verifier(monkeypatch):
+    verdicts = [[Verdict(index, False, Outcome.PASS, 0.0, "unparsed")] for index in range(3)]
+    verdicts.append([Verdict(3, False, Outcome.DOUBTFUL, 1.0, is_underclaim=True)])
+    monkeypatch.setattr(controls, "rescore_samples", AsyncMock(side_effect=verdicts))
+    subject = controls.Controls(AsyncMock(), Mock(), Mock(), [], verifier_id=1)
+    subject._find_controls = AsyncMock(return_value=[(Mock(), b"") for _ in verdicts])
+    [result] = await asyncio.gather(subject.check_underclaim(Mock(), 1.0), return_exceptions=True)
+    assert not isinstance(result, MachineFaultError)
