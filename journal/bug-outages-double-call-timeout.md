@@ -8,4 +8,6 @@
 
 **Fix.** Only the call that began a suspension counts.
 
+**Cost.** The timeout grows later on a very slow link. At 20 kB/s, two runs of 170 s had one step instead of two.
+
 **Test.** `test_concurrent_calls_in_one_outage_do_not_raise_the_timeout` in tests/unit/learner/test_slow_cell_calls.py.

@@ -8,7 +8,7 @@
 
 **Failed attempt.** While all controls were unparsed, the verifier searched for others, up to 16 times. In five runs of the same cases, it exited and no reward was wrong.
 But another independent model tester showed that each refutation then stopped training for 10 to 15 s on a link with 50 to 100 ms of latency. The longer search also reached a single wrong 0 of a faulty peer,
-which ended the healthy verifier, and honest workers were then banned in two of three runs (tests/reproductions/verifiers/unparsed_search_cost.py). The change was reverted.
+which ended the healthy verifier, and honest workers were then banned in two of five runs, against none of five without it (tests/reproductions/verifiers/unparsed_search_cost.py). The change was reverted.
 
 **Open.** Both this miss and that exit, which also occurs with four controls, are known issues.
 

@@ -2,7 +2,7 @@
 
 **Found by** an independent model tester of the verifiers (tests/reproductions/verifiers/unparsed_search_cost.py with `MODE=stale_control`).
 
-**How it showed.** All wrong answers were unparsed, a worker claimed 0 for everything, and one verifier agreed with a few of those claims. The healthy verifier exited as faulty. With only that worker, one of six runs had no further step.
+**How it showed.** All wrong answers were unparsed, a worker claimed 0 for everything, and one verifier agreed with a few of those claims. The healthy verifier exited as faulty. One of eleven runs had no further step, even after the repair.
 
 **Cause.** [Unparsed controls do not count](bug-unparsed-answer-clears-lenient-verifier.md), so one control that rises ends a verifier. It cannot tell a wrong control from its own fault.
 

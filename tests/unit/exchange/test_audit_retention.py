@@ -169,6 +169,8 @@ def test_stalled_downloads_of_all_verifiers_are_an_outage(are_weights_deleted, s
 
 @mark_known_issue("a queued audit is retained only while no verifier is responsive")
 def test_audit_that_no_verifier_has_taken_keeps_the_trust(harness):
-    harness.advance_time_while_online(10)
+    harness.verify_all()
+    harness.add_volunteer(harness.state.workers[0].name, "veteran").submit_samples(1)
+    harness.rescore_all()
     harness.publish(20)
     assert harness.state.workers[0].trust.reputation == 1000
