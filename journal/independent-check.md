@@ -659,3 +659,32 @@ Every acknowledged sample of a scenario's last run is read back at the end. Thos
 | A seal ignores withheld samples; the group comparison is skipped (two bugs) | P2a |
 | Context tokens are delivered as targets | P2c |
 | A replay omits a batch's second part | P3d |
+
+## Results on 0.5.0
+
+A separate worker, trainer and checker, which are not in this repository, record what clients send and receive
+under faults, with TLS, and judge it against the predicates. On 0.5.0 they found no violation, although that release had
+[faults](../CHANGELOG.md#060) outside their scope.
+
+| | 23 scenarios on one machine | One run on ten virtual machines |
+|---|---|---|
+| Cells; ranks | 1 to 3; 1 to 3 | 3; 2 |
+| Faults on the ledger | 89: kills, pauses, partitions, file system shutdowns, and old, empty or full disks | 4 partitions, and 9 power losses of one node, a cell or all nine nodes |
+| Kills and pauses of other roles | 95 | 40 |
+| Acknowledged samples | 155,906 | 44,315 |
+| First reveals without a quorum | 1,783 | 300 |
+| Forgeries that were not drawn, and were trained on | 128 | 79 |
+| Stale samples that a cell behind the root acknowledged | 5 | 3 |
+
+Both have samples that span versions, context tokens, steps of fixed length, lifted bans, account moves, and added and held-out
+problem sets. The scenarios also start new runs, and replace the signing key and the CA. The checker recomputes each audit draw,
+and requires a whole re-execution of every trained sample that was drawn or that the screen withheld. It catches all 50 kinds of
+violation that are planted in a clean history, and ten bugs that are planted in a copy of the source.
+
+The check does not cover corrupt disks, clock jumps, backups and restores, commands that are delayed selectively, an upgrade, external checkpoints,
+`run new --from-version`, a cell that is added during a run, volunteer checks, floating-point policies, the screen's statistics, the shipped worker,
+weight downloads, or more than about 200 samples a second. It tests P4c only as a ban within 5 s of a failed audit, away from faults.
+
+A repeat of the local scenarios at `6b90402`, on an overloaded machine, **failed P4c once** in 266 failed audits: the ban was first seen
+after 5.4 s, against the check's limit of 5 s. No other predicate failed. [Starving the processes of CPU time](bug-090-slow-ban-under-overload.md)
+gives such delays. Until a verifier's first report is committed, its worker's earlier samples can be sealed.
