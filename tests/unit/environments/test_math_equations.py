@@ -298,6 +298,7 @@ def test_cfrac_is_an_evaluated_number():
         (r"Compute $\frac34 + \frac12$.", r"\dfrac54", r"\nicefrac{5}{4}"),
         (r"Compute $\frac34 + \frac12$.", r"\dfrac54", "5/4 (or 1.25)"),
         ("Find it.", r"\frac13", "0.333..."),
+        (r"Find $\sin 30^\circ$.", r"\frac12", r"\sin\left( 30 \right) = 1/2"),
         ("Find it.", r"\begin{pmatrix}1&2\\3&4\end{pmatrix}", "[[1, 2], [3, 4]]"),
         (r"Find $\sin(10)$, in radians.", "-0.544", "sin(10) = -0.544"),
     ],
@@ -315,3 +316,9 @@ def test_a_periodic_decimal_is_not_its_conversion_to_a_fraction():
 @pytest.mark.xfail(strict=True, reason="a quotient counts as an evaluated number")
 def test_a_rewritten_division_is_not_evaluated():
     check_rewards(0, r"\frac23", format_boxes("(1/2)/(3/4)"), r"Compute $\frac12 \div \frac34$.")
+
+
+@pytest.mark.xfail(strict=True, reason="a side without the degree sign is not seen as a copy")
+def test_an_equation_of_two_copies_is_not_evaluated():
+    prompt = r"Find $\sin 60^\circ$."
+    check_rewards(0, r"\frac{\sqrt3}{2}", format_boxes("sin 60 = sin(60°)"), prompt)
