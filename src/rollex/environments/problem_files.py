@@ -23,6 +23,8 @@ logger = logging.getLogger(__name__)
 
 Row = Mapping[str, Any]
 
+# Published files have a few malformed rows. A larger share means that the file has another layout.
+_MAX_MALFORMED_SHARE = 0.1
 _MAX_REPORTED_ROWS = 20
 _CHECK_THREAD_COUNT = 8
 _NARROW_FLOAT_TYPES = {"halffloat": np.float16, "float": np.float32}
@@ -33,7 +35,7 @@ _LINE_BREAK = re.compile(r"\r\n|\r|\n")
 
 
 class ProblemFileError(RollexError):
-    """A problem file is unreadable, differs from its hash, or has a bad row."""
+    """A problem file is unreadable, differs from its hash, or has too many malformed rows."""
 
 
 class UnsolvableRowError(Exception):
@@ -50,10 +52,11 @@ def read_problems(
 ) -> list[Problem]:
     """Return one problem per solvable row, and log the other rows.
 
-    `parse_row` raises `ValueError` for a malformed row, which fails the file, or
-    `UnsolvableRowError`. `find_defect` runs in threads, and returns why a row is unsolvable.
+    `parse_row` raises `UnsolvableRowError`, or `ValueError` for a malformed row. More than
+    `_MAX_MALFORMED_SHARE` of those fail the file. `find_defect` runs in threads, and returns why a
+    row is unsolvable.
     """
-    locations, rows, problems, skipped = [], [], [], []
+    locations, rows, problems, malformed, unsolvable = [], [], [], [], []
     for location, row in _read_rows(path, _read_pinned_file(path, sha256), allows_repeated_keys):
         try:
             if not isinstance(row, dict):
@@ -62,25 +65,38 @@ def read_problems(
             locations.append(location)
             rows.append(row)
         except UnsolvableRowError as error:
-            skipped.append(f"{location}: {error}")
+            unsolvable.append(f"{location}: {error}")
         except ValueError as error:
-            raise ProblemFileError(f"{location}: {error}") from error
+            malformed.append(f"{location}: {error}")
+    row_count = len(problems) + len(malformed) + len(unsolvable)
+    if len(malformed) > _MAX_MALFORMED_SHARE * row_count:
+        raise ProblemFileError(
+            f"{len(malformed)} of the {row_count} rows of {path} are malformed; at most "
+            f"{_MAX_MALFORMED_SHARE:.0%} can be skipped:{_format_report(malformed)}"
+        )
     if find_defect is not None:
         with ThreadPoolExecutor(_CHECK_THREAD_COUNT) as executor:
             defects = list(executor.map(find_defect, rows, problems))
-        skipped += [
+        unsolvable += [
             f"{locations[index]}: {row_defect}"
             for index, row_defect in enumerate(defects)
             if row_defect
         ]
         problems = [problems[index] for index, row_defect in enumerate(defects) if not row_defect]
-    report = "".join(f"\n  {line}" for line in skipped[:_MAX_REPORTED_ROWS])
+    report = _format_report(malformed) + _format_report(unsolvable)
     if not problems:
         raise ProblemFileError(f"{path} has no problems{report and ' that can be solved:'}{report}")
-    if skipped:
-        row_count = len(skipped) + len(problems)
-        logger.warning("skipping %d of the %d rows of %s:%s", len(skipped), row_count, path, report)
+    if skipped_count := row_count - len(problems):
+        logger.warning(
+            "skipping %d of the %d rows of %s:%s", skipped_count, row_count, path, report
+        )
     return problems
+
+
+def _format_report(lines: list[str]) -> str:
+    omitted_count = len(lines) - _MAX_REPORTED_ROWS
+    summary = [f"and {omitted_count} more"] if omitted_count > 0 else []
+    return "".join(f"\n  {line}" for line in lines[:_MAX_REPORTED_ROWS] + summary)
 
 
 def find_field(row: Row, *names: str) -> tuple[str, Any]:
