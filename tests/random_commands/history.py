@@ -12,7 +12,6 @@ from rollex.protocol import operations as o
 from rollex.protocol import queries as q
 from rollex.protocol.batches import BatchId, CommittedBatch
 from rollex.protocol.blobs import Receipt, Upload
-from rollex.protocol.envelopes import RULES_VERSION
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.manifests import Artifact, StoredFile
 from rollex.protocol.messages import Commit, Demand, Refusal, Release
@@ -37,9 +36,7 @@ class History:
         self.action_count = action_count
         self.rng = rng = random.Random(seed)
         self.time_ms, self.identifiers = 1, itertools.count(1)
-        # The entries before this action have the rules of 0.5.0.
-        self.upgrade_index = rng.choice([0, 0, rng.randrange(action_count)])
-        self.logs = [ReplicaPair(4 if self.upgrade_index else RULES_VERSION)]
+        self.logs = [ReplicaPair()]
         self.max_cell_count = rng.choice([1, 1, 2, 3])
         self.sessions, self.checks, self.claims, self.prepared, self.delayed = [], [], [], [], []
         self.failure_share = rng.choice([0, 0.05, 0.2, 0.5])
@@ -93,10 +90,6 @@ class History:
     @property
     def root(self):
         return self.logs[0].leader.state.root
-
-    @property
-    def is_upgraded(self):
-        return self.logs[0].rules_version == RULES_VERSION
 
     def draw_bool(self, probability):
         return self.rng.random() < probability
@@ -346,8 +339,6 @@ class History:
         for _ in range(min(len(self.checks), rng.randrange(8))):
             cell_index, run_id, verifier_id, is_audit, sample = self.draw_item(self.checks)
             [outcome] = rng.choices(list(c.Outcome), self.verdict_weights)
-            if not self.is_upgraded and outcome is c.Outcome.SUSPECTED:
-                outcome = c.Outcome.FAIL
             verdict = c.Verdict(
                 sample.sample_id,
                 is_audit,
@@ -377,7 +368,7 @@ class History:
             rank,
             next(self.identifiers),
             rng.randrange(3),
-            rng.choice([2, 8, 8, 64, 64, 0 if self.is_upgraded else 2]),
+            rng.choice([2, 8, 8, 64, 64, 0]),
             rng.choice(list(c.ClaimScope)),
             rng.choice([None, 500]),
         )
@@ -401,7 +392,7 @@ class History:
                 sample_ids,
                 *flagged_ids,
                 self.draw_bool(0.5),
-                [x for x in sample_ids if self.is_upgraded and self.draw_bool(0.1)],
+                [x for x in sample_ids if self.draw_bool(0.1)],
             )
             with contextlib.suppress(RefusedError):
                 if self.draw_bool(0.05):
@@ -427,7 +418,7 @@ class History:
                     c.CommitBatch(
                         batch,
                         ban_counts,
-                        {k: v.ban_count for k, v in contents.items()} if self.is_upgraded else {},
+                        {k: v.ban_count for k, v in contents.items()},
                     ),
                 )
                 return
@@ -507,9 +498,7 @@ class History:
         weights = {rng.randrange(run.problem_count): rng.choice([0, 0, 1, 1000]) for _ in range(3)}
         choices = [
             c.ChangeTask(change),
-            c.ChangeTask(
-                change, self.epoch, *[self.is_upgraded and self.draw_bool(0.3) for _ in range(3)]
-            ),
+            c.ChangeTask(change, self.epoch, *[self.draw_bool(0.3) for _ in range(3)]),
             *[
                 c.ChangeTask(
                     x.change, self.epoch, self.draw_bool(0.3), self.draw_bool(0.5), x.is_immediate
@@ -517,9 +506,7 @@ class History:
                 for x in self.root.step_changes[-1:]
             ],
             c.AddProblemSet(added_set, run.problem_count, [self.create_upload("problems")]),
-            c.SetProblemWeights(
-                self.epoch, weights, *[self.is_upgraded and self.draw_bool(0.3) for _ in range(2)]
-            ),
+            c.SetProblemWeights(self.epoch, weights, *[self.draw_bool(0.3) for _ in range(2)]),
         ]
         self.submit_command(0, rng.choice(choices))
 
@@ -534,7 +521,7 @@ class History:
 
     def reconcile_cell(self):
         if len(self.logs) < self.max_cell_count and self.draw_bool(0.05):
-            self.logs.append(ReplicaPair(self.logs[0].rules_version))
+            self.logs.append(ReplicaPair())
             self.register_stores(len(self.logs) - 1)
         if len(self.logs) > 1:
             cell_index = self.rng.randrange(1, len(self.logs))
@@ -547,7 +534,7 @@ class History:
         self.verifier_ids[self.rng.randrange(len(self.verifier_ids))] = next(self.identifiers) + 9
 
     def add_checkpoint(self):
-        if not self.is_upgraded or self.root.run is None:
+        if self.root.run is None:
             return
         version = max(0, self.root.version - self.rng.choice([-1, 0, 0, 1, 3, 10, 80]))
         publication = self.create_publication(version, True)
@@ -581,8 +568,6 @@ class History:
             session.last_sample_id = 0
 
     def restore_backup(self):
-        if not self.is_upgraded:
-            return
         backup_id = next(self.identifiers)
         self.submit_command(0, c.RecordBackup(backup_id, 2, False))
         copies = [Exchange.decode_snapshot(log.leader.encode_snapshot()) for log in self.logs]
@@ -596,7 +581,7 @@ class History:
         run_id = next(self.identifiers).to_bytes(16, "big")
         backups.begin_restored_run(state, run_id, self.root.epoch + 1000, remote_states)
         self.logs, self.delayed = (
-            [ReplicaPair(RULES_VERSION, each.encode_snapshot()) for each in copies],
+            [ReplicaPair(each.encode_snapshot()) for each in copies],
             [],
         )
         accepted_counts["restore"] += 1
@@ -664,12 +649,7 @@ class History:
             log.reload_follower(self.rng.randrange(1000))
 
     def run_actions(self):
-        for index, action in enumerate(
-            self.rng.choices(self.actions, self.weights, k=self.action_count)
-        ):
-            if index == self.upgrade_index:
-                for log in self.logs:
-                    log.rules_version = RULES_VERSION
+        for action in self.rng.choices(self.actions, self.weights, k=self.action_count):
             with contextlib.suppress(RefusedError):
                 action()
         self.reload_followers()

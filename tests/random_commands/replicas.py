@@ -19,8 +19,7 @@ accepted_counts = collections.Counter()
 class ReplicaPair:
     """Two replicas of one cell."""
 
-    def __init__(self, rules_version, snapshot=None):
-        self.rules_version = rules_version
+    def __init__(self, snapshot=None):
         self.leader = Exchange.decode_snapshot(snapshot) if snapshot else Exchange()
         self.follower = Exchange.decode_snapshot(self.leader.encode_snapshot())
 
@@ -32,7 +31,7 @@ class ReplicaPair:
         position = self.leader.state.clients.call_count
         origin = Origin(self.cell.run_id if run_id is None else run_id, 1, position, [], position)
         origin = None if isinstance(command, c.Tick) else origin
-        entry = encode(Envelope(command, origin, self.rules_version))
+        entry = encode(Envelope(command, origin))
         with contextlib.suppress(RefusedError):
             self.leader.is_ready(decode_log_command(entry))
         result = self.leader.apply_entry(decode_log_command(entry), time_ms)

@@ -1,14 +1,27 @@
 """A `Harness` whose trainer writes snapshots and files of a chosen size, and starts new runs."""
 
+import itertools
+import lzma
+from pathlib import Path
+
+import msgspec
 from msgspec.structs import replace
 
+from rollex.exchange.machine import Exchange
 from rollex.protocol import commands
-from rollex.protocol.envelopes import RULES_VERSION, Envelope
+from rollex.protocol.envelopes import Envelope
 from rollex.protocol.queries import ListRestartPoints
-from rollex.protocol.records import Checkpoint
+from rollex.protocol.records import Checkpoint, Run
 from tests.support.exchange import Harness, create_artifact, create_publication, create_upload
 
 SNAPSHOT_INTERVAL = 16
+# By name: the snapshot, epoch, next identifier and ended run of a harness under 0.5.0's rules.
+RELEASED_STATES_PATH = Path(__file__).parents[1] / "unit/exchange/data/states-of-0.5.0.msgpack.xz"
+
+
+def read_released_state(name):
+    data = lzma.decompress(RELEASED_STATES_PATH.read_bytes())
+    return msgspec.msgpack.decode(data, type=dict[str, tuple[bytes, int, int, Run | None]])[name]
 
 
 def resize_artifact(stored, size):
@@ -18,22 +31,17 @@ def resize_artifact(stored, size):
 
 
 class CheckpointHarness(Harness):
-    """With `rules_version` 4, the commands are applied as entries that 0.5.0 wrote."""
-
     delta_bytes = snapshot_bytes = checkpoint_bytes = 100
     is_external = False
 
-    def __init__(self, rules_version=RULES_VERSION, **settings):
-        self.rules_version = rules_version
-        super().__init__(**settings)
-
-    def apply(self, command):
-        if self.rules_version == RULES_VERSION:
-            return super().apply(command)
-        return self.exchange.apply(command, self.time_ms, self.rules_version)
+    def load_released_state(self, name):
+        snapshot, self.epoch, identifier, self.ended_run = read_released_state(name)
+        self.exchange = Exchange.decode_snapshot(snapshot)
+        self.settings, self.time_ms = self.root.settings, self.exchange.time_ms
+        self.identifiers = itertools.count(identifier)
 
     def apply_call(self, command, origin):
-        return self.exchange.apply_entry(Envelope(command, origin, RULES_VERSION), self.time_ms)
+        return self.exchange.apply_entry(Envelope(command, origin), self.time_ms)
 
     def build_publication(self, version, has_checkpoint, run_id):
         publication = create_publication(version, has_checkpoint)

@@ -108,7 +108,7 @@ def update_staged_bytes(state: State) -> None:
     """Call it when a staging has changed, so that the next checkpoint is not counted twice."""
     root, cell = state.root, state.cell
     cell.reserved_staged_bytes = 0
-    if cell.rules_version >= 5 and cell.stagings and root.settings.retention.disk_limit_mb:
+    if cell.stagings and root.settings.retention.disk_limit_mb:
         upload_bytes = sum(dict(root.checkpoint_blobs).values()) + _estimate_checkpoint_growth(root)
         cell.reserved_staged_bytes = min(upload_bytes, count_upload_only_bytes(cell))
 
@@ -120,8 +120,7 @@ def limit_evidence(state: State) -> None:
         root.settings.retention.evidence_limit_mb * 1e6, blob_limit_bytes * _EVIDENCE_SHARE_OF_DISK
     )
     if (
-        cell.rules_version >= 5
-        and root.evidence_artifacts
+        root.evidence_artifacts
         and blob_limit_bytes < math.inf
         and blob_limit_bytes < _count_required_bytes(state, root, *root.evidence_artifacts.values())
     ):

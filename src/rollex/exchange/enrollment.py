@@ -79,7 +79,7 @@ def _find_redirection(state: State, public_key: bytes) -> Refusal | None:
 def _check_new_key(state: State, applicant: Applicant | AttachSession) -> Invite:
     if (index := state.cell.cell_index) != HOST_CELL_INDEX:
         raise RefusedError(Reason.UNAVAILABLE, f"cell {index} has not been told of this key")
-    invite = get_usable_invite(state.root, applicant.invite_id, state.cell.rules_version)
+    invite = get_usable_invite(state.root, applicant.invite_id)
     if state.root.is_account_stopped(invite.account or ""):
         raise RefusedError(Reason.UNAVAILABLE, _MOVING_DETAIL)
     accounts.check_enrollment(state.cell, invite, applicant.source)

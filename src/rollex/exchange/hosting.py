@@ -24,7 +24,7 @@ from rollex.exchange.root.batches import (
 from rollex.exchange.root.checkpoints import rotate_checkpoints
 from rollex.exchange.root.evidence import keep_evidence_weights
 from rollex.exchange.root.state import RemoteCell
-from rollex.exchange.state import HOST_CELL_INDEX, ReleasedClaims, State
+from rollex.exchange.state import HOST_CELL_INDEX, State
 from rollex.protocol.batches import CommittedBatch, SampleCounts, SealedBatch
 from rollex.protocol.cells import (
     CELL_TIMEOUT_MS,
@@ -66,14 +66,14 @@ from rollex.protocol.records import Account
 
 
 def create_run(state: State, command: CreateRun) -> None:
-    if state.cell.rules_version >= 5 and state.root.run is None and command.publication.checkpoint:
+    if state.root.run is None and command.publication.checkpoint:
         disk_limit.check_new_run(command)
     versions.create_run(state.root, state.cell, command)
     update_host_cell(state)
 
 
 def open_session(state: State, command: OpenSession) -> Resumption:
-    is_new = state.cell.rules_version >= 5 and command.token not in state.root.learner_tokens
+    is_new = command.token not in state.root.learner_tokens
     if is_new:
         cells.check_no_cell_is_ahead(state.root)
         disk_limit.check_new_settings(state, command.settings)
@@ -82,9 +82,7 @@ def open_session(state: State, command: OpenSession) -> Resumption:
         uploads.end_upload_stagings(state.cell)
     update_step_phase(state.root)
     update_host_cell(state)
-    _release_excess_files(state)
-    if not state.cell.has_released_rules:
-        state.released_claims = ReleasedClaims()
+    disk_limit.release_excess_files(state)
     return resumption
 
 
@@ -137,14 +135,11 @@ def _check_ban_counts(state: State, command: CommitBatch) -> None:
 
 def publish_version(state: State, command: PublishVersion) -> None:
     if versions.check_new_version(state.root, state.cell, command):
-        if not state.cell.has_released_rules:
-            checkpoints.check_disk_space(state.cell, command.publication)
-            if state.cell.rules_version >= 5:
-                cells.check_no_cell_is_ahead(state.root)
-                disk_limit.check_publication(state, command.publication)
-            record_step_size(state.root)
-        if state.cell.rules_version >= 5:
-            state.root.audit_versions = list_audit_versions(state.cell)
+        checkpoints.check_disk_space(state.cell, command.publication)
+        cells.check_no_cell_is_ahead(state.root)
+        disk_limit.check_publication(state, command.publication)
+        record_step_size(state.root)
+        state.root.audit_versions = list_audit_versions(state.cell)
         versions.apply_publication(state.root, state.cell, command.publication)
         _follow_publication(state)
 
@@ -156,25 +151,19 @@ def add_checkpoint(state: State, command: AddCheckpoint) -> None:
 
 def _follow_publication(state: State) -> None:
     update_host_cell(state)
-    if not state.cell.has_released_rules:
-        limit_bytes = get_blob_limit_bytes(state.cell) * disk_limit.CHECKPOINT_SHARE_OF_DISK
-        rotate_checkpoints(state.root, state.cell, limit_bytes)
-    _release_excess_files(state)
+    limit_bytes = get_blob_limit_bytes(state.cell) * disk_limit.CHECKPOINT_SHARE_OF_DISK
+    rotate_checkpoints(state.root, state.cell, limit_bytes)
+    disk_limit.release_excess_files(state)
 
 
 def add_snapshot(state: State, command: AddSnapshot) -> None:
     versions.add_snapshot(state.root, state.cell, command)
-    _release_excess_files(state)
+    disk_limit.release_excess_files(state)
 
 
 def end_staging(state: State, command: EndStaging) -> None:
     uploads.end_staging(state.cell, command)
     disk_limit.update_staged_bytes(state)
-
-
-def _release_excess_files(state: State) -> None:
-    if state.cell.rules_version >= 5:
-        disk_limit.release_excess_files(state)
 
 
 def update_host_cell(state: State) -> None:
@@ -213,18 +202,17 @@ def get_cell_update(state: State, query: GetCellUpdate) -> CellUpdate:
 def record_backup(state: State, command: RecordBackup) -> None:
     cell, is_start = state.cell, not (command.is_copied or command.is_complete)
     # A ledger that has had no run may have lost its disks, and must not replace a real backup.
-    if cell.rules_version < 5 or (is_start and not cell.run_series.ended_count):
+    if is_start and not cell.run_series.ended_count:
         state.root.get_run()
     known_ids = (*state.root.started_backups, *state.root.complete_backups)
-    if cell.rules_version >= 5 and not is_start and command.backup_id not in known_ids:
+    if not is_start and command.backup_id not in known_ids:
         raise RefusedError(
             Reason.NOT_FOUND,
             "the backup was copied, but the ledger no longer has a record of its start, so the "
             "trainer may have deleted its external checkpoints; repeat the command",
         )
-    running_ids = cell.stagings if cell.rules_version >= 5 else ()
-    backups.record_backup(state.root, command, cell.rules_version, running_ids)
-    if cell.rules_version >= 5 and is_start:
+    backups.record_backup(state.root, command, cell.stagings)
+    if is_start:
         backups.pin_backup_files(state.root, cell, command.backup_id)
         cell.is_backup_running = True
 
@@ -242,8 +230,7 @@ def apply_tick(state: State, command: Tick) -> bool:
     has_more_work = ticks.apply_tick(state.cell, command)
     if len(state.cell.stagings) < staging_count:
         disk_limit.update_staged_bytes(state)
-    if state.cell.rules_version >= 5:
-        has_more_work |= limit_evidence_payloads(state.cell, command.limit)
+    has_more_work |= limit_evidence_payloads(state.cell, command.limit)
     finish_moves(state)
     return has_more_work
 
@@ -281,7 +268,7 @@ def import_accounts(state: State, command: ImportAccounts) -> None:
 
 def set_account_ban(state: State, command: SetAccountBan) -> Account:
     """An account that only an invite names has no record until its first machine enrolls."""
-    is_new = state.cell.rules_version >= 5 and command.account not in state.cell.accounts
+    is_new = command.account not in state.cell.accounts
     if is_new and any(each.account == command.account for each in state.root.invites.values()):
         accounts.ensure_account(state.cell, command.account)
     return accounts.set_account_ban(state.cell, command)

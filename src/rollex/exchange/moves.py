@@ -52,7 +52,7 @@ def finish_moves(state: State) -> None:
     usable_cells = find_usable_cells(state.root, cell.time_ms)
     stall_ms = max(_STALLED_STEP_FACTOR * cell.step_duration_ms, _MIN_STALLED_STEP_MS)
     is_stalled = cell.time_ms - cell.step.started_at_ms >= stall_ms
-    audits = cell.audits.values() if moves and cell.rules_version >= 5 else ()
+    audits = cell.audits.values() if moves else ()
     audited_ids = {a.sample.worker_id for a in audits if not a.is_detached}.union(cell.suspicions)
     for name in list(islice(moves, _MOVES_PER_TICK)):
         index, account = moves.pop(name), cell.accounts[name]
@@ -121,7 +121,7 @@ def list_workers(state: State, query: ListWorkers) -> list[WorkerSummary]:
 def _suspend_move(state: State, name: str, cell_index: int) -> None:
     """Put the move back into `moves`, unless it is over the limit and so is cancelled."""
     suspension = state.root.move_suspensions.get(name, MoveSuspension())
-    if state.cell.rules_version >= 5 and suspension.count < _MAX_SUSPENSION_COUNT:
+    if suspension.count < _MAX_SUSPENSION_COUNT:
         state.root.moves[name] = cell_index
         state.root.move_suspensions[name] = MoveSuspension(suspension.count + 1, is_active=True)
 

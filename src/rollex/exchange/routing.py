@@ -19,12 +19,11 @@ from rollex.exchange.cell import (
     verifiers,
 )
 from rollex.exchange.cell.state import CellState, get_run
-from rollex.exchange.released_rules import batches as released_batches
 from rollex.exchange.root import batches as root_batches
 from rollex.exchange.root import cells, evidence, invites, learner
 from rollex.exchange.root.state import RootState
 from rollex.exchange.state import State
-from rollex.protocol import commands, operations, queries, released_commands
+from rollex.protocol import commands, operations, queries
 from rollex.protocol.commands import Command
 from rollex.protocol.errors import RefusedError
 from rollex.protocol.messages import Refusal
@@ -40,8 +39,6 @@ def handle_request(state: State, request: Command[Any] | Query[Any]) -> Any:
         return _CELL_HANDLERS[request_type](state.cell, request)
     if request_type in _ROOT_HANDLERS:
         return _ROOT_HANDLERS[request_type](state.root, request)
-    if request_type in _RELEASED_HANDLERS and state.cell.has_released_rules:
-        return _RELEASED_HANDLERS[request_type](state, request)
     return _HOST_HANDLERS[request_type](state, request)
 
 
@@ -172,7 +169,7 @@ _HOST_HANDLERS: _Handlers[State] = {
     commands.Intake: _apply_intake,
     commands.Tick: hosting.apply_tick,
     commands.EndRun: runs.end_run,
-    commands.FollowRoot: lambda state, command: runs.apply_root_update(state, command.update),
+    commands.FollowRoot: lambda state, command: runs.follow_series(state, command.update),
     commands.CreateRun: hosting.create_run,
     commands.OpenSession: hosting.open_session,
     commands.ChangeTask: task_changes.change_task,
@@ -212,11 +209,4 @@ _HOST_HANDLERS: _Handlers[State] = {
     queries.LocateAccount: enrollment.locate_account,
     queries.ScreenApplicants: enrollment.screen_applicants,
     queries.GetCredit: hosting.get_credit,
-}
-
-_RELEASED_HANDLERS: _Handlers[State] = {
-    commands.OpenSession: released_batches.open_session,
-    commands.PublishVersion: released_batches.publish_version,
-    released_commands.ClaimPart: released_batches.claim_part,
-    released_commands.SealPart: released_batches.seal_part,
 }

@@ -1,7 +1,5 @@
 """Ends a run and keeps its volunteers, so that the next learner can create another."""
 
-from msgspec.structs import astuple
-
 from rollex.exchange.cell.assignments import compute_stall_timeout_ms, find_pending_rescore
 from rollex.exchange.cell.attempts import list_suspected_batch_ids
 from rollex.exchange.cell.audit_retention import is_audit_running, list_audit_versions
@@ -12,10 +10,10 @@ from rollex.exchange.disk_limit import update_staged_bytes
 from rollex.exchange.root import backups, checkpoints
 from rollex.exchange.root.learner import list_ended_tokens
 from rollex.exchange.root.state import RemoteCell, RootState
-from rollex.exchange.state import ReleasedClaims, State
+from rollex.exchange.state import State
 from rollex.exchange.uploads import Staging, pin_blobs, stage_uploads
 from rollex.protocol.batches import BatchId
-from rollex.protocol.cells import CellReport, CellUpdate, ReleasedCellReport, RunSeries
+from rollex.protocol.cells import CellReport, CellUpdate, RunSeries
 from rollex.protocol.commands import DrainChecks, EndRun, PendingChecks, StageUploads
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import (
@@ -115,28 +113,24 @@ def end_run(state: State, command: EndRun) -> None:
     root, cell = state.root, state.cell
     if command.run_id != cell.run_id:
         raise RefusedError(Reason.CONFLICT, f"run {command.run_id.hex()} has already ended")
-    rules_version = cell.rules_version
     unattributed_points = _list_unattributed_points(state)
-    if rules_version >= 5:
-        points = checkpoints.list_run_points(root, cell.run_series) + unattributed_points
-    else:
-        points = checkpoints.list_all_points(root)
+    points = checkpoints.list_run_points(root, cell.run_series) + unattributed_points
     start = command.start
     staged = checkpoints.find_staged_checkpoint(cell, start) if start and root.run else None
     if start is not None and start not in points and staged is None:
         raise RefusedError(Reason.NOT_FOUND, "that checkpoint is no longer kept")
     if root.run is not None:
         checkpoints.keep_checkpoint(root, cell)
-        if rules_version >= 5 and not unattributed_points:
+        if not unattributed_points:
             checkpoints.release_earlier_runs(root, cell)
         if staged is not None:
             start = checkpoints.keep_staged_checkpoint(root, cell, staged)
         running_backup_ids = [key for key in root.started_backups if key in cell.stagings]
         series = RunSeries(cell.run_series.first_run_id, cell.run_series.ended_count + 1)
-        state.cell, state.released_claims = end_cell_run(cell, series), ReleasedClaims()
+        state.cell = end_cell_run(cell, series)
         for kept in root.kept_checkpoints:
             pin_blobs(state.cell, kept.blobs)
-        for backup_id in running_backup_ids if rules_version >= 5 else ():
+        for backup_id in running_backup_ids:
             # It pins nothing, but marks the backup as running.
             state.cell.stagings[backup_id] = Staging(cell.time_ms, is_reader=True)
         for index, remote in root.remote_cells.items():
@@ -155,15 +149,15 @@ def end_run(state: State, command: EndRun) -> None:
             cell_count=root.cell_count,
             kept_checkpoints=root.kept_checkpoints,
             backup_count=root.backup_count,
-            started_backups=root.started_backups if rules_version >= 5 else {},
+            started_backups=root.started_backups,
             copied_backup_ids=root.copied_backup_ids,
-            ancestor_run_ids=(*ancestor_ids, command.run_id) if rules_version >= 5 else (b"",),
+            ancestor_run_ids=(*ancestor_ids, command.run_id),
             complete_backups=root.complete_backups,
             backup_checkpoints=root.backup_checkpoints,
             kept_backup_count=root.kept_backup_count,
-            ended_run_id=command.run_id if rules_version >= 5 else b"",
-            ended_fingerprint=root.run.description.fingerprint if rules_version >= 5 else b"",
-            ended_learner_tokens=list_ended_tokens(root) if rules_version >= 5 else [],
+            ended_run_id=command.run_id,
+            ended_fingerprint=root.run.description.fingerprint,
+            ended_learner_tokens=list_ended_tokens(root),
         )
     state.root.start_point = start
 
@@ -177,23 +171,14 @@ def follow_series(state: State, update: CellUpdate) -> CellReport:
     if update.series.ended_count > state.cell.run_series.ended_count:
         state.cell = end_cell_run(state.cell, update.series, update.ended_batch_ids)
     report = apply_update(state.cell, update)
-    if state.cell.rules_version >= 5:
-        report.progress = get_progress(state.cell)
-        state.cell.reported_ban_count = max(state.cell.reported_ban_count, update.ban_count)
-        report.audit_versions = list_audit_versions(state.cell)
-        report.suspected_batch_ids = list_suspected_batch_ids(state.cell)
-        report.suspected_worker_ids = [*state.cell.suspicions][:_MAX_REPORTED_SUSPICIONS]
-    if state.cell.rules_version >= 5 and state.cell.settings.retention.disk_limit_mb:
+    report.progress = get_progress(state.cell)
+    state.cell.reported_ban_count = max(state.cell.reported_ban_count, update.ban_count)
+    report.audit_versions = list_audit_versions(state.cell)
+    report.suspected_batch_ids = list_suspected_batch_ids(state.cell)
+    report.suspected_worker_ids = [*state.cell.suspicions][:_MAX_REPORTED_SUSPICIONS]
+    if state.cell.settings.retention.disk_limit_mb:
         report.disk_use = describe_disk_use(state.cell)
     return report
-
-
-def apply_root_update(state: State, update: CellUpdate) -> ReleasedCellReport:
-    """Like `follow_series`, with the result type of the entry's rules version."""
-    report = follow_series(state, update)
-    if state.cell.rules_version >= 5:
-        return report
-    return ReleasedCellReport(*astuple(report)[: len(ReleasedCellReport.__struct_fields__)])
 
 
 def _find_highest_epoch(root: RootState) -> int:

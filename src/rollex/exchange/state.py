@@ -10,21 +10,11 @@ from rollex.exchange.blobs import BlobTable
 from rollex.exchange.cell.state import CellState, Group, Session, Share, Worker
 from rollex.exchange.clients import ClientTable
 from rollex.exchange.root.state import RootState
-from rollex.protocol.batches import BatchId
 from rollex.protocol.records import Account, Totals, Trust
 from rollex.protocol.samples import Sample
 
 # The cell whose log also holds the root.
 HOST_CELL_INDEX = 0
-
-
-class ReleasedClaims(Struct):
-    """What the entries of 0.4.0 and earlier refer to. The first later session empties it."""
-
-    last_claim_index: int = -1
-    claims: dict[int, list[int]] = {}
-    # For each claim of a batch, its range of `sample_ids` once it is sealed.
-    part_ranges: dict[BatchId, dict[int, tuple[int, int] | None]] = {}
 
 
 class State(Struct):
@@ -33,7 +23,6 @@ class State(Struct):
     cell: CellState = field(default_factory=CellState)
     root: RootState = field(default_factory=RootState)
     clients: ClientTable = field(default_factory=ClientTable)
-    released_claims: ReleasedClaims = field(default_factory=ReleasedClaims)
 
 
 def _enable_direct_stores(*record_types: type[Struct]) -> None:

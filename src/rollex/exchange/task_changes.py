@@ -48,10 +48,8 @@ def change_task(state: State, command: ChangeTask) -> None:
     _check_change(root, change)
     schedule = root.task_schedule.changes
     repeated_call, later_changes = _find_repeated_call(root, command)
-    # An operator's call, a replayed one and an entry of 0.5.0 repeat no call of the open step.
-    step_epoch = (
-        command.epoch if state.cell.rules_version >= 5 and not command.is_replayed else None
-    )
+    # An operator's call and a replayed one repeat no call of the open step.
+    step_epoch = None if command.is_replayed else command.epoch
     step_call = _find_open_step_call(calls, root.version, digest, step_epoch)
     applied_keys = set(_list_task_keys(change)).difference(step_call.keys if step_call else ())
     if repeated_call is not None and repeated_call.step < root.version:
@@ -75,7 +73,7 @@ def change_task(state: State, command: ChangeTask) -> None:
     startup_epoch = (command.epoch or 0) if command.is_startup else 0
     if repeated_call is not None:
         repeated_call.startup_epoch = max(repeated_call.startup_epoch, startup_epoch)
-    elif state.cell.rules_version >= 5 and (command.is_startup or not command.is_replayed):
+    elif command.is_startup or not command.is_replayed:
         call = TaskChangeCall(
             root.version, command.epoch, change, startup_epoch, command.is_immediate
         )

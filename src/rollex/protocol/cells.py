@@ -152,7 +152,7 @@ class CellDiskUse(Struct, frozen=True, array_like=True):
     is_checkpoint_required: bool
 
 
-class ReleasedCellReport(Struct):
+class CellReport(Struct):
     """A cell's state after an update. It has consumed the batches of `batch_ids`.
 
     `evidence` is keyed by ban index, and omits the bans that the root already knew.
@@ -172,14 +172,6 @@ class ReleasedCellReport(Struct):
     series: RunSeries = RunSeries()
     # Those of this cell's accounts, in answer to a manifest.
     top_token_counts: list[int] = []
-
-
-class CellReport(ReleasedCellReport):
-    """Results are stored in the state, so that of an entry of 0.5.0 is a `ReleasedCellReport`.
-
-    With more than 15 fields, even unset ones change the encoding of the map's length.
-    """
-
     disk_use: CellDiskUse | UnsetType = UNSET
     # The versions whose weights the cell's pending audits need.
     audit_versions: list[int] | UnsetType = UNSET

@@ -12,7 +12,7 @@ from rollex.ledger.replica.applier import Applier, Job
 from rollex.protocol import commands, queries
 from rollex.protocol.batches import CommittedBatch
 from rollex.protocol.commands import Outcome
-from rollex.protocol.envelopes import RULES_VERSION, Envelope
+from rollex.protocol.envelopes import Envelope
 from rollex.protocol.errors import RefusedError
 from tests.support.cluster import build_trainer_state
 from tests.support.learners import create_learner_harness
@@ -94,7 +94,7 @@ def test_no_reply_shows_a_ban_while_the_root_can_commit_the_workers_sample(recon
     reconcile_cell(logs)
     applier = Applier(None, time.monotonic)
     applier.exchange = logs.cell.exchange
-    ban = Envelope(commands.AddBan(logs.workers[0].worker_id, "test"), None, RULES_VERSION)
+    ban = Envelope(commands.AddBan(logs.workers[0].worker_id, "test"))
     reads = [queries.ListBans(), queries.ListWorkers(), queries.ListBanChanges()]
     job = Job(entries=[Entry(1, 0, encode(ban))], needs_results=True, queries=[*map(encode, reads)])
 

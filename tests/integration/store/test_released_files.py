@@ -16,7 +16,7 @@ from tests.support.waiting import wait_until
 
 
 def list_states(cluster):
-    return [StoreState(cluster.time_ms, table, rules_version=5) for table in cluster.tables]
+    return [StoreState(cluster.time_ms, table) for table in cluster.tables]
 
 
 async def pin_file(cluster, blobs, node_indexes):

@@ -2,7 +2,6 @@ import errno
 from pathlib import Path
 from unittest import mock
 
-import msgspec
 import pytest
 
 from rollex.admin.backup_file import duplicate_backup
@@ -12,7 +11,7 @@ from rollex.admin.superseded_backups import (
     read_backup_summary,
 )
 from rollex.exchange.machine import Exchange
-from tests.support.checkpoints import CheckpointHarness
+from tests.support.checkpoints import CheckpointHarness, read_released_state
 from tests.unit.admin.test_backup_faults import FIRST, SECOND, read_contents, write_backup
 from tests.unit.exchange.test_restart_points import record_backup
 
@@ -63,9 +62,9 @@ def test_a_backup_with_a_read_error_is_preserved_once(tmp_path):
 
 
 def test_the_backup_of_an_earlier_release_is_preserved(tmp_path):
-    harness = CheckpointHarness(rules_version=4)
-    record_backup(harness, 1)
-    write_backup(tmp_path, msgspec.msgpack.encode((4, harness.exchange.state)), [b"page"])
+    harness = CheckpointHarness()
+    harness.load_released_state("one backup")
+    write_backup(tmp_path, read_released_state("one backup")[0], [b"page"])
     assert read_backup_summary(tmp_path).is_ancestor_of(harness.exchange.state)
     preserve_superseded_backup(tmp_path, read_archive_summaries(tmp_path), harness.exchange.state)
     assert [*map(read_contents, tmp_path.glob("superseded-*"))] == [read_contents(tmp_path)]

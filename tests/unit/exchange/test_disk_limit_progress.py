@@ -10,7 +10,6 @@ from rollex.exchange.machine import Exchange
 from rollex.exchange.root.state import RootState
 from rollex.protocol import commands
 from rollex.protocol.batches import CommittedBatch
-from rollex.protocol.envelopes import RULES_VERSION
 from rollex.protocol.errors import RefusedError
 from rollex.protocol.messages import WaitReason
 from rollex.protocol.queries import GetCellUpdate, GetEvidenceRoute, IsCheckpointDue
@@ -24,11 +23,8 @@ STEP_SAMPLE_COUNT = 10
 DISK_LIMIT_MB, BLOB_LIMIT_BYTES, TOKEN_COUNT = 1, 800_000, 1000
 
 
-def create_limited_run(
-    max_batch_samples=STEP_SAMPLE_COUNT, rules_version=RULES_VERSION, **retention
-):
+def create_limited_run(max_batch_samples=STEP_SAMPLE_COUNT, **retention):
     harness = CheckpointHarness(
-        rules_version,
         min_batch_samples=STEP_SAMPLE_COUNT,
         max_batch_samples=max_batch_samples,
         retention=RetentionSettings(disk_limit_mb=DISK_LIMIT_MB, **retention),
@@ -308,11 +304,9 @@ def test_old_deltas_stay_while_there_is_space():
 
 
 def test_run_that_0_5_0_has_deadlocked_goes_on_after_the_learner_restarts():
-    harness, volunteer = create_limited_run(rules_version=4)
+    harness, volunteer = create_limited_run()
     harness.delta_bytes = 25_000
-    harness.publish(33)
-    assert volunteer.request_grant(1).wait_reason is WaitReason.DISK_FULL
-    harness.rules_version = RULES_VERSION
+    harness.load_released_state("deadlock at the disk limit")
     harness.restart_learner()
     assert harness.state.blobs.pinned_bytes + 80_000 <= BLOB_LIMIT_BYTES
     train_steps(harness, volunteer, 3)
@@ -332,9 +326,9 @@ def test_weights_of_ban_evidence_give_way_to_the_run():
     assert not harness.state.bans[0].evidence.route
 
 
-@pytest.mark.parametrize("rules_version", [4, RULES_VERSION])
-def test_payloads_of_ban_evidence_take_a_twentieth_of_the_limit(rules_version):
-    harness, volunteer = create_limited_run(1000, rules_version)
+@pytest.mark.parametrize("is_upgraded", [False, True])
+def test_payloads_of_ban_evidence_take_a_twentieth_of_the_limit(is_upgraded):
+    harness, volunteer = create_limited_run(1000)
     for index in range(100):
         forger = harness.add_volunteer()
         lease = forger.take_lease()
@@ -342,7 +336,8 @@ def test_payloads_of_ban_evidence_take_a_twentieth_of_the_limit(rules_version):
         sample = harness.state.samples[lease.sample_id]
         harness.report_verdicts([sample], True, commands.Outcome.FAIL)
         harness.advance_time()
-    harness.rules_version = RULES_VERSION
+    if is_upgraded:
+        harness.load_released_state("100 bans")
     harness.restart_learner()
     harness.advance_time()
     digests = [ban.evidence.sample.payload_digest for ban in harness.state.bans]

@@ -7,11 +7,9 @@ from rollex.exchange import clients
 from rollex.exchange.backups import begin_restored_run
 from rollex.exchange.machine import Exchange
 from rollex.ledger.client.origins import CallSequencer
-from rollex.protocol.commands import AddBan, CreateInvite, EndRun, Intake, Outcome, RemoveBan, Tick
+from rollex.protocol.commands import AddBan, CreateInvite, Intake, Outcome, RemoveBan, Tick
 from rollex.protocol.envelopes import (
-    RULES_VERSION,
     Envelope,
-    Origin,
     decode_log_command,
     decode_submitted_command,
 )
@@ -130,26 +128,7 @@ def test_clients_and_stores_of_the_lost_run_change_nothing():
         volunteer.submit_samples(1)
 
 
-def test_only_a_released_log_has_bare_commands():
-    exchange = Exchange()
-    for entry in (Tick(), Envelope(Tick())):
-        data = msgspec.msgpack.encode(entry)
-        exchange.apply_entry(decode_log_command(data), 0)
-        assert exchange.state.cell.has_released_rules == (entry == Tick())
-        with pytest.raises(RefusedError, match=Reason.MALFORMED):
-            decode_submitted_command(data)
-
-
-@pytest.mark.parametrize("rules_version", [3, 4, RULES_VERSION + 1])
-def test_client_cannot_choose_the_rules_of_its_command(rules_version):
-    envelope = Envelope(Intake([]), Origin(b"", 1, 0, [], 0), RULES_VERSION)
-    assert decode_submitted_command(msgspec.msgpack.encode(envelope)) == Intake([])
-    envelope.rules_version = rules_version
-    with pytest.raises(RefusedError, match=Reason.UNSUPPORTED_FORMAT):
-        decode_submitted_command(msgspec.msgpack.encode(envelope))
-
-
-def test_rules_version_outlasts_the_end_of_a_run():
-    harness = Harness()
-    harness.apply(EndRun(bytes(16), None))
-    assert harness.state.rules_version == RULES_VERSION
+@pytest.mark.parametrize("entry", [Tick(), Envelope(Tick())])
+def test_submitted_command_needs_an_origin(entry):
+    with pytest.raises(RefusedError, match=Reason.MALFORMED):
+        decode_submitted_command(msgspec.msgpack.encode(entry))

@@ -1,7 +1,5 @@
 from statistics import correlation
 
-import pytest
-
 from rollex.protocol.commands import Outcome, ReportVerdicts, Verdict
 from rollex.protocol.settings import VerificationSettings
 from tests.support.exchange import Harness
@@ -57,8 +55,7 @@ def test_hoarder_is_throttled_and_closes_few_tasks_although_samples_are_long():
     assert harness.state.workers[hoarder.worker_id].throttle_level
 
 
-@pytest.mark.parametrize("rules_version", [4, 5])
-def test_long_sample_near_its_expiry_evades_spare_audits_only_under_rules_4(rules_version):
+def test_long_sample_near_its_expiry_is_held_for_spare_audits():
     harness = Harness(verification=VerificationSettings(min_audit_rate=0, probation_count=0))
     volunteer = harness.add_volunteer()
     old = volunteer.take_lease()
@@ -68,6 +65,5 @@ def test_long_sample_near_its_expiry_evades_spare_audits_only_under_rules_4(rule
     for lease in (old, fresh):
         volunteer.submit(lease)
     verdicts = [Verdict(s.sample_id, False, Outcome.PASS) for s in harness.take_checks().rescores]
-    harness.exchange.apply(ReportVerdicts(1, verdicts), harness.time_ms, rules_version)
-    expected_leases = [old, fresh] if rules_version == 5 else [fresh]
-    assert [*harness.state.hold_deadlines] == [lease.sample_id for lease in expected_leases]
+    harness.exchange.apply(ReportVerdicts(1, verdicts), harness.time_ms)
+    assert [*harness.state.hold_deadlines] == [old.sample_id, fresh.sample_id]

@@ -13,6 +13,7 @@ from rollex.admin.sibling_backups import adopt_sibling_checkpoints
 from rollex.cluster.clients import Clients
 from rollex.exchange.backups import begin_restored_run, reduce_to_backup
 from rollex.exchange.machine import Exchange
+from rollex.exchange.root.checkpoints import list_all_points
 from rollex.protocol.blobs import BULK_RECEIPT_LIFETIME_MS
 from rollex.protocol.commands import (
     EndRun,
@@ -22,7 +23,7 @@ from rollex.protocol.commands import (
     RevokeInvite,
     StageUploads,
 )
-from rollex.protocol.envelopes import RULES_VERSION, Origin
+from rollex.protocol.envelopes import Origin
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import ListNeededCheckpoints, ListRestartPoints, ListWorkers
 from rollex.protocol.settings import RetentionSettings
@@ -74,14 +75,9 @@ def test_next_checkpoint_releases_the_weights_of_the_previous_one():
 
 
 def test_points_of_an_earlier_run_do_not_replace_a_checkpoint_that_0_5_0_has_dropped():
-    harness = CheckpointHarness(rules_version=4)
-    harness.publish(30)
-    harness.end_run()
-    [earlier_point] = harness.list_points()
-    harness.create_next_run()
-    harness.publish(30)
-    harness.publish(30, has_checkpoint=False)
-    harness.rules_version = RULES_VERSION
+    harness = CheckpointHarness()
+    harness.load_released_state("dropped checkpoint")
+    [earlier_point] = list_all_points(harness.root)
 
     restart_points = harness.exchange.query(ListRestartPoints())
     assert (restart_points.points, restart_points.lost_version) == ([], 30)
@@ -172,13 +168,14 @@ def test_failed_backups_evict_only_a_backup_that_is_not_running():
 @pytest.mark.parametrize("outcome", ["failed", "running", "copied", "failed under 0.5.0"])
 def test_later_backups_release_only_the_checkpoints_of_a_failed_one(outcome):
     retention = RetentionSettings(keep_checkpoint_every_versions=10, kept_checkpoint_count=1)
-    harness = CheckpointHarness(4 if "0.5.0" in outcome else RULES_VERSION, retention=retention)
+    harness = CheckpointHarness(retention=retention)
     harness.is_external = True
     harness.publish(15)
     harness.apply(RecordBackup(1, 24, is_complete=False))
     if outcome == "copied":
         harness.apply(RecordBackup(1, 24, is_complete=False, is_copied=True))
-    harness.rules_version = RULES_VERSION
+    if "0.5.0" in outcome:
+        harness.load_released_state("failed backup")
     if outcome != "running":
         harness.apply(EndStaging(1))
     uris = {"checkpoint 0-10", "checkpoint 0-15"}
@@ -377,14 +374,9 @@ async def test_import_after_a_restore_does_not_undo_a_repeated_revocation():
 
 @pytest.mark.parametrize("is_complete", [True, False])
 def test_kept_checkpoints_of_a_backup_by_0_5_0_are_needed_after_the_upgrade(is_complete):
-    retention = RetentionSettings(keep_checkpoint_every_versions=10, kept_checkpoint_count=2)
-    harness = CheckpointHarness(rules_version=4, retention=retention)
+    harness = CheckpointHarness()
     harness.is_external = True
-    harness.publish(25)
-    harness.apply(RecordBackup(1, 24, is_complete=False))
-    if is_complete:
-        harness.apply(RecordBackup(1, 24, is_complete=True))
-    harness.rules_version = RULES_VERSION
+    harness.load_released_state(f"backup, complete: {is_complete}")
     harness.publish(15)
     assert list_needed_uris(harness) == {f"checkpoint 0-{v}" for v in (10, 20, 25, 30, 40)}
     harness.apply(RecordBackup(1, 24, is_complete=True))
@@ -393,11 +385,8 @@ def test_kept_checkpoints_of_a_backup_by_0_5_0_are_needed_after_the_upgrade(is_c
 
 
 def test_kept_backup_count_survives_the_upgrade_and_the_end_of_a_run():
-    harness = CheckpointHarness(rules_version=4)
-    for backup_id in range(30):
-        record_backup(harness, backup_id, kept_count=100)
-    assert harness.root.kept_backup_count == 0
-    harness.rules_version = RULES_VERSION
+    harness = CheckpointHarness()
+    harness.load_released_state("30 backups")
     harness.publish()
     assert harness.root.kept_backup_count == 30
     record_backup(harness, 30, kept_count=100)
@@ -424,15 +413,9 @@ def test_start_from_an_external_checkpoint_keeps_the_others_until_version_1():
 def test_upgrade_between_runs_offers_only_the_points_of_the_last_run(
     earlier_run_count, is_checkpoint_lost
 ):
-    harness = CheckpointHarness(rules_version=4)
-    for _ in range(earlier_run_count):
-        harness.publish(9)
-        harness.end_run()
-        harness.create_next_run()
-    harness.publish(30)
-    harness.publish(30 * is_checkpoint_lost, has_checkpoint=False)
-    harness.end_run()
-    harness.rules_version = RULES_VERSION
+    harness = CheckpointHarness()
+    name = f"{earlier_run_count} earlier runs, checkpoint lost: {is_checkpoint_lost}"
+    harness.load_released_state(name)
     harness.advance_time()
     assert harness.list_point_versions() == ([] if is_checkpoint_lost else [30])
     other_points = harness.exchange.query(ListRestartPoints()).unattributed_points
@@ -441,31 +424,32 @@ def test_upgrade_between_runs_offers_only_the_points_of_the_last_run(
         harness.end_run(start=point)
 
 
-@pytest.mark.parametrize("rules_version", [RULES_VERSION, 4])
+@pytest.mark.parametrize("is_upgraded", [False, True])
 @pytest.mark.parametrize(
     ("inherits_by_run", "is_ancestor"),
     [([True], True), ([False], False), ([True, True], True), ([False, True], False)],
 )
 async def test_report_counts_inherited_samples_or_calls_them_unknown(
-    rules_version, inherits_by_run, is_ancestor
+    is_upgraded, inherits_by_run, is_ancestor
 ):
-    harness = CheckpointHarness(rules_version=rules_version)
+    harness = CheckpointHarness()
     for account in ("supplier", "idle"):
         harness.import_account(account, 1)
     harness.add_volunteer(account="supplier").submit_samples(2)
     harness.add_volunteer(account="idle")
     harness.verify_all()
     harness.consume()
-    for inherits in inherits_by_run:
+    for run_index, inherits in enumerate(inherits_by_run):
         harness.publish()
         start = harness.list_points()[-1] if inherits else None
         harness.end_run(start)
         harness.create_next_run(start=start)
-        harness.rules_version = RULES_VERSION
+        if is_upgraded and run_index == 0:
+            harness.load_released_state(f"second run, inherits: {inherits}")
     clients = Clients(create_ledger(harness.exchange), Mock())
     supplier, idle = harness.exchange.query(ListWorkers())
     assert await count_inherited_samples(clients, [idle]) == 0
     count = await count_inherited_samples(clients, [supplier])
-    assert count == ((None if rules_version == 4 else 2) if is_ancestor else 0)
+    assert count == ((None if is_upgraded else 2) if is_ancestor else 0)
     impact = WorkerImpact([], {}, {}, 0, count)
     assert impact.find_last_clean_version([0]) == (None if is_ancestor else 0)

@@ -15,7 +15,7 @@ BLOBS = [(bytes(32), 100)]
 
 @pytest.mark.parametrize("seed", range(20))
 def test_no_accepted_receipt_names_a_deleted_copy(seed):
-    random, state = Random(seed), StoreState(rules_version=5)
+    random, state = Random(seed), StoreState()
     inventory, feed = Inventory(0, [], random), BlobFeed(0, 0)
     receipts, pin_count, early_deletion_count = [], 0, 0
 
@@ -48,7 +48,7 @@ def test_no_accepted_receipt_names_a_deleted_copy(seed):
 
 
 def test_revocations_are_dropped_once_the_receipts_have_expired():
-    state = StoreState(rules_version=5)
+    state = StoreState()
     for index in range(1000):
         state.time_ms += BULK_RECEIPT_LIFETIME_MS // 100
         unpin_blobs(state, pin_blobs(state, [(index.to_bytes(32), 100)]))

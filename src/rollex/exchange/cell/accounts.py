@@ -44,7 +44,7 @@ def enroll_worker(state: CellState, enrollment: Enrollment) -> Worker:
     account = ensure_account(state, enrollment.account)
     account.trusted_machine_count = enrollment.trusted_machine_count
     account.prior_reputation = enrollment.prior_reputation
-    account.has_chosen_name = not state.has_released_rules
+    account.has_chosen_name = True
     is_trusted = account.ban_count == 0 and len(account.worker_ids) < account.trusted_machine_count
     reputation = account.prior_reputation if is_trusted else 0
     worker = state.workers[enrollment.worker_id] = Worker(
@@ -55,8 +55,7 @@ def enroll_worker(state: CellState, enrollment: Enrollment) -> Worker:
         probation_remaining=max(0, state.settings.verification.probation_count - reputation),
         passed_audit_count=reputation,
     )
-    if not state.has_released_rules:
-        worker.trust.reputation = reputation
+    worker.trust.reputation = reputation
     account.worker_ids.append(worker.worker_id)
     state.worker_ids_by_key[worker.public_key] = worker.worker_id
     return worker

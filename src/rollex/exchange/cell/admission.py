@@ -6,8 +6,6 @@ from rollex.exchange.cell.assignments import is_unscored
 from rollex.exchange.cell.lifecycle import CLAIMED, COMMITTED, LEASED, VERIFIED
 from rollex.exchange.cell.state import AuditKind, CellState
 from rollex.exchange.cell.task_limit import adapt_task_limit, is_step_overdue, is_task_limit_reached
-from rollex.exchange.released_rules import admission as released_admission
-from rollex.exchange.released_rules import retention as released_retention
 from rollex.protocol.messages import WaitReason
 
 # The rest of `disk_limit_mb` is for the log, snapshots and garbage that awaits collection.
@@ -44,8 +42,6 @@ def compute_probation_capacity(state: CellState) -> int:
     Most such samples need a re-execution. With a budget of their own, a flood of new accounts
     waits for verifiers and delays nobody else.
     """
-    if state.has_released_rules:
-        return released_admission.compute_probation_capacity(state)
     lease_limit = _LEASES_PER_QUEUED_AUDIT * compute_audit_headroom(state)
     return max(0, lease_limit - state.probation_lease_count)
 
@@ -74,8 +70,6 @@ def enforce_retention(state: CellState, limit: int) -> bool:
     retention = state.settings.retention
     free_bytes = get_blob_limit_bytes(state) * _RETAINED_SHARE_OF_BLOBS - state.blobs.pinned_bytes
     max_age_ms = int(retention.payload_age_hours * 3_600_000)
-    if state.has_released_rules:
-        return released_retention.enforce_retention(state, free_bytes, max_age_ms, limit)
     free_bytes += state.reserved_staged_bytes - state.blobs.permanent_bytes
     max_bytes = int(max(0, min(retention.payload_limit_mb * 1e6, free_bytes)))
     return state.blobs.enforce_retention(state.time_ms, max_bytes, max_age_ms, limit)
@@ -96,13 +90,10 @@ def update_pace(state: CellState, total_count: int) -> None:
     step = state.step
     elapsed_ms = state.time_ms - step.started_at_ms
     state.audits_per_step = step.audit_count
-    if state.has_released_rules:
-        released_admission.update_samples_per_step(state)
-    else:
-        adapt_task_limit(state, total_count)
-        # After one long step, a queue of its audits would outlast the version window.
-        if elapsed_ms > state.step_duration_ms:
-            state.audits_per_step = step.audit_count * state.step_duration_ms // elapsed_ms
+    adapt_task_limit(state, total_count)
+    # After one long step, a queue of its audits would outlast the version window.
+    if elapsed_ms > state.step_duration_ms:
+        state.audits_per_step = step.audit_count * state.step_duration_ms // elapsed_ms
     if step.awaited_count and is_step_overdue(state) and count_free_bytes(state) <= 0:
         # The step had to become overdue to get its samples, so each would lengthen the next.
         elapsed_ms = max(state.step_duration_ms, elapsed_ms // 2)

@@ -54,8 +54,7 @@ def archive_page(state: CellState, command: ArchivePage) -> None:
     if command.page_index not in state.finished_page_indexes:
         return
     store_page(state, command.page_index, command.upload)
-    if not state.has_released_rules:
-        state.archive_times_ms[command.page_index] = state.time_ms
+    state.archive_times_ms[command.page_index] = state.time_ms
     state.finished_page_indexes.remove(command.page_index)
     del state.samples.pages[command.page_index]
 

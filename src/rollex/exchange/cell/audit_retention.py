@@ -22,7 +22,7 @@ def retain_stalled_audits(state: CellState) -> None:
 
     If they all lack weights, no payload is the cause, so assigned audits stay too.
     """
-    if state.rules_version < 5 or not state.verifiers:
+    if not state.verifiers:
         return
     if is_audit_outage(state):
         retain_audits(state, state.audits.values())
@@ -39,7 +39,7 @@ def record_failed_controls(state: CellState, verifier: Verifier) -> None:
 
 
 def is_audit_retained(state: CellState, audit: Audit) -> bool:
-    if state.rules_version < 5 or audit.assignment_count > MAX_RETAINED_ASSIGNMENTS:
+    if audit.assignment_count > MAX_RETAINED_ASSIGNMENTS:
         return False
     is_recent = state.time_ms < audit.retained_until_ms
     return is_recent or is_verifier_outage(state) or is_audit_suspected(state, audit)

@@ -19,7 +19,6 @@ from rollex.exchange.cell.lifecycle import (
     set_sample_state,
     verify_sample,
 )
-from rollex.exchange.cell.placement import would_expire_in_audit
 from rollex.exchange.cell.state import (
     AbortAction,
     Audit,
@@ -35,7 +34,6 @@ from rollex.exchange.cell.trust import (
     forfeit_credit,
     get_credit_before,
 )
-from rollex.exchange.released_rules import audits as released_audits
 from rollex.protocol.records import Account
 from rollex.protocol.samples import Sample
 
@@ -62,12 +60,10 @@ def start_verification(state: CellState, worker: Worker, sample: Sample) -> None
         state.checker_credit = _add_credit(state.checker_credit, settings.checker_rate)
     worker.unverified_ids.append(sample.sample_id)
     worker.samples_since_audit += 1
-    draw_audit = released_audits.draw_audit if state.has_released_rules else _draw_audit
-    if (kind := draw_audit(state, worker, sample)) is not None:
+    if (kind := _draw_audit(state, worker, sample)) is not None:
         start_audit(state, sample, kind)
-        if state.rules_version >= 5:
-            state.audits[sample.sample_id].credit_at_draw = get_credit_before(worker.trust, sample)
-    if worker.probation_remaining and not state.has_released_rules:
+        state.audits[sample.sample_id].credit_at_draw = get_credit_before(worker.trust, sample)
+    if worker.probation_remaining:
         # A forger chooses how long scoring takes, but not how long a re-execution takes.
         worker.deferred_rescore_ids.append(sample.sample_id)
         _queue_deferred_rescores(state, worker)
@@ -103,7 +99,6 @@ def end_audit(state: CellState, sample_id: int) -> None:
     """Remove the audit. The caller decides the sample's fate, then calls `advance_worker`."""
     audit = state.audits.pop(sample_id)
     state.audit_queues[audit.kind].pop(sample_id, None)
-    state.check_error_counts.pop(sample_id, None)
     state.blobs.unpin(audit.sample.payload_digest, state.time_ms, retain=False)
     if audit.accuser is not None:
         decrement_count(state.accusation_counts, audit.accuser)
@@ -195,9 +190,7 @@ def hold_for_spare_capacity(state: CellState, worker: Worker, sample: Sample) ->
     has_optional_checks = has_checkers or settings.max_audit_rate > settings.min_audit_rate
     if not has_optional_checks or sample.is_reexecuted or sample.sample_id in state.audits:
         return False
-    # A forger can choose to be late, so later rules accept that such a sample may expire.
-    if state.rules_version < 5 and would_expire_in_audit(state, sample):
-        return False
+    # A forger can choose to be late, so even a sample that may expire in its audit is held.
     state.hold_deadlines[sample.sample_id] = state.time_ms + int(settings.audit_hold_s * 1000)
     state.hold_risks[sample.sample_id] = _estimate_risk(state, worker, sample)
     if has_checkers:

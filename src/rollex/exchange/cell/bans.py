@@ -31,9 +31,7 @@ def ban_worker(
     time_ms = state.time_ms
     if worker.ban_index is not None:
         active = state.bans[worker.ban_index]
-        if state.rules_version < 5 or _rank_ban(cause, detail) <= _rank_ban(
-            active.cause, active.detail
-        ):
+        if _rank_ban(cause, detail) <= _rank_ban(active.cause, active.detail):
             return active
         active.is_lifted, active.detail = True, f"replaced by a later ban: {active.detail}"
         # `RemoveBan` identifies a ban by its time.
@@ -60,7 +58,7 @@ def ban_worker(
         if state.blobs.get_state(sample.payload_digest) is not BlobState.DELETED:
             state.blobs.keep_forever(sample.payload_digest, sample.payload_size)
     ban.excluded_count = _exclude_samples(state, worker)
-    if _is_operator_ban(state, ban):
+    if ban.cause is BanCause.OPERATOR:
         # A pending audit may still convict the worker.
         worker.unverified_ids[:] = [key for key in worker.unverified_ids if key in state.audits]
     else:
@@ -86,9 +84,9 @@ def remove_ban(state: CellState, command: RemoveBan) -> Ban:
         raise RefusedError(Reason.NOT_FOUND, f"worker {worker.worker_id} was never banned")
     if command.ban_time_ms not in (None, ban.time_ms):
         raise RefusedError(Reason.CONFLICT, f"worker {worker.worker_id} has been banned again")
-    if not (ban.is_lifted or state.has_released_rules):
+    if not ban.is_lifted:
         # Only the lift of a verdict's ban pardons the forgeries before it.
-        if not _is_operator_ban(state, ban):
+        if ban.cause is not BanCause.OPERATOR:
             worker.last_exempt_sample_id = state.last_sample_id
         state.unbanned_worker_ids.append(worker.worker_id)
     ban.is_lifted = True
@@ -133,11 +131,6 @@ def _has_moved(state: CellState, worker: Worker) -> bool:
 def _rank_ban(cause: BanCause, detail: str) -> int:
     """A verdict ranks above the operator's ban of a machine, and that above an account's ban."""
     return 2 if cause is not BanCause.OPERATOR else int(not is_account_ban(cause, detail))
-
-
-def _is_operator_ban(state: CellState, ban: Ban) -> bool:
-    """Rules before version 5 treat the operator's bans as they treat a verdict's."""
-    return ban.cause is BanCause.OPERATOR and state.rules_version >= 5
 
 
 def _exclude_samples(state: CellState, worker: Worker) -> int:

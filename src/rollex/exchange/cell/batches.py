@@ -53,9 +53,7 @@ def prepare_batch(state: CellState, request: SealRequest) -> BatchContents:
     batch.reexecuted_ids = [sample.sample_id for sample in samples if sample.is_reexecuted]
     batch.forwarded_ban_count = state.forwarded_ban_count
     state.prepared_ids |= dict.fromkeys(batch.sample_ids, AbortAction.RELEASE)
-    if state.rules_version >= 5:
-        return PreparedPart(**asdict(batch), ban_count=len(state.bans))
-    return batch
+    return PreparedPart(**asdict(batch), ban_count=len(state.bans))
 
 
 def resolve_batches(state: CellState, view: RootView) -> None:
@@ -218,7 +216,7 @@ def _remove_flagged_samples(state: CellState, claimed: list[Sample], request: Se
 
 
 def _withhold_sample(state: CellState, sample: Sample) -> None:
-    sample.was_withheld = not state.has_released_rules
+    sample.was_withheld = True
     start_audit(state, sample, AuditKind.SUSPICION)
 
 

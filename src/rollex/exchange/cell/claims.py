@@ -33,7 +33,7 @@ def claim_samples(state: CellState, command: ClaimSamples) -> ClaimedSamples:
     check_epoch(state, command.epoch)
     last_index, sample_ids = state.last_claims.get(command.rank, (-1, []))
     if command.claim_index > last_index:
-        if state.rules_version >= 5 and command.max_count == 0:
+        if command.max_count == 0:
             state.step.awaited_count = max(state.step.awaited_count, command.min_count)
         samples = reserve_samples(state, command)
         state.last_claims[command.rank] = command.claim_index, [s.sample_id for s in samples]

@@ -57,8 +57,6 @@ def list_bundles(state: CellState, query: ListBundles) -> list[bytes]:
 
 def skip_evicted_pages(state: CellState, limit: int) -> None:
     """Pass over up to `limit` pages that need no bundle, because their payloads are deleted."""
-    if state.has_released_rules:
-        return
     oldest_ms = state.blobs.find_oldest_retention_ms()
     for index in range(state.bundled_page_count, state.bundled_page_count + limit):
         if index not in state.archived_pages:

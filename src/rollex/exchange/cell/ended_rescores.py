@@ -13,7 +13,7 @@ def keep_running_rescore(state: CellState, sample: Sample) -> None:
     """Call before `sample` ends."""
     sample_id = sample.sample_id
     is_pending = is_unscored(sample) and sample_id not in state.suspected_rescores
-    if state.rules_version >= 5 and is_pending and _is_assigned(state, sample_id):
+    if is_pending and _is_assigned(state, sample_id):
         state.ended_rescores[sample_id] = replace(sample)
         state.blobs.pin(sample.payload_digest, sample.payload_size)
 
@@ -37,7 +37,7 @@ def retain_rescores(state: CellState, sample_ids: Iterable[int]) -> None:
 def list_rescore_versions(state: CellState) -> list[int]:
     """Return the versions whose hashes the evidence of a pending overclaim would need."""
     samples = [*state.suspected_rescores.values(), *state.ended_rescores.values()]
-    for verifier in state.verifiers.values() if state.rules_version >= 5 else ():
+    for verifier in state.verifiers.values():
         samples += filter(is_unscored, state.samples.find_all(list(verifier.rescore_ids)))
     return sorted({sample.version for sample in samples})
 

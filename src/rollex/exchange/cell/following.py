@@ -28,20 +28,19 @@ def follow_root(state: CellState, view: RootView) -> None:
     # First, so that no prepared sample is released or goes stale.
     resolve_batches(state, view)
     state.problem_weights.apply_updates(view.weight_updates)
-    if state.rules_version >= 5:
-        state.root_weight_sequence = max(state.root_weight_sequence, view.weight_sequence)
+    state.root_weight_sequence = max(state.root_weight_sequence, view.weight_sequence)
     if has_new_schedule := view.task_schedule.revision > state.task_schedule.revision:
         state.task_schedule = view.task_schedule
     if is_newer := (view.epoch, view.version) > (state.epoch, state.version):
         _follow_learner(state, view)
     elif has_new_schedule:
         state.run = view.run
-    if state.rules_version >= 5 and state.checkpoint_version < view.checkpoint_version:
+    if state.checkpoint_version < view.checkpoint_version:
         _follow_checkpoint(state, view)
     _follow_backups(state, view)
     if (has_new_schedule or is_newer) and (state.task_schedule.changes or view.run.problem_sets):
         state.group_template = _build_group_template(state)
-    if state.rules_version >= 5 and (view.epoch, view.version) == (state.epoch, state.version):
+    if (view.epoch, view.version) == (state.epoch, state.version):
         known, deficit = None if is_newer else state.step_deficit, view.step_deficit
         # Views may come in any order, and the deficit of one session's step only shrinks.
         if known is None or (deficit and deficit.sample_count < known.sample_count):
@@ -70,14 +69,14 @@ def _follow_learner(state: CellState, view: RootView) -> None:
         _end_step(state, view)
     max_lag = state.settings.max_lag
     could_have_context = state.run is not None and max_lag < state.settings.context_lag_limit
-    if state.rules_version >= 5 and could_have_context and view.settings.max_lag > max_lag:
+    if could_have_context and view.settings.max_lag > max_lag:
         state.raised_lag_start_step = view.version + any(state.step.lag_counts)
     state.run, state.secret, state.settings = view.run, view.secret, view.settings
     if has_new_settings:
         reset_task_limit(state)
     if has_new_settings or has_new_version:
         _advance_window(state, view)
-    if view.epoch > state.epoch and not state.has_released_rules:
+    if view.epoch > state.epoch:
         release_claims(state)
     state.epoch, state.cell_count = view.epoch, view.cell_count
 
@@ -92,9 +91,8 @@ def _end_step(state: CellState, view: RootView) -> None:
         decay_worker_errors(state)
     weights_hash = view.weights_hashes.get(state.version + 1, b"")
     _summarize_step(state, weights_hash, view.metrics if is_next_version else {})
-    if not state.has_released_rules:
-        record_history(state)
-        state.step.initial_backlog = count_backlog(state)
+    record_history(state)
+    state.step.initial_backlog = count_backlog(state)
     _follow_checkpoint(state, view)
 
 
@@ -152,9 +150,7 @@ def _advance_window(state: CellState, view: RootView) -> None:
     oldest_kept_version = get_oldest_kept_version(view.min_context_version)
     # After an outage of the cell, which no worker can cause, audits end without their grace period.
     is_outage = has_skipped_versions and oldest_kept_version > last_min_context_version
-    drop_audits_below(
-        state, oldest_kept_version, keeps_trust=is_outage and state.rules_version >= 5
-    )
+    drop_audits_below(state, oldest_kept_version, keeps_trust=is_outage)
     for version in (*list_audit_versions(state), *list_rescore_versions(state)):
         if version in last_hashes:
             state.weights_hashes.setdefault(version, last_hashes[version])

@@ -82,7 +82,6 @@ def discard_sample(
     set_sample_state(state, sample, target)
     if sample.sample_id not in state.suspected_rescores:
         state.rescore_queue.pop(sample.sample_id, None)
-    state.check_error_counts.pop(sample.sample_id, None)
     remove_hold(state, sample.sample_id)
     cancel_volunteer_check(state, sample.sample_id)
     increment_count(state.totals.lost_token_counts, target.name.lower(), sample.token_count)

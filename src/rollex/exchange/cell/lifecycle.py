@@ -156,9 +156,6 @@ def consume_members(state: CellState, group: Group, samples: list[Sample]) -> No
     _end_samples(state, samples)
     _move_counts(state, CLAIMED, CONSUMED, len(samples))
     group.claimed_count -= len(samples)
-    if state.rules_version < 5:
-        # The group is incomplete for a moment, which puts what is left of it behind the others.
-        update_completeness(state, group)
     finish_tasks(state, group, len(samples))
 
 

@@ -12,7 +12,6 @@ from rollex.exchange.cell.throttling import (
     record_fleet_timeout,
     record_loss,
 )
-from rollex.exchange.released_rules import losses as released_losses
 from rollex.protocol.records import WorkerError
 from rollex.protocol.samples import Sample, SampleState
 
@@ -35,15 +34,13 @@ _NUMBER = re.compile("[0-9]+")
 def attribute_loss(state: CellState, sample: Sample, loss: LeaseLoss) -> float:
     """Record the loss, and return how many of the task's attempts it uses up."""
     worker = state.workers[sample.worker_id]
-    if state.has_released_rules:
-        return released_losses.attribute_loss(state, worker, loss)
     share = get_share(state, worker)
     is_exempt = loss is LeaseLoss.FAILED and _record_failure(state, worker, sample)
     share.loss_count += not is_exempt
     is_too_long = loss is LeaseLoss.AGED_OUT and are_samples_long(state)
     if is_too_long and worker.acknowledged_count and _can_blame_problem(share, sample):
         # The task is too long, and a retry would age out too (journal/placement.md).
-        if state.rules_version >= 5 and sample.state < SampleState.ACKNOWLEDGED:
+        if sample.state < SampleState.ACKNOWLEDGED:
             group = state.get_group(sample.task_id)
             group.reported_failures += ((sample.task_id, worker.worker_id),)
         return state.settings.max_attempts
@@ -69,7 +66,7 @@ def limit_failure_weight(state: CellState, sample: Sample, failure_weight: float
     While other accounts can retry the task, an account's first failure counts for at most half of
     the attempts, and its later ones as if it had caused them.
     """
-    if state.rules_version < 5 or not failure_weight:
+    if not failure_weight:
         return failure_weight
     accounts_by_task = state.get_group(sample.task_id).failed_accounts_by_task
     account = state.workers[sample.worker_id].account
@@ -142,7 +139,7 @@ def _record_failure(state: CellState, worker: Worker, sample: Sample) -> bool:
     An account in a small fleet gets most tasks of a faulty group, and each several times. And
     throttling one that supplies nearly all samples would only stop the run.
     """
-    if state.rules_version < 5 or sample.repeated_sample_id is not None:
+    if sample.repeated_sample_id is not None:
         return False
     accounts_by_task = state.get_group(sample.task_id).failed_accounts_by_task
     if any(worker.account in accounts for accounts in accounts_by_task.values()):

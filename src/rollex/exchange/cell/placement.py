@@ -57,12 +57,6 @@ def are_samples_long(state: CellState) -> bool:
     return state.mean_sample_ms >= _LONG_WINDOW_SHARE * window_ms
 
 
-def would_expire_in_audit(state: CellState, sample: Sample) -> bool:
-    """Return whether re-executions take long, and `sample` is in its last two usable steps."""
-    lag = state.version - sample.version
-    return lag >= 2 and lag >= state.settings.context_lag_limit - 1 and are_samples_long(state)
-
-
 def record_unfinished_length(state: CellState, sample: Sample, token_count: int) -> None:
     """Learn from a sample that aged out after about `token_count` tokens."""
     group = state.get_group(sample.task_id)
@@ -74,10 +68,9 @@ def record_unfinished_length(state: CellState, sample: Sample, token_count: int)
 
 
 def count_lengths(state: CellState, token_counts: list[int], *, is_trained: bool) -> None:
-    if not state.has_released_rules:
-        counts = state.totals.trained_lengths if is_trained else state.totals.lost_lengths
-        for bit_count, count in Counter(map(int.bit_length, token_counts)).items():
-            increment_count(counts, 1 << bit_count, count)
+    counts = state.totals.trained_lengths if is_trained else state.totals.lost_lengths
+    for bit_count, count in Counter(map(int.bit_length, token_counts)).items():
+        increment_count(counts, 1 << bit_count, count)
 
 
 def _record_and_rank(recent_values: RecentValues, value: float) -> float:

@@ -67,8 +67,7 @@ def _is_blocking_step(state: CellState, sample: Sample, requester: Worker) -> bo
     """No spare task is admitted at `max_lag = 0` or the disk limit, so the step needs each one."""
     blocking_ms = max(_BLOCKING_FACTOR * state.mean_lease_ms, _MIN_BLOCKING_MS)
     return (
-        state.rules_version >= 5
-        and (state.settings.max_lag == 0 or count_free_bytes(state) <= 0)
+        (state.settings.max_lag == 0 or count_free_bytes(state) <= 0)
         and state.time_ms - sample.leased_at_ms >= blocking_ms
         and sample.repeated_sample_id is None
         and sample.worker_id != requester.worker_id

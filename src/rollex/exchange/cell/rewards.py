@@ -15,7 +15,7 @@ def compute_baseline(state: CellState, group: Group, members: list[Sample]) -> G
         state.workers[worker_id].ban_index is None for worker_id in group.baseline_worker_ids
     ):
         return group.fixed_baseline
-    if len(members) < group.unfinished_count and not state.has_released_rules:
+    if len(members) < group.unfinished_count:
         members = members + _list_other_members(state, group, members)
     return _add_rewards(group.statistics, members)
 
@@ -29,9 +29,9 @@ def record_rewards(
 ) -> None:
     """Call before `members` are consumed."""
     if len(members) < group.unfinished_count:
-        if is_split(group, baseline) and not state.has_released_rules:
+        if is_split(group, baseline):
             state.step.split_count += len(members)
-        elif state.rules_version >= 5 and baseline != group.fixed_baseline:
+        elif baseline != group.fixed_baseline:
             others = _list_other_members(state, group, members)
             if len(members) + len(others) == group.unfinished_count:
                 group.fixed_baseline = baseline

@@ -56,7 +56,7 @@ def end_work_in_flight(
 
 def _carry_volunteers(cell: CellState, series: RunSeries) -> CellState:
     for worker in cell.workers.values():
-        if cell.rules_version >= 5 and worker.consumed_count:
+        if worker.consumed_count:
             worker.ended_runs_consumed_count += worker.consumed_count
             worker.last_consumed_run_id = cell.run_id
         worker.consumed_count, worker.last_exempt_sample_id, worker.unverified_ids = 0, 0, []
@@ -65,7 +65,6 @@ def _carry_volunteers(cell: CellState, series: RunSeries) -> CellState:
     return CellState(
         time_ms=cell.time_ms,
         blobs=cell.blobs,
-        rules_version=cell.rules_version,
         cell_index=cell.cell_index,
         ended_runs=series,
         # Enrollments that are still in flight get this run's probation.

@@ -109,7 +109,7 @@ def _lease_tasks(
     state: CellState, session: Session, version: int, count: int, leases: list[Lease]
 ) -> int:
     """Lease open, new and then reclaimed tasks, and return how many of `count` are missing."""
-    if state.rules_version >= 5 and state.is_verification_behind and is_verifier_outage(state):
+    if state.is_verification_behind and is_verifier_outage(state):
         # Each expiry reopens its task, whose next sample would expire too.
         return count
     count -= _lease_open_tasks(state, session, version, count, leases)
@@ -119,23 +119,20 @@ def _lease_tasks(
         if _is_suitable(state, session, group) or len(state.open_group_ids) > _MAX_SKIPPED_GROUPS:
             count -= _lease_from(state, session, version, group, count, leases)
     block = find_admission_block(state) if count else None
-    is_disk_full = block is WaitReason.DISK_FULL and state.rules_version >= 5
+    is_disk_full = block is WaitReason.DISK_FULL
     if is_disk_full or block is WaitReason.LEARNER_BUSY:
         if is_disk_full:
             record_contention(state, state.workers[session.worker_id])
         else:
             _record_refusal(state, session)
-        ready_count = (
-            state.complete_sample_count if state.has_released_rules else count_backlog(state)
-        )
-        has_full_batch = ready_count >= state.samples_per_step
+        has_full_batch = count_backlog(state) >= state.samples_per_step
         if not has_full_batch and reclaim_leases(state, session, count):
             count -= _lease_open_tasks(state, session, version, count, leases)
     return count
 
 
 def _record_refusal(state: CellState, session: Session) -> None:
-    state.step.is_limited = not state.has_released_rules
+    state.step.is_limited = True
     record_contention(state, state.workers[session.worker_id])
 
 
@@ -229,7 +226,7 @@ def _is_suitable(state: CellState, session: Session, group: Group, is_placed: bo
         return True
     if group.avoided_worker_id is not None:
         # Not after a timeout: the worker may still reveal the lost lease's sample.
-        if state.rules_version >= 5 and state.online_worker_count == 1 and group.reported_failures:
+        if state.online_worker_count == 1 and group.reported_failures:
             return True
         if group.avoided_worker_id == session.worker_id or not is_reliable(
             state.workers[session.worker_id]

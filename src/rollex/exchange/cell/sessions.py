@@ -150,7 +150,7 @@ def _open_session(state: CellState, worker: Worker, operation: AttachSession) ->
         sessions = [state.sessions[session_id] for session_id in worker.session_ids]
         least_recent = min(sessions, key=lambda session: session.last_seen_ms)
         silence_ms = state.time_ms - least_recent.last_seen_ms
-        if state.rules_version >= 5 and silence_ms < _MIN_EVICTED_SILENCE_MS:
+        if silence_ms < _MIN_EVICTED_SILENCE_MS:
             # The evicted worker would reconnect and evict the next one.
             raise RefusedError(
                 Reason.RATE_LIMITED,

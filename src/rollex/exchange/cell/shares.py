@@ -63,14 +63,13 @@ def count_delivery(state: CellState, worker: Worker, lease_ms: float) -> None:
     state.fleet_delivery_count += 1.0
     if worker.probation_remaining:
         state.newcomer_share.delivery_count += 1
-    if state.rules_version >= 5:
-        share.supply_count = get_supply_count(state, share) + 1.0
-        share.supply_period, share.failed_group_count = state.supply_period, 0
-        state.fleet_supply_count += 1.0
-        count = state.fleet_supply_count
-        if count >= _MIN_SUPPLY_WINDOW and count >= 2 * state.settings.min_batch_samples:
-            state.fleet_supply_count /= 2
-            state.supply_period += 1
+    share.supply_count = get_supply_count(state, share) + 1.0
+    share.supply_period, share.failed_group_count = state.supply_period, 0
+    state.fleet_supply_count += 1.0
+    count = state.fleet_supply_count
+    if count >= _MIN_SUPPLY_WINDOW and count >= 2 * state.settings.min_batch_samples:
+        state.fleet_supply_count /= 2
+        state.supply_period += 1
 
 
 def get_supply_count(state: CellState, share: Share) -> float:
@@ -85,15 +84,13 @@ def restrict_borrower(state: CellState, worker: Worker) -> None:
     if share.restricted_until_period <= state.share_period:
         share.debt_period_count = 0.0
     share.restricted_until_period = state.share_period + _RESTRICTED_PERIOD_COUNT
-    if worker.probation_remaining and state.rules_version >= 5:
+    if worker.probation_remaining:
         _add_newcomer_debt(state, share)
-    elif worker.probation_remaining:
-        state.newcomer_share.restricted_until_period = share.restricted_until_period
 
 
 def record_contention(state: CellState, worker: Worker) -> None:
     """Call when the admission limit refuses `worker`. What the next step frees is then not idle."""
-    if not state.has_released_rules and compute_account_capacity(state, worker) > 0:
+    if compute_account_capacity(state, worker) > 0:
         state.contended_until_ms = state.time_ms + max(state.step_duration_ms, _MIN_PERIOD_MS)
 
 

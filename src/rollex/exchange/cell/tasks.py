@@ -74,7 +74,7 @@ def reopen_task(state: CellState, task_id: int, worker_id: int, failure_weight: 
         return
     # Otherwise a worker with one slot would wait for other workers before each task's each attempt.
     is_waiting = group.group_id in state.reopened_group_ids
-    if not (state.rules_version >= 5 and is_waiting and failure_weight >= 1):
+    if not (is_waiting and failure_weight >= 1):
         group.opened_at_ms = state.time_ms
     group.avoided_worker_id = worker_id
     state.open_group_ids.pop(group.group_id, None)
@@ -124,7 +124,7 @@ def _draw_problem(state: CellState, group_id: int, weights: ProblemWeights) -> t
     set_weights = state.group_template.set_weights
     set_index = weights.choose_set(run, set_weights, state.draw_integer(b"set", group_id))
     if set_index is None:
-        # Possible only in an entry of 0.5.0, whose cells drew with a part of the root's weights.
+        # Every weight is 0, which the root refuses but a state of 0.5.0 can hold.
         return _draw_problem(state, group_id, ProblemWeights())
     return weights.choose_problem(run.list_set_ranges()[set_index], draw), set_index
 

@@ -33,7 +33,7 @@ def record_delivery(state: CellState, worker: Worker) -> None:
     worker.loss_rate -= worker.loss_weight * worker.loss_rate
     if worker.throttle_level and is_reliable(worker):
         worker.throttle_level = worker.throttle_credit = 0
-    elif worker.throttle_level and state.rules_version >= 5:
+    elif worker.throttle_level:
         # Enough to lose each slot once. `record_session` derives the weight from the slot count.
         max_credit = _DELIVERIES_PER_LOSS * round(1 / worker.loss_weight / 4)
         worker.throttle_credit = min(worker.throttle_credit + 1, max_credit)

@@ -71,6 +71,6 @@ def is_above_floor(state: CellState, worker: Worker) -> bool:
     """Return whether a sample of the worker's mean length is drawn more often than the floor."""
     settings = state.settings.verification
     scale = settings.probation_count
-    if scale == 0 or state.has_released_rules:
+    if scale == 0:
         return False
     return compute_audit_rate(worker.trust, scale, 0) > settings.min_audit_rate

@@ -88,7 +88,7 @@ def check_update(state: CellState, update: CellUpdate) -> None:
             f"cell {update.cell_index} has lost its data: it is behind its own last report, of "
             f"version {update.progress[1]}; restore every cell from the same backup",
         )
-    if update.view is not None and update.series == state.run_series and state.rules_version >= 5:
+    if update.view is not None and update.series == state.run_series:
         _check_lineage(state, update.view)
 
 

@@ -5,7 +5,6 @@ from itertools import chain, islice
 
 from rollex.exchange.cell.accounts import get_worker
 from rollex.exchange.cell.assignments import (
-    MAX_CHECK_ERRORS,
     dequeue_held_checks,
     find_check_queue,
     find_pending_rescore,
@@ -102,27 +101,20 @@ def take_checks(state: CellState, command: TakeChecks) -> Checks:
     verifier_id = command.verifier_id
     verifier = state.verifiers.get(verifier_id)
     if verifier is None:
-        if state.rules_version >= 5 and is_verifier_outage(state):
+        if is_verifier_outage(state):
             retain_audits(state, state.audits.values())
         # A delayed duplicate must assign nothing, since nobody waits for its reply.
         sequence = state.expired_verifier_sequences.pop(verifier_id, -1)
         verifier = state.verifiers[verifier_id] = Verifier(command.capacity, 0, sequence)
-        if state.rules_version >= 5:
-            record_registration(state, verifier)
-    elif state.rules_version >= 5:
+        record_registration(state, verifier)
+    else:
         record_poll(state, verifier_id)
     verifier.last_seen_ms = state.time_ms
     if command.sequence > verifier.sequence:
         verifier.sequence = command.sequence
-        if state.rules_version >= 5:
-            verifier.is_download_stalled = command.is_download_stalled
-            verifier.last_rescore_ids = _assign_checks(
-                state, verifier_id, False, command.rescore_count
-            )
-            verifier.last_audit_ids = _assign_checks(state, verifier_id, True, command.audit_count)
-        else:
-            verifier.last_rescore_ids = _pop_oldest(state.rescore_queue, command.rescore_count)
-            verifier.last_audit_ids = _pop_audits(state, command.audit_count)
+        verifier.is_download_stalled = command.is_download_stalled
+        verifier.last_rescore_ids = _assign_checks(state, verifier_id, False, command.rescore_count)
+        verifier.last_audit_ids = _assign_checks(state, verifier_id, True, command.audit_count)
         verifier.rescore_ids.update(dict.fromkeys(verifier.last_rescore_ids))
         verifier.audit_ids.update(dict.fromkeys(verifier.last_audit_ids))
     rescores = [find_pending_rescore(state, key) for key in verifier.last_rescore_ids]
@@ -132,7 +124,7 @@ def take_checks(state: CellState, command: TakeChecks) -> Checks:
         [audit.sample for audit in audits],
         sum(audit.kind is AuditKind.SPARE for audit in audits),
     )
-    return _describe_checks(state, verifier_id, checks) if state.rules_version >= 5 else checks
+    return _describe_checks(state, verifier_id, checks)
 
 
 def report_verdicts(state: CellState, command: ReportVerdicts) -> None:
@@ -160,8 +152,7 @@ def report_verdicts(state: CellState, command: ReportVerdicts) -> None:
         assigned_ids = verifier.get_assigned_ids(verdict.is_audit)
         if verdict.sample_id in assigned_ids:
             del assigned_ids[verdict.sample_id]
-            if state.rules_version >= 5:
-                _record_progress(state, verifier, verdict)
+            _record_progress(state, verifier, verdict)
         elif verdict.outcome is _ERROR:
             continue
         if verdict.outcome is _PASS and state.suspicions:
@@ -185,28 +176,26 @@ def expire_verifiers(state: CellState) -> None:
         if len(sequences) > _REMEMBERED_VERIFIER_COUNT:
             del sequences[next(iter(sequences))]
         reset_unattributable_mismatches(state)
-        if state.rules_version >= 5:
-            for sample_id in verifier.rescore_ids:
-                _record_verifier_exit(state, verifier_id, verifier.last_seen_ms, sample_id)
+        for sample_id in verifier.rescore_ids:
+            _record_verifier_exit(state, verifier_id, verifier.last_seen_ms, sample_id)
         for sample_id in verifier.rescore_ids:
             if find_pending_rescore(state, sample_id) is not None:
                 state.rescore_queue[sample_id] = state.time_ms
         for sample_id in verifier.audit_ids:
             if sample_id in state.audits:
                 state.audit_queues[state.audits[sample_id].kind][sample_id] = state.time_ms
-        if state.rules_version >= 5:
-            dequeue_held_checks(state)
+        dequeue_held_checks(state)
 
 
 def drop_audits_below(state: CellState, version: int, *, keeps_trust: bool = False) -> None:
     """Give up the audits of samples older than `version`, except those that are retained."""
     retain_stalled_audits(state)
-    if state.rules_version >= 5 and (keeps_trust or is_audit_outage(state)):
+    if keeps_trust or is_audit_outage(state):
         for audit in state.audits.values():
             audit.is_delayed_by_outage = True
     for sample_id in [key for key, audit in state.audits.items() if audit.sample.version < version]:
         audit = state.audits[sample_id]
-        is_running = state.rules_version >= 5 and is_audit_running(state, sample_id)
+        is_running = is_audit_running(state, sample_id)
         if not (is_audit_retained(state, audit) or (is_running and audit.is_detached)):
             _drop_audit(state, sample_id, keeps_trust=keeps_trust, keeps_evidence=is_running)
 
@@ -375,22 +364,6 @@ def _record_progress(state: CellState, verifier: Verifier, verdict: Verdict) -> 
         record_check_latency(state, verdict.is_audit, assigned_at_ms)
 
 
-def _pop_oldest(queue: dict[int, int], count: int) -> list[int]:
-    sample_ids = list(islice(queue, count))
-    for sample_id in sample_ids:
-        del queue[sample_id]
-    return sample_ids
-
-
-def _pop_audits(state: CellState, count: int) -> list[int]:
-    sample_ids: list[int] = []
-    for kind in AuditKind:
-        if kind is AuditKind.SPARE:
-            start_spare_audits(state, count - len(sample_ids) - len(state.audit_queues[kind]))
-        sample_ids += _pop_oldest(state.audit_queues[kind], count - len(sample_ids))
-    return sample_ids
-
-
 def _find_unverified_sample(state: CellState, sample_id: int) -> Sample | None:
     sample = state.samples.get(sample_id)
     return sample if sample is not None and sample.state is ACKNOWLEDGED else None
@@ -428,7 +401,7 @@ def _apply_rescore_verdict(state: CellState, verifier_id: int, verdict: Verdict)
         if verdict.outcome is Outcome.SUSPECTED:
             resume_ended_rescore(state, verdict.sample_id)
         is_suspected = verdict.sample_id in state.suspected_rescores
-        if is_suspected and not is_pass and _can_retry(state, verifier_id, verdict):
+        if is_suspected and not is_pass and record_failed_attempt(state, verifier_id, verdict):
             state.rescore_queue[verdict.sample_id] = state.time_ms
         else:
             end_suspected_rescore(state, verdict.sample_id)
@@ -436,7 +409,7 @@ def _apply_rescore_verdict(state: CellState, verifier_id: int, verdict: Verdict)
     worker = state.workers[sample.worker_id]
     if verdict.needs_audit:
         _start_requested_audit(state, sample)
-    can_retry = not is_pass and _can_retry(state, verifier_id, verdict)
+    can_retry = not is_pass and record_failed_attempt(state, verifier_id, verdict)
     reward = verdict.reward if is_pass else None
     if not is_pass and not can_retry:
         # A rejection would let a worker withhold its failures without being throttled.
@@ -456,8 +429,6 @@ def _apply_rescore_verdict(state: CellState, verifier_id: int, verdict: Verdict)
         if worker.enrollment_source:
             refund_working_key(state, worker)
         state.rescore_queue.pop(sample.sample_id, None)
-        if state.check_error_counts:
-            state.check_error_counts.pop(sample.sample_id, None)
         if hold_for_spare_capacity(state, worker, sample):
             return
     elif can_retry:
@@ -510,7 +481,7 @@ def _apply_audit_verdict(state: CellState, verifier_id: int, verdict: Verdict) -
             sample.is_reexecuted = True
         end_audit(state, verdict.sample_id)
         advance_worker(state, worker)
-    elif _can_retry(state, verifier_id, verdict):
+    elif record_failed_attempt(state, verifier_id, verdict):
         state.audit_queues[audit.kind][verdict.sample_id] = state.time_ms
     else:
         keeps_trust = verdict.has_no_weights and _has_lost_weights_in_outage(state, audit)
@@ -525,14 +496,6 @@ def _has_lost_weights_in_outage(state: CellState, audit: Audit) -> bool:
     # The root deletes no version of its window, so this cell has missed publications.
     is_cell_behind = audit.sample.version >= get_oldest_kept_version(state.min_context_version)
     return audit.is_delayed_by_outage or is_cell_behind
-
-
-def _can_retry(state: CellState, verifier_id: int, verdict: Verdict) -> bool:
-    if state.rules_version >= 5:
-        return record_failed_attempt(state, verifier_id, verdict)
-    error_count = state.check_error_counts.get(verdict.sample_id, 0) + 1
-    state.check_error_counts[verdict.sample_id] = error_count
-    return verdict.outcome is _ERROR and error_count < MAX_CHECK_ERRORS
 
 
 def _drop_audit(
@@ -553,7 +516,7 @@ def _drop_audit(
     if is_suspected or not keeps_trust:
         forfeit_credit(worker)
         start_probation(state, worker)
-    elif state.rules_version >= 5 and audit.kind is not AuditKind.SPARE:
+    elif audit.kind is not AuditKind.SPARE:
         defer_audit(worker)
         if (credit := audit.credit_at_draw) is not None:
             settings = state.settings.verification

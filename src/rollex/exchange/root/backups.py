@@ -6,7 +6,6 @@ from itertools import chain
 from rollex.exchange.root.state import KeptCheckpoint, PinnedArtifact, RootState
 from rollex.exchange.uploads import Staging, StoreState, end_staging, pin_blobs
 from rollex.protocol.commands import EndStaging, RecordBackup
-from rollex.protocol.envelopes import RULES_VERSION
 from rollex.protocol.queries import ListNeededCheckpoints
 from rollex.protocol.records import Checkpoint
 
@@ -16,10 +15,7 @@ _MAX_COPIED_BACKUP_COUNT = 24
 
 
 def record_backup(
-    state: RootState,
-    command: RecordBackup,
-    rules_version: int = RULES_VERSION,
-    running_ids: Container[int] = (),
+    state: RootState, command: RecordBackup, running_ids: Container[int] = ()
 ) -> None:
     started, complete = state.started_backups, state.complete_backups
     if command.is_copied:
@@ -28,9 +24,8 @@ def record_backup(
     elif command.is_complete and command.backup_id in started:
         complete[command.backup_id] = started.pop(command.backup_id)
         state.complete_backups = dict([*complete.items()][-command.kept_count :])
-        if rules_version >= 5:
-            state.kept_backup_count = command.kept_count
-            _merge_failed_backups(state, command.backup_id, running_ids)
+        state.kept_backup_count = command.kept_count
+        _merge_failed_backups(state, command.backup_id, running_ids)
     elif not command.is_complete:
         state.backup_count += 1
         started[command.backup_id] = state.checkpoint
@@ -38,8 +33,7 @@ def record_backup(
         state.started_backups = {
             key: value for key, value in started.items() if key in recent_ids or key in running_ids
         }
-        if rules_version >= 5:
-            _add_backup_checkpoints(state, command.backup_id, _list_kept_checkpoints(state))
+        _add_backup_checkpoints(state, command.backup_id, _list_kept_checkpoints(state))
     state.backup_checkpoints = {
         backup_id: checkpoints
         for backup_id, checkpoints in state.backup_checkpoints.items()

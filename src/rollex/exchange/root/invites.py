@@ -45,7 +45,7 @@ def import_invites(state: RootState, command: ImportAccounts) -> None:
         state.invites.setdefault(imported.invite_id, invite).max_uses = imported.machine_count
 
 
-def get_usable_invite(state: RootState, invite_id: bytes, rules_version: int) -> Invite:
+def get_usable_invite(state: RootState, invite_id: bytes) -> Invite:
     invite = state.invites.get(invite_id)
     if invite is None and state.is_restored:
         raise RefusedError(
@@ -61,10 +61,8 @@ def get_usable_invite(state: RootState, invite_id: bytes, rules_version: int) ->
         raise RefusedError(
             Reason.UNAVAILABLE, "the operator has not yet resumed the invite after a restore"
         )
-    max_uses = invite.max_uses
-    if max_uses is None and rules_version >= 5:
-        max_uses = DEFAULT_MAX_INVITE_USES
-    if max_uses is not None and invite.use_count >= max_uses:
+    max_uses = DEFAULT_MAX_INVITE_USES if invite.max_uses is None else invite.max_uses
+    if invite.use_count >= max_uses:
         raise RefusedError(
             Reason.INVALID_INVITE, f"the invite has enrolled its {max_uses} machines"
         )

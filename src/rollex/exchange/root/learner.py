@@ -33,9 +33,8 @@ def open_session(state: RootState, stores: StoreState, command: OpenSession) -> 
         state.epoch += 1
         state.rank_count, state.cell_count = command.rank_count, command.cell_count
         state.rank_nonces, state.finished_seal_counts = {}, {}
-        if stores.rules_version >= 5:
-            state.replay_steps = [checkpoint.version] * command.rank_count
-            state.replay_end_step = state.version if command.rank_count > 1 else 0
+        state.replay_steps = [checkpoint.version] * command.rank_count
+        state.replay_end_step = state.version if command.rank_count > 1 else 0
         if command.settings != state.settings:
             state.settings = command.settings
             advance_window(state, stores)

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from rollex.protocol.commands import Command
-from rollex.protocol.envelopes import RULES_VERSION, Envelope, Origin
+from rollex.protocol.envelopes import Envelope, Origin
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import LedgerPosition, RunView
 
@@ -40,7 +40,7 @@ class CallSequencer:
         self._open_sequences.append(sequence)
         try:
             origin = Origin(self._run_id, self._client_id, sequence, earlier, self._position)
-            yield Envelope(command, origin, RULES_VERSION)
+            yield Envelope(command, origin)
         finally:
             self._open_sequences.remove(sequence)
 

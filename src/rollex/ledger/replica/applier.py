@@ -119,7 +119,7 @@ class Applier:
             started_at = self._read_clock()
             results.append(self._apply_entry(entry, job.needs_results))
             apply_time_s += self._read_clock() - started_at
-            if index % CHECKSUM_INTERVAL == 0 and not state.cell.has_released_rules:
+            if index % CHECKSUM_INTERVAL == 0:
                 checksums[index] = compute_state_checksum(state, index // CHECKSUM_INTERVAL)
         return results, apply_time_s, checksums
 
