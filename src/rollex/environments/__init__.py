@@ -3,6 +3,8 @@
 import inspect
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from rollex.environments.interface import Environment, Score
 from rollex.plugins import load_plugin
 from rollex.protocol.run import PluginSpec, Problem
@@ -20,9 +22,11 @@ def load_environment(spec: PluginSpec) -> Environment:
 def bind_scorer(environment: Environment) -> Scorer:
     """Return a scorer that computes `final_text` only if the environment has that parameter."""
     takes_final_text = "final_text" in inspect.signature(environment.score_completion).parameters
+    has_true_score = getattr(environment, "has_true_score", environment.is_deterministic)
 
     def score_completion(problem: Problem, completion: str, get_text: Callable[[], str]) -> Score:
         keywords = {"final_text": get_text()} if takes_final_text else {}
-        return environment.score_completion(problem, completion, **keywords)
+        score = environment.score_completion(problem, completion, **keywords)
+        return score if has_true_score else replace(score, has_true_value=False)
 
     return score_completion

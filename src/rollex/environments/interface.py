@@ -20,14 +20,24 @@ class ScoreStatus(StrEnum):
 class Score(Struct, frozen=True):
     value: float
     status: ScoreStatus = ScoreStatus.SCORED
-    # False if another release may disagree. A worker then claims nothing, and no claim convicts.
+    # False if another release may disagree. No claim then convicts.
     is_reproducible: bool = True
+    # False if correct machines often disagree, as with a judge model. One vote then decides.
+    has_true_value: bool = True
+
+    @property
+    def is_exact(self) -> bool:
+        """Whether every correct machine computes `value`, given a deterministic environment."""
+        return self.is_reproducible and self.status is not ScoreStatus.TIMEOUT
 
 
 class Environment(Protocol):
     """Problems and their scorer. The constructor takes the options of the run's `PluginSpec`.
 
     Only the learner's machine calls `load_problems`; workers and verifiers download the result.
+
+    One that is not deterministic may set `has_true_score = True` if its scores rarely vary. Two
+    verifier hosts must then agree to overrule a claim. Otherwise the first one's score counts.
     """
 
     # Whether every machine gives a completion the same score. Only then is an overclaim fraud.
@@ -52,6 +62,14 @@ class ResumableEnvironment(Protocol):
 
     def reload_problems(self, stored: Sequence[Problem]) -> Sequence[Problem]:
         """Replace `load_problems` once the run exists. Any result but `stored` is refused."""
+
+
+@runtime_checkable
+class SolvingEnvironment(Protocol):
+    """For an environment that can solve its problems. Verifiers test their scorers with that."""
+
+    def write_solution(self, problem: Problem) -> str:
+        """Return a completion with the full score."""
 
 
 @runtime_checkable

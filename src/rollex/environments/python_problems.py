@@ -108,6 +108,7 @@ class PythonEnvironment:
 
     # A program can use the clock or random numbers, so an honest worker's score may not repeat.
     is_deterministic = False
+    has_true_score = True
     runs_code = True
 
     def __init__(

@@ -75,6 +75,11 @@ class ScorePayloads(Request):
     payloads: list[bytes]
 
 
+class ScoreCases(Request):
+    jobs: list[Job]
+    completions: list[str]
+
+
 class VerifyPayloads(Request):
     weights: WeightsReference
     jobs: list[Job]
@@ -95,6 +100,7 @@ AnyRequest = (
     | DecodeSteps
     | ClaimScores
     | ScorePayloads
+    | ScoreCases
     | VerifyPayloads
     | CheckSegment
 )

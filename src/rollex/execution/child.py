@@ -52,6 +52,8 @@ class _Server:
                         yield build_failure(error)
             case calls.ScorePayloads(jobs, payloads):
                 yield from map(engine.score_payload, jobs, payloads)
+            case calls.ScoreCases(jobs, completions):
+                yield from map(engine.score_case, jobs, completions)
 
     def _answer_with_weights(
         self, request: calls.DecodeSteps | calls.CheckSegment | calls.VerifyPayloads

@@ -149,10 +149,19 @@ class Engine:
     def build_payload(self, job: Job, generation: Generation) -> bytes | Failure:
         """Encode `generation` with the score that a worker claims, if it can compute one."""
         try:
-            can_score = self.environment is not None and job.problem.reference is not None
-            score = self._score_generation(job, generation) if can_score else None
-            claimed = score.value if score is not None and score.is_reproducible else None
-            return encode_payload(Payload(generation, claimed))
+            if self.environment is None or job.problem.reference is None:
+                return encode_payload(Payload(generation, None))
+            score = self._score_generation(job, generation)
+            return encode_payload(Payload(generation, score.value, score.is_exact))
+        except Exception as error:
+            return build_failure(error)
+
+    def score_case(self, job: Job, completion: str) -> Score | Failure:
+        try:
+            scorer = _load_scorer(job.encoded_environment) if job.encoded_environment else None
+            if (scorer := scorer or self._scorer) is None:
+                raise ValueError("the runner was started without an environment")
+            return scorer(job.problem, completion, lambda: completion)
         except Exception as error:
             return build_failure(error)
 

@@ -64,6 +64,11 @@ class InlineRunner:
     ) -> Sequence[Score | Failure]:
         return [self._engine.score_payload(*pair) for pair in zip(jobs, payloads, strict=True)]
 
+    async def score_cases(
+        self, jobs: Sequence[Job], completions: Sequence[str]
+    ) -> Sequence[Score | Failure]:
+        return list(map(self._engine.score_case, jobs, completions))
+
     async def verify_payloads(
         self, weights: Weights, jobs: Sequence[Job], payloads: Sequence[bytes]
     ) -> Sequence[Comparison | Failure]:

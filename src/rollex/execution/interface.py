@@ -87,6 +87,11 @@ class Runner(BaseRunner, Protocol):
         self, jobs: Sequence[Job], payloads: Sequence[bytes]
     ) -> Sequence[Score | Failure]: ...
 
+    async def score_cases(
+        self, jobs: Sequence[Job], completions: Sequence[str]
+    ) -> Sequence[Score | Failure]:
+        """Score texts that no policy generated, for a self-test."""
+
     async def verify_payloads(
         self, weights: Weights, jobs: Sequence[Job], payloads: Sequence[bytes]
     ) -> Sequence[Comparison | Failure]: ...

@@ -178,6 +178,18 @@ class ProcessRunner:
                 self._probe_task = asyncio.create_task(self._run_probe(jobs[-1:], payloads[-1:]))
         return results
 
+    async def score_cases(
+        self, jobs: Sequence[Job], completions: Sequence[str]
+    ) -> Sequence[Score | Failure]:
+        async with self._pool.reserve_child() as child:
+            return await run_jobs(
+                child,
+                lambda part: calls.ScoreCases([*jobs[part]], [*completions[part]]),
+                len(jobs),
+                _score_decoder,
+                self._options.score_timeout_s,
+            )
+
     async def verify_payloads(
         self, weights: Weights, jobs: Sequence[Job], payloads: Sequence[bytes]
     ) -> Sequence[Comparison | Failure]:

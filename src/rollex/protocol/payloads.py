@@ -43,11 +43,14 @@ class Payload(msgspec.Struct, frozen=True, eq=False):
 
     generation: Generation
     score: float | None
+    # False if an honest machine may compute another score. Such a claim never bans its worker.
+    is_score_reproducible: bool = True
 
 
 class _EncodedPayload(msgspec.Struct, array_like=True, forbid_unknown_fields=True, gc=False):
     format: int
-    score: float | None
+    # A score that is not reproducible is wrapped in an array.
+    score: float | tuple[float] | None
     finish_reason: FinishReason
     token_ids: msgspec.Raw
     log_probabilities: msgspec.Raw
@@ -60,8 +63,9 @@ _segments_decoder = msgspec.msgpack.Decoder(Segments)
 
 def encode_payload(payload: Payload) -> bytes:
     generation = payload.generation
+    score = None if payload.score is None else float(payload.score)
     fields = (
-        None if payload.score is None else float(payload.score),
+        score if score is None or payload.is_score_reproducible else (score,),
         generation.finish_reason,
         np.ascontiguousarray(generation.token_ids, _TOKEN_TYPE).data,
         np.ascontiguousarray(generation.log_probabilities, _LOG_PROBABILITY_TYPE).data,
@@ -108,6 +112,8 @@ def decode_accepted_payload(data: bytes) -> Payload:
         segments = decode_message(_segments_decoder, data[end:])
         check_segments(segments, len(token_ids))
     generation = Generation(token_ids, log_probabilities, encoded.finish_reason, segments)
+    if isinstance(encoded.score, tuple):
+        return Payload(generation, encoded.score[0], is_score_reproducible=False)
     return Payload(generation, encoded.score)
 
 

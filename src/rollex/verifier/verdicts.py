@@ -38,7 +38,8 @@ async def rescore_samples(
     scores = await runner.score_payloads(jobs, payloads)
     verdicts = []
     for sample, job, payload, score in zip(samples, jobs, payloads, scores, strict=True):
-        claimed = decode_accepted_payload(payload).score
+        decoded = decode_accepted_payload(payload)
+        claimed = decoded.score if decoded.is_score_reproducible else None
         if isinstance(score, Failure):
             outcome = Outcome.DOUBTFUL if score.is_impossible else Outcome.ERROR
             verdict = create_verdict(sample, False, outcome, score.detail)
