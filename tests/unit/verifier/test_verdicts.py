@@ -148,6 +148,7 @@ async def test_only_the_rules_of_the_problem_claim_and_convict(rules_version, cl
     problem = Problem("?", {"rules_version": rules_version, "answer": "7"})
     runner.load_weights(Weights(0, bytes(32), b""))
     [output] = await runner.generate_payloads([Job(0, 0, problem, 0)])
-    assert decode_payload(output.payload).score == claimed
+    decoded = decode_payload(output.payload)
+    assert (decoded.score, decoded.is_score_reproducible) == (1.0, claimed is not None)
     verdict = await rescore_tokens(runner, problem, b"#### 7 million", "stop", score=1.0)
     assert (verdict.outcome, verdict.reward) == (outcome, 0.0)
