@@ -46,7 +46,7 @@ def test_audit_that_cannot_run_forfeits_all_trust(is_outage):
     assert harness.state.workers[0].trust.reputation == 0
 
 
-@pytest.mark.parametrize("is_outage", [False, FORGIVEN_OUTAGE])
+@pytest.mark.parametrize("is_outage", [False, True])
 def test_samples_after_an_audit_that_cannot_run_are_reexecuted(is_outage):
     harness, leases = lose_weights_of_drawn_audit(is_outage)
     assert {lease.sample_id for lease in leases} <= harness.state.audits.keys()

@@ -518,6 +518,8 @@ def _drop_audit(
         start_probation(state, worker)
     elif audit.kind is not AuditKind.SPARE:
         defer_audit(worker)
+        # The waiting samples were drawn under the credit that is now deducted.
+        start_probation(state, worker)
         if (credit := audit.credit_at_draw) is not None:
             settings = state.settings.verification
             deduct_credit_at_stake(worker.trust, credit, audit.sample.token_count, settings)
