@@ -100,7 +100,8 @@ class SubmissionHandler:
             raise RefusedError(
                 Reason.COMMITMENT_MISMATCH, "payload and salt do not open the commit"
             )
-        generation = decode_payload(reveal.payload).generation
+        payload = decode_payload(reveal.payload)
+        generation = payload.generation
         token_count = len(generation.token_ids)
         max_tokens = max(run.sampling.max_tokens, self._context.largest_max_tokens)
         check_token_count(token_count, max_tokens)
@@ -115,6 +116,7 @@ class SubmissionHandler:
             receipts=[],
             generation_ms=reveal.generation_ms,
             segments=generation.segments,
+            claimed_score=payload.score,
         )
         finish = partial(self._finish_reveal, reveal.sample_id, token_count, time.monotonic())
         self._context.intake.submit_reveal(

@@ -59,6 +59,8 @@ class RevealSample(_Operation):
     receipts: list[Receipt]
     generation_ms: int = 0
     segments: Segments = ()
+    # The score in the payload. A verifier's word on it would let one host decide any reward.
+    claimed_score: float | None = None
 
 
 class ReleaseLeases(_Operation):
