@@ -1,23 +1,18 @@
 """The state checksum finds every difference, and none between equal states."""
 
-import lzma
-
 import msgspec
 import pytest
 from msgspec.structs import replace
 
 from rollex.exchange.checksums import compute_state_checksum
 from rollex.exchange.machine import Exchange
-from tests.unit.exchange.test_migration import HISTORY_PATHS
+from tests.unit.exchange.test_migration import CLUSTERS
 
 ROUND_COUNT = 8192
 
 
 def load_recorded_state():
-    histories = msgspec.msgpack.decode(lzma.decompress(HISTORY_PATHS[3].read_bytes()))
-    return Exchange.decode_snapshot(
-        max((history[0] or b"" for history in histories), key=len)
-    ).state
+    return Exchange.decode_snapshot(max((cells[0] for cells in CLUSTERS), key=len)).state
 
 
 def copy_state(state):

@@ -1,54 +1,218 @@
 """Snapshots that earlier releases wrote."""
 
+import itertools
 import lzma
 from pathlib import Path
 
 import msgspec
 import pytest
+from msgspec import msgpack
 
+from rollex.exchange import migration
+from rollex.exchange.backups import reconcile_cell
 from rollex.exchange.machine import SNAPSHOT_FORMAT, Exchange
-from rollex.protocol.commands import Tick
+from rollex.exchange.migration.early_formats import decode_as_format_5
+from rollex.exchange.migration.records import Record
+from rollex.protocol import commands
+from rollex.protocol.batches import CommittedBatch
 from rollex.protocol.errors import CorruptDataError
-from rollex.protocol.queries import GetStatus
+from rollex.protocol.samples import SampleState
+from tests.random_commands.history import History
+from tests.random_commands.replicas import ReplicaPair
 from tests.support.exchange import Harness, check_invariants
 
-# The release that introduced format 1 encoded this file after the commands of the first test.
-FORMAT_1_PATH = Path(__file__).parent / "data" / "snapshot-format-1.msgpack"
-# Each release recorded random histories, which begin with a snapshot or None.
-HISTORY_PATHS = {n: FORMAT_1_PATH.with_name(f"history-format-{n}.msgpack.xz") for n in (1, 2, 3, 4)}
+
+def load_fixture(name):
+    return msgpack.decode(lzma.decompress((Path(__file__).parent / "data" / name).read_bytes()))
 
 
-def test_format_1_gives_the_state_that_its_commands_give():
-    harness = Harness(group_size=4, max_lag=1, max_attempts=2, max_batch_samples=4)
-    volunteer = harness.add_volunteer("a")
-    late, held, failed = volunteer.request_grant(3).leases
-    volunteer.release(failed, is_failure=True)
-    harness.publish()
-    volunteer.submit(late)
-    harness.add_volunteer("b")
+# The snapshots of each cluster's cells, from tests/upgrade_check/create_snapshots.py.
+CLUSTERS = load_fixture("states-format-5.msgpack.xz")
+# Pairs of a backup's state as an earlier release wrote it, and as 0.6.0 wrote it again.
+BACKUPS = load_fixture("backups-formats-1-to-4.msgpack.xz")
+each_cluster = pytest.mark.parametrize("snapshots", CLUSTERS, ids=range(len(CLUSTERS)))
 
-    migrated = Exchange.decode_snapshot(FORMAT_1_PATH.read_bytes())
-
-    check_invariants(migrated.state.cell)
-    assert migrated.query(GetStatus()) == harness.exchange.query(GetStatus())
-    assert migrated.state.cell.samples == harness.state.samples
-    [group] = migrated.state.cell.groups.values()
-    assert group.holder_ids == [0, held.sample_id, 0, 0]
-    assert group.failure_counts == {failed.task_id: 1.0}
-    assert group.late_winner_ids == (late.sample_id,)
+# What an upgrade must not change. The other fields schedule work, or index these.
+DURABLE_CELL_FIELDS = """time_ms cell_index run secret epoch version weights_hashes task_schedule
+    problem_weights accounts worker_ids_by_key previous_worker_ids bans unbanned_worker_ids
+    last_sample_id archived_pages batches prepared_batches step_summaries history"""
+DURABLE_ROOT_FIELDS = """run secret start_point invites task_schedule problem_weights moves epoch
+    cell_indexes_by_key cell_indexes_by_account batches version weights_hashes artifacts checkpoint
+    checkpoint_blobs kept_checkpoints complete_backups backup_checkpoints evidence_artifacts"""
+DURABLE_WORKER_FIELDS = "public_key name account ban_index acknowledged_count consumed_count"
+DURABLE_TRUST_FIELDS = "reputation sample_count token_count"
 
 
-@pytest.mark.parametrize("path", HISTORY_PATHS.values(), ids=lambda path: path.name)
-def test_released_snapshot_gives_a_consistent_state(path):
-    histories = msgspec.msgpack.decode(lzma.decompress(path.read_bytes()))
-    snapshots = [snapshot for snapshot, *_ in histories if snapshot]
-    assert snapshots
+def split_snapshot(snapshot):
+    return msgpack.decode(snapshot, type=tuple[int, msgspec.Raw])
+
+
+def list_differences(old, new, path, *, allows_deleted_fields=False):
+    """Compare a tree of `Record`s with one of structs, whose additional fields do not count."""
+    if isinstance(old, Record):
+        missing = [f"{path}.{name} is dropped" for name in vars(old) if not hasattr(new, name)]
+        pairs = {f".{k}": (v, getattr(new, k)) for k, v in vars(old).items() if hasattr(new, k)}
+    elif isinstance(old, dict) and [*old] == [*new]:
+        missing, pairs = [], {f"[{key}]": (value, new[key]) for key, value in old.items()}
+    elif isinstance(old, list | tuple) and len(old) == len(new):
+        missing, pairs = [], {f"[{i}]": pair for i, pair in enumerate(zip(old, new, strict=True))}
+    else:
+        return [] if old == new else [f"{path} was {old!r:.200} and is {new!r:.200}"]
+    return ([] if allows_deleted_fields else missing) + [
+        difference
+        for suffix, pair in pairs.items()
+        for difference in list_differences(
+            *pair, path + suffix, allows_deleted_fields=allows_deleted_fields
+        )
+    ]
+
+
+def check_fields(old, new, names):
+    for name in names.split():
+        pair = getattr(old, name), getattr(new, name)
+        assert not list_differences(*pair, name, allows_deleted_fields=True)
+
+
+def list_acknowledged_samples(cell):
+    return [s for page in cell.samples.pages.values() for s in page if s.payload_digest]
+
+
+class MigratedCell(Harness):
+    def __init__(self, snapshot, identifiers):
+        self.exchange, self.identifiers = Exchange.decode_snapshot(snapshot), identifiers
+        self.time_ms = self.exchange.time_ms
+
+
+class MigratedCluster:
+    """A learner and honest verifiers on the migrated cells, with no worker."""
+
+    def __init__(self, snapshots):
+        identifiers = itertools.count(10**6)
+        self.cells = [MigratedCell(snapshot, identifiers) for snapshot in snapshots]
+        self.host = self.cells[0]
+        for cell in self.cells:
+            cell.time_ms = max(each.time_ms for each in self.cells)
+        self.reconcile_cells()
+
+    def reconcile_cells(self):
+        for index, cell in enumerate(self.cells[1:], start=1):
+            reconcile_cell(self.host.exchange.state, cell.exchange.state, index, [str(index)])
+
+    def open_session(self):
+        root, token = self.host.root, next(self.host.identifiers)
+        command = commands.OpenSession(token, root.settings, root.rank_count, 0, root.cell_count)
+        epoch = self.host.apply(command).epoch
+        for rank in range(1, root.rank_count):
+            self.host.apply(commands.JoinSession(token, rank, root.rank_count, 0))
+        for cell in self.cells:
+            cell.epoch = epoch
+        self.reconcile_cells()
+
+    def verify_samples(self):
+        for cell in self.cells:
+            # The verifiers from before the upgrade time out.
+            cell.advance_time(60)
+        for _ in range(40):
+            for cell in self.cells:
+                cell.advance_time(5)
+                cell.verify_all()
+            self.reconcile_cells()
+
+    def consume_samples(self):
+        for index, cell in enumerate(self.cells):
+            while sample_ids := cell.claim_samples(min_count=2048, allow_partial=True)[0]:
+                request = cell.create_seal_request(sample_ids, allow_partial=True)
+                part = cell.apply(commands.PrepareBatch(request))
+                batch = CommittedBatch(request.batch_id, (index,), len(part.sample_ids))
+                ban_counts = {index: part.forwarded_ban_count}, {index: part.ban_count}
+                self.host.apply(commands.CommitBatch(batch, *ban_counts))
+                self.reconcile_cells()
+
+
+@each_cluster
+def test_no_field_is_dropped_unless_a_step_deletes_it(snapshots):
     for snapshot in snapshots:
-        exchange = Exchange.decode_snapshot(snapshot)
-        exchange.apply(Tick(), exchange.time_ms)
-        check_invariants(exchange.state.cell)
+        records = migration.migrate_layout(*split_snapshot(snapshot))
+        differences = list_differences(records, migration.convert_records(records), "state")
+        assert not differences
 
 
-def test_later_format_is_refused():
-    with pytest.raises(CorruptDataError, match="snapshot format"):
-        Exchange.decode_snapshot(msgspec.msgpack.encode((SNAPSHOT_FORMAT + 1, {})))
+@each_cluster
+def test_durable_records_are_unchanged(snapshots):
+    for snapshot in snapshots:
+        old = decode_as_format_5(*split_snapshot(snapshot))
+        new = Exchange.decode_snapshot(snapshot).state
+
+        check_invariants(new.cell)
+        check_fields(old.cell, new.cell, DURABLE_CELL_FIELDS)
+        check_fields(old.root, new.root, DURABLE_ROOT_FIELDS)
+        assert [*old.cell.workers] == [*new.cell.workers]
+        for worker_id, worker in old.cell.workers.items():
+            check_fields(worker, new.cell.workers[worker_id], DURABLE_WORKER_FIELDS)
+            check_fields(worker.trust, new.cell.workers[worker_id].trust, DURABLE_TRUST_FIELDS)
+        for sample in list_acknowledged_samples(old.cell):
+            migrated = new.cell.samples[sample.sample_id]
+            assert not list_differences(sample, migrated, "sample", allows_deleted_fields=True)
+            assert migrated.state.is_terminal or sample.payload_digest in new.cell.blobs.pinned
+        assert old.cell.blobs.permanent == new.cell.blobs.permanent
+
+
+@each_cluster
+def test_migrated_state_survives_a_snapshot(snapshots):
+    for snapshot in snapshots:
+        encoded = Exchange.decode_snapshot(snapshot).encode_snapshot()
+        assert split_snapshot(encoded)[0] == SNAPSHOT_FORMAT
+        assert Exchange.decode_snapshot(encoded).encode_snapshot() == encoded
+
+
+def test_samples_in_flight_are_verified_and_consumed_without_a_ban():
+    consumed_count = 0
+    for snapshots in CLUSTERS:
+        cluster = MigratedCluster(snapshots)
+        if cluster.host.root.run is None:
+            continue
+        cluster.open_session()
+        ban_counts = [len(cell.state.bans) for cell in cluster.cells]
+        samples = [s for cell in cluster.cells for s in list_acknowledged_samples(cell.state)]
+        samples = [sample for sample in samples if not sample.state.is_terminal]
+
+        cluster.verify_samples()
+        assert not [s for s in samples if s.state is SampleState.ACKNOWLEDGED]
+        cluster.consume_samples()
+        # A seal can start audits that a worker owes.
+        cluster.verify_samples()
+        cluster.consume_samples()
+
+        assert [len(cell.state.bans) for cell in cluster.cells] == ban_counts
+        assert not [sample for sample in samples if not sample.state.is_terminal]
+        consumed_count += sum(sample.state is SampleState.CONSUMED for sample in samples)
+        for cell in cluster.cells:
+            check_invariants(cell.state)
+    assert consumed_count > 100
+
+
+@each_cluster
+def test_random_commands_continue_from_the_migrated_state(snapshots):
+    history = History(seed=len(snapshots[0]), action_count=600)
+    history.logs = [ReplicaPair(snapshot) for snapshot in snapshots]
+    history.time_ms = max(log.cell.time_ms for log in history.logs)
+    history.identifiers = itertools.count(10**6)
+    history.max_cell_count = len(snapshots)
+    history.run_actions()
+
+
+@pytest.mark.parametrize(("backup", "expected"), BACKUPS, ids=range(len(BACKUPS)))
+def test_backup_of_an_early_format_gives_the_state_that_format_5_had(backup, expected):
+    assert Exchange.decode_snapshot(backup).state == Exchange.decode_snapshot(expected).state
+    check_invariants(Exchange.decode_snapshot(backup).state.cell)
+
+
+def test_fixtures_cover_every_released_format():
+    formats = {split_snapshot(each[0])[0] for each in (*BACKUPS, *CLUSTERS)}
+    assert formats == {*migration.RELEASED_FORMATS}
+
+
+@pytest.mark.parametrize("format_version", [*migration.RELEASED_FORMATS, SNAPSHOT_FORMAT + 1])
+def test_malformed_snapshot_is_refused(format_version):
+    with pytest.raises(CorruptDataError, match="snapshot"):
+        Exchange.decode_snapshot(msgpack.encode((format_version, {"cell": {"workers": 1}})))

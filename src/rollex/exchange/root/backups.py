@@ -53,16 +53,6 @@ def pin_backup_files(state: RootState, stores: StoreState, backup_id: int) -> No
     )
 
 
-def upgrade_backup_records(state: RootState) -> None:
-    """Add what 0.5.0 did not record: the kept checkpoints of its backups, and `kept_count`.
-
-    Each of those checkpoints is still kept, or 0.5.0 has let the trainer delete it.
-    """
-    state.kept_backup_count = len(state.complete_backups)
-    for backup_id in (*[*state.complete_backups][-1:], *state.started_backups):
-        _add_backup_checkpoints(state, backup_id, _list_kept_checkpoints(state))
-
-
 def adopt_checkpoints(state: RootState, checkpoints: Iterable[Checkpoint]) -> None:
     """In a restored state, list `checkpoints` as needed for as long as its own backup is recent."""
     # A backup of 0.4.0 or earlier has no record of itself.

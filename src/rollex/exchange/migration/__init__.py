@@ -1,0 +1,47 @@
+"""Turns a snapshot of an earlier release into this release's state, by pure functions.
+
+1. `format_5.toml` names the fields of every stored record, and supplies those that an earlier
+   format lacks. `early_formats` does the rest for formats 1 to 4, which only backups have.
+2. Each of `_LAYOUT_STEPS` edits that tree of `Record`s in place.
+3. The tree becomes a `State`, field by field and by name. A new field gets its default, and the
+   order of fields is free. A step must delete each field that `State` no longer has.
+4. Each of `_STATE_STEPS` may then use this release's rules, as to end work in flight.
+
+Every replica migrates the same snapshot, so no step may read a clock or iterate over a set.
+"""
+
+from collections.abc import Callable
+
+import msgspec
+
+from rollex.exchange.migration import early_formats, rules
+from rollex.exchange.migration.records import Record
+from rollex.exchange.state import State
+
+RELEASED_FORMATS = range(1, 6)
+
+_LAYOUT_STEPS: list[Callable[[Record], None]] = [
+    rules.remove_rules_versions,
+]
+_STATE_STEPS: list[Callable[[State], None]] = []
+
+
+def migrate_snapshot(format_version: int, body: msgspec.Raw) -> State:
+    state = convert_records(migrate_layout(format_version, body))
+    for step in _STATE_STEPS:
+        step(state)
+    return state
+
+
+def migrate_layout(format_version: int, body: msgspec.Raw) -> Record:
+    try:
+        state = early_formats.decode_as_format_5(format_version, body)
+    except (LookupError, AttributeError, TypeError) as error:
+        raise ValueError(f"it lacks the layout of format {format_version}: {error!r}") from error
+    for step in _LAYOUT_STEPS:
+        step(state)
+    return state
+
+
+def convert_records(state: Record) -> State:
+    return msgspec.convert(state, State, from_attributes=True, builtin_types=(bytes, bytearray))
