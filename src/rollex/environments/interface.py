@@ -69,7 +69,7 @@ class SolvingEnvironment(Protocol):
     """For an environment that can solve its problems. Verifiers test their scorers with that."""
 
     def write_solution(self, problem: Problem) -> str:
-        """Return a completion with the full score."""
+        """Return a completion with the full score, or an empty one if none is known."""
 
 
 @runtime_checkable

@@ -8,7 +8,12 @@ from typing import Any
 import msgspec
 
 from rollex.environments import bind_scorer, load_environment
-from rollex.environments.interface import ResumableEnvironment, Score, VersionedEnvironment
+from rollex.environments.interface import (
+    ResumableEnvironment,
+    Score,
+    SolvingEnvironment,
+    VersionedEnvironment,
+)
 from rollex.protocol.errors import ConfigError
 from rollex.protocol.reasoning import strip_reasoning
 from rollex.protocol.run import PluginSpec, Problem, ProblemSet, Weight
@@ -88,6 +93,12 @@ class MixEnvironment:
         )
         check_held_out_sets(sets, problems)
         return sets
+
+    def write_solution(self, problem: Problem) -> str:
+        environment = self._environments[problem.reference[0]]
+        if isinstance(environment, SolvingEnvironment):
+            return environment.write_solution(_unwrap_problem(problem))
+        return ""
 
     def score_completion(
         self, problem: Problem, completion: str, final_text: str | None = None

@@ -11,6 +11,7 @@ from msgspec import Struct
 
 from rollex.learner.batches import ExternalCheckpoint, TrainerState
 from rollex.learner.problems import describe_problem_sets, store_problems
+from rollex.learner.scoring_cases import create_scoring_cases
 from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.ledger.client.staging import Uploader, submit_with_uploads
@@ -76,6 +77,8 @@ class Publisher:
         await asyncio.to_thread(self._check_weights, weights)
         fingerprint = await asyncio.to_thread(self._policy.compute_fingerprint)
         sets = await asyncio.to_thread(describe_problem_sets, settings.environment, problems)
+        set_sizes = [problem_set.problem_count for problem_set in sets]
+        cases = await create_scoring_cases(settings.environment, problems, set_sizes)
 
         async def build_command(uploader: Uploader) -> CreateRun:
             public_file, private_file, uploads = await store_problems(
@@ -90,7 +93,7 @@ class Publisher:
                 public_file,
             )
             problems_hash = compute_digest(encode_problems(problems))
-            run = Run(description, private_file, problems_hash, len(problems), sets)
+            run = Run(description, private_file, problems_hash, len(problems), sets, cases)
             publication = await self._store_version(uploader, None, weights, initial)
             return CreateRun(run, uploads, settings, secrets.token_bytes(32), publication, start)
 

@@ -7,7 +7,13 @@ from msgspec import Struct
 
 from rollex.protocol.limits import Digest
 from rollex.protocol.manifests import Artifact, Manifest, StoredFile
-from rollex.protocol.run import AddedProblems, PluginSpec, ProblemSet, SamplingParameters
+from rollex.protocol.run import (
+    AddedProblems,
+    PluginSpec,
+    ProblemSet,
+    SamplingParameters,
+    ScoringCases,
+)
 from rollex.protocol.samples import Sample
 
 
@@ -35,6 +41,7 @@ class Run(Struct, frozen=True):
     problem_count: int
     # Empty unless the environment is a mix or a set was added.
     problem_sets: tuple[ProblemSet, ...] = ()
+    scoring_cases: ScoringCases = ScoringCases()
 
     def list_additions(self) -> list[AddedProblems]:
         return [each.added for each in self.problem_sets if each.added is not None]

@@ -1,6 +1,8 @@
 """What a run trains: its plug-ins, sampling parameters and problems."""
 
 from collections.abc import Sequence
+from functools import cache
+from importlib.metadata import version
 from typing import Annotated, Any
 
 import msgspec
@@ -47,12 +49,28 @@ class Problem(Struct, frozen=True, array_like=True):
     reference: Any = None
 
 
+class ScoringCase(Struct, frozen=True, array_like=True):
+    """`problem_index` counts from the first problem of the file that the case was stored with."""
+
+    problem_index: int
+    completion: str
+    score: float
+
+
+class ScoringCases(Struct, frozen=True):
+    """Scores from the learner's machine. They bind only verifiers of the same `release`."""
+
+    release: str = ""
+    cases: tuple[ScoringCase, ...] = ()
+
+
 class AddedProblems(Struct, frozen=True):
     """A set that was added during the run. Workers get only its `prompts`, and score nothing."""
 
     environment: PluginSpec
     problems: StoredFile
     prompts: StoredFile
+    scoring_cases: ScoringCases = ScoringCases()
 
 
 class ProblemSet(Struct, frozen=True):
@@ -64,6 +82,11 @@ class ProblemSet(Struct, frozen=True):
     # Its samples are verified and counted, and never trained on.
     is_held_out: bool = False
     added: AddedProblems | None = None
+
+
+@cache
+def get_release() -> str:
+    return version("rollex")
 
 
 def check_token_count(token_count: int, max_tokens: int) -> None:

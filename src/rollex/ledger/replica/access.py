@@ -16,6 +16,7 @@ from rollex.protocol.errors import RefusedError
 from rollex.protocol.queries import Query, RunView
 from rollex.protocol.records import Run
 from rollex.protocol.roles import LIMITED_ROLES, Role, check_role
+from rollex.protocol.run import AddedProblems, ScoringCases
 from rollex.protocol.signing import Signer
 
 ROLES_BY_METHOD: dict[int, tuple[Role, ...]] = dict.fromkeys(
@@ -87,7 +88,7 @@ def create_role_view(
 
 def _omit_references(run: Run) -> Run:
     problem_sets = tuple(
-        replace(each, added=each.added and replace(each.added, problems=each.added.prompts))
+        replace(each, added=each.added and _omit_added_references(each.added))
         for each in run.problem_sets
     )
     return replace(
@@ -95,7 +96,12 @@ def _omit_references(run: Run) -> Run:
         problems=run.description.problems,
         problems_hash=bytes(DIGEST_BYTES),
         problem_sets=problem_sets,
+        scoring_cases=ScoringCases(),
     )
+
+
+def _omit_added_references(added: AddedProblems) -> AddedProblems:
+    return AddedProblems(added.environment, added.prompts, added.prompts)
 
 
 @dataclass(frozen=True)
