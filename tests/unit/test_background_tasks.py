@@ -82,7 +82,7 @@ async def test_worker_keeps_its_gateway_if_joining_the_mesh_fails(monkeypatch):
 
 async def test_server_drops_a_retired_secret_after_a_failed_check(monkeypatch):
     own_secrets = [b"new", b"secret"]
-    security = replace(SECURITY, secret=lambda _role: own_secrets)
+    security = replace(SECURITY, secret=lambda _role, _host: own_secrets)
     async with connect_pair({0: echo_request}, security, silence_timeout_s=3600) as client:
         await client.call(0)
         failures = fail_next_call(monkeypatch, Security, "list_secrets")

@@ -1,6 +1,6 @@
 """The commands that write configuration and credentials."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Annotated
 
@@ -31,6 +31,13 @@ CertificatesOption = Annotated[
         help="Use the ca-certificate.pem, HOST.pem and HOST.key in this directory.",
     ),
 ]
+_StandbysOption = Annotated[
+    bool,
+    typer.Option(
+        "--standbys/--no-standbys",
+        help="With fewer than three verifiers in a cell, add standby ones on existing hosts.",
+    ),
+]
 
 
 def _build_host_option(help_text: str) -> object:
@@ -52,10 +59,12 @@ def init_cluster(
             help="Divide the ledger, gateway and verifier hosts, in order, into this many cells.",
         ),
     ] = 1,
+    has_standbys: _StandbysOption = True,
     certificate_directory: CertificatesOption = None,
     assignments: SetOption = None,
 ) -> None:
     """Write configuration and credentials: for this machine, or for the named hosts."""
+    from rollex.cluster.config.schema import CONFIG_FILE_NAME
     from rollex.cluster.provisioning import directories as provisioning
     from rollex.protocol.roles import Role
 
@@ -74,8 +83,8 @@ def init_cluster(
     topology = provisioning.Topology(hosts_by_role, cells)
     provisioning.create_distributed_cluster(directory, topology, overrides, certificate_directory)
     print(f"Wrote {directory}. Keep it private: it has every key of the cluster.")
-    hosts_directory = directory / provisioning.HOSTS_DIRECTORY_NAME
-    _print_hosts({hosts_directory / h: roles for h, roles in topology.get_roles_by_host().items()})
+    path = directory / CONFIG_FILE_NAME
+    _complete_hosts(path, topology.get_roles_by_host(), range(cells) if has_standbys else [])
 
 
 def add_cell(
@@ -86,6 +95,7 @@ def add_cell(
         list[str] | None,
         typer.Option(help="How volunteers reach the cell's gateways. Default: by their hosts."),
     ] = None,
+    has_standbys: _StandbysOption = True,
     certificate_directory: CertificatesOption = None,
     config_path: ConfigOption = None,
 ) -> None:
@@ -98,8 +108,7 @@ def add_cell(
         {Role.LEDGER: ledger, Role.GATEWAY: gateway, Role.VERIFIER: verifier}
     )
     index = provisioning.add_cell(path, topology, gateway_url or [], certificate_directory)
-    hosts = topology.get_roles_by_host()
-    _print_hosts({provisioning.get_host_directory(path, h): roles for h, roles in hosts.items()})
+    _complete_hosts(path, topology.get_roles_by_host(), [index] if has_standbys else [])
     print(
         "Start their roles. Then copy every other host's rollex.toml as well, and restart the "
         f"learner and the dashboard. From then on, cell {index} gets new accounts."
@@ -111,6 +120,9 @@ def add_host(
     host: Annotated[str, typer.Argument(help="A DNS name or an IP address.")],
     is_gateway: Annotated[bool, typer.Option("--gateway", help="It runs a gateway.")] = False,
     is_verifier: Annotated[bool, typer.Option("--verifier", help="It runs a verifier.")] = False,
+    is_standby: Annotated[
+        bool, typer.Option("--standby", help="It runs a verifier that takes only disputes.")
+    ] = False,
     is_learner: Annotated[bool, typer.Option("--learner", help="It runs the learner.")] = False,
     is_dashboard: Annotated[
         bool, typer.Option("--dashboard", help="It runs the dashboard.")
@@ -129,13 +141,15 @@ def add_host(
 
     flags = {
         Role.GATEWAY: is_gateway,
-        Role.VERIFIER: is_verifier,
+        Role.VERIFIER: is_verifier or is_standby,
         Role.LEARNER: is_learner,
         Role.DASHBOARD: is_dashboard,
     }
     roles = [role for role, is_given in flags.items() if is_given]
     path = locate_config(config_path)
-    directory = write_host_directory(path, host, roles, certificate_directory, cell_index)
+    directory = write_host_directory(
+        path, host, roles, certificate_directory, cell_index, is_standby=is_standby
+    )
     print(f"Copy {directory} to /etc/rollex on {host}.")
     print(_EDITS_NOTICE)
 
@@ -179,19 +193,49 @@ def replace_ledger_node(
     config_path: ConfigOption = None,
 ) -> None:
     """Assign a ledger node to a new machine, which then copies its data from the other two."""
-    from rollex.cluster.provisioning.directories import replace_ledger_host
+    from rollex.cluster.provisioning.directories import list_host_directories, replace_ledger_host
+    from rollex.cluster.provisioning.voters import list_voters
 
     path = locate_config(config_path)
     config = load_command_config(path)
     cell_index = choose_cell(config, cell_index)
+
+    def list_voter_hosts() -> set[str]:
+        return {voter.host for voter in list_voters(list_host_directories(path), cell_index)}
+
+    previous_hosts = list_voter_hosts()
     directory = replace_ledger_host(path, index, host, certificate_directory, cell_index)
     print(f"Copy {directory} to /etc/rollex on {host} and start `rollex ledger` there.")
+    if host in list_voter_hosts():
+        print("Start `rollex verifier` there as well.")
+    for removed_host in previous_hosts - list_voter_hosts():
+        print(f"Run `rollex verifier retire {removed_host}`, which was a standby verifier.")
     if load_command_config(path).list_cells() != config.list_cells():
         print(
             f"The node's address has changed. Copy every other host's rollex.toml from "
             f"{directory.parent} as well, and restart its roles, one host at a time."
         )
     print(_EDITS_NOTICE)
+
+
+def _complete_hosts(
+    config_path: Path, roles_by_host: Mapping[str, Sequence[str]], standby_cells: Iterable[int]
+) -> None:
+    """Add standby voters to the cells with the indexes `standby_cells`, and print the hosts."""
+    from rollex.cluster.provisioning.directories import add_standby_voters, get_host_directory
+
+    standbys = [host for index in standby_cells for host in add_standby_voters(config_path, index)]
+    _print_hosts(
+        {
+            get_host_directory(config_path, host): [
+                *roles,
+                *["standby verifier"] * (host in standbys),
+            ]
+            for host, roles in roles_by_host.items()
+        }
+    )
+    if standbys:
+        print("Start `rollex verifier` on the standbys too: three hosts outvote a faulty one.")
 
 
 def _print_hosts(

@@ -1,8 +1,8 @@
 """What both ends of a connection share: framing and the handshake.
 
 Each end sends HELLO with its wire version and a nonce. The client then sends a PROOF: its role,
-and a hash of both nonces under each secret of that role. The server answers with its own hash under
-the newest of those secrets that it accepts.
+its host, and a hash of both nonces under each of their secrets. The server answers with its own
+hash under the newest of those secrets that it accepts.
 """
 
 import asyncio
@@ -36,7 +36,7 @@ HANDSHAKE_TIMEOUT_S = 10.0
 # Each buffer would start a TLS record, which costs both ends more than a copy of the buffer does.
 MAX_JOINED_BYTES = 2**20
 
-_proof_decoder = msgspec.msgpack.Decoder(tuple[Role, list[bytes]])
+_proof_decoder = msgspec.msgpack.Decoder(tuple[Role, str, list[bytes]])
 _logger = logging.getLogger(__name__)
 
 
@@ -51,8 +51,8 @@ class Connection(asyncio.BufferedProtocol, ABC):
         self.received_bytes = 0
         # Why the handshake or the framing failed, if it did.
         self.failure: RefusedError | None = None
-        # The client's role and the secret that both ends proved, once `is_authenticated`.
-        self.role = security.role
+        # The client's role and host, and the secret that both ends proved, once `is_authenticated`.
+        self.role, self.host = security.role, security.host
         self._secret = b""
         self._security = security
         self._side = side
@@ -62,7 +62,7 @@ class Connection(asyncio.BufferedProtocol, ABC):
 
     @property
     def has_retired_secret(self) -> bool:
-        return self.is_authenticated and self._secret not in self._security.list_secrets(self.role)
+        return self.is_authenticated and self._secret not in self._list_secrets()
 
     @abstractmethod
     def handle_open(self) -> None:
@@ -123,6 +123,9 @@ class Connection(asyncio.BufferedProtocol, ABC):
         except RefusedError as error:
             self._fail_connection(error)
 
+    def _list_secrets(self) -> Sequence[bytes]:
+        return self._security.list_secrets(self.role, self.host)
+
     def _fail_connection(self, error: RefusedError) -> None:
         _logger.debug("closing %s: %s", self.transport.get_extra_info("peername"), error)
         self.failure = error
@@ -160,13 +163,13 @@ class Connection(asyncio.BufferedProtocol, ABC):
             self._nonces = bytes(frame.body) + self._nonce
         else:
             self._nonces = self._nonce + bytes(frame.body)
-            self._send_proof(self._security.list_secrets(self.role), self._nonces)
+            self._send_proof(self._list_secrets(), self._nonces)
 
     def _handle_proof(self, frame: Frame, nonces: bytes) -> None:
         is_server = self._side == "server"
-        role, proofs = decode_message(_proof_decoder, frame.body)
+        role, host, proofs = decode_message(_proof_decoder, frame.body)
         if is_server:
-            self.role = role
+            self.role, self.host = role, host
         self._secret = self._find_secret(proofs, "client" if is_server else "server", nonces)
         if is_server:
             self._send_proof([self._secret], nonces)
@@ -176,7 +179,7 @@ class Connection(asyncio.BufferedProtocol, ABC):
         self.handle_open()
 
     def _find_secret(self, proofs: list[bytes], side: Side, nonces: bytes) -> bytes:
-        for secret in self._security.list_secrets(self.role):
+        for secret in self._list_secrets():
             expected_proof = self._security.compute_proof(secret, side, nonces)
             if any(hmac.compare_digest(proof, expected_proof) for proof in proofs):
                 return secret
@@ -184,4 +187,5 @@ class Connection(asyncio.BufferedProtocol, ABC):
 
     def _send_proof(self, role_secrets: Sequence[bytes], nonces: bytes) -> None:
         proofs = [self._security.compute_proof(key, self._side, nonces) for key in role_secrets]
-        self.write_frame(FrameKind.PROOF, parts=[msgspec.msgpack.encode((self.role, proofs))])
+        body = msgspec.msgpack.encode((self.role, self.host, proofs))
+        self.write_frame(FrameKind.PROOF, parts=[body])

@@ -41,15 +41,17 @@ class Security:
     """
 
     cluster_id: bytes
-    # One secret for every role, or a function that returns a role's current secrets, newest first.
-    secret: bytes | Callable[[Role], Sequence[bytes]] = field(repr=False)
+    # One secret for every client, or a function from a role and a host to secrets, newest first.
+    secret: bytes | Callable[[Role, str], Sequence[bytes]] = field(repr=False)
     server_context: ssl.SSLContext | None = None
     client_context: ssl.SSLContext | None = None
     # That of this process's clients.
     role: Role = Role.OPERATOR
+    # Only a verifier has one. Each verifier host has its own secrets.
+    host: str = ""
 
-    def list_secrets(self, role: Role) -> Sequence[bytes]:
-        return [self.secret] if isinstance(self.secret, bytes) else self.secret(role)
+    def list_secrets(self, role: Role, host: str = "") -> Sequence[bytes]:
+        return [self.secret] if isinstance(self.secret, bytes) else self.secret(role, host)
 
     def compute_proof(self, secret: bytes, side: Side, nonces: bytes) -> bytes:
         """Prove possession of `secret`. `side` prevents reflection of a proof to its sender."""

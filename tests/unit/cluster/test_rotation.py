@@ -249,13 +249,13 @@ async def test_replaced_ledger_host_keeps_only_the_credentials_of_its_other_role
     roles = rotate_credentials(tmp_path / "rollex.toml", None)
     assert {path.parent.name: each for path, each in roles.items()} == {
         "a": [Role.GATEWAY],
-        **{host: [Role.LEDGER] for host in ("b", "new-a", "new-c")},
+        **{host: [Role.LEDGER, Role.VERIFIER] for host in ("b", "new-a", "new-c")},
     }
 
 
 async def test_rotation_refuses_a_directory_that_an_earlier_replacement_left(tmp_path):
     path, directory = tmp_path / "fleet/rollex.toml", tmp_path / "fleet/hosts/c"
-    await run_rollex("init", path.parent, *INIT_FLAGS)
+    await run_rollex("init", path.parent, *INIT_FLAGS, "--no-standbys")
     shutil.copytree(directory, tmp_path / "c")
     replace_ledger_host(path, 2, "new-c", None)
     shutil.copytree(tmp_path / "c", directory, dirs_exist_ok=True)

@@ -201,7 +201,9 @@ async def test_client_sends_nothing_to_a_server_without_the_secret() -> None:
     async def answer_handshake(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         writer.writelines(encode_frame(FrameKind.HELLO, WIRE_VERSION, 0, [bytes(16)]))
         writer.writelines(
-            encode_frame(FrameKind.PROOF, 0, 0, [msgspec.msgpack.encode(("operator", [bytes(32)]))])
+            encode_frame(
+                FrameKind.PROOF, 0, 0, [msgspec.msgpack.encode(("operator", "", [bytes(32)]))]
+            )
         )
         received.set_result(await reader.read())
         writer.close()
@@ -236,7 +238,7 @@ async def test_call_timeout_leaves_the_connection_usable() -> None:
 
 async def test_client_drops_a_server_that_has_only_a_retired_secret():
     own_secrets = [b"new", b"secret"]
-    security = replace(SECURITY, secret=lambda _role: own_secrets)
+    security = replace(SECURITY, secret=lambda _role, _host: own_secrets)
     async with connect_pair({0: echo_request}, SECURITY, security) as client:
         assert await client.call(0, b"private") == b"private"
         own_secrets.pop()

@@ -21,6 +21,7 @@ from rollex.bench.faults.topology import (
     get_added_rtt_ms,
     get_node_index,
     is_ledger_node,
+    list_candidates,
     list_cell_nodes,
     locate_ledger_node,
 )
@@ -83,6 +84,8 @@ class ProcessPlanner:
             count = math.ceil(count / cell_count) * cell_count
             slot_count = max(1, slot_count // count)
             share = replace(environment, verifier_slots=slot_count, verifier_node_count=1)
+            hosts = list_candidates(workload, VERIFIER)
+            values["verifier.voter"] = {"host": node, "required_hosts": hosts}
             workload = replace(workload, environment=share)
             roles = {f"{node}.{number}": (VERIFIER, number % cell_count) for number in range(count)}
         return {

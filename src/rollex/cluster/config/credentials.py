@@ -3,6 +3,7 @@
 import hmac
 import os
 import ssl
+from codecs import BOM_UTF8
 from collections.abc import Callable
 from enum import StrEnum
 from functools import partial
@@ -13,7 +14,7 @@ import msgspec
 from nacl.signing import SigningKey
 
 from rollex.cluster.config.reloading import Reloader
-from rollex.cluster.config.schema import Config
+from rollex.cluster.config.schema import Config, Voter
 from rollex.protocol.errors import ConfigError
 from rollex.protocol.roles import LIMITED_ROLES, Role
 from rollex.protocol.signing import SignedDocument, Signer
@@ -32,6 +33,8 @@ class Credential(StrEnum):
     CLUSTER_SECRET = "cluster-secret"
     GATEWAY_SECRET = "gateway-secret"
     VERIFIER_SECRET = "verifier-secret"
+    # The `Voter` for whose host `VERIFIER_SECRET` was derived.
+    VOTER = "voter.json"
     LEARNER_SECRET = "learner-secret"
     DASHBOARD_SECRET = "dashboard-secret"
     # Admits Prometheus and the operator's browser, and gives no access to the ledger.
@@ -100,9 +103,33 @@ def read_secrets(directory: Path, credential: Credential) -> list[bytes]:
     return secrets
 
 
-def derive_role_secrets(directory: Path, role: Role) -> list[bytes]:
-    secrets = read_secrets(directory, Credential.CLUSTER_SECRET)
-    return [hmac.digest(secret, f"role/{role}".encode(), "sha256") for secret in secrets]
+def derive_role_secrets(cluster_secrets: list[bytes], role: Role, host: str = "") -> list[bytes]:
+    """A verifier's secrets are valid only with its `host`, so it cannot vote as another."""
+    name = f"role/{role}/{host}" if role is Role.VERIFIER else f"role/{role}"
+    return [hmac.digest(secret, name.encode(), "sha256") for secret in cluster_secrets]
+
+
+def read_voter(directory: Path) -> Voter | None:
+    if not (directory / Credential.VOTER).exists():
+        return None
+    content = read_credential(directory, Credential.VOTER).removeprefix(BOM_UTF8)
+    try:
+        return msgspec.json.decode(content, type=Voter)
+    except msgspec.DecodeError as error:
+        path = directory / Credential.VOTER
+        raise ConfigError(f"credential {path} does not parse: {error}") from error
+
+
+def load_voter(config: Config) -> Voter:
+    directory = config.credentials_directory
+    if voter := read_voter(directory):
+        return voter
+    if (directory / Credential.VERIFIER_SECRET).exists():
+        raise ConfigError(
+            f"{directory / Credential.VOTER} is missing; credentials from before 0.7.0 need "
+            "`rollex credentials rotate`, and then a new copy on this host"
+        )
+    return config.verifier.voter
 
 
 def list_limited_roles(directory: Path) -> list[Role]:
@@ -142,20 +169,23 @@ def load_security(config: Config, role: Role | None = None, *, is_server: bool =
     """
     directory = config.credentials_directory
     role = role or _find_default_role(directory)
+    host = load_voter(config).host if role is Role.VERIFIER else ""
 
-    def read_secrets_by_role() -> dict[Role, list[bytes]]:
+    def read_secret_function() -> Callable[[Role, str], list[bytes]]:
         if is_server:
-            return {other: derive_role_secrets(directory, other) for other in Role}
-        return {role: _read_role_secrets(directory, role)}
+            return partial(derive_role_secrets, read_secrets(directory, Credential.CLUSTER_SECRET))
+        own_secrets = _read_role_secrets(directory, role, host)
+        return lambda _role, _host: own_secrets
 
     paths = [directory / name for name in (Credential.CLUSTER_SECRET, *ROLE_SECRETS.values())]
-    secrets_by_role = Reloader(read_secrets_by_role, *paths)
+    secret_function = Reloader(read_secret_function, *paths)
     return Security(
         load_cell_id(config),
-        lambda client_role: secrets_by_role.get_value()[client_role],
+        lambda client_role, client_host: secret_function.get_value()(client_role, client_host),
         load_server_context(config) if is_server else None,
         load_client_context(config),
         role,
+        host,
     )
 
 
@@ -232,17 +262,18 @@ def _find_default_role(directory: Path) -> Role:
     roles = (
         [] if (directory / Credential.CLUSTER_SECRET).exists() else list_limited_roles(directory)
     )
-    return roles[0] if roles else Role.OPERATOR
+    # A standby verifier does not change what its host's commands may do.
+    return min(roles, key=lambda role: role is Role.VERIFIER, default=Role.OPERATOR)
 
 
-def _read_role_secrets(directory: Path, role: Role) -> list[bytes]:
+def _read_role_secrets(directory: Path, role: Role, host: str) -> list[bytes]:
     if role in ROLE_SECRETS and (directory / ROLE_SECRETS[role]).exists():
         return read_secrets(directory, ROLE_SECRETS[role])
     if role in ROLE_SECRETS and not (directory / Credential.CLUSTER_SECRET).exists():
         raise ConfigError(
             f"{directory} has no {ROLE_SECRETS[role]}; `rollex host add HOST --{role}` writes it"
         )
-    return derive_role_secrets(directory, role)
+    return derive_role_secrets(read_secrets(directory, Credential.CLUSTER_SECRET), role, host)
 
 
 def _get_certificate_paths(config: Config) -> tuple[Path, Path]:

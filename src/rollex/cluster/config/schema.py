@@ -115,9 +115,23 @@ class GatewayConfig(_Table, frozen=True):
         _check_gateway_urls("urls", self.urls)
 
 
+class Voter(_Table, frozen=True):
+    """A verifier host. All of its processes together have one vote."""
+
+    host: Annotated[str, Meta(min_length=1, max_length=253)] = "localhost"
+    # A standby gets only the checks that no other host can take.
+    is_standby: bool = False
+    # The hosts of the cell that count as voters even if they have never started.
+    required_hosts: list[str] = []
+
+
 class VerifierConfig(_Table, frozen=True):
-    # Processes that rescore and re-execute. The default is one per core.
+    # Processes that rescore and re-execute. The default is one per core, or per four on a standby.
     process_count: _ProcessCount | None = None
+    # Only for a directory that has the cluster's secret and no voter.json, as that of `rollex up`.
+    voter: Voter = Voter()
+    # Whether the self-test includes the scores that the learner stored with the problems.
+    tests_scoring_cases: bool = True
 
 
 class DashboardConfig(_Table, frozen=True):

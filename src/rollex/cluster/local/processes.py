@@ -51,6 +51,7 @@ class LocalCluster:
     The processes are "replica-N" and "store-N" (together "ledger-N"), "gateway-N.M" (process M of
     "gateway-N"), "verifier-N", and those added later. A method's `name` is any of these. Each cell
     has `gateway_count` gateways and `verifier_count` verifiers, and N counts across the cells.
+    Each verifier is a voter.
 
     The constructor only locks the directory and chooses ports, so processes can be added before
     `start`. `async with` calls `start` and `stop`. `overrides` has dotted configuration keys.
@@ -331,11 +332,15 @@ class LocalCluster:
             ]
         urls = self.config.list_cells()[cell_index].gateway_urls
         for index, url in enumerate(urls, cell_index * len(urls)):
-            values = {"gateway.port": urlsplit(url).port}
+            values: dict[str, Any] = {"gateway.port": urlsplit(url).port}
             self._groups[f"gateway-{index}"] = [
                 add_role(f"gateway-{index}.{number}", ["gateway", "--process-index=0"], values)
                 for number in range(self.config.gateway.process_count)
             ]
-        for index in range(cell_index * verifier_count, (cell_index + 1) * verifier_count):
-            name = f"verifier-{index}"
-            add_role(name, ["verifier"], {"data_directory": self.get_data_directory(name)})
+        names = [f"verifier-{cell_index * verifier_count + n}" for n in range(verifier_count)]
+        for name in names:
+            values = {"data_directory": self.get_data_directory(name)}
+            # A sole verifier has the default host, so that one started by hand adds no voter.
+            if verifier_count > 1:
+                values["verifier.voter"] = {"host": name, "required_hosts": names}
+            add_role(name, ["verifier"], values)

@@ -14,6 +14,7 @@ from rollex.cluster.config.credentials import (
     Credential,
     list_limited_roles,
     read_credential,
+    read_voter,
     write_credential,
 )
 from rollex.cluster.config.schema import (
@@ -38,6 +39,14 @@ from rollex.cluster.provisioning.learner_settings import (
     mark_unconfirmed_settings,
     select_learner_tables,
 )
+from rollex.cluster.provisioning.voters import (
+    DEFAULT_ROLES,
+    FAULT_MASKING_VOTER_COUNT,
+    delete_voter,
+    list_voters,
+    update_voters,
+    write_voter,
+)
 from rollex.protocol.errors import ConfigError
 from rollex.protocol.roles import Role
 from rollex.transport.addresses import format_address, parse_address
@@ -47,8 +56,6 @@ DEFAULT_REPLICA_PORT = 7400
 DEFAULT_STORE_PORT = 7401
 DEFAULT_GATEWAY_PORT = 7443
 HOST_DATA_DIRECTORY = "/var/lib/rollex"
-# Those of a host that was given no role.
-_DEFAULT_ROLES = [Role.VERIFIER, Role.LEARNER, Role.DASHBOARD]
 # The roles that serve one cell.
 _CELL_ROLES = (Role.LEDGER, Role.GATEWAY, Role.VERIFIER)
 # A host is also the name of its directory, so it must not contain a path separator.
@@ -199,15 +206,55 @@ def write_host_directory(
     cell_index: int | None = None,
     *,
     is_cluster_new: bool = False,
+    is_standby: bool = False,
 ) -> Path:
     """Write what `host` needs for `roles` and its earlier ones. `config_path` is the operator's.
 
-    `cell_index` defaults to the cell that the host already serves, or else to 0.
+    `cell_index` defaults to the cell that the host already serves, or else to 0. `is_standby`
+    applies if `roles` has the verifier.
     """
     config = _load_distributed_config(config_path)
     cell_index = _choose_host_cell(config_path, config, host, cell_index)
     overrides = {"cell_index": cell_index}
-    return _write_host(config_path, host, roles, certificate_directory, overrides, is_cluster_new)
+    directory = _write_host(
+        config_path, host, roles, certificate_directory, overrides, is_cluster_new, is_standby
+    )
+    update_voters(list_host_directories(config_path))
+    return directory
+
+
+def add_standby_voters(config_path: Path, cell_index: int) -> list[str]:
+    """Give a cell the voters that mask one fault, on hosts that it has. Return those hosts.
+
+    Only the learner's and the ledger's hosts qualify, since they can already read the references.
+    """
+    config, directories = load_config(config_path), list_host_directories(config_path)
+    voter_hosts = [voter.host for voter in list_voters(directories, cell_index)]
+    learner_hosts = [
+        path.parent.name
+        for path in _list_learner_files(config_path)
+        if load_config(path).cell_index == cell_index
+    ]
+    candidates = dict.fromkeys(
+        learner_hosts[:1] + _list_ledger_hosts(config.list_cells()[cell_index])
+    )
+    missing_count = max(0, FAULT_MASKING_VOTER_COUNT - len(voter_hosts))
+    hosts = [host for host in candidates if host not in voter_hosts][:missing_count]
+    for host in hosts:
+        _add_standby_voter(config_path, host)
+    return hosts
+
+
+def remove_verifier_role(config_path: Path, host: str) -> Path | None:
+    """Return the host's directory, or None if it had no other role and was therefore deleted."""
+    directory = get_host_directory(config_path, host)
+    is_kept = find_host_roles(load_config(config_path), directory) != [Role.VERIFIER]
+    if is_kept:
+        delete_voter(directory)
+    else:
+        shutil.rmtree(directory)
+    update_voters(list_host_directories(config_path))
+    return directory if is_kept else None
 
 
 def replace_ledger_host(
@@ -219,7 +266,8 @@ def replace_ledger_host(
 ) -> Path:
     """Move a cell's node to `host` in every configuration. Return the host's directory.
 
-    The earlier host loses the ledger's credentials and, if it has no other role, its directory.
+    The earlier host loses the ledger's credentials and, if it has no other role, its directory. A
+    standby voter moves with the node, unless its host also runs the learner.
     """
     _check_host(host)
     cell = _load_distributed_config(config_path).list_cells()[cell_index]
@@ -230,6 +278,10 @@ def replace_ledger_host(
     _change_cell(config_path, cell_index, cell, {host: [Role.LEDGER]}, certificate_directory)
     config = load_config(config_path)
     for directory in _list_former_ledger_hosts(config_path):
+        voter = read_voter(directory / "credentials")
+        if voter and voter.is_standby and Role.LEARNER not in find_host_roles(config, directory):
+            _add_standby_voter(config_path, host)
+            delete_voter(directory)
         if roles := list_limited_roles(directory / "credentials"):
             write_host_keys(config.credentials_directory, directory / "credentials", roles)
         else:
@@ -258,7 +310,7 @@ def find_host_roles(
     # Before 0.5.0, this file marked a gateway, and nothing marked the other roles.
     if (directory / Credential.SIGNING_KEY).exists():
         roles.add(Role.GATEWAY)
-    return [role for role in Role if role in roles] or _DEFAULT_ROLES
+    return [role for role in Role if role in roles] or DEFAULT_ROLES
 
 
 def check_host_roles(config_path: Path) -> None:
@@ -293,6 +345,15 @@ def install_certificate(
     certificate_file, key_file = _get_supplied_files(certificate_directory, host)
     write_credential(output_directory, Credential.CERTIFICATE, certificate_file.read_bytes())
     write_credential(output_directory, Credential.KEY, key_file.read_bytes())
+
+
+def _add_standby_voter(config_path: Path, host: str) -> None:
+    config, directory = load_config(config_path), get_host_directory(config_path, host)
+    if Role.VERIFIER not in (roles := find_host_roles(config, directory)):
+        write_voter(directory, is_standby=True, is_required=False)
+        roles.append(Role.VERIFIER)
+        write_host_keys(config.credentials_directory, directory / "credentials", roles)
+        update_voters(list_host_directories(config_path))
 
 
 def _load_distributed_config(config_path: Path) -> Config:
@@ -330,6 +391,7 @@ def _change_cell(
         _write_host(config_path, host, roles, certificate_directory, overrides)
     for directory in list_host_directories(config_path):
         _update_host_file(directory / CONFIG_FILE_NAME, cells, len(config.list_cells()), {})
+    update_voters(list_host_directories(config_path))
     update_config_file(config_path, values)
 
 
@@ -366,6 +428,7 @@ def _write_host(
     certificate_directory: Path | None,
     overrides: Mapping[str, Any],
     is_cluster_new: bool = False,
+    is_standby: bool = False,
 ) -> Path:
     config = load_config(config_path, overrides)
     host_directory = get_host_directory(config_path, host)
@@ -374,6 +437,7 @@ def _write_host(
         check_supplied_certificates(config.credentials_directory, certificate_directory, [host])
     previous_config = load_config(config_path)
     added_roles = set(roles).difference(find_host_roles(previous_config, host_directory))
+    is_named_verifier = Role.VERIFIER in roles
     roles = find_host_roles(config, host_directory, roles)
     host_path = host_directory / CONFIG_FILE_NAME
     values = {**overrides, "credentials_directory": output_directory.name}
@@ -383,6 +447,8 @@ def _write_host(
             values |= mark_unconfirmed_settings(config_path, paths, host_path)
     install_certificate(config, host_directory, roles, certificate_directory)
     write_host_keys(config.credentials_directory, output_directory, roles)
+    if is_named_verifier:
+        write_voter(host_directory, is_standby=is_standby, is_required=not is_standby)
 
     if host in (ledger_hosts := _list_ledger_hosts(config.get_own_cell())):
         values["ledger.node_index"] = ledger_hosts.index(host)

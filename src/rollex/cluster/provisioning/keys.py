@@ -55,15 +55,20 @@ def has_prepared_root(directory: Path) -> bool:
 
 
 def write_host_keys(directory: Path, output_directory: Path, roles: Collection[Role]) -> None:
-    """Write what `roles` need, apart from a certificate, and delete what 0.4.0 gave in excess."""
+    """Write what `roles` need, apart from a certificate, and delete what 0.4.0 gave in excess.
+
+    The parent of `output_directory` has the host's name.
+    """
     copied = (*_COMMON_CREDENTIALS, *(_LEDGER_CREDENTIALS if Role.LEDGER in roles else ()))
     for credential in copied:
         # Workers learn a prepared root from what its key signs, before its CA is in use.
         is_prepared = credential is Credential.MANIFEST_KEY and has_prepared_root(directory)
         source = directory / PREPARED_DIRECTORY_NAME if is_prepared else directory
         write_credential(output_directory, credential, read_credential(source, credential))
+    cluster_secrets = read_secrets(directory, Credential.CLUSTER_SECRET)
     for role in ROLE_SECRETS.keys() & roles:
-        write_secrets(output_directory, ROLE_SECRETS[role], derive_role_secrets(directory, role))
+        role_secrets = derive_role_secrets(cluster_secrets, role, output_directory.parent.name)
+        write_secrets(output_directory, ROLE_SECRETS[role], role_secrets)
     for credential in {Credential.SIGNING_KEY, *_LEDGER_CREDENTIALS}.difference(copied):
         (output_directory / credential).unlink(missing_ok=True)
 

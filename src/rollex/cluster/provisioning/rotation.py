@@ -29,6 +29,7 @@ from rollex.cluster.provisioning.keys import (
     retire_manifest_keys,
     write_host_keys,
 )
+from rollex.cluster.provisioning.voters import update_voters
 from rollex.protocol.errors import ConfigError
 from rollex.protocol.roles import Role
 
@@ -107,4 +108,5 @@ def _update_hosts(config_path: Path) -> dict[Path, list[Role]]:
     }
     for path, roles in roles_by_directory.items():
         write_host_keys(config.credentials_directory, path, roles)
+    update_voters(list_host_directories(config_path))
     return roles_by_directory

@@ -1,0 +1,65 @@
+"""The voter.json of each verifier host: its name, and the hosts that must count as voters."""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+
+from rollex.cluster.config.credentials import (
+    Credential,
+    list_limited_roles,
+    read_voter,
+    write_credential,
+)
+from rollex.cluster.config.schema import Voter, load_config
+from rollex.protocol.roles import Role
+
+FAULT_MASKING_VOTER_COUNT = 3
+# Those of a host that was given no role, and that therefore may never run a verifier.
+DEFAULT_ROLES = [Role.VERIFIER, Role.LEARNER, Role.DASHBOARD]
+
+
+def write_voter(host_directory: Path, *, is_standby: bool, is_required: bool) -> None:
+    """`update_voters` must follow, to complete `required_hosts` on every host."""
+    host = host_directory.name
+    _store_voter(host_directory, Voter(host, is_standby, [host] if is_required else []))
+
+
+def delete_voter(host_directory: Path) -> None:
+    for credential in (Credential.VERIFIER_SECRET, Credential.VOTER):
+        (host_directory / "credentials" / credential).unlink(missing_ok=True)
+
+
+def list_voters(host_directories: Sequence[Path], cell_index: int) -> list[Voter]:
+    return [
+        voter
+        for directory in host_directories
+        if (voter := _find_voter(directory)) and load_config(directory).cell_index == cell_index
+    ]
+
+
+def update_voters(host_directories: Sequence[Path]) -> None:
+    """Tell each verifier host the required hosts of its cell."""
+    directories_by_cell: dict[int, dict[Path, Voter]] = {}
+    for directory in host_directories:
+        if voter := _find_voter(directory):
+            directories_by_cell.setdefault(load_config(directory).cell_index, {})[directory] = voter
+    for voters in directories_by_cell.values():
+        hosts = [voter.host for voter in voters.values() if voter.host in voter.required_hosts]
+        for directory, voter in voters.items():
+            updated = Voter(voter.host, voter.is_standby, hosts)
+            if updated != read_voter(directory / "credentials"):
+                _store_voter(directory, updated)
+
+
+def _find_voter(host_directory: Path) -> Voter | None:
+    """A host has no file yet if it was given no role, or was provisioned before 0.7.0."""
+    directory, host = host_directory / "credentials", host_directory.name
+    if Role.VERIFIER not in (roles := list_limited_roles(directory)):
+        return None
+    return read_voter(directory) or Voter(host, False, [] if roles == DEFAULT_ROLES else [host])
+
+
+def _store_voter(host_directory: Path, voter: Voter) -> None:
+    content = msgspec.json.encode(voter) + b"\n"
+    write_credential(host_directory / "credentials", Credential.VOTER, content)
