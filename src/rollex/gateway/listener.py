@@ -18,6 +18,7 @@ from ssl import SSLContext
 from aiohttp import web
 
 from rollex.gateway import metrics
+from rollex.gateway.anonymous import AnonymousConnection
 from rollex.gateway.fair_queue import FairQueue, compute_source
 from rollex.gateway.tls import TlsConnection
 from rollex.protocol.errors import RollexError
@@ -40,6 +41,18 @@ _MAX_ACCEPTS_PER_ITERATION = 128
 _ACCEPT_RETRY_DELAY_S = 1.0
 # Only Linux has POLLRDHUP, which reports a peer's close that follows unread data.
 _HANGUP_EVENTS = getattr(select, "POLLRDHUP", select.POLLHUP)
+_ANONYMOUS_CONNECTIONS = web.AppKey("anonymous_connections", dict[int, AnonymousConnection])
+
+# A connection that waits in the queue, after its source.
+_Turn = tuple[str, socket.socket | AnonymousConnection]
+
+
+def mark_authenticated(request: web.Request) -> None:
+    """Read the connection of `request` without limits from now on."""
+    if (connection := request.get_extra_info("socket")) is not None and (
+        anonymous := request.app[_ANONYMOUS_CONNECTIONS].get(connection.fileno())
+    ):
+        anonymous.remove_limit()
 
 
 @contextlib.asynccontextmanager
@@ -52,6 +65,7 @@ async def serve_with_accept_queue(
     reuse_port: bool = False,
 ) -> AsyncIterator[int]:
     """Serve `app` behind a `ConnectionQueue`, and yield its port."""
+    anonymous_connections = app[_ANONYMOUS_CONNECTIONS] = {}
     async with open_app_runner(app) as runner, contextlib.AsyncExitStack() as stack:
         try:
             addresses = socket.getaddrinfo(
@@ -72,12 +86,16 @@ async def serve_with_accept_queue(
         if ssl_context is not None:
             create_protocol = partial(TlsConnection, ssl_context, runner.server)
         queue = ConnectionQueue(listeners, create_protocol)
+        queue.anonymous_connections = anonymous_connections
         stack.push_async_callback(queue.close)
         yield int(listeners[0].getsockname()[1])
 
 
 class ConnectionQueue:
-    """Accepts TCP connections at once, queues those that send data, and paces their starts."""
+    """Accepts TCP connections at once, queues those that send data, and paces their starts.
+
+    An `AnonymousConnection` returns to the same queue for each slice of its data.
+    """
 
     def __init__(
         self, listeners: list[socket.socket], create_protocol: Callable[[], asyncio.BaseProtocol]
@@ -86,7 +104,8 @@ class ConnectionQueue:
         self._loop = asyncio.get_running_loop()
         # Connections that have sent nothing, oldest first, with their timeouts.
         self._silent: dict[socket.socket, asyncio.TimerHandle] = {}
-        self._queue: FairQueue[socket.socket] = FairQueue()
+        self._queue: FairQueue[_Turn] = FairQueue()
+        self.anonymous_connections: dict[int, AnonymousConnection] = {}
         self._has_queued = asyncio.Event()
         loops: list[Callable[[], Awaitable[None]]] = [
             self._start_handshakes,
@@ -101,7 +120,7 @@ class ConnectionQueue:
         for connection in list(self._silent):
             self._drop_silent(connection)
         while self._queue:
-            self._queue.pop_item().close()
+            self._queue.pop_item()[1].close()
 
     async def _accept_connections(self, listener: socket.socket) -> None:
         listener.setblocking(False)
@@ -134,30 +153,41 @@ class ConnectionQueue:
 
     def _queue_connection(self, connection: socket.socket, host: str) -> None:
         self._remove_silent(connection)
+        self._add_turn(compute_source(host), connection)
+
+    def _add_turn(self, source: str, connection: socket.socket | AnonymousConnection) -> None:
         if len(self._queue) >= MAX_QUEUED_CONNECTIONS:
-            _drop_connection(self._queue.evict_item())
-        self._queue.add_item(compute_source(host), connection)
+            _drop_connection(self._queue.evict_item()[1])
+        self._queue.add_item(source, (source, connection))
         self._has_queued.set()
 
     async def _start_handshakes(self) -> None:
         while await self._has_queued.wait():
             remaining_count = await _wait_for_accept_budget()
             while self._queue and remaining_count:
-                connection = self._queue.pop_item()
+                source, connection = self._queue.pop_item()
+                if isinstance(connection, AnonymousConnection):
+                    remaining_count -= 1
+                    connection.deliver_slice()
+                    continue
                 if _is_closed_by_peer(connection):
                     _drop_connection(connection)
                     continue
                 remaining_count -= 1
-                task = asyncio.create_task(self._start_protocol(connection))
+                task = asyncio.create_task(self._start_protocol(source, connection))
                 self._tasks.add(task)
                 task.add_done_callback(self._tasks.discard)
             if not self._queue:
                 self._has_queued.clear()
 
-    async def _start_protocol(self, connection: socket.socket) -> None:
+    async def _start_protocol(self, source: str, connection: socket.socket) -> None:
+        def create_protocol() -> AnonymousConnection:
+            enqueue = partial(self._add_turn, source)
+            return AnonymousConnection(self._create_protocol(), enqueue, self.anonymous_connections)
+
         # After a failure, the event loop closes the socket.
         with contextlib.suppress(OSError):
-            await self._loop.connect_accepted_socket(self._create_protocol, connection)
+            await self._loop.connect_accepted_socket(create_protocol, connection)
 
 
 async def _wait_for_accept_budget() -> int:
@@ -175,6 +205,6 @@ def _is_closed_by_peer(connection: socket.socket) -> bool:
     return bool(poller.poll(0))
 
 
-def _drop_connection(connection: socket.socket) -> None:
+def _drop_connection(connection: socket.socket | AnonymousConnection) -> None:
     metrics.DROPPED_CONNECTIONS.inc()
     connection.close()

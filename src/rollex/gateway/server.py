@@ -23,7 +23,7 @@ from rollex.gateway.demands import WaitingLists
 from rollex.gateway.fair_queue import compute_source
 from rollex.gateway.intake import IntakeQueue
 from rollex.gateway.isolation import IsolationMonitor
-from rollex.gateway.listener import serve_with_accept_queue
+from rollex.gateway.listener import mark_authenticated, serve_with_accept_queue
 from rollex.gateway.overload import RETRY_AFTER_S, compute_worker_limit, measure_loop_lag_s
 from rollex.gateway.screening import Screening
 from rollex.gateway.session import attach_worker, authenticate_worker, serve_worker
@@ -45,6 +45,7 @@ from rollex.protocol.messages import (
 )
 from rollex.protocol.operations import DetachSession, OperationResult
 from rollex.protocol.queries import RunView
+from rollex.weights.swarm.http_source import PATH_PREFIX
 from rollex.weights.swarm.member import Member
 
 logger = logging.getLogger(__name__)
@@ -124,6 +125,7 @@ class _Gateway:
         app.router.add_get(r"/v{version:\d+}/session", _refuse_protocol_version)
         app.add_routes(self._isolation.create_routes())
         app.add_routes(self._weights.create_routes())
+        app.on_response_prepare.append(_authenticate_download)
         options = self._options
         async with (
             serve_with_accept_queue(
@@ -236,6 +238,7 @@ class _Gateway:
         try:
             source = blake3(compute_source(request.remote or "").encode(), key=self._source_key)
             welcome = await attach_worker(context, channel, hello, source.digest(_SOURCE_BYTES))
+            mark_authenticated(request)
             gateway_urls = self._options.gateway_urls
             if len(gateway_urls) > 1:
                 channel.send_message(GatewayList(list(gateway_urls[:MAX_LISTED_GATEWAYS])))
@@ -298,6 +301,12 @@ class _Gateway:
                     for key, budget in self._context.budgets.items()
                     if budget.last_spent_at >= cutoff
                 }
+
+
+async def _authenticate_download(request: web.Request, response: web.StreamResponse) -> None:
+    """Only a request with a valid download token gets this status on these paths."""
+    if response.status == web.HTTPOk.status_code and request.path.startswith(PATH_PREFIX):
+        mark_authenticated(request)
 
 
 def _refuse_excess_worker(channel: Channel) -> None:

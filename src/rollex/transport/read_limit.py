@@ -1,15 +1,16 @@
 """A temporary limit on the bytes that a connection passes to its protocol."""
 
 import asyncio
-from typing import cast
+
+from rollex.transport.forwarding import ForwardingProtocol
 
 
-class ReadLimit(asyncio.Protocol):
+class ReadLimit(ForwardingProtocol):
     """Aborts `transport` if it receives more than `max_bytes` in total before `remove`."""
 
     def __init__(self, transport: asyncio.Transport, max_bytes: int) -> None:
+        super().__init__(transport.get_protocol())
         self._transport = transport
-        self._protocol = cast(asyncio.Protocol, transport.get_protocol())
         self._remaining_bytes = max_bytes
         transport.set_protocol(self)
 
@@ -23,15 +24,3 @@ class ReadLimit(asyncio.Protocol):
             self._transport.abort()
         else:
             self._protocol.data_received(data)
-
-    def eof_received(self) -> bool | None:
-        return self._protocol.eof_received()
-
-    def connection_lost(self, exc: Exception | None) -> None:
-        self._protocol.connection_lost(exc)
-
-    def pause_writing(self) -> None:
-        self._protocol.pause_writing()
-
-    def resume_writing(self) -> None:
-        self._protocol.resume_writing()

@@ -1,0 +1,90 @@
+"""Limits what connections cost before they have shown a key or a download token.
+
+After a small allowance, such a connection is read one slice at a time, in the fair queue and at the
+pace of new connections. So it takes only the CPU time that workers leave, whatever it sends
+(journal/anonymous-connections.md).
+"""
+
+import asyncio
+import time
+from collections.abc import Callable
+from typing import cast
+
+from rollex.transport.forwarding import ForwardingProtocol
+
+# The allowance covers a TLS handshake, the upgrade and `hello`. It expires, so that a client cannot
+# collect those of many connections and spend them at once.
+FREE_READ_COUNT = 8
+FREE_BYTES = 4096
+FREE_DURATION_S = 5.0
+SLICE_BYTES = 1024
+MAX_ANONYMOUS_BYTES = 65_536
+
+
+class AnonymousConnection(ForwardingProtocol):
+    """Passes data to `protocol`. Beyond the allowance it calls `enqueue`, and waits for its turn.
+
+    It is in `connections`, by file descriptor, until it is authenticated or lost.
+    """
+
+    def __init__(
+        self,
+        protocol: asyncio.BaseProtocol,
+        enqueue: Callable[["AnonymousConnection"], None],
+        connections: dict[int, "AnonymousConnection"],
+    ) -> None:
+        super().__init__(protocol)
+        self._enqueue = enqueue
+        self._connections = connections
+        self._free_until = time.monotonic() + FREE_DURATION_S
+        self._read_count = self._byte_count = 0
+        # While it has data, the connection is in the queue.
+        self._buffer = b""
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._descriptor = transport.get_extra_info("socket").fileno()
+        self._connections[self._descriptor] = self
+        self._protocol.connection_made(transport)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        if self._connections.get(self._descriptor) is self:
+            del self._connections[self._descriptor]
+        super().connection_lost(exc)
+
+    def data_received(self, data: bytes) -> None:
+        self._read_count += 1
+        self._byte_count += len(data)
+        is_free = self._read_count <= FREE_READ_COUNT and self._byte_count <= FREE_BYTES
+        if self._byte_count > MAX_ANONYMOUS_BYTES:
+            self.close()
+        elif is_free and time.monotonic() < self._free_until:
+            self._protocol.data_received(data)
+        else:
+            if not self._buffer:
+                self._enqueue(self)
+            self._buffer += data
+            self._transport.pause_reading()
+
+    def deliver_slice(self) -> None:
+        if len(self._buffer) <= SLICE_BYTES:
+            self._deliver_buffer()
+        elif not self._transport.is_closing():
+            data, self._buffer = self._buffer[:SLICE_BYTES], self._buffer[SLICE_BYTES:]
+            self._enqueue(self)
+            self._protocol.data_received(data)
+
+    def remove_limit(self) -> None:
+        del self._connections[self._descriptor]
+        if not self._transport.is_closing():
+            self._transport.set_protocol(self._protocol)
+            self._deliver_buffer()
+
+    def close(self) -> None:
+        self._transport.abort()
+
+    def _deliver_buffer(self) -> None:
+        data, self._buffer = self._buffer, b""
+        if data and not self._transport.is_closing():
+            self._transport.resume_reading()
+            self._protocol.data_received(data)
