@@ -7,7 +7,8 @@ and 278 before the [fix for chains](bug-relay-chain-delays-ban.md). In plain cha
 
 **Cause.** A relay takes a refusal for a failure of that upstream, and from then on asks the next one first. A request has no hop count.
 
-**Still open.** No fix was tried, for lack of time. Treating status 403 as final would leave the loop during a gateway's outage; a `Via` header would end both.
-docs/weights.md forbids cycles.
+**Fix.** Treating status 403 as final would leave the loop during a gateway's outage, and a gateway of another cell refuses valid tokens. So each relay adds a random
+name to the `Via` header and refuses a request that has it. A refusal by status 403 or 404 no longer demotes an upstream, so it cannot make two relays prefer each other.
+Only rollex's own entries are forwarded, at most 32, so a client cannot make the header too long for an upstream.
 
-**Test.** `test_refused_token_is_checked_a_bounded_number_of_times` in tests/integration/weights/test_relay.py is expected to fail with a cycle.
+**Test.** `test_refused_token_is_checked_a_bounded_number_of_times` in tests/integration/weights/test_relay.py.

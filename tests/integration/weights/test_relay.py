@@ -189,9 +189,7 @@ async def test_relay_does_not_give_its_cached_answer_to_a_downstream_relay(
                 swarm.service.banned_worker_ids.add(1)
 
 
-@pytest.mark.parametrize(
-    "has_cycle", [False, pytest.param(True, marks=mark_known_issue("a request has no hop count"))]
-)
+@pytest.mark.parametrize("has_cycle", [False, True])
 async def test_refused_token_is_checked_a_bounded_number_of_times(
     chain: VersionChain, has_cycle: bool, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -215,7 +213,9 @@ async def test_refused_token_is_checked_a_bounded_number_of_times(
         app.add_routes(relay.create_routes())
         await stack.enter_async_context(serve_http(app, LOOPBACK, port))
         swarm.service.banned_worker_ids.add(1)
-        await fetch_status(url, chain.artifacts[0].file.index_digest, swarm.service.create_token(1))
+        digest = chain.artifacts[0].file.index_digest
+        assert await fetch_status(url, digest, swarm.service.create_token(1)) != 200
+        assert await fetch_status(url, digest, swarm.service.create_token(2)) == 200
     assert 0 < check_count < max_check_count
 
 

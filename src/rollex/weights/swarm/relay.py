@@ -7,11 +7,14 @@ import asyncio
 import contextlib
 import logging
 import random
+import re
+import secrets
 import time
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Sequence
+from contextvars import ContextVar
 from functools import partial
 from ssl import SSLContext
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from aiohttp import web
 from msgspec import Struct
@@ -39,6 +42,10 @@ T = TypeVar("T")
 # A call that is cancelled after this long demotes its upstream. Workers time out after 5 s.
 SLOW_UPSTREAM_DURATION_S = 2.0
 _MAX_FILES_WITH_TOKENS = 1024
+# The relays that the request being served has passed (RFC 9110, section 7.6.3).
+_via = ContextVar("via", default="")
+_VIA_ENTRY = re.compile(r"1\.1 rollex-[0-9a-f]{16}")
+_MAX_HOP_COUNT = 32
 
 
 class RelayOptions(Struct, frozen=True, kw_only=True):
@@ -93,6 +100,9 @@ class FailoverSource(ChunkSource):
                 if (duration_s := time.monotonic() - started_at) >= SLOW_UPSTREAM_DURATION_S:
                     self._demote_source(source, UnavailableError(f"no reply in {duration_s:.1f} s"))
                 raise
+            except RefusedError:
+                # That is an answer, but a gateway of another cell or run may give another.
+                continue
             except RollexError as error:
                 self._demote_source(source, error)
         return await call(last)
@@ -105,7 +115,11 @@ class FailoverSource(ChunkSource):
 
 class RelayService:
     def __init__(self, options: RelayOptions) -> None:
-        self._transport = HttpTransport(ssl=options.upstream_ssl or True)
+        self._via_entry = f"1.1 rollex-{secrets.token_hex(8)}"
+        self._transport = HttpTransport(
+            ssl=options.upstream_ssl or True,
+            get_headers=lambda: {"Via": _via.get() + self._via_entry},
+        )
         # Shuffled, so that the relays of a fleet do not all read from its first gateway.
         urls = [url.rstrip("/") for url in options.upstream_urls]
         random.shuffle(urls)
@@ -134,7 +148,12 @@ class RelayService:
             MAX_STREAMS_PER_PROCESS,
             recheck_token=partial(self._check_token, uses_cache=False),
         )
-        return server.create_routes()
+        return [
+            web.route(
+                route.method, route.path, partial(self._refuse_cycle, route.handler), **route.kwargs
+            )
+            for route in server.create_routes()
+        ]
 
     async def check_health(self, timeout_s: float) -> None:
         """Raise `UnavailableError` unless an upstream answers within `timeout_s`."""
@@ -146,6 +165,15 @@ class RelayService:
     async def aclose(self) -> None:
         await self._cache.close()
         await self._transport.close()
+
+    async def _refuse_cycle(self, handler: Any, request: web.Request) -> web.StreamResponse:
+        via = "".join(f"{entry}, " for entry in request.headers.getall("Via", ()))
+        if self._via_entry in via:
+            raise web.HTTPBadGateway(text="the request has passed this relay before")
+        # Otherwise a client could make an upstream refuse the request, and so demote it.
+        _via.set("".join(f"{entry}, " for entry in _VIA_ENTRY.findall(via)[-_MAX_HOP_COUNT:]))
+        response: web.StreamResponse = await handler(request)
+        return response
 
     async def _check_token(self, token: str, index_digest: bytes, uses_cache: bool = True) -> None:
         if time.monotonic() > self._valid_until:

@@ -1,7 +1,7 @@
 """The HTTP client with which workers and relays download weights from the operator."""
 
 import urllib.request
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Callable
 from ssl import SSLContext
 
 import aiohttp
@@ -22,7 +22,7 @@ class HttpTransport:
     """An HTTP client that honours `HTTPS_PROXY` and `NO_PROXY`.
 
     `ssl` authenticates gateways; relays are checked against the system's authorities.
-    `local_host` is the address to connect from; by default, any.
+    `local_host` is the address to connect from; by default, any. `get_headers` adds to a request.
     """
 
     def __init__(
@@ -30,9 +30,11 @@ class HttpTransport:
         *,
         ssl: SSLContext | aiohttp.Fingerprint | bool = True,
         local_host: str | None = None,
+        get_headers: Callable[[], dict[str, str]] = dict,
     ) -> None:
         self.has_proxy = not {"http", "https"}.isdisjoint(urllib.request.getproxies())
         self._ssl = ssl
+        self._get_headers = get_headers
         self._local_host = local_host
         self._gateway_prefixes: tuple[str, ...] = ()
         self._session: aiohttp.ClientSession | None = None
@@ -52,6 +54,7 @@ class HttpTransport:
     ) -> AsyncGenerator[bytes, None]:
         """Yield the body of a GET as it arrives. Every failure is a `RollexError`."""
         headers = {"Priority": f"u={priority.value}", "Accept-Encoding": "identity"}
+        headers |= self._get_headers()
         if token:
             headers["Authorization"] = f"Bearer {token}"
         is_gateway = url.startswith(self._gateway_prefixes)
