@@ -7,8 +7,6 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.known_issues import mark_known_issue
-
 SCRIPT_PATH = Path(__file__).parents[2] / "reproductions/gateway/overloaded_gateway_collapses.py"
 
 pytestmark = pytest.mark.skipif(
@@ -24,10 +22,10 @@ def test_gateway_with_a_third_of_its_cpu_time_keeps_acknowledging():
     assert result.returncode == 0, result.stdout
 
 
-@mark_known_issue("requests without a token are not limited", is_deterministic=False)
-def test_client_without_a_token_gets_no_worker_disconnected():
+@pytest.mark.parametrize("options", [[], ["--pings"]])
+def test_client_without_a_token_gets_no_worker_disconnected(options):
     script_path = SCRIPT_PATH.parents[1] / "storage/one_client_gets_workers_disconnected.py"
-    result = subprocess.run([sys.executable, script_path], capture_output=True, text=True)
+    result = subprocess.run([sys.executable, script_path, *options], capture_output=True, text=True)
     if "the client sent" not in result.stdout:
         raise RuntimeError(f"the script failed: {result.stdout}{result.stderr}")
     assert result.returncode == 0, result.stdout

@@ -1,34 +1,45 @@
 """One client without a token makes a gateway disconnect the workers of other addresses.
 
 For 30 s, the client pipelines access checks on 2,000 connections from one address.
-With --control, it has 64 connections.
+With --pings, it sends WebSocket pings on 6,000 instead. With --control, it has 64 connections.
 """
 
 import asyncio
+import contextlib
 import re
+import sys
 import time
 
 from storage_harness import HOST, IS_CONTROL, run_scenario
 
-WORKER_COUNT, CONNECTION_COUNT = 150, 64 if IS_CONTROL else 2000
-REQUEST = f"GET /v1/weights/{'0' * 64}/access HTTP/1.1\r\nHost: a\r\n\r\n".encode()
-PIPELINE_DEPTH = 10
+from rollex.protocol.messages import SESSION_PATH
+
+IS_PING = "--pings" in sys.argv
+WORKER_COUNT, CONNECTION_COUNT = 150, 64 if IS_CONTROL else 6000 if IS_PING else 2000
+ACCESS_CHECK = f"GET /v1/weights/{'0' * 64}/access HTTP/1.1\r\nHost: a\r\n\r\n".encode()
+UPGRADE = (
+    f"GET {SESSION_PATH} HTTP/1.1\r\nHost: a\r\nUpgrade: websocket\r\nConnection: upgrade\r\n"
+    f"Sec-WebSocket-Key: {'A' * 22}==\r\nSec-WebSocket-Version: 13\r\n\r\n"
+).encode()
+REQUEST = b"\x89\x80\0\0\0\0" * 100 if IS_PING else ACCESS_CHECK * 10
 
 
 async def send_requests(port, deadline):
-    reader, writer = await asyncio.open_connection(HOST, port, local_addr=("127.0.0.2", 0))
-    writer.write(REQUEST)
-    head = await reader.readuntil(b"\r\n\r\n")
-    body = await reader.readexactly(int(re.search(rb"Content-Length: (\d+)", head)[1]))
     request_count = 0
     while time.monotonic() < deadline:
-        writer.write(REQUEST * PIPELINE_DEPTH)
-        try:
-            await reader.readexactly(len(head + body) * PIPELINE_DEPTH)
-        except (OSError, EOFError):
-            break
-        request_count += PIPELINE_DEPTH
-    writer.close()
+        with contextlib.suppress(OSError, EOFError), contextlib.ExitStack() as stack:
+            async with asyncio.timeout(deadline - time.monotonic()):
+                reader, writer = await asyncio.open_connection(
+                    HOST, port, local_addr=("127.0.0.2", 0)
+                )
+                stack.callback(writer.close)
+                writer.write(UPGRADE if IS_PING else ACCESS_CHECK)
+                await reader.readuntil(b"\r\n\r\n")
+                while True:
+                    writer.write(REQUEST)
+                    request_count += 1
+                    for _ in range(10):
+                        await (reader.readexactly(20) if IS_PING else reader.readuntil(b"\r\n\r\n"))
     return request_count
 
 

@@ -1,0 +1,95 @@
+"""Connections without a key or a token are read only in their turn."""
+
+import asyncio
+import contextlib
+
+import aiohttp
+import pytest
+from yarl import URL
+
+from rollex.gateway import anonymous, listener, weights
+from rollex.protocol.messages import SESSION_PATH, Ping, Pong
+from rollex.protocol.queries import GetRun
+from rollex.weights.swarm.http_source import PATH_PREFIX
+from rollex.weights.swarm.tokens import create_token
+from tests.integration.gateway.test_limits import attach_worker, exchange_message
+from tests.support.volunteers import open_memory_cluster
+
+REQUEST_COUNT = 200
+
+
+@pytest.fixture
+def turns(monkeypatch):
+    """The gateway has spare CPU time only while this event is set."""
+    event = asyncio.Event()
+    event.set()
+
+    async def wait_for_accept_budget():
+        await asyncio.sleep(0)
+        await event.wait()
+        return 1
+
+    monkeypatch.setattr(listener, "_wait_for_accept_budget", wait_for_accept_budget)
+    return event
+
+
+@contextlib.asynccontextmanager
+async def open_connection(cluster):
+    url = URL(cluster.urls[0])
+    reader, writer = await asyncio.open_connection(url.host, url.port)
+    with contextlib.closing(writer):
+        yield reader, writer
+
+
+def encode_request(path, token=""):
+    return f"GET {path} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {token}\r\n\r\n".encode()
+
+
+async def read_responses(reader, count):
+    for _ in range(count):
+        await reader.readuntil(b"\r\n\r\n")
+
+
+@pytest.mark.parametrize("path", ["/v1/address", "/unknown", f"{PATH_PREFIX}/{'0' * 64}/access"])
+async def test_busy_gateway_serves_workers_and_downloads_before_anonymous_requests(
+    turns, path, monkeypatch
+):
+    monkeypatch.setattr(weights, "verify_token", lambda *_: None)
+    async with (
+        open_memory_cluster() as cluster,
+        aiohttp.ClientSession() as http,
+        open_connection(cluster) as (anonymous_reader, anonymous_writer),
+        open_connection(cluster) as (download_reader, download_writer),
+    ):
+        socket = await http.ws_connect(cluster.urls[0] + SESSION_PATH)
+        await attach_worker(cluster, socket)
+        token = create_token(bytes(32), 1, bytes(32))
+        digest = (await cluster.ledger.query(GetRun())).run.description.problems.index_digest
+        download = encode_request(f"{PATH_PREFIX}/{digest.hex()}/access", token)
+        download_writer.write(download)
+        anonymous_writer.write(encode_request(path))
+        await read_responses(download_reader, 1)
+        await read_responses(anonymous_reader, 1)
+
+        turns.clear()
+        anonymous_writer.write(encode_request(path) * REQUEST_COUNT)
+        responses = asyncio.create_task(read_responses(anonymous_reader, REQUEST_COUNT))
+        for _ in range(2 * REQUEST_COUNT):
+            download_writer.write(download)
+            await read_responses(download_reader, 1)
+        for _ in range(2 * anonymous.FREE_READ_COUNT):
+            await exchange_message(socket, Ping(), Pong)
+        assert not responses.done()
+        turns.set()
+        await responses
+
+
+async def test_anonymous_connection_is_closed_at_its_byte_limit():
+    async with open_memory_cluster() as cluster, open_connection(cluster) as (reader, writer):
+        request, response_count = encode_request("/unknown"), 0
+        with pytest.raises((ConnectionError, EOFError)):
+            while response_count * len(request) <= anonymous.MAX_ANONYMOUS_BYTES:
+                writer.write(request)
+                await read_responses(reader, 1)
+                response_count += 1
+        assert response_count == anonymous.MAX_ANONYMOUS_BYTES // len(request)
