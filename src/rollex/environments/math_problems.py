@@ -23,7 +23,12 @@ from rollex.environments.problem_files import (
 )
 from rollex.plugins import load_entry_point
 from rollex.protocol.errors import ConfigError
-from rollex.protocol.prompts import Message, decode_conversation, encode_conversation
+from rollex.protocol.prompts import (
+    Message,
+    decode_conversation,
+    encode_conversation,
+    parse_messages,
+)
 from rollex.protocol.reasoning import strip_reasoning
 from rollex.protocol.run import Problem
 
@@ -158,12 +163,12 @@ def _has_inputs(problem: Problem, reward_name: str) -> bool:
 
 def _parse_messages(value: list[object]) -> list[Message]:
     try:
-        messages = msgspec.convert(value, list[Message])
-    except msgspec.ValidationError as error:
+        messages = parse_messages(value)
+    except ValueError as error:
         raise ValueError(f"the prompt is not a list of role and content: {error}") from error
     if not any(message["content"].strip() for message in messages):
         raise ValueError("the prompt has no content")
-    return [Message(role=m["role"], content=normalize_line_breaks(m["content"])) for m in messages]
+    return [m | {"content": normalize_line_breaks(m["content"])} for m in messages]
 
 
 def _find_answer(row: Row) -> object:

@@ -25,6 +25,8 @@ T = TypeVar("T")
 STARTUP_TIMEOUT_S = 300.0
 _MAX_READ_BYTES = 2**20
 
+# A few architectures of `transformers` would download and run compiled kernels.
+_NO_KERNEL_DOWNLOADS = {"USE_HUB_KERNELS": "NO"}
 _THREAD_VARIABLES = (
     "OMP_NUM_THREADS",
     "OPENBLAS_NUM_THREADS",
@@ -91,7 +93,7 @@ class ChildProcess:
                 *(sys.executable, "-P", "-m", "rollex.execution.child", str(os.getpid())),
                 stdin=subprocess.PIPE,
                 stdout=subprocess.PIPE,
-                env={**_ALLOCATOR_DEFAULTS, **os.environ, **thread_limits},
+                env={**_ALLOCATOR_DEFAULTS, **os.environ, **thread_limits, **_NO_KERNEL_DOWNLOADS},
             )
         except OSError as error:
             raise PluginProcessError(f"cannot start a child process: {error}") from error

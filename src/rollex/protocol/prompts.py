@@ -1,26 +1,44 @@
 """Conversations as prompts. A prompt is text, so one with several messages is encoded in it."""
 
 from collections.abc import Sequence
-from typing import TypedDict
+from typing import Any
 
 import msgspec
 
 _CONVERSATION_PREFIX = "rollex-conversation-1:"
 
+# It has the strings `role` and `content`. Other keys, such as `tool_calls`, are for the template.
+Message = dict[str, Any]
 
-class Message(TypedDict):
-    role: str
-    content: str
+
+def parse_messages(value: object) -> list[Message]:
+    """Return the messages in a data file's field, or raise `ValueError`."""
+    messages = []
+    for index, fields in enumerate(msgspec.convert(value, list[Message])):
+        # Parquet fills the keys that only some messages have with nulls.
+        message = {key: item for key, item in fields.items() if item is not None}
+        if message.get("tool_calls"):
+            message.setdefault("content", "")
+        for key in ("role", "content"):
+            if not isinstance(message.get(key), str):
+                raise ValueError(f"message {index} has no string `{key}`")
+        messages.append(message)
+    return messages
 
 
 def encode_conversation(messages: Sequence[Message]) -> str:
     """Return the prompt for `messages`. A single user message stays plain text."""
-    if len(messages) == 1 and messages[0]["role"] == "user":
-        return messages[0]["content"]
-    return _CONVERSATION_PREFIX + msgspec.json.encode(messages, order="deterministic").decode()
+    match messages:
+        case [{"role": "user", "content": str(content), **other_fields}] if not (
+            other_fields or content.startswith(_CONVERSATION_PREFIX)
+        ):
+            return content
+    # Nested keys keep their order, in which a template renders a call's arguments.
+    ordered = [dict(sorted(message.items())) for message in messages]
+    return _CONVERSATION_PREFIX + msgspec.json.encode(ordered).decode()
 
 
 def decode_conversation(prompt: str) -> list[Message]:
     if not prompt.startswith(_CONVERSATION_PREFIX):
         return [Message(role="user", content=prompt)]
-    return msgspec.json.decode(prompt.removeprefix(_CONVERSATION_PREFIX), type=list[Message])
+    return parse_messages(msgspec.json.decode(prompt.removeprefix(_CONVERSATION_PREFIX)))

@@ -11,6 +11,7 @@ from rollex.protocol.queries import GetStatus, ListSteps
 from tests.support.cluster import open_cluster, start_worker
 from tests.support.plugins import install_plugins
 from tests.unit.policies.test_huggingface import create_policy, huggingface, torch
+from tests.unit.policies.test_huggingface_export import list_values
 
 EXAMPLE_PATH = Path(__file__).parents[3] / "examples" / "train_torchrun.py"
 
@@ -28,14 +29,14 @@ async def run_example(cluster, checkpoint_directory, until_version):
 
 
 async def test_two_ranks_train_a_sharded_model_and_resume(tmp_path, monkeypatch):
-    from safetensors.torch import load_file
+    from safetensors.torch import load, load_file
 
     install_plugins(tmp_path / "plugins", monkeypatch)
     monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo" if sys.platform == "linux" else "lo0")
     model_directory, checkpoint_directory = tmp_path / "model", tmp_path / "checkpoints"
     model_directory.mkdir()
     torch.manual_seed(0)
-    model = create_policy(model_directory).files.create_model()
+    model = create_policy(model_directory).files.create_model().bfloat16().float()
     model.save_pretrained(model_directory)
     run = {
         "run.policy": {"name": "huggingface", "options": {"model": str(model_directory)}},
@@ -56,7 +57,13 @@ async def test_two_ranks_train_a_sharded_model_and_resume(tmp_path, monkeypatch)
     assert len(set(hashes)) == 4
     assert compute_digest(huggingface.export_weights(model)) == hashes[0]
     tensors = load_file(*checkpoint_directory.iterdir())
+    initial = list_values(model)
     for name, parameter in model.named_parameters():
         assert tensors[f"{name}/step"] == 3
         parameter.data.copy_(tensors[f"{name}/value"])
-    assert compute_digest(huggingface.export_weights(model)) == hashes[-1]
+    weights = huggingface.export_weights(model)
+    assert compute_digest(weights) == hashes[-1]
+    # The steps are far below the grid of bfloat16, on which a pretrained model starts.
+    update = list_values(model) - initial
+    model.load_state_dict(load(weights), strict=False)
+    assert (list_values(model) - initial) @ update / (update @ update) > 0.5

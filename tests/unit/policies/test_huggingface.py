@@ -82,7 +82,9 @@ def create_policy(directory, **config):
     tokenizer.pre_tokenizer = tokenizers.pre_tokenizers.Whitespace()
     tokenizer.add_special_tokens(["[THINK]", "[/THINK]"])
     tokenizer.save(str(directory / "tokenizer.json"))
-    (directory / "tokenizer_config.json").write_text('{"eos_token": "end"}')
+    (directory / "tokenizer_config.json").write_text(
+        json.dumps({"eos_token": "end", "tokenizer_class": "PreTrainedTokenizerFast"})
+    )
     defaults = {} if "text_config" in config else CONFIG
     (directory / "config.json").write_text(json.dumps(defaults | {"model_type": "llama"} | config))
     (directory / "chat_template.jinja").write_text(
@@ -93,7 +95,7 @@ def create_policy(directory, **config):
 
 def create_weights(policy, seed):
     torch.manual_seed(seed)
-    data = huggingface.export_weights(policy.files.create_model())
+    data = huggingface.export_weights(policy.files.create_model(), use_dither=False)
     return Weights(seed, compute_digest(data), data)
 
 

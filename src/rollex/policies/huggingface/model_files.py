@@ -7,7 +7,6 @@ code: only built-in architectures load, and keys that name kernels or classes ar
 import contextlib
 import copy
 import json
-import os
 import sys
 from functools import partial
 from http import HTTPStatus
@@ -20,8 +19,12 @@ from blake3 import blake3
 from huggingface_hub import HfApi, snapshot_download
 from huggingface_hub.errors import HfHubHTTPError, HFValidationError, OfflineModeIsEnabled
 from huggingface_hub.utils import disable_progress_bars
-from tokenizers import Tokenizer
 
+from rollex.policies.huggingface.tokenizer import (
+    EXTRA_FILE_NAMES,
+    load_auto_tokenizer,
+    load_plain_tokenizer,
+)
 from rollex.protocol.errors import RollexError, UnavailableError
 from rollex.protocol.prompts import Message, decode_conversation
 from rollex.protocol.reasoning import is_delimiter_token
@@ -33,6 +36,7 @@ _FILE_NAMES = (
     "tokenizer.json",
     "tokenizer_config.json",
     "chat_template.jinja",
+    *EXTRA_FILE_NAMES,
 )
 _CODE_SELECTING_KEYS = ("auto_map", "custom_pipelines", "quantization_config")
 _PERMANENT_STATUSES = (
@@ -48,7 +52,6 @@ _HUB_TIMEOUT_S = 60.0
 _FLOAT_TAG = "__float__"
 # An architecture without position embeddings may have neither key, and then has no limit.
 _CONTEXT_LENGTH_KEYS = ("max_position_embeddings", "max_seq_len")
-_SPECIAL_TOKEN_NAMES = ("bos_token", "eos_token", "pad_token", "unk_token")
 # Some chat templates insert today's date, which would make machines disagree on the prompt.
 _FIXED_DATE_MACRO = "{% macro strftime_now(pattern) %}1 January 2025{% endmacro +%}"
 
@@ -56,7 +59,14 @@ _FIXED_DATE_MACRO = "{% macro strftime_now(pattern) %}1 January 2025{% endmacro 
 class ModelFiles:
     """`model` is a directory or the ID of a repository on the Hugging Face Hub."""
 
-    def __init__(self, model: str, revision: str | None) -> None:
+    def __init__(
+        self,
+        model: str,
+        revision: str | None,
+        use_auto_tokenizer: bool = True,
+        chat_template_kwargs: dict[str, Any] | None = None,
+    ) -> None:
+        self._chat_template_kwargs = chat_template_kwargs or {}
         # Set if the files come from the cache because the Hub is unavailable.
         self.outage: UnavailableError | None = None
         try:
@@ -71,14 +81,22 @@ class ModelFiles:
             self.config = transformers.AutoConfig.for_model(**config)
             # A multimodal model nests the settings of its language model.
             self.text_config = self.config.get_text_config(decoder=True)
-            self.tokenizer = _build_tokenizer(contents)
+            # `AutoTokenizer` has corrections for some repositories, which it knows by name.
+            self.config.name_or_path = model
+            self.tokenizer = (
+                load_auto_tokenizer(contents, self.config)
+                if use_auto_tokenizer
+                else load_plain_tokenizer(contents)
+            )
             generation_config = _parse_json(contents.get("generation_config.json", "{}"))
         except KeyError as error:
             raise self.outage or RollexError(f"model {model!r} has no {error}") from error
         except (OSError, ValueError) as error:
             raise self.outage or RollexError(f"cannot load model {model!r}: {error}") from error
         self.contents = contents
-        self.digest = blake3(json.dumps(contents).encode()).digest()
+        unused_names = () if use_auto_tokenizer else EXTRA_FILE_NAMES
+        used = {name: text for name, text in contents.items() if name not in unused_names}
+        self.digest = blake3(json.dumps(used).encode()).digest()
         stop_ids = _list_stop_ids(generation_config) | {self.tokenizer.eos_token_id} - {None}
         self.stop_ids: set[int] = stop_ids | config_stop_ids
         self.config_only_stop_ids = config_stop_ids - stop_ids
@@ -116,8 +134,6 @@ class ModelFiles:
 
     def create_model(self) -> Any:
         """Return the network in float32, with random weights."""
-        # A few built-in architectures would download compiled kernels.
-        os.environ["USE_HUB_KERNELS"] = "NO"
         return transformers.AutoModelForCausalLM.from_config(
             self.config, dtype=torch.float32, trust_remote_code=False
         ).eval()
@@ -125,6 +141,8 @@ class ModelFiles:
     def encode_prompt(self, prompt: str, *, use_chat_template: bool) -> list[int]:
         messages = decode_conversation(prompt)
         if not (use_chat_template and self.tokenizer.chat_template):
+            if any(message.get("tool_calls") for message in messages):
+                raise ValueError("the prompt has tool_calls, which only a chat template can render")
             return list(
                 self.tokenizer.encode("\n\n".join(message["content"] for message in messages))
             )
@@ -133,11 +151,11 @@ class ModelFiles:
     def render_prompt_end(self, prompt: str, *, use_chat_template: bool) -> str:
         """Return what the chat template writes after the last message, or else that message."""
         messages = decode_conversation(prompt)
-        content = messages[-1]["content"]
+        content: str = messages[-1]["content"]
         if not (use_chat_template and self.tokenizer.chat_template):
             return content
         # The content could also occur in the template's own text.
-        marked = [*messages[:-1], Message(role=messages[-1]["role"], content=content + _END_MARKER)]
+        marked = [*messages[:-1], messages[-1] | {"content": content + _END_MARKER}]
         return self._render_chat(marked).rpartition(_END_MARKER)[2]
 
     def _render_chat(self, messages: list[Message]) -> str:
@@ -145,7 +163,9 @@ class ModelFiles:
             messages,
             add_generation_prompt=True,
             tokenize=False,
-            chat_template=_FIXED_DATE_MACRO + self.tokenizer.get_chat_template(),
+            chat_template=_FIXED_DATE_MACRO
+            + self.tokenizer.get_chat_template(tools=self._chat_template_kwargs.get("tools")),
+            **self._chat_template_kwargs,
         )
         return str(text)
 
@@ -215,17 +235,3 @@ def _parse_json(text: str) -> Any:
 def _list_stop_ids(config: dict[str, Any]) -> set[int]:
     value = config.get("eos_token_id")
     return {value} if isinstance(value, int) else set(value or ())
-
-
-def _build_tokenizer(contents: dict[str, str]) -> Any:
-    config = _parse_json(contents.get("tokenizer_config.json", "{}"))
-    special_tokens = {
-        name: token["content"] if isinstance(token, dict) else token
-        for name in _SPECIAL_TOKEN_NAMES
-        if (token := config.get(name))
-    }
-    return transformers.PreTrainedTokenizerFast(
-        tokenizer_object=Tokenizer.from_str(contents["tokenizer.json"]),
-        chat_template=contents.get("chat_template.jinja", config.get("chat_template")),
-        **special_tokens,
-    )

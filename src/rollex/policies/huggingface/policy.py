@@ -7,15 +7,13 @@ from typing import Any
 
 import jinja2
 import numpy as np
-import safetensors.torch
-import torch
 import transformers
 from blake3 import blake3
 from msgspec.structs import replace
 
 from rollex.policies.huggingface.decoder import HuggingFaceDecoder
 from rollex.policies.huggingface.model_files import ModelFiles
-from rollex.policies.huggingface.network import PADDED_MODEL_TYPES, Network, list_state
+from rollex.policies.huggingface.network import PADDED_MODEL_TYPES, Network
 from rollex.policies.huggingface.replay import (
     HuggingFaceReplay,
     check_architecture,
@@ -55,9 +53,11 @@ class HuggingFacePolicy:
         use_chat_template: bool = True,
         match_margin: float = Tolerance.match_margin,
         mismatch_margin: float = Tolerance.mismatch_margin,
+        use_auto_tokenizer: bool = True,
+        chat_template_kwargs: dict[str, Any] | None = None,
     ) -> None:
         self._tolerance = Tolerance(match_margin, mismatch_margin)
-        self.files = ModelFiles(model, revision)
+        self.files = ModelFiles(model, revision, use_auto_tokenizer, chat_template_kwargs)
         self.outage = self.files.outage
         self._use_chat_template = use_chat_template
 
@@ -200,29 +200,3 @@ class HuggingFacePolicy:
                 f"the prompt has {len(prompt_ids)} tokens; expected 1 to {context_length - 1}"
             )
         return prompt_ids, min(request.sampling.max_tokens, context_length - len(prompt_ids))
-
-
-def export_weights(model: Any, dtype: Any = torch.bfloat16) -> bytes:
-    """Return a version's safetensors file. In bfloat16, a step changes few of its elements.
-
-    For a model that FSDP2 has sharded, every rank must make this call.
-    """
-    # Skip wrappers such as DistributedDataParallel and `torch.compile`, which prefix every name.
-    model = next(
-        (module for module in model.modules() if isinstance(module, transformers.PreTrainedModel)),
-        model,
-    )
-    tensors = {
-        name: _gather_tensor(tensor.detach(), dtype if tensor.requires_grad else tensor.dtype)
-        for name, tensor in list_state(model).items()
-    }
-    data: bytes = safetensors.torch.save(tensors)
-    return data
-
-
-def _gather_tensor(tensor: Any, dtype: Any) -> Any:
-    """Convert first, which halves the traffic. Only one whole tensor is on the device at a time."""
-    tensor = tensor.to(dtype)
-    # Some builds of PyTorch have no `torch.distributed`, and so no `DTensor` to test for.
-    whole = tensor.full_tensor() if hasattr(tensor, "full_tensor") else tensor
-    return whole.cpu().contiguous()
