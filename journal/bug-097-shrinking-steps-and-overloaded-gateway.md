@@ -41,8 +41,8 @@ With a minimum of 128 workers, no limit between overloads and no shared pages, t
 also another process on the gateway's cores. Intake dips for up to 30 s after a sudden overload.
 After an overload of 40 s, all workers were back within 80 s, in one run on a busy machine.
 
-**Still open.** An independent model tester of gateways caused that lag from one address, with requests that have no token, and about 60 of 150 workers were sent away. No fix was tried.
-Closing a connection after such a request would make the client wait in the fair queue.
+An independent model tester of gateways caused that lag from one address, with requests that have no token, and about 60 of 150 workers were sent away.
+[anonymous-connections.md](anonymous-connections.md) has the fix.
 
 **Tests.** tests/integration/gateway/test_overload.py. test_gateway_overload.py beside it runs the script; it takes three minutes on idle cores, so `make test` skips it.
 

@@ -31,7 +31,7 @@ LAYOUTS = {
 }
 
 
-def write_model(directory, settings, other_files):
+def write_model(directory, settings, other_files, **config):
     alphabet = sorted(tokenizers.pre_tokenizers.ByteLevel.alphabet())
     vocabulary = {character: index for index, character in enumerate(alphabet)}
     tokenizer = tokenizers.Tokenizer(tokenizers.models.BPE(vocabulary, []))
@@ -40,7 +40,7 @@ def write_model(directory, settings, other_files):
     tokenizer.save(str(directory / "tokenizer.json"))
     defaults = {"tokenizer_class": "PreTrainedTokenizerFast", "chat_template": TEMPLATE}
     files = {
-        "config.json": CONFIG | {"model_type": "llama", "vocab_size": 300},
+        "config.json": CONFIG | {"model_type": "llama", "vocab_size": 300} | config,
         "tokenizer_config.json": defaults | settings,
     }
     for name, content in (files | other_files).items():

@@ -14,7 +14,7 @@ from collections.abc import Callable
 
 import msgspec
 
-from rollex.exchange.migration import early_formats, rules
+from rollex.exchange.migration import early_formats, rules, tokenizers
 from rollex.exchange.migration.records import Record
 from rollex.exchange.state import State
 
@@ -22,6 +22,7 @@ RELEASED_FORMATS = range(1, 6)
 
 _LAYOUT_STEPS: list[Callable[[Record], None]] = [
     rules.remove_rules_versions,
+    tokenizers.keep_plain_tokenizer,
 ]
 _STATE_STEPS: list[Callable[[State], None]] = []
 

@@ -1,0 +1,24 @@
+# Connections without credentials
+
+**Problem.** A gateway sheds workers when its event loop lags. Anyone could cause that lag: new connections wait in a fair queue, but an open one was served at full speed, without a key or a token.
+
+**Options.**
+
+| Design | Why not, or result |
+|---|---|
+| Close a connection after a request without a token | Not built. A worker's request for its public address must stay open to keep its router's mapping, and a relay's connections carry valid and invalid tokens. It also misses WebSocket pings before `hello`, which proved worse |
+| A fixed amount of work per connection, then close | Not built. A client can open thousands of connections slowly and spend all their allowances at once |
+| Delay each response to a request without a token | Not built. It misses pings, request bodies and headers that arrive a byte at a time |
+| **Below TLS, read an anonymous connection one slice per turn of the queue of new connections** | Chosen. One rule covers whatever the bytes mean, and the wrapper is removed at authentication, so workers' reads cost nothing more |
+
+**Measurement.** 150 workers at 30 samples/s and one gateway process, on three shared cores with the attacking client, for 30 s from one address. One run each, with
+the client loop of tests/reproductions/storage/one_client_gets_workers_disconnected.py.
+
+| Client | 0.6.0: fewest workers; lowest rate in 5 s | With the limit |
+|---|---|---|
+| Pipelined access checks on 2,000 connections | 150; 9 samples/s | 150; 30 |
+| Pings on 6,000 WebSockets | 0; 0 | 150; 30 |
+
+**Limits.** A client behind the same address as honest workers delays their handshakes. A volunteer with a valid token is limited by its download and message budgets, not by this queue.
+
+**Tests.** tests/integration/gateway/test_anonymous_connections.py withholds the turns, so it assumes no speed. With `RUN_OVERLOAD_TEST=1`, test_gateway_overload.py runs the floods.
