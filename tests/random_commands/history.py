@@ -19,7 +19,7 @@ from rollex.protocol.records import Checkpoint, Run, RunDescription
 from rollex.protocol.run import AddedProblems, PluginSpec, ProblemSet, SamplingParameters
 from rollex.protocol.segments import Segment
 from rollex.protocol.settings import RetentionSettings, RunSettings, VerificationSettings
-from rollex.protocol.task_changes import TaskChange
+from rollex.protocol.task_changes import DefaultKey, NamedKey, TaskChange
 from tests.random_commands.replicas import ReplicaPair, accepted_counts
 from tests.support.exchange import hash_text
 
@@ -496,17 +496,14 @@ class History:
             AddedProblems(PluginSpec("synthetic"), file, file),
         )
         weights = {rng.randrange(run.problem_count): rng.choice([0, 0, 1, 1000]) for _ in range(3)}
+        digest, index = bytes([rng.randrange(4)]), rng.randrange(2)
+        default_key = DefaultKey([(digest, b"")], index, self.draw_bool(0.5), self.draw_bool(0.3))
+        key = rng.choice([default_key, NamedKey(str(rng.randrange(4)), digest, index)])
         choices = [
             c.ChangeTask(change),
-            c.ChangeTask(change, self.epoch, *[self.draw_bool(0.3) for _ in range(3)]),
-            *[
-                c.ChangeTask(
-                    x.change, self.epoch, self.draw_bool(0.3), self.draw_bool(0.5), x.is_immediate
-                )
-                for x in self.root.step_changes[-1:]
-            ],
+            c.ChangeTask(change, self.epoch, key),
             c.AddProblemSet(added_set, run.problem_count, [self.create_upload("problems")]),
-            c.SetProblemWeights(self.epoch, weights, *[self.draw_bool(0.3) for _ in range(2)]),
+            c.SetProblemWeights(self.epoch, weights, key),
         ]
         self.submit_command(0, rng.choice(choices))
 

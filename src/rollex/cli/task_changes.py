@@ -20,6 +20,9 @@ def change_task(
     from_version: Annotated[
         int | None, typer.Option(min=0, help="Default: the latest version.")
     ] = None,
+    idempotency_key: Annotated[
+        str | None, typer.Option(help="A name under which the change takes effect only once.")
+    ] = None,
     config_path: ConfigOption = None,
 ) -> None:
     """Change sampling, rewards or the mix of problem sets for the groups that open from now on.
@@ -31,9 +34,10 @@ def change_task(
     from rollex.admin.samples import fetch_problems
     from rollex.cluster.clients import ADMIN_TIMEOUT_S
     from rollex.cluster.config.schema import apply_overrides, parse_assignments
-    from rollex.learner.task_changes import build_task_change
+    from rollex.learner.task_changes import build_task_change, create_named_key
     from rollex.protocol.commands import ChangeTask
     from rollex.protocol.queries import GetStatus
+    from rollex.protocol.task_changes import compute_change_digests
 
     async def submit_change(clients: "Clients") -> "Status":
         view = await get_run_view(clients.ledger)
@@ -41,7 +45,12 @@ def change_task(
         values = {"from_version": version}
         apply_overrides(values, parse_assignments(assignments))
         change = await build_task_change(values, view, await fetch_problems(clients, view))
-        await clients.ledger.submit(ChangeTask(change), timeout_s=ADMIN_TIMEOUT_S)
+        digest, _ = compute_change_digests(change, has_version=from_version is not None)
+        key = None if idempotency_key is None else create_named_key(idempotency_key, digest)
+        command = ChangeTask(change, key=key)
+        result = await clients.ledger.submit(command, timeout_s=ADMIN_TIMEOUT_S)
+        if result.is_repeat:
+            print_fields({"unchanged": f"that key took effect from version {result.version}"})
         return await clients.ledger.query(GetStatus(), timeout_s=ADMIN_TIMEOUT_S)
 
     config = load_command_config(config_path)

@@ -49,11 +49,7 @@ from rollex.learner.read_ahead import ReadAhead
 from rollex.learner.replay import StepBatches
 from rollex.learner.steps import StepOptions, StepPlanner
 from rollex.learner.supply import SampleSupply, SingleCellSupply
-from rollex.learner.task_changes import (
-    build_task_change,
-    submit_problem_set,
-    submit_problem_weights,
-)
+from rollex.learner.task_changes import TaskCalls, build_task_change, submit_problem_set
 from rollex.learner.threads import LoopOwner, iterate_on_own_loop, run_on_own_loop
 from rollex.learner.versions import VersionChain
 from rollex.ledger.client.blobs import BlobClient
@@ -62,11 +58,9 @@ from rollex.ledger.client.replicas import LedgerClient
 from rollex.protocol.batches import BatchId, StepPhase
 from rollex.protocol.cells import CELL_TIMEOUT_MS
 from rollex.protocol.commands import (
-    ChangeTask,
     ClaimScope,
     FinishStep,
     SealRequest,
-    SetProblemWeights,
 )
 from rollex.protocol.errors import ConfigError, Reason, RefusedError
 from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
@@ -115,7 +109,6 @@ class LearnerClient(LoopOwner):
         # The base version of the step in progress.
         self.step = 0
         self.epoch = 0
-        self._first_step = 0
         self._ledger = ledger
         self._cells = [CellClients(ledger, blobs), *remote_cells]
         self._source = BlobSource(partial(blobs.get_blobs, is_bulk=True))
@@ -166,7 +159,8 @@ class LearnerClient(LoopOwner):
                 view.settings, policy=self.settings.policy, environment=self.settings.environment
             )
         checkpoint = resumption.checkpoint
-        self.epoch, self._first_step = resumption.epoch, checkpoint.version
+        self.epoch = resumption.epoch
+        self._task_calls = TaskCalls(self._ledger, self.epoch, checkpoint.version)
         self._seal_counts = dict(enumerate(resumption.seal_counts, checkpoint.version))
         self._versions.resume_session(resumption, view.manifest)
         self._supply = self._create_supply()
@@ -334,17 +328,19 @@ class LearnerClient(LoopOwner):
         return self.step
 
     @run_on_own_loop
-    async def change_task(self, /, **values: object) -> None:
-        """Schedule a change. The keys are those of `TaskChange`; `from_version` defaults to `step`.
+    async def change_task(self, /, *, idempotency_key: str | None = None, **values: object) -> int:
+        """Schedule a change, and return its `from_version`, which defaults to `step`.
 
-        A call that is repeated after a restart overrides no later change.
+        The keys of `values` are those of `TaskChange`. An `idempotency_key` takes effect once per
+        run, and is refused with other arguments. By default it is the arguments and the step, where
+        the first steps of all launches count as one.
         """
         async with self._abort_when_fenced():
-            view, values = await fetch_run(self._ledger), {"from_version": self.step, **values}
-            change = await build_task_change(values, view, self._stored)
-        is_startup, is_immediate = self.step == self._first_step, change.from_version == self.step
-        command = ChangeTask(change, self.epoch, self.is_replaying, is_startup, is_immediate)
-        await self._ledger.submit(command)
+            view, defaults = await fetch_run(self._ledger), {"from_version": self.step}
+            change = await build_task_change(defaults | values, view, self._stored)
+        return await self._task_calls.submit_change(
+            change, idempotency_key, "from_version" in values
+        )
 
     @run_on_own_loop
     async def add_problem_set(self, set_name: str, /, **values: object) -> None:
@@ -358,14 +354,17 @@ class LearnerClient(LoopOwner):
             await self._stored.fetch_added_sets((await fetch_run(self._ledger)).run)
 
     @run_on_own_loop
-    async def set_problem_weights(self, weights: Mapping[int, float]) -> None:
-        """Set, by problem index, how often new groups get a problem. The default is 1."""
+    async def set_problem_weights(
+        self, weights: Mapping[int, float], *, idempotency_key: str | None = None
+    ) -> None:
+        """Set, by problem index, how often new groups get a training problem. The default is 1.
+
+        `idempotency_key` is as in `change_task`.
+        """
         async with self._abort_when_fenced():
             await self._stored.fetch_missing(weights)
-        command = SetProblemWeights(
-            self.epoch, {}, self.is_replaying, self.step == self._first_step
-        )
-        await submit_problem_weights(self._ledger, command, weights, len(self.problems))
+            run = (await fetch_run(self._ledger)).run
+        await self._task_calls.submit_weights(run, weights, idempotency_key)
         await self._supply.wait_for_cells()
 
     @run_on_own_loop
@@ -419,6 +418,7 @@ class LearnerClient(LoopOwner):
             seal_count,
             self.is_replaying,
         )
+        self._task_calls.begin_step(step, is_replayed=self.is_replaying)
         _VERSION.set(step)
 
     def _create_supply(self) -> SampleSupply:

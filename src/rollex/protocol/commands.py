@@ -34,7 +34,7 @@ from rollex.protocol.roles import Role
 from rollex.protocol.run import ProblemSet, Weight
 from rollex.protocol.samples import Sample
 from rollex.protocol.settings import RunSettings
-from rollex.protocol.task_changes import TaskChange
+from rollex.protocol.task_changes import CallResult, IdempotencyKey, TaskChange
 
 R = TypeVar("R")
 
@@ -473,21 +473,15 @@ class AddCheckpoint(Command[None]):
     snapshot: StoredArtifact | None = None
 
 
-class ChangeTask(Command[None]):
-    """Adds `change` to the schedule. An operator sends it without an `epoch`.
-
-    If `is_replayed`, the values that the schedule has for `change.from_version` take precedence.
-    `is_startup` marks a call in the first step of a session, which each restart may repeat.
-    `is_immediate` is true if `change.from_version` is the learner's step, which differs per launch.
-    """
+class ChangeTask(Command[CallResult]):
+    """Adds `change` to the schedule. An operator sends it without an `epoch`."""
 
     role = Role.LEARNER
+    result_type = CallResult
 
     change: TaskChange
     epoch: int | None = None
-    is_replayed: bool = False
-    is_startup: bool = False
-    is_immediate: bool = False
+    key: IdempotencyKey | None = None
 
 
 class AddProblemSet(Command[None]):
@@ -501,20 +495,15 @@ class AddProblemSet(Command[None]):
     epoch: int | None = None
 
 
-class SetProblemWeights(Command[None]):
-    """`weights` is keyed by problem index. A problem's weight is 1 until it is set.
-
-    If `is_replayed`, a weight that is already set stays. `is_startup` is as in `ChangeTask`.
-    `call_digest` identifies the trainer's whole call, and this part of it.
-    """
+class SetProblemWeights(Command[CallResult]):
+    """`weights` is keyed by problem index. A problem's weight is 1 until it is set."""
 
     role = Role.LEARNER
+    result_type = CallResult
 
     epoch: int
     weights: Annotated[dict[Natural, Weight], _BatchLimit]
-    is_replayed: bool = False
-    is_startup: bool = False
-    call_digest: bytes = b""
+    key: IdempotencyKey | None = None
 
 
 class StageUploads(Command[None]):

@@ -51,6 +51,10 @@ class Run(Struct, frozen=True):
         counts = [each.problem_count for each in self.problem_sets] or [self.problem_count]
         return list(starmap(range, pairwise(accumulate(counts, initial=0))))
 
+    def list_held_out_ranges(self) -> dict[str, range]:
+        pairs = zip(self.problem_sets, self.list_set_ranges(), strict=False)
+        return {each.name: indexes for each, indexes in pairs if each.is_held_out}
+
 
 class Checkpoint(Struct, frozen=True):
     """The trainer's state at `version`: a file in the ledger, or a URI outside it."""

@@ -1,11 +1,13 @@
 """The settings that can change during a run. A group keeps those under which it was opened."""
 
-from collections.abc import Iterable
-from typing import Annotated, Any
+from collections.abc import Collection, Iterable
+from typing import Annotated, Any, TypeAlias
 
-from msgspec import Meta, Struct, structs
+from msgspec import Meta, Struct, msgpack, structs
 
-from rollex.protocol.limits import Natural
+from rollex.protocol.blobs import compute_digest
+from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.limits import MAX_NAME_LENGTH, Natural
 from rollex.protocol.records import Run
 from rollex.protocol.run import (
     MIX_ENVIRONMENT_NAME,
@@ -22,6 +24,8 @@ from rollex.protocol.settings import RunSettings
 
 # Weights are stored as integers, so that their sums are exact. This one stands for 1.
 UNIT_WEIGHT = 2**20
+# The name that the problems of a run without sets get once a set is added.
+INITIAL_SET_NAME = "initial"
 
 
 class TaskChange(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -43,6 +47,37 @@ class TaskChange(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=
     def get_values(self) -> dict[str, Any]:
         fields = structs.asdict(self) | {"from_version": None}
         return {name: value for name, value in fields.items() if value is not None}
+
+
+class NamedKey(Struct, frozen=True, tag=True):
+    name: Annotated[str, Meta(min_length=1, max_length=MAX_NAME_LENGTH)]
+    # That of the call's arguments.
+    digest: bytes
+    # That of the part, in a call that takes several commands.
+    index: Natural = 0
+
+
+class DefaultKey(Struct, frozen=True, tag=True):
+    """Identifies a trainer's call by its arguments and its step."""
+
+    # The digests of the arguments and of their scope. All but the first count only at startup.
+    calls: Annotated[list[tuple[bytes, bytes]], Meta(min_length=1)]
+    # How often the rank has returned to these arguments in this step, after another call.
+    index: Natural = 0
+    # The first steps of all launches count as one.
+    is_startup: bool = False
+    # A call in a replayed step overrides no stored value.
+    is_replayed: bool = False
+
+
+IdempotencyKey: TypeAlias = NamedKey | DefaultKey
+
+
+class CallResult(Struct, frozen=True):
+    """`version` is the one from which the first call with the key took effect."""
+
+    version: int
+    is_repeat: bool
 
 
 class TaskSchedule(Struct, frozen=True):
@@ -103,6 +138,37 @@ def resolve_task_settings(
         set_weights | values.get("set_weights", {}),
         values.get("set_options", {}),
     )
+
+
+def compute_change_digests(change: TaskChange, *, has_version: bool) -> tuple[bytes, bytes]:
+    """Return the digests of the arguments and of their scope, which omits the values.
+
+    Neither depends on the order of keys, or on how the initial set's options are spelled.
+    """
+    set_options = dict(change.set_options or {})
+    options = merge_tables(change.environment_options or {}, set_options.pop(INITIAL_SET_NAME, {}))
+    values = change.get_values() | {"environment_options": options, "set_options": set_options}
+    version = change.from_version if has_version else None
+    arguments, scope = (
+        compute_digest(msgpack.encode((version, table), order="deterministic"))
+        for table in (values, _omit_values(values))
+    )
+    return arguments, scope
+
+
+def _omit_values(table: dict[str, Any]) -> dict[str, Any]:
+    return {key: _omit_values(each) if isinstance(each, dict) else 0 for key, each in table.items()}
+
+
+def check_none_held_out(run: Run, indexes: Collection[int]) -> None:
+    """Problem weights would bias the mean reward of a held-out set."""
+    for name, held_out in run.list_held_out_ranges().items():
+        if any(index in held_out for index in indexes):
+            raise RefusedError(
+                Reason.CONFLICT,
+                f"problems {held_out[0]} to {held_out[-1]} are in the held-out set {name!r}, which "
+                "is always drawn uniformly; omit them from the weights",
+            )
 
 
 def merge_tables(base: dict[str, Any], overrides: dict[str, Any]) -> dict[str, Any]:

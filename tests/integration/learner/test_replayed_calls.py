@@ -246,7 +246,7 @@ async def test_second_rank_repeats_startup_calls_without_undoing_other_keys():
 
 @pytest.mark.parametrize(
     ("has_published", "calls"),
-    [(False, [{3: 1, 4: 1}, {3: 0}] * 2), (True, [{4: 2}, {3: 1, 4: 1}])],
+    [(False, [{3: 1, 4: 1}, {3: 0}]), (True, [{4: 2}, {3: 1, 4: 1}])],
 )
 async def test_other_startup_calls_do_not_make_a_repeat_undo_a_later_weight(has_published, calls):
     harness = await create_learner_harness()
@@ -256,9 +256,8 @@ async def test_other_startup_calls_do_not_make_a_repeat_undo_a_later_weight(has_
         await harness.learner.set_problem_weights({3: 0})
     if has_published:
         await harness.publish_version()
-    await harness.restart_learner()
-    for weights in calls:
-        await harness.learner.set_problem_weights(weights)
+    for rank, weights in itertools.product(await harness.start_ranks(2), calls):
+        await rank.set_problem_weights(weights)
         assert harness.state.problem_weights.get_weight(3) == 0
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import signal
 from collections import Counter
 
 import pytest
@@ -143,6 +144,8 @@ async def test_operator_adds_training_and_held_out_sets_to_a_running_run(tmp_pat
         assert b"271828" not in cached
         await client.open_session(None)
         assert len(client.problems) == 1026
+        with pytest.raises(RefusedError, match="1025 to 1025 are in the held-out set 'exam'"):
+            await client.set_problem_weights({1024: 2, 1025: 0})
 
 
 async def test_ban_is_reproduced_under_the_settings_of_its_lease(tmp_path):
@@ -218,3 +221,27 @@ async def test_language_model_is_verified_under_changed_top_p_and_stop_strings(t
     texts = [policy.decode_tokens(sample.generation) for sample in samples]
     assert any(text.endswith(("b", "c", "f")) for text in texts)
     assert not any(set(text[:-1]) & set("bcf") for text in texts)
+
+
+async def test_idempotency_keys_outlast_restarts_of_the_ledger_and_the_trainer(tmp_path):
+    async with open_cluster(tmp_path / "run") as cluster:
+        flags = ["--config", cluster.directory, "--idempotency-key", "cool"]
+        await start_worker(cluster, "laptop", "ana")
+        for launch_index in range(2):
+            async with connect_learner(cluster.config_path) as client:
+                await client.open_session(lambda: build_trainer_state(0))
+                assert await client.change_task(idempotency_key="start", temperature=0.8) == 0
+                await client.change_task(max_tokens=60)
+                await train_until(client, bool)
+                result = await run_rollex("run", "change", "temperature=0.5", *flags)
+                assert ("took effect from version 1" in result.stdout) == (launch_index == 1)
+                if launch_index == 0:
+                    await client.change_task(temperature=0.7, max_tokens=50)
+                    for node_index in range(3):
+                        await cluster.stop_process(f"replica-{node_index}", signal.SIGKILL)
+                        cluster.start_process(f"replica-{node_index}")
+                    continue
+                sampling = (await cluster.ledger.query(GetStatus())).task.sampling
+                assert sampling == SamplingParameters(50, 0.7)
+                result = await run_rollex("run", "change", "temperature=1", *flags, exit_code=2)
+                assert "'cool' was used with other arguments" in result.stderr

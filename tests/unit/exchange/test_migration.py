@@ -17,6 +17,7 @@ from rollex.protocol import commands
 from rollex.protocol.batches import CommittedBatch
 from rollex.protocol.errors import CorruptDataError
 from rollex.protocol.samples import SampleState
+from rollex.protocol.task_changes import UNIT_WEIGHT
 from tests.random_commands.history import History
 from tests.random_commands.replicas import ReplicaPair
 from tests.support.exchange import Harness, check_invariants
@@ -34,9 +35,9 @@ each_cluster = pytest.mark.parametrize("snapshots", CLUSTERS, ids=range(len(CLUS
 
 # What an upgrade must not change. The other fields schedule work, or index these.
 DURABLE_CELL_FIELDS = """time_ms cell_index run secret epoch version weights_hashes task_schedule
-    problem_weights accounts worker_ids_by_key previous_worker_ids bans unbanned_worker_ids
+    accounts worker_ids_by_key previous_worker_ids bans unbanned_worker_ids
     last_sample_id archived_pages batches prepared_batches step_summaries history"""
-DURABLE_ROOT_FIELDS = """run secret start_point invites task_schedule problem_weights moves epoch
+DURABLE_ROOT_FIELDS = """run secret start_point invites task_schedule moves epoch
     cell_indexes_by_key cell_indexes_by_account batches version weights_hashes artifacts checkpoint
     checkpoint_blobs kept_checkpoints complete_backups backup_checkpoints evidence_artifacts"""
 DURABLE_WORKER_FIELDS = "public_key name account ban_index acknowledged_count consumed_count"
@@ -71,6 +72,18 @@ def check_fields(old, new, names):
     for name in names.split():
         pair = getattr(old, name), getattr(new, name)
         assert not list_differences(*pair, name, allows_deleted_fields=True)
+
+
+def check_problem_weights(old, new):
+    """Only those of held-out problems change, to 1."""
+    held_out = new.root.run.list_held_out_ranges().values() if new.root.run else ()
+    assert old.root.problem_weights.keys() == new.root.problem_weights.keys()
+    for index, (_, weight) in old.root.problem_weights.items():
+        expected = UNIT_WEIGHT if any(index in indexes for indexes in held_out) else weight
+        assert new.root.problem_weights[index][1] == expected
+        assert new.cell.problem_weights.get_weight(index) == expected
+    if old.root.weight_sequence == new.root.weight_sequence:
+        check_fields(old.cell, new.cell, "problem_weights")
 
 
 def list_acknowledged_samples(cell):
@@ -146,6 +159,7 @@ def test_durable_records_are_unchanged(snapshots):
         check_invariants(new.cell)
         check_fields(old.cell, new.cell, DURABLE_CELL_FIELDS)
         check_fields(old.root, new.root, DURABLE_ROOT_FIELDS)
+        check_problem_weights(old, new)
         assert [*old.cell.workers] == [*new.cell.workers]
         for worker_id, worker in old.cell.workers.items():
             check_fields(worker, new.cell.workers[worker_id], DURABLE_WORKER_FIELDS)

@@ -150,20 +150,3 @@ def test_ban_excludes_a_held_out_sample_that_waits_behind_a_volunteer_check():
 
     assert harness.apply(AddBan(volunteer.worker_id, "")).excluded_count == 2
     assert harness.state.totals.held_out_counts == {}
-
-
-def test_part_of_a_weight_call_reads_no_keys_of_its_other_parts():
-    class UnreadKeys(list):
-        def __iter__(self):
-            raise AssertionError("a call of many parts would take quadratic time")
-
-    def set_weight(index, digest):
-        harness.apply(SetProblemWeights(harness.epoch, {index: 2}, False, True, digest))
-
-    harness = Harness()
-    set_weight(1, b"first")
-    set_weight(2, b"second")
-    harness.root.open_step_weight_calls[1].keys = UnreadKeys([2])
-    harness.epoch = harness.open_session().epoch
-    set_weight(1, b"first")
-    set_weight(3, b"new")

@@ -14,7 +14,7 @@ from collections.abc import Callable
 
 import msgspec
 
-from rollex.exchange.migration import early_formats, rules, tokenizers
+from rollex.exchange.migration import early_formats, rules, task_changes, tokenizers
 from rollex.exchange.migration.records import Record
 from rollex.exchange.state import State
 
@@ -23,8 +23,11 @@ RELEASED_FORMATS = range(1, 6)
 _LAYOUT_STEPS: list[Callable[[Record], None]] = [
     rules.remove_rules_versions,
     tokenizers.keep_plain_tokenizer,
+    task_changes.convert_calls_to_keys,
 ]
-_STATE_STEPS: list[Callable[[State], None]] = []
+_STATE_STEPS: list[Callable[[State], None]] = [
+    task_changes.reset_held_out_weights,
+]
 
 
 def migrate_snapshot(format_version: int, body: msgspec.Raw) -> State:

@@ -16,7 +16,7 @@ from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.manifests import Artifact
 from rollex.protocol.records import Checkpoint, Invite, RestartPoint, Run
 from rollex.protocol.settings import RunSettings
-from rollex.protocol.task_changes import TaskChange, TaskSchedule
+from rollex.protocol.task_changes import TaskSchedule
 
 
 class PinnedArtifact(Struct, array_like=True):
@@ -74,31 +74,16 @@ class MoveSuspension(Struct, array_like=True):
     is_active: bool = False
 
 
-class TaskChangeCall(Struct):
-    step: int
-    # None for an operator's call.
-    epoch: int | None
-    change: TaskChange
-    # The latest epoch whose learner made this call in its first step; 0 if none did.
-    startup_epoch: int
-    is_immediate: bool = False
+class KeyRecord(Struct, frozen=True, array_like=True, gc=False):
+    """The calls with an `index` below `count` have taken effect."""
 
-
-class StartupWeightCall(Struct, frozen=True, array_like=True):
-    """The latest epochs in whose first step a `SetProblemWeights` took effect, and was made."""
-
-    applied_epoch: int
-    last_epoch: int
-
-
-class OpenStepCall(Struct, array_like=True):
-    """A learner's call that took effect in `step`. `last_epoch` has made or repeated it last."""
-
-    step: int
-    digest: bytes
-    last_epoch: int
-    # Its sorted problem indexes or task keys, except those that a later learner has overridden.
-    keys: list[int | str]
+    count: int
+    # Their `CallResult.version`.
+    version: int
+    # The digest of a named key's arguments, or of the names of the values that the call sets.
+    scope: bytes
+    # That of the latest learner that made or repeated the call.
+    epoch: int
 
 
 class RootState(Struct):
@@ -114,6 +99,10 @@ class RootState(Struct):
     task_schedule: TaskSchedule = TaskSchedule()
     problem_weights: dict[int, tuple[int, int]] = {}
     weight_sequence: int = 0
+    # Idempotency keys, by name or digest, least recently used first.
+    named_keys: dict[bytes, KeyRecord] = {}
+    startup_keys: dict[bytes, KeyRecord] = {}
+    open_step_keys: dict[bytes, KeyRecord] = {}
 
     # Placement. The maps omit cell 0, whose own records are in this log.
     remote_cells: dict[int, RemoteCell] = {}
@@ -160,8 +149,6 @@ class RootState(Struct):
     backup_checkpoints: dict[int, list[Checkpoint]] = {}
     # The last `learner_tokens` of the runs that have ended.
     ended_learner_tokens: list[int] = []
-    # Recent `ChangeTask` calls, oldest first.
-    step_changes: list[TaskChangeCall] = []
     # By rank of the current session, the next step that it replays.
     replay_steps: list[int] = []
     # The first step that the session does not replay; 0 if it has only one rank.
@@ -179,13 +166,6 @@ class RootState(Struct):
     # Those of the last run that has ended. They are empty if 0.5.0 ended it.
     ended_run_id: bytes = b""
     ended_fingerprint: bytes = b""
-    # By `SetProblemWeights.call_digest`, oldest first.
-    startup_weight_calls: dict[bytes, StartupWeightCall] = {}
-    # By problem index, the latest `applied_epoch` of those calls.
-    startup_weight_epochs: dict[int, int] = {}
-    # The calls of `ChangeTask` and `SetProblemWeights` in the last step with any, oldest first.
-    open_step_task_calls: list[OpenStepCall] = []
-    open_step_weight_calls: list[OpenStepCall] = []
     # Those of `started_backups` that may have replaced the previous backup at their path.
     copied_backup_ids: list[int] = []
     # The ended runs from which `start_point` can descend. b"" stands for those that 0.5.0 ended.
