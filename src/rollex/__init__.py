@@ -35,6 +35,7 @@ _NAMES_BY_MODULE = {
     ],
     "rollex.protocol.manifests": ["Weights"],
     "rollex.protocol.payloads": ["FinishReason", "Generation"],
+    "rollex.protocol.rewards": ["Baseline"],
     "rollex.protocol.run": ["Problem", "SamplingParameters"],
     "rollex.protocol.settings": ["RunSettings"],
 }
@@ -70,6 +71,7 @@ if TYPE_CHECKING:
     from rollex.protocol.manifests import Weights as Weights
     from rollex.protocol.payloads import FinishReason as FinishReason
     from rollex.protocol.payloads import Generation as Generation
+    from rollex.protocol.rewards import Baseline as Baseline
     from rollex.protocol.run import Problem as Problem
     from rollex.protocol.run import SamplingParameters as SamplingParameters
     from rollex.protocol.settings import RunSettings as RunSettings

@@ -649,18 +649,16 @@ class Run:
                 predicate = "P4c" if catch["source"] == "verdict" else "P4a"
                 self.report_violation(predicate, f"sealed at {call['time']}: {reveal}, {catch}")
             group_id, count, mean = sample["group"]
-            # Rewards are 0 or 1, so the mean determines the standard deviation.
-            advantage = (sample["reward"] - mean) / (math.sqrt(max(0, mean - mean**2)) + 1e-6)
-            # A regenerated sample's reward is not in its group's baseline, so it needs a bound.
-            advantage = max(-math.sqrt(count), min(advantage, math.sqrt(count)))
-            self.counts["rewards_outside_the_baseline"] += abs(sample["reward"] - mean) == 1
-            if abs(advantage - sample["advantage"]) > 1e-4:
-                self.report_violation("R19", f"{sample}; expected advantage {advantage}")
             can_wait = all(step - version != trainer["max_lag"] for version, _ in segments)
             parts[group_id][step, batch["index"], count, mean].append((sample["reward"], can_wait))
         inherited_ids = {
             s["group"][0] for k, (_, s, _) in self.trained.items() if k not in self.seals
         }
+        for _, sample, _ in self.trained.values():
+            if (group_id := sample["group"][0]) in parts and group_id not in inherited_ids:
+                self.check_advantage(sample, min(count for _, _, count, _ in parts[group_id]))
+            else:
+                self.check_advantage(sample, None)
         for group_id, group in parts.items():
             size = sum(map(len, group.values()))
             for (step, _, count, mean), members in group.items():
@@ -674,6 +672,31 @@ class Run:
                     same_step = [m for key, each in group.items() if key[0] == step for m in each]
                     if all(can_wait for _, can_wait in same_step) and not has_disk_limit:
                         self.report_violation("R20", f"group {group_id}: {dict(group)}")
+
+    def check_advantage(self, sample, first_count):
+        """`first_count` is the number of members that were known at the group's first seal.
+
+        It is None if that seal is not in this run's history.
+        """
+        (_, count, mean), reward = sample["group"], sample["reward"]
+        # Rewards are 0 or 1, so the mean determines the standard deviation.
+        variance = max(0, mean - mean**2)
+        baseline_count, baseline_mean, squared_sum, prior_count = sample["baseline"]
+        if (baseline_count, baseline_mean, prior_count) != (count, mean, 0):
+            # Only a split group has another baseline: its first part, the sample and a prior.
+            group_size = self.history.settings["group_size"]
+            first_count = group_size - 1 if first_count is None else first_count
+            is_split = first_count < group_size
+            member_count = baseline_count - prior_count
+            if not (is_split and 0 < member_count <= first_count + 1 and 0 <= baseline_mean <= 1):
+                self.report_violation("R19", f"{sample}; its first part had {first_count} members")
+            count, mean, variance = baseline_count, baseline_mean, squared_sum / baseline_count
+        advantage = (reward - mean) / (math.sqrt(variance) + 1e-6)
+        # A regenerated sample's reward is not in its group's baseline, so it needs a bound.
+        advantage = max(-math.sqrt(count), min(advantage, math.sqrt(count)))
+        self.counts["rewards_outside_the_baseline"] += abs(reward - mean) == 1
+        if abs(advantage - sample["advantage"]) > 1e-4:
+            self.report_violation("R19", f"{sample}; expected advantage {advantage}")
 
     def draw_uniform(self, sample_id, purpose=b"audit"):
         """The documents say "a keyed hash of the sample's ID"; this follows cell/state.py."""

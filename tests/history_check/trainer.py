@@ -18,6 +18,7 @@ from pathlib import Path
 
 from blake3 import blake3
 from checker import encode_weights, extend_chain
+from msgspec.structs import astuple
 
 from rollex import ExternalCheckpoint, Rank, RefusedError, TrainerState, connect_learner
 
@@ -80,6 +81,7 @@ def describe_sample(sample, statistics):
         "reward": record.reward,
         "advantage": sample.advantage,
         "group": [record.group_id, group.count, group.mean],
+        "baseline": astuple(sample.baseline),
         "target_count": len(sample.build_sequence([1]).target_ids),
         "is_reexecuted": record.is_reexecuted,
     }

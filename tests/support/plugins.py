@@ -8,7 +8,7 @@ from pathlib import Path
 import numpy as np
 from threadpoolctl import threadpool_info
 
-from rollex.environments.interface import Score
+from rollex.environments.interface import Score, ScoreStatus
 from rollex.environments.synthetic import SyntheticEnvironment
 from rollex.policies.exact import compare_exactly
 from rollex.policies.synthetic import SyntheticDecoder, SyntheticPolicy
@@ -24,6 +24,7 @@ scripted = {__name__}:ScriptedPolicy
 faulty = {__name__}:FaultyEnvironment
 constant = {__name__}:ConstantEnvironment
 parity = {__name__}:ParityEnvironment
+scaled = {__name__}:ScaledEnvironment
 """
 
 
@@ -149,3 +150,15 @@ class ParityEnvironment(SyntheticEnvironment):
 
     def score_completion(self, problem, completion):
         return Score(sum(completion.encode()) % 2)
+
+
+class ScaledEnvironment(SyntheticEnvironment):
+    """Rewards are `offset` and `offset + scale`. With `status`, every score has it."""
+
+    def __init__(self, offset=0.0, scale=1.0, status="scored", problem_count=1024):
+        super().__init__(problem_count)
+        self._offset, self._scale, self._status = offset, scale, ScoreStatus(status)
+
+    def score_completion(self, problem, completion):
+        is_correct = super().score_completion(problem, completion).value
+        return Score(self._offset + self._scale * is_correct, self._status)

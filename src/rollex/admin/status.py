@@ -8,6 +8,7 @@ from functools import partial
 from msgspec import Struct, structs
 
 from rollex.admin.cells import OTHER_RUN_PROBLEM
+from rollex.admin.reward_signal import explain_missing_signal
 from rollex.admin.stalls import explain_stall
 from rollex.cluster.clients import Clients
 from rollex.ledger.client.replica_protocol import NodeStatus
@@ -108,11 +109,17 @@ class ClusterStatus(Struct):
         if problem := self.cells[0].quorum_problem:
             return problem if len(self.cells) == 1 else f"cell 0: {problem}"
         problems = self.find_cell_problems()
-        cells = [self.cells[0], *(c for i, c in enumerate(self.cells) if i and i not in problems)]
-        cause = explain_stall(merge_statuses([cell.run for cell in cells if cell.run is not None]))
+        cause = explain_stall(self._merge_supplying_cells())
         if cause and (omitted_indexes := [str(index) for index in problems if index]):
             return f"{cause}; no samples come from cell {', '.join(omitted_indexes)}"
         return cause
+
+    @property
+    def no_signal_cause(self) -> str | None:
+        """Why the rewards of recent steps gave no gradient, or None if they did."""
+        if not self.cells or self.cells[0].run is None:
+            return None
+        return explain_missing_signal(self._merge_supplying_cells())
 
     def find_cell_problems(self) -> dict[int, str]:
         """Return, by index, why a cell supplies no samples. Empty for a cluster of one cell."""
@@ -127,6 +134,7 @@ class ClusterStatus(Struct):
         fields = {
             "has_quorum": self.has_quorum,
             "stall_cause": self.stall_cause,
+            "no_signal_cause": self.no_signal_cause,
             **({} if (run := self.run) is None else structs.asdict(run) | shortfall),
             "nodes": self.nodes,
         }
@@ -139,6 +147,11 @@ class ClusterStatus(Struct):
         elif refusals := self.cells[0].refusals:
             fields["refusals"] = refusals
         return fields
+
+    def _merge_supplying_cells(self) -> Status:
+        problems = self.find_cell_problems()
+        cells = [self.cells[0], *(c for i, c in enumerate(self.cells) if i and i not in problems)]
+        return merge_statuses([cell.run for cell in cells if cell.run is not None])
 
     def _find_cell_problem(self, index: int) -> str | None:
         cell, root = self.cells[index], self.cells[0].run

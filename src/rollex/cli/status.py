@@ -71,7 +71,8 @@ def check_health(
     """Ask each process of a role whether it can do its job, and say why training has stopped.
 
     Exits with 1 if a process is unhealthy or, for the learner or no role, if training has stopped.
-    With no role, it also exits with 1 if one of several cells supplies no samples.
+    With no role, it also exits with 1 if the rewards carry no signal, or if one of several cells
+    supplies no samples.
     """
     from rollex.admin.health import find_health_problem, list_admin_ports
     from rollex.admin.status import get_cluster_status
@@ -88,6 +89,7 @@ def check_health(
         status = call_cluster(config, get_cluster_status)
         fields["training"], problems["training"] = _describe_training(status), status.stall_cause
         if role is None:
+            problems["signal"] = status.no_signal_cause
             for index, problem in status.find_cell_problems().items():
                 fields[f"cell {index}"] = problems[f"cell {index}"] = problem
     print_fields(fields)
@@ -151,6 +153,8 @@ def _describe_training(status: "ClusterStatus") -> str:
 
     if cause := status.stall_cause:
         return f"stopped: {cause}"
+    if cause := status.no_signal_cause:
+        return f"degraded: {cause}"
     if any(run.are_underclaims_requeued for run in status.runs_by_cell.values()):
         return f"degraded: {REQUEUED_UNDERCLAIMS_WARNING}"
     return "ok"
@@ -189,7 +193,7 @@ def _describe_run(status: "Status | None") -> dict[str, object]:
 
 
 def _describe_groups(status: "Status") -> str | None:
-    if status.group_size == 1:
+    if status.group_size == 1 and status.zero_signal_share in (None, 1):
         return "run.group_size is 1, so every advantage is 0 and gives no gradient"
     if status.split_share is None:
         return None

@@ -36,6 +36,11 @@ class ClusterCollector(Collector):
         if root is None or root.version is None:
             return
         yield _build_gauge("version", "The newest published version.", root.version)
+        yield _build_gauge(
+            "has_reward_signal",
+            "0 once the rewards of several steps have given no gradient.",
+            status.no_signal_cause is None,
+        )
         if (run := status.run) is None:
             return
         yield _build_gauge("online_workers", "Workers with a session.", run.online_worker_count)

@@ -117,6 +117,8 @@ class Monitor:
             return "waiting for version 0"
         if status.stall_cause:
             return "stalled"
+        if status.no_signal_cause:
+            return "no reward signal"
         return "degraded" if status.find_cell_problems() else "live"
 
     def find_accounts(self, prefix: str, page_index: int) -> dict[str, Any]:
@@ -178,6 +180,7 @@ class Monitor:
         return {
             "state": self.describe_state(),
             "stall_cause": self.status.stall_cause if self.status.nodes else None,
+            "no_signal_cause": self.status.no_signal_cause,
             "cell_problems": self.status.find_cell_problems(),
             "nodes": self.status.nodes,
             "data_age_s": time.monotonic() - self._refreshed_at_s,

@@ -94,7 +94,8 @@ def seal_batch(state: State, command: SealBatch) -> SealedBatch:
         check_open_step(state.root, batch_id)
     contents = prepare_batch(state.cell, command.request)
     batch = CommittedBatch(batch_id, (HOST_CELL_INDEX,), len(contents.sample_ids))
-    return SealedBatch(commit_prepared_batch(state, CommitBatch(batch)), contents)
+    commit = CommitBatch(batch, set_rewards=contents.set_rewards)
+    return SealedBatch(commit_prepared_batch(state, commit), contents)
 
 
 def commit_prepared_batch(state: State, command: CommitBatch) -> int:
@@ -102,7 +103,7 @@ def commit_prepared_batch(state: State, command: CommitBatch) -> int:
         cells.check_forwarded_bans(state.root, command)
         _check_ban_counts(state, command)
         _check_suspicions(state, command.batch)
-    index = commit_batch(state.root, command.batch)
+    index = commit_batch(state.root, command.batch, command.set_rewards)
     update_host_cell(state)
     return index
 

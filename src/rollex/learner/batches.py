@@ -6,13 +6,14 @@ from pathlib import Path
 
 import numpy as np
 from msgspec import Struct, field
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 from numpy.typing import NDArray
 
 from rollex.protocol.batches import BatchContents, SampleRecord
 from rollex.protocol.errors import ConfigError
 from rollex.protocol.limits import MAX_RANK_COUNT
 from rollex.protocol.payloads import Generation
+from rollex.protocol.rewards import Baseline
 from rollex.protocol.run import Problem
 from rollex.protocol.samples import GroupStatistics
 from rollex.weights.parallel import Buffer
@@ -43,7 +44,7 @@ class TrainingSequence(Struct, frozen=True, eq=False):
 class TrainingSample(Struct, gc=False):
     """A verified sample. `record` has its seed, version, worker and the verifier's reward.
 
-    `advantage` is the reward standardized within its group; it is set by the seal.
+    `advantage` is the reward standardized against `baseline`. The seal sets both.
     """
 
     record: SampleRecord
@@ -51,6 +52,7 @@ class TrainingSample(Struct, gc=False):
     _generation: Generation
     payload: bytes
     advantage: float = 0.0
+    baseline: Baseline | None = None
 
     @property
     def generation(self) -> Generation:
@@ -162,19 +164,29 @@ def apply_seal(claimed: dict[int, TrainingSample], contents: BatchContents) -> l
 def create_replay_claim(batch: Batch) -> Claim:
     """As in any claim, the samples have no context tokens and no advantage yet."""
     samples = [
-        replace(sample, record=replace(sample.record, context_token_count=0), advantage=0.0)
+        replace(
+            sample,
+            record=replace(sample.record, context_token_count=0),
+            advantage=0.0,
+            baseline=None,
+        )
         for sample in batch.samples
     ]
     return Claim(samples, [], allow_partial=False, sealed_batch=batch)
 
 
 def create_batch(
-    step: int, index: int, samples: list[TrainingSample], statistics: dict[int, GroupStatistics]
+    step: int,
+    index: int,
+    samples: list[TrainingSample],
+    statistics: dict[int, GroupStatistics],
+    baselines: dict[int, Baseline],
 ) -> Batch:
+    by_group = {key: Baseline(*astuple(value)) for key, value in statistics.items()}
     for sample in samples:
-        sample.advantage = compute_advantage(
-            sample.record.reward, statistics[sample.record.group_id]
-        )
+        record = sample.record
+        sample.baseline = baselines.get(record.sample_id) or by_group[record.group_id]
+        sample.advantage = compute_advantage(record.reward, sample.baseline)
     return Batch(step, index, samples, statistics)
 
 

@@ -101,6 +101,7 @@ class MultiCellSupply:
             batch,
             {link.index: part.forwarded_ban_count for link, part in parts.items()},
             {link.index: part.ban_count for link, part in parts.items()},
+            contents.set_rewards,
         )
         index, is_withdrawn = await self._commit_batch(command)
         if not is_withdrawn:
@@ -116,11 +117,12 @@ class MultiCellSupply:
     async def replay_batch(self, batch: CommittedBatch, positions: range) -> ReplayedSamples:
         parts = [await self._links[index].get_batch(batch.batch_id) for index in batch.cell_indexes]
         records = [*chain(*(part.records for part in parts))][positions.start : positions.stop]
-        replayed = ReplayedSamples([], {})
+        replayed = ReplayedSamples([], {}, {})
         for link, own_records in self._divide_records(records).items():
             replayed.samples.extend(await link.reader.read_sealed_samples(own_records))
         for part in parts:
             replayed.statistics.update(part.statistics)
+            replayed.baselines.update(part.baselines)
         return replayed
 
     async def find_max_lag_start_step(self) -> int:

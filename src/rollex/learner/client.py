@@ -71,6 +71,7 @@ from rollex.protocol.queries import (
     ListNeededCheckpoints,
     RunView,
 )
+from rollex.protocol.rewards import BaselineKind
 from rollex.protocol.run import Problem
 from rollex.protocol.settings import RunSettings
 from rollex.weights.cache.sources import BlobSource
@@ -177,7 +178,7 @@ class LearnerClient(LoopOwner):
         start_step = await self._supply.find_max_lag_start_step()
         if start_step > self.step:
             logger.warning("run.max_lag has changed, and holds from step %d on", start_step)
-        if self.settings.group_size == 1:
+        if self.settings.group_size == 1 and self.settings.baseline is BaselineKind.GROUP:
             logger.warning("run.group_size is 1, so every advantage is 0 and gives no gradient")
         return ResumePoint(self.step, self._versions.latest_version, content, start_step)
 
@@ -299,9 +300,12 @@ class LearnerClient(LoopOwner):
         async with self._abort_when_fenced():
             sealed = await self._supply.seal_batch(request)
         batches.seal_count += 1
-        samples = apply_seal(by_id, sealed.contents)
+        contents = sealed.contents
+        samples = apply_seal(by_id, contents)
         _SEALED_SAMPLES.inc(len(samples))
-        batch = create_batch(self.step, sealed.index, samples, sealed.contents.statistics)
+        batch = create_batch(
+            self.step, sealed.index, samples, contents.statistics, contents.baselines
+        )
         return batches.record_delivery(batch)
 
     @run_on_own_loop

@@ -53,13 +53,13 @@ class StepBatches:
         return assignments
 
     async def read_batch(self, index: int, batch: CommittedBatch, positions: range) -> Batch:
-        samples, statistics = await self._supply.replay_batch(batch, positions)
+        samples, statistics, baselines = await self._supply.replay_batch(batch, positions)
         if len(samples) != len(positions):
             raise CorruptDataError(
                 f"cells {batch.cell_indexes} hold {len(positions)} samples of {batch.batch_id} "
                 f"for this rank, but {len(samples)} were read"
             )
-        return create_batch(self._query.step, index, samples, statistics)
+        return create_batch(self._query.step, index, samples, statistics, baselines)
 
     async def claim_undelivered_batch(self) -> Batch | None:
         """Return the first undelivered batch that no open claim holds."""

@@ -15,12 +15,14 @@ from rollex.protocol.batches import (
 )
 from rollex.protocol.commands import ClaimSamples, SealBatch, SealRequest
 from rollex.protocol.queries import CountReadySamples, GetBatch, GetStatus
+from rollex.protocol.rewards import Baseline
 from rollex.protocol.samples import GroupStatistics
 
 
 class ReplayedSamples(NamedTuple):
     samples: list[TrainingSample]
     statistics: dict[int, GroupStatistics]
+    baselines: dict[int, Baseline]
 
 
 class SampleSupply(Protocol):
@@ -68,7 +70,8 @@ class SingleCellSupply:
     async def replay_batch(self, batch: CommittedBatch, positions: range) -> ReplayedSamples:
         stored = await self._ledger.query(GetBatch(batch.batch_id))
         records = stored.records[positions.start : positions.stop]
-        return ReplayedSamples(await self._reader.read_sealed_samples(records), stored.statistics)
+        samples = await self._reader.read_sealed_samples(records)
+        return ReplayedSamples(samples, stored.statistics, stored.baselines)
 
     async def find_max_lag_start_step(self) -> int:
         return (await self._ledger.query(GetStatus())).max_lag_start_step

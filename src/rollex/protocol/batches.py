@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
+from rollex.protocol.rewards import Baseline, SetRewards, add_set_rewards
 from rollex.protocol.run import SamplingParameters
 from rollex.protocol.samples import GroupStatistics
 from rollex.protocol.segments import Segments
@@ -72,12 +73,18 @@ class BatchContents(Struct, array_like=True):
     reexecuted_ids: list[int] = []
     # That of the cell when it prepared this part.
     forwarded_ban_count: int = 0
+    # By sample ID, for the samples that are not standardized against `statistics`.
+    baselines: dict[int, Baseline] = {}
+    set_rewards: SetRewards = {}
 
     def add_part(self, part: "BatchContents") -> None:
         self.sample_ids += part.sample_ids
         self.statistics |= part.statistics
         self.context_token_counts |= part.context_token_counts
         self.reexecuted_ids += part.reexecuted_ids
+        self.baselines |= part.baselines
+        for key, statistics in part.set_rewards.items():
+            add_set_rewards(self.set_rewards, key, statistics)
 
 
 class PreparedPart(BatchContents, array_like=True):
@@ -108,6 +115,7 @@ class CommittedBatch(Struct, frozen=True, array_like=True):
 class StoredBatch(Struct):
     records: list[SampleRecord]
     statistics: dict[int, GroupStatistics]
+    baselines: dict[int, Baseline] = {}
 
 
 class StepPhase(IntEnum):

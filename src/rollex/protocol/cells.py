@@ -9,6 +9,7 @@ from rollex.protocol.batches import BatchId
 from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
 from rollex.protocol.manifests import Manifest
 from rollex.protocol.records import BanCause, Run, Trust
+from rollex.protocol.rewards import SetRewards
 from rollex.protocol.samples import Sample
 from rollex.protocol.settings import RunSettings
 from rollex.protocol.task_changes import TaskSchedule, WeightUpdates
@@ -76,6 +77,8 @@ class RootView(Struct):
     weight_sequence: int = 0
     # For each running backup, the first and the last step whose batches it needs.
     backup_step_ranges: list[tuple[int, int]] = []
+    # Those of `version`.
+    reward_priors: SetRewards = {}
 
 
 class TransferredCounts(Struct, array_like=True):

@@ -30,6 +30,7 @@ from rollex.protocol.limits import (
 from rollex.protocol.manifests import Artifact
 from rollex.protocol.operations import Operation, OperationResult
 from rollex.protocol.records import Account, Ban, Checkpoint, Invite, RestartPoint, Run
+from rollex.protocol.rewards import SetRewards
 from rollex.protocol.roles import Role
 from rollex.protocol.run import ProblemSet, Weight
 from rollex.protocol.samples import Sample
@@ -408,6 +409,8 @@ class CommitBatch(Command[int]):
     # By cell.
     forwarded_ban_counts: dict[int, int] = {}
     ban_counts: dict[int, int] = {}
+    # Those of the parts, merged.
+    set_rewards: SetRewards = {}
 
 
 class SealBatch(Command[SealedBatch], tag="Seal"):

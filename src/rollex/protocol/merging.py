@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from rollex.protocol.history import HistoryPoint
 from rollex.protocol.queries import Status
 from rollex.protocol.records import Account, StepSummary, Totals, WorkerError
+from rollex.protocol.rewards import SignalGap
 
 _Record = TypeVar("_Record", bound=Struct)
 
@@ -40,6 +41,7 @@ def merge_statuses(statuses: Sequence[Status]) -> Status:
     merged.free_bytes = min(free_bytes, default=None)
     merged.split_share = _average_shares(statuses, "split_share")
     merged.zero_signal_share = _average_shares(statuses, "zero_signal_share")
+    merged.signal_gap = _merge_signal_gaps([status.signal_gap for status in statuses])
     merged.worker_errors = _merge_worker_errors(merged.worker_errors)
     return merged
 
@@ -100,6 +102,17 @@ def _merge_totals(parts: Sequence[Totals]) -> Totals:
 def _merge_step(parts: Sequence[StepSummary]) -> StepSummary:
     merged = sum_fields(parts, _SUMMED_STEP_FIELDS)
     merged.lag_counts = list(map(sum, zip_longest(*(s.lag_counts for s in parts), fillvalue=0)))
+    return merged
+
+
+def _merge_signal_gaps(gaps: Sequence[SignalGap]) -> SignalGap:
+    """A signal in any cell ends the gap."""
+    merged = sum_fields(gaps, ("sample_count", "length_limited_count", "score_status_counts"))
+    merged.step_count = min(gap.step_count for gap in gaps)
+    bounds = [each for gap in gaps for each in (gap.min_reward, gap.max_reward) if each is not None]
+    merged.min_reward, merged.max_reward = min(bounds, default=None), max(bounds, default=None)
+    means = (gap.earlier_mean_reward for gap in sorted(gaps, key=lambda gap: gap.step_count))
+    merged.earlier_mean_reward = next((mean for mean in means if mean is not None), None)
     return merged
 
 

@@ -3,7 +3,7 @@
 from typing import Annotated, Any, ClassVar, Generic, TypeVar
 
 import msgspec
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, field
 
 from rollex.protocol.batches import BatchId, CommittedBatch, SampleCounts, StepPhase, StoredBatch
 from rollex.protocol.cells import CellUpdate
@@ -24,6 +24,7 @@ from rollex.protocol.records import (
     Totals,
     WorkerError,
 )
+from rollex.protocol.rewards import SignalGap
 from rollex.protocol.run import PluginSpec
 from rollex.protocol.samples import Sample
 from rollex.protocol.settings import RunSettings
@@ -164,6 +165,7 @@ class Status(Struct):
     are_underclaims_requeued: bool = False
     # The cell acknowledges no sample. See `DrainChecks`.
     is_draining: bool = False
+    signal_gap: SignalGap = field(default_factory=SignalGap)
 
 
 class GetStatus(Query[Status]):

@@ -171,7 +171,7 @@ class StepSummary(Struct):
     lag_counts: list[int]
     token_count: int
     reward_sum: float
-    # Samples whose group statistics had no variance, and so gave no gradient.
+    # Samples whose baseline had no variance, and so gave no gradient.
     zero_signal_count: int
     metrics: dict[str, float]
     # Samples whose group statistics lacked members that were not verified yet.

@@ -5,6 +5,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from rollex.protocol.limits import MAX_LAG
+from rollex.protocol.rewards import BaselineKind
 from rollex.protocol.run import PluginSpec, SamplingParameters
 
 _Share = Annotated[float, Meta(ge=0, le=1)]
@@ -73,6 +74,11 @@ class RunSettings(Struct, frozen=True, forbid_unknown_fields=True):
     max_attempts: _Positive = 3
     verification: VerificationSettings = VerificationSettings()
     retention: RetentionSettings = RetentionSettings()
+    # PROBLEM_SET shrinks every baseline toward the set's earlier rewards. With groups of 2, the
+    # built-in model then needs far fewer tokens. It is off because large models are untested, no
+    # sample skips the backward pass, and it favors length if many long samples are lost. Set it
+    # with small groups when generation is the bottleneck: journal/advantage-baseline.md.
+    baseline: BaselineKind = BaselineKind.GROUP
 
     @property
     def context_lag_limit(self) -> int:

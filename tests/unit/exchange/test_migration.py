@@ -2,6 +2,7 @@
 
 import itertools
 import lzma
+import math
 from pathlib import Path
 
 import msgspec
@@ -10,12 +11,15 @@ from msgspec import msgpack
 
 from rollex.exchange import migration
 from rollex.exchange.backups import reconcile_cell
+from rollex.exchange.cell.batches import get_batch
 from rollex.exchange.machine import SNAPSHOT_FORMAT, Exchange
 from rollex.exchange.migration.early_formats import decode_as_format_5
 from rollex.exchange.migration.records import Record
+from rollex.learner.batches import TrainingSample, create_batch
 from rollex.protocol import commands
 from rollex.protocol.batches import CommittedBatch
 from rollex.protocol.errors import CorruptDataError
+from rollex.protocol.queries import GetBatch
 from rollex.protocol.samples import SampleState
 from rollex.protocol.task_changes import UNIT_WEIGHT
 from tests.random_commands.history import History
@@ -169,6 +173,23 @@ def test_durable_records_are_unchanged(snapshots):
             assert not list_differences(sample, migrated, "sample", allows_deleted_fields=True)
             assert migrated.state.is_terminal or sample.payload_digest in new.cell.blobs.pinned
         assert old.cell.blobs.permanent == new.cell.blobs.permanent
+
+
+def test_sealed_batches_replay_with_the_advantages_of_their_release():
+    sample_count = 0
+    for snapshot in itertools.chain(*CLUSTERS):
+        exchange = Exchange.decode_snapshot(snapshot)
+        old_batches = decode_as_format_5(*split_snapshot(snapshot)).cell.batches.values()
+        for batch_id, old in zip(exchange.state.cell.batches, old_batches, strict=True):
+            stored = get_batch(exchange.state.cell, GetBatch(batch_id))
+            samples = [TrainingSample(record, None, None, b"") for record in stored.records]
+            for sample in create_batch(0, 0, samples, stored.statistics, stored.baselines).samples:
+                group = old.statistics[sample.record.group_id]
+                deviation = math.sqrt(group.squared_deviation_sum / group.count) + 1e-6
+                limit, advantage = math.sqrt(group.count), sample.record.reward - group.mean
+                assert sample.advantage == max(-limit, min(limit, advantage / deviation))
+                sample_count += 1
+    assert sample_count
 
 
 @each_cluster

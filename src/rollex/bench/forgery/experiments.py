@@ -22,7 +22,7 @@ from rollex.environments.arithmetic import ArithmeticEnvironment
 from rollex.learner.builtin.checkpoints import encode_checkpoint
 from rollex.learner.builtin.warm_start import run_warm_start
 from rollex.protocol.run import SamplingParameters
-from rollex.protocol.settings import VerificationSettings
+from rollex.protocol.settings import RunSettings, VerificationSettings
 
 AUDIT_CAP = 0.08
 FORGERS_PER_KIND = 20
@@ -50,6 +50,13 @@ _POISONER_COUNT = 16
 _COLLUDING_SHARES = (0.1, 0.33, 0.5, 0.9)
 # Steps of the collusion experiment are cheap, and its shares need many samples.
 _COLLUSION_STEP_FACTOR = 4
+
+
+class Setup(Struct):
+    """What all arms share. `checkpoints` has each seed's warm start."""
+
+    checkpoints: Mapping[int, bytes]
+    settings: RunSettings
 
 
 class KindResult(Struct):
@@ -115,9 +122,7 @@ def compute_warm_start(seed: int) -> bytes:
     return encode_checkpoint(optimizer)
 
 
-def compare_defenses(
-    pool: Executor, checkpoints: Mapping[int, bytes], step_count: int
-) -> ForgersReport:
+def compare_defenses(pool: Executor, setup: Setup, step_count: int) -> ForgersReport:
     """Forgers arrive one of each kind at a time, from 10% to 60% of the run.
 
     That keeps the samples per worker and step near those of a large fleet, and leaves the last
@@ -131,7 +136,7 @@ def compare_defenses(
         name: Scenario(0, b"", step_count, defense, _HONEST_COUNT, arrivals)
         for name, defense in _DEFENSES.items()
     }
-    outcomes = _run_arms(pool, checkpoints, arms)
+    outcomes = _run_arms(pool, setup, arms)
     defenses = {name: _summarize_defense(runs) for name, runs in outcomes.items()}
     return ForgersReport(
         _compute_reduction(defenses, [kind for kind in FORGER_KINDS if kind not in SUBTLE_KINDS]),
@@ -163,9 +168,7 @@ def compare_strategies(pool: Executor, seeds: Sequence[int], step_count: int) ->
     )
 
 
-def measure_poisoning(
-    pool: Executor, checkpoints: Mapping[int, bytes], step_count: int
-) -> dict[str, PoisoningArm]:
+def measure_poisoning(pool: Executor, setup: Setup, step_count: int) -> dict[str, PoisoningArm]:
     """A fifth of the workers poison. They start trusted, and return as newcomers when banned."""
     # Probation has a budget of its own, outside the cap.
     defense = replace(FULL_DEFENSE, has_hard_cap=False)
@@ -185,12 +188,12 @@ def measure_poisoning(
             [sum(run.ban_counts.values()) for run in runs],
             sum(run.honest_ban_count for run in runs),
         )
-        for name, runs in _run_arms(pool, checkpoints, arms).items()
+        for name, runs in _run_arms(pool, setup, arms).items()
     }
 
 
 def measure_segment_forgers(
-    pool: Executor, checkpoints: Mapping[int, bytes], step_count: int
+    pool: Executor, setup: Setup, step_count: int
 ) -> dict[str, SegmentsResult]:
     """In each arm, a fifth of the workers are trusted forgers of one kind."""
     honest = Scenario(0, b"", step_count, FULL_DEFENSE, _HONEST_COUNT, [])
@@ -199,7 +202,7 @@ def measure_segment_forgers(
         for kind in SEGMENT_KINDS
     }
     results = {}
-    for name, runs in _run_arms(pool, checkpoints, arms).items():
+    for name, runs in _run_arms(pool, setup, arms).items():
         forgers = _summarize_kind(runs, ForgerKind(name))
         biases = [
             statistics.fmean(itertools.chain(*run.rewards.values()))
@@ -225,13 +228,16 @@ def compare_checker_designs(pool: Executor, step_count: int, seed: int) -> list[
 
 
 def _run_arms(
-    pool: Executor, checkpoints: Mapping[int, bytes], arms: Mapping[str, Scenario]
+    pool: Executor, setup: Setup, arms: Mapping[str, Scenario]
 ) -> dict[str, list[Outcome]]:
     """Run each arm once per seed. The arms of one seed share its warm start."""
     futures = {
         name: [
-            pool.submit(run_scenario, replace(scenario, seed=seed, checkpoint=checkpoint))
-            for seed, checkpoint in checkpoints.items()
+            pool.submit(
+                run_scenario,
+                replace(scenario, seed=seed, checkpoint=checkpoint, settings=setup.settings),
+            )
+            for seed, checkpoint in setup.checkpoints.items()
         ]
         for name, scenario in arms.items()
     }

@@ -13,6 +13,7 @@ from rollex.bench.forgery.experiments import (
     ForgersReport,
     PoisoningArm,
     SegmentsResult,
+    Setup,
     StrategiesReport,
     compare_checker_designs,
     compare_defenses,
@@ -21,6 +22,7 @@ from rollex.bench.forgery.experiments import (
     measure_poisoning,
     measure_segment_forgers,
 )
+from rollex.protocol.settings import RunSettings
 
 Table = tuple[list[str], list[list[object]]]
 
@@ -52,7 +54,11 @@ class Report(msgspec.Struct):
 
 
 def run_experiments(
-    names: set[str], seeds: Sequence[int], step_count: int, process_count: int
+    names: set[str],
+    seeds: Sequence[int],
+    step_count: int,
+    process_count: int,
+    settings: RunSettings,
 ) -> Report:
     """Run the experiments in `names`, which are the fields of `Report`."""
     report = Report()
@@ -60,16 +66,17 @@ def run_experiments(
         checkpoints = {}
         if names & {"forgers", "poisoning", "segments"}:
             checkpoints = dict(zip(seeds, pool.map(compute_warm_start, seeds), strict=True))
+        setup = Setup(checkpoints, settings)
         if "forgers" in names:
-            report.forgers = compare_defenses(pool, checkpoints, step_count)
+            report.forgers = compare_defenses(pool, setup, step_count)
         if "strategies" in names:
             report.strategies = compare_strategies(pool, seeds, step_count)
         if "poisoning" in names:
-            report.poisoning = measure_poisoning(pool, checkpoints, step_count)
+            report.poisoning = measure_poisoning(pool, setup, step_count)
         if "collusion" in names:
             report.collusion = compare_checker_designs(pool, step_count, seeds[0])
         if "segments" in names:
-            report.segments = measure_segment_forgers(pool, checkpoints, step_count)
+            report.segments = measure_segment_forgers(pool, setup, step_count)
     return report
 
 

@@ -7,6 +7,7 @@ from contextlib import nullcontext
 from dataclasses import dataclass
 from random import Random
 
+from msgspec import structs
 from threadpoolctl import threadpool_limits
 
 from rollex.bench.forgery.fleet import STEP_MS, Fleet
@@ -32,6 +33,7 @@ from rollex.protocol.samples import Sample
 from rollex.protocol.settings import RunSettings, VerificationSettings
 from rollex.verifier.verdicts import reexecute_samples, rescore_samples
 
+DEFAULT_SETTINGS = RunSettings()
 # A re-execution takes one round.
 _ROUND_MS = STEP_MS // 4
 _MAX_STALL_MS = 100 * STEP_MS
@@ -61,6 +63,8 @@ class Scenario:
     arrivals: Sequence[tuple[int, ForgerKind]]
     # Whether a banned forger returns at once under a new identity.
     has_sybils: bool = False
+    # Its `verification` is replaced by that of `defense`.
+    settings: RunSettings = DEFAULT_SETTINGS
 
 
 @dataclass(frozen=True)
@@ -96,7 +100,7 @@ class _Simulation:
             probation_count=defense.probation_count,
         )
         self._scenario = scenario
-        self._settings = RunSettings(verification=verification)
+        self._settings = structs.replace(scenario.settings, verification=verification)
         self._options = LearnerOptions()
         sampling = self._settings.sampling
         self._problems = environment.load_problems()
@@ -162,7 +166,8 @@ class _Simulation:
             self._flagged_ids.update(suspect_ids)
             contents = ledger.seal_batch(records, suspect_ids)
             sealed = [claimed[sample_id] for sample_id in contents.sample_ids]
-            samples += create_batch(ledger.version, 0, sealed, contents.statistics).samples
+            batch = create_batch(ledger.version, 0, sealed, contents.statistics, contents.baselines)
+            samples += batch.samples
         return samples
 
     def _read_sample(self, record: SampleRecord) -> TrainingSample:

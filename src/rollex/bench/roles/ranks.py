@@ -38,6 +38,7 @@ from rollex.ledger.client.cells import CellClients
 from rollex.protocol.blobs import compute_digest
 from rollex.protocol.commands import Command
 from rollex.protocol.errors import Reason, RefusedError, RollexError
+from rollex.protocol.rewards import Baseline
 from rollex.protocol.roles import Role
 from rollex.runtime import run_event_loop
 from rollex.transport.addresses import parse_address
@@ -66,7 +67,8 @@ class Gradient(Struct):
             trained_count = len(sample.build_sequence([]).target_ids)
             if context_count := sample.record.token_count - trained_count:
                 self.context_counts[sample.record.sample_id] = context_count
-            self.member_counts.append(batch.statistics[sample.record.group_id].count)
+            baseline = sample.baseline or Baseline()
+            self.member_counts.append(baseline.count - baseline.prior_count)
 
     def add_gradient(self, other: "Gradient") -> None:
         self.sample_ids += other.sample_ids

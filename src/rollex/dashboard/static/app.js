@@ -71,7 +71,7 @@ function showBadge(state) {
   Object.assign(getElement("connection"), { className: `badge ${STATE_CLASSES[state] ?? "bad"}`, textContent: state });
 }
 
-function showState(state, stallCause, cellProblems = {}, dataAge = null) {
+function showState(state, cause, cellProblems = {}, dataAge = null) {
   showBadge(state);
   const ageNotice = dataAge === null ? "The figures below may be out of date." : `The figures below are ${formatDuration(dataAge)} old.`;
   const notices = {
@@ -80,14 +80,15 @@ function showState(state, stallCause, cellProblems = {}, dataAge = null) {
     "out of date": `The dashboard cannot read the ledger. ${ageNotice}`,
     degraded: "Training continues without some cells, which count below as they were last read.",
     stalled: "Training has stalled.",
+    "no reward signal": "Steps continue, but the model does not learn.",
   };
   const problems = Object.entries(cellProblems).map(([index, problem]) => `Cell ${index}: ${problem}.`);
-  const text = [notices[state], stallCause && `Cause: ${stallCause}.`, ...problems].filter(Boolean).join(" ");
+  const text = [notices[state], cause && `Cause: ${cause}.`, ...problems].filter(Boolean).join(" ");
   if (getElement("notice").textContent !== text) Object.assign(getElement("notice"), { textContent: text, hidden: !text });
 }
 
-function renderOverview({ state, stall_cause, cell_problems, data_age_s, nodes, run, supply, learning, held_out, fleet, samples }) {
-  showState(state, stall_cause, cell_problems, supply === undefined ? null : data_age_s);
+function renderOverview({ state, stall_cause, no_signal_cause, cell_problems, data_age_s, nodes, run, supply, learning, held_out, fleet, samples }) {
+  showState(state, stall_cause ?? no_signal_cause, cell_problems, supply === undefined ? null : data_age_s);
   renderNodes(nodes);
   renderSamples(samples, run);
   document.body.classList.toggle("has-run", supply !== undefined);

@@ -12,6 +12,7 @@ from rollex.exchange.cell.accounts import trim_leaderboard
 from rollex.exchange.cell.admission import count_excess_waiting_samples
 from rollex.exchange.cell.archive import release_consumed_samples
 from rollex.exchange.cell.audits import hold_suspected_samples, start_audit, start_probation_audits
+from rollex.exchange.cell.baselines import add_baselines, discard_unsealed_first_part
 from rollex.exchange.cell.claims import check_epoch, describe_samples, list_claimed_samples
 from rollex.exchange.cell.leases import discard_sample
 from rollex.exchange.cell.lifecycle import (
@@ -22,7 +23,8 @@ from rollex.exchange.cell.lifecycle import (
     verify_sample,
 )
 from rollex.exchange.cell.placement import count_lengths
-from rollex.exchange.cell.rewards import compute_baseline, is_split, record_rewards
+from rollex.exchange.cell.rewards import compute_statistics, is_split, record_rewards
+from rollex.exchange.cell.signal_gaps import record_signal
 from rollex.exchange.cell.state import AbortAction, AuditKind, CellState, Group, increment_count
 from rollex.exchange.cell.task_limit import record_backlog
 from rollex.protocol.batches import BatchContents, BatchId, PreparedPart, StoredBatch
@@ -81,7 +83,7 @@ def consume_committed_samples(state: CellState, limit: int) -> bool:
         for sample_id in sample_ids:
             if (action := state.prepared_ids.pop(sample_id)) and action is AbortAction.EXCLUDE:
                 _get_last_ban(state, state.samples[sample_id]).consumed_count += 1
-        consume_batch(state, BatchContents(sample_ids, batch.statistics))
+        consume_batch(state, batch, sample_ids)
         state.consumed_offsets[batch_id] = start + len(sample_ids)
         if state.consumed_offsets[batch_id] == len(batch.sample_ids):
             del state.consumed_offsets[batch_id]
@@ -91,7 +93,9 @@ def consume_committed_samples(state: CellState, limit: int) -> bool:
 
 def abort_batch(state: CellState, batch_id: BatchId) -> None:
     for sample in state.samples.find_all(state.prepared_batches.pop(batch_id).sample_ids):
-        match state.prepared_ids.pop(sample.sample_id):
+        action = state.prepared_ids.pop(sample.sample_id)
+        discard_unsealed_first_part(state, state.get_group(sample.task_id))
+        match action:
             case AbortAction.RELEASE:
                 verify_sample(state, sample)
             case AbortAction.AUDIT:
@@ -119,9 +123,8 @@ def get_batch(state: CellState, query: GetBatch) -> StoredBatch:
         raise RefusedError(
             Reason.CONFLICT, f"{query.batch_id} is not committed, or is checkpointed"
         )
-    return StoredBatch(
-        describe_samples(state, state.samples.find_all(batch.sample_ids)), batch.statistics
-    )
+    records = describe_samples(state, state.samples.find_all(batch.sample_ids))
+    return StoredBatch(records, batch.statistics, batch.baselines)
 
 
 def select_batch(state: CellState, request: SealRequest) -> tuple[BatchContents, list[Sample]]:
@@ -139,16 +142,17 @@ def select_batch(state: CellState, request: SealRequest) -> tuple[BatchContents,
         # A batch that was aborted after the suspicion has made its samples verified again.
         hold_suspected_samples(state, claimed)
     selected: list[Sample] = []
-    statistics = {}
+    statistics, parts = {}, []
     for group, members in _group_samples(state, [s for s in claimed if s.state is CLAIMED]):
         if group.contested_ids and len(members) < group.unfinished_count:
             members = _withhold_contested_samples(state, group, members, request)
-        baseline = compute_baseline(state, group, members)
+        baseline = compute_statistics(state, group, members)
         if is_split(group, baseline) and _can_wait(state, members, request):
             for sample in members:
                 verify_sample(state, sample)
         elif members:
             selected += members
+            parts.append((group, members))
             statistics[group.group_id] = baseline
     context_token_counts = {
         sample.sample_id: count_tokens_below(sample.segments, state.min_version)
@@ -156,13 +160,16 @@ def select_batch(state: CellState, request: SealRequest) -> tuple[BatchContents,
         if sample.version < state.min_version
     }
     sample_ids = [sample.sample_id for sample in selected]
-    return BatchContents(sample_ids, statistics, context_token_counts), selected
+    batch = BatchContents(sample_ids, statistics, context_token_counts)
+    add_baselines(state, batch, parts)
+    return batch, selected
 
 
-def consume_batch(state: CellState, batch: BatchContents) -> None:
-    samples = state.samples.find_all(batch.sample_ids)
+def consume_batch(state: CellState, batch: BatchContents, sample_ids: list[int]) -> None:
+    samples = state.samples.find_all(sample_ids)
     for group, members in _group_samples(state, samples):
         record_rewards(state, group, members, batch.statistics[group.group_id])
+        record_signal(state, group, members, batch)
         consume_members(state, group, members)
     _credit_samples(state, samples)
 
@@ -224,7 +231,7 @@ def _withhold_contested_samples(
     state: CellState, group: Group, members: list[Sample], request: SealRequest
 ) -> list[Sample]:
     """Re-execute them if `members` will not wait for the rest of `group`. Return the others."""
-    is_incomplete = is_split(group, compute_baseline(state, group, members))
+    is_incomplete = is_split(group, compute_statistics(state, group, members))
     if not (is_incomplete and _can_wait(state, members, request)):
         for sample in members:
             if sample.sample_id in group.contested_ids and not sample.is_reexecuted:

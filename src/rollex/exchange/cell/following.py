@@ -10,6 +10,7 @@ from rollex.exchange.cell.ended_rescores import list_rescore_versions
 from rollex.exchange.cell.history import record_history
 from rollex.exchange.cell.leases import expire_context_only_samples
 from rollex.exchange.cell.losses import decay_worker_errors
+from rollex.exchange.cell.signal_gaps import end_signal_step
 from rollex.exchange.cell.state import CellState, GroupTemplate, OpenStep, get_run
 from rollex.exchange.cell.task_limit import count_backlog, reset_task_limit
 from rollex.exchange.cell.tasks import trim_group_flags
@@ -67,6 +68,7 @@ def _follow_learner(state: CellState, view: RootView) -> None:
     has_new_version = view.version > state.version
     if has_new_version:
         _end_step(state, view)
+        state.reward_priors = dict(view.reward_priors)
     max_lag = state.settings.max_lag
     could_have_context = state.run is not None and max_lag < state.settings.context_lag_limit
     if could_have_context and view.settings.max_lag > max_lag:
@@ -89,6 +91,8 @@ def _end_step(state: CellState, view: RootView) -> None:
     elif is_next_version:
         update_pace(state, view.step_sample_count)
         decay_worker_errors(state)
+    if view.version > 0:
+        end_signal_step(state)
     weights_hash = view.weights_hashes.get(state.version + 1, b"")
     _summarize_step(state, weights_hash, view.metrics if is_next_version else {})
     record_history(state)

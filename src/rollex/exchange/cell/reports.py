@@ -7,6 +7,7 @@ from rollex.exchange.cell.accounts import rank_accounts
 from rollex.exchange.cell.admission import count_free_bytes, find_admission_block
 from rollex.exchange.cell.assignments import compute_stall_timeout_ms
 from rollex.exchange.cell.scheduling import is_leasable_version
+from rollex.exchange.cell.signal_gaps import describe_signal_gap
 from rollex.exchange.cell.state import CellState
 from rollex.protocol.queries import (
     CountConsumedSamples,
@@ -71,6 +72,7 @@ def get_status(state: CellState, _query: GetStatus) -> Status:
         are_audits_stalled=_are_audits_stalled(state),
         are_samples_skipped=_are_samples_skipped(state),
         are_underclaims_requeued=_are_underclaims_requeued(state),
+        signal_gap=describe_signal_gap(state),
         is_draining=state.time_ms < state.drain_end_ms,
     )
 

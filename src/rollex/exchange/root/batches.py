@@ -3,12 +3,14 @@
 from msgspec.structs import replace
 
 from rollex.exchange.root.learner import check_epoch, count_known_batches
+from rollex.exchange.root.reward_priors import record_step_rewards
 from rollex.exchange.root.state import RootState
 from rollex.protocol.batches import BatchId, CommittedBatch, StepPhase, compute_rank_share
 from rollex.protocol.cells import StepDeficit
 from rollex.protocol.commands import FinishStep
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import GetStepPhase, ListBatches
+from rollex.protocol.rewards import SetRewards
 
 
 def check_open_step(state: RootState, batch_id: BatchId) -> None:
@@ -26,13 +28,14 @@ def find_batch_index(state: RootState, batch_id: BatchId) -> int | None:
     return next((index for index, batch in batches if batch.batch_id == batch_id), None)
 
 
-def commit_batch(state: RootState, batch: CommittedBatch) -> int:
+def commit_batch(state: RootState, batch: CommittedBatch, rewards: SetRewards) -> int:
     """Return the batch's index in its step."""
     check_epoch(state, batch.batch_id.epoch)
     if (index := find_batch_index(state, batch.batch_id)) is not None:
         return index
     check_open_step(state, batch.batch_id)
     state.batches[state.version].append(replace(batch, rank_count=state.rank_count))
+    record_step_rewards(state, rewards)
     for cell_index in batch.cell_indexes:
         state.unconfirmed_batch_ids.setdefault(cell_index, []).append(batch.batch_id)
     update_step_phase(state)

@@ -15,6 +15,8 @@ from rollex.protocol.cells import (
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.manifests import Artifact
 from rollex.protocol.records import Checkpoint, Invite, RestartPoint, Run
+from rollex.protocol.rewards import SetRewards
+from rollex.protocol.samples import GroupStatistics
 from rollex.protocol.settings import RunSettings
 from rollex.protocol.task_changes import TaskSchedule
 
@@ -103,6 +105,11 @@ class RootState(Struct):
     named_keys: dict[bytes, KeyRecord] = {}
     startup_keys: dict[bytes, KeyRecord] = {}
     open_step_keys: dict[bytes, KeyRecord] = {}
+
+    # Consumed rewards: of the open step, and of earlier ones, least recently updated key first.
+    step_rewards: SetRewards = {}
+    reward_windows: dict[str, list[GroupStatistics]] = {}
+    reward_priors: SetRewards = {}
 
     # Placement. The maps omit cell 0, whose own records are in this log.
     remote_cells: dict[int, RemoteCell] = {}

@@ -27,7 +27,7 @@ _MICRO_BATCH_SIZE = 32
 
 
 class Rollout(NamedTuple):
-    """`advantage` is the reward, standardized within the sample's group."""
+    """`advantage` is the reward, standardized against the sample's baseline."""
 
     request: GenerationRequest
     # Built with no prompt.

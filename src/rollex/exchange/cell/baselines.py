@@ -1,0 +1,97 @@
+"""The baseline of each sealed sample that is not simply compared with its whole group.
+
+The gradient is unbiased only if the companions of a sample do not depend on its own length. So all
+members of a split group, early or late, are compared with those that were verified at its first
+seal. See journal/advantage-baseline.md.
+"""
+
+from bisect import bisect_right
+from functools import lru_cache
+
+from blake3 import blake3
+
+from rollex.exchange.cell.rewards import is_split, list_other_members
+from rollex.exchange.cell.state import CellState, FirstPart, Group, get_run
+from rollex.protocol.batches import BatchContents
+from rollex.protocol.rewards import (
+    Baseline,
+    BaselineKind,
+    add_rewards,
+    add_set_rewards,
+    merge_statistics,
+)
+from rollex.protocol.samples import GroupStatistics, Sample
+
+_NO_REWARDS = GroupStatistics()
+
+
+def add_baselines(
+    state: CellState, batch: BatchContents, parts: list[tuple[Group, list[Sample]]]
+) -> None:
+    """Fill `batch.baselines` and `batch.set_rewards`, given the members of each of its groups."""
+    set_stops = [indexes.stop for indexes in get_run(state).list_set_ranges()]
+    has_prior = state.settings.baseline is BaselineKind.PROBLEM_SET
+    for group, members in parts:
+        key = _build_key(bisect_right(set_stops, group.problem_index), group.encoded_environment)
+        statistics = batch.statistics[group.group_id]
+        if group.first_part is None and is_split(group, statistics):
+            verified = members + list_other_members(state, group, members)
+            rewards = {each.task_id: (each.worker_id, each.reward) for each in verified}
+            group.first_part = FirstPart(group.statistics, rewards)
+        prior = state.reward_priors.get(key, _NO_REWARDS)
+        if group.first_part is not None:
+            batch.baselines |= _compute_split_baselines(
+                state, group, group.first_part, members, prior
+            )
+        elif has_prior and prior.count:
+            baseline = _build_baseline(statistics, prior)
+            for sample in members:
+                batch.baselines[sample.sample_id] = baseline
+        if statistics.count != len(members) or group.fixed_baseline is not None:
+            statistics = add_rewards(_NO_REWARDS, [sample.reward for sample in members])
+        add_set_rewards(batch.set_rewards, key, statistics)
+
+
+def discard_unsealed_first_part(state: CellState, group: Group) -> None:
+    """Call after an abort, so that a group of which no member is sealed can still become whole."""
+    is_unconsumed = group.first_part is not None and not group.statistics.count
+    if is_unconsumed and state.prepared_ids.keys().isdisjoint(group.holder_ids):
+        group.first_part = None
+
+
+def _compute_split_baselines(
+    state: CellState,
+    group: Group,
+    first_part: FirstPart,
+    members: list[Sample],
+    prior: GroupStatistics,
+) -> dict[int, Baseline]:
+    rewards = {
+        task_id: reward
+        for task_id, (worker_id, reward) in first_part.rewards.items()
+        if state.workers[worker_id].ban_index is None
+    }
+    companions = add_rewards(first_part.consumed, rewards.values())
+    settings, baselines = state.settings, {}
+    # Without context, late members are lost. A prior would then reward length on hard problems.
+    trains_late_members = settings.context_lag_limit > settings.max_lag
+    for sample in members:
+        is_included = sample.task_id in rewards and rewards[sample.task_id] == sample.reward
+        statistics = companions if is_included else add_rewards(companions, [sample.reward])
+        has_prior = settings.baseline is BaselineKind.PROBLEM_SET or (
+            trains_late_members and statistics.count < len(group.holder_ids)
+        )
+        baselines[sample.sample_id] = _build_baseline(
+            statistics, prior if has_prior else _NO_REWARDS
+        )
+    return baselines
+
+
+def _build_baseline(statistics: GroupStatistics, prior: GroupStatistics) -> Baseline:
+    merged = merge_statistics(statistics, prior)
+    return Baseline(merged.count, merged.mean, merged.squared_deviation_sum, prior.count)
+
+
+@lru_cache(maxsize=512)
+def _build_key(set_index: int, encoded_environment: bytes) -> str:
+    return f"{set_index}/{blake3(encoded_environment).hexdigest(8)}"

@@ -1,0 +1,64 @@
+"""Counts the samples since the last step whose rewards carried a signal, for status."""
+
+from collections import Counter
+
+from msgspec.structs import replace
+
+from rollex.exchange.cell.state import CellState, Group
+from rollex.protocol.batches import BatchContents
+from rollex.protocol.rewards import SignalGap
+from rollex.protocol.samples import Sample
+
+# Rewards that differ by less, such as 0.1 + 0.2 and 0.3, give advantages of under 0.001.
+_MIN_VARIANCE = 1e-18
+
+
+def record_signal(
+    state: CellState, group: Group, members: list[Sample], batch: BatchContents
+) -> None:
+    step, statistics = state.step, batch.statistics[group.group_id]
+    baselines = batch.baselines
+    if members[0].sample_id in baselines:
+        step.zero_signal_count += sum(
+            baselines[sample.sample_id].squared_deviation_sum == 0
+            and baselines[sample.sample_id].mean == sample.reward
+            for sample in members
+        )
+    elif statistics.squared_deviation_sum == 0:
+        step.zero_signal_count += sum(sample.reward == statistics.mean for sample in members)
+    if step.has_signal:
+        return
+    # With equal rewards in every group, a prior only tells hard problems from easy ones.
+    if statistics.count == 1:
+        statistics = baselines.get(members[0].sample_id, statistics)
+    step.has_signal = statistics.squared_deviation_sum > _MIN_VARIANCE * statistics.count
+    if not step.has_signal:
+        _extend_gap(
+            state.signal_gap, members, (group.sampling or state.settings.sampling).max_tokens
+        )
+
+
+def end_signal_step(state: CellState) -> None:
+    step = state.step
+    if step.has_signal:
+        state.signal_gap = SignalGap(earlier_mean_reward=step.reward_sum / sum(step.lag_counts))
+        state.score_status_counts_at_signal = dict(state.totals.score_status_counts)
+    else:
+        state.signal_gap.step_count += 1
+
+
+def describe_signal_gap(state: CellState) -> SignalGap:
+    if state.step.has_signal:
+        return SignalGap()
+    counts = Counter(state.totals.score_status_counts)
+    counts.subtract(state.score_status_counts_at_signal)
+    return replace(state.signal_gap, score_status_counts=dict(+counts))
+
+
+def _extend_gap(gap: SignalGap, samples: list[Sample], max_tokens: int) -> None:
+    gap.sample_count += len(samples)
+    gap.length_limited_count += sum(sample.token_count >= max_tokens for sample in samples)
+    rewards = [sample.reward or 0.0 for sample in samples]
+    if gap.min_reward is not None and gap.max_reward is not None:
+        rewards += gap.min_reward, gap.max_reward
+    gap.min_reward, gap.max_reward = min(rewards), max(rewards)
