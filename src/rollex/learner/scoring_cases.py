@@ -40,25 +40,16 @@ async def create_scoring_cases(
     }
     request = msgspec.msgpack.encode((spec, {index: problems[index] for index in sorted(selected)}))
     command = (sys.executable, "-P", "-m", __name__, str(os.getpid()))
-    process = await asyncio.create_subprocess_exec(
-        *command, stdin=subprocess.PIPE, stdout=subprocess.PIPE
-    )
     try:
-        output, _ = await asyncio.wait_for(process.communicate(request), TIMEOUT_S)
-        return ScoringCases(
-            get_release(), msgspec.msgpack.decode(output, type=tuple[ScoringCase, ...])
+        # Unlike uvloop, `subprocess` does not copy the page tables of a large trainer.
+        process = await asyncio.to_thread(
+            subprocess.run, command, input=request, stdout=subprocess.PIPE, timeout=TIMEOUT_S
         )
-    except (TimeoutError, msgspec.DecodeError):
-        _logger.warning(
-            "the scorer of %s crashed or took over %g s, so verifiers get no cases to test theirs",
-            spec.name,
-            TIMEOUT_S,
-        )
+        cases = msgspec.msgpack.decode(process.stdout, type=tuple[ScoringCase, ...])
+    except (OSError, subprocess.TimeoutExpired, msgspec.DecodeError) as error:
+        _logger.warning("verifiers get no cases to test the scorer of %s: %r", spec.name, error)
         return ScoringCases()
-    finally:
-        with contextlib.suppress(ProcessLookupError):
-            process.kill()
-        await process.wait()
+    return ScoringCases(get_release(), cases)
 
 
 def list_scoring_cases(environment: Environment, problems: dict[int, Problem]) -> list[ScoringCase]:
