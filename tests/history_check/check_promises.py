@@ -24,7 +24,6 @@ from cluster import ScenarioTimeoutError, wait_until
 from faults import FAULT_WEIGHTS, OPERATOR_ACTIONS, FaultInjector, Fleet
 from mutations import list_mutation_results
 from scenario import Scenario
-from upgrade import RELEASED_ACTIONS, UPGRADE_FAULTS, select_release, upgrade_cluster
 
 from rollex.protocol.errors import UnavailableError
 
@@ -83,8 +82,6 @@ def parse_arguments():
     parser.add_argument("--operator-actions", default=OPERATOR_ACTIONS, help="may be empty")
     parser.add_argument("--run-changes", default="", help=f"of {','.join(RUN_CHANGES)}")
     parser.add_argument("--faults-during-run-new", action="store_true")
-    parser.add_argument("--upgrade-from", type=Path, help="the rollex program of 0.5.0")
-    parser.add_argument("--upgrade-fault", choices=UPGRADE_FAULTS, default="commit_reply")
     parser.add_argument("--run-settings", type=json.loads, default={}, help="a JSON object")
     parser.add_argument("--trainer-options", type=json.loads, default={}, help="a JSON object")
     parser.add_argument("--min-rate", type=int, default=0, help="mean acknowledgements per second")
@@ -156,8 +153,6 @@ async def record_history(arguments, directory):
     scenario.cluster.set_cell_count(arguments.cells - arguments.run_changes.count("add_cell"))
     if arguments.profile == "changing_lag":
         scenario.choose_overrides = choose_lag_overrides
-    if arguments.upgrade_from:
-        select_release(scenario.cluster, arguments.upgrade_from)
     async with scenario:
         reputations = {f"lab{index}": random.choice([12, 1000, 1000]) for index in range(30)}
         reputations |= {f"mixed{index}": random.choice([0, 1000]) for index in range(8)}
@@ -186,13 +181,6 @@ async def record_history(arguments, directory):
         changes = [*filter(None, arguments.run_changes.split(","))]
         interval_s = arguments.duration_s / (len(changes) + 1)
         try:
-            if arguments.upgrade_from:
-                fleet.actions = [name for name in actions if name in RELEASED_ACTIONS] or [""]
-                await scenario.wait_for_versions(20)
-                async with fleet.operator_lock:
-                    with injector.record_fault(f"upgrade during {arguments.upgrade_fault}"):
-                        await upgrade_cluster(scenario, arguments.upgrade_fault)
-                fleet.actions = actions
             started_at = time.monotonic()
             for index, change in enumerate([*changes, None], start=1):
                 while time.monotonic() < started_at + index * interval_s or (

@@ -824,16 +824,13 @@ class Run:
 
     def check_audits_before_moves(self):
         """A machine enters another cell only after its audits and mismatches have verdicts."""
-        faults = self.history.events["fault"]
-        # The moves of 0.5.0 did not wait for audits.
-        start = max((f["time"] for f in faults if "upgrade" in f["description"]), default=-math.inf)
         arrival_times = {}
         for event in self.events["welcome"]:
             if event["worker_id"] >= WORKER_IDS_PER_CELL:
                 arrival_times.setdefault(event["account"], event["time"])
         for sample_id in {key for e in self.events["audits_assigned"] for key in e["sample_ids"]}:
             reveal = sample_id < SAMPLE_IDS_PER_CELL and self.reveals.get(sample_id)
-            if reveal and reveal["time"] > start and reveal["account"] in arrival_times:
+            if reveal and reveal["account"] in arrival_times:
                 self.counts["audits_before_a_move"] += 1
                 arrived_at = arrival_times[reveal["account"]]
                 if not any(v[1] and v[0] < arrived_at for v in self.verdicts.get(sample_id, ())):

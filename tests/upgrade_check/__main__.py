@@ -1,8 +1,9 @@
-"""Upgrades a loaded cluster from release 0.5.0 to this checkout. See README.md."""
+"""Upgrades a loaded cluster of an earlier release to this checkout. See README.md."""
 
 import argparse
 import asyncio
 import re
+import shutil
 import signal
 import sys
 import time
@@ -33,6 +34,7 @@ SETTINGS = {
 RECORDING_WORKERS = ("recording-0", "recording-1", "recording-2")
 OLD_WORKERS = (*RECORDING_WORKERS, "unmodified")
 FORGERS = ("fake-score", "forge-tokens")
+SCENARIOS = ("killed", "live", "missing-node")
 BACKUP_PATHS = ("backup.tar", "backup-directory")
 MACHINE_FIELDS = ("worker_id", "public_key", "name", "account", "is_banned")
 PAYLOAD_FIELDS = ("claimed_score", "finish_reason", "completion", "token_ids", "log_probabilities")
@@ -84,6 +86,7 @@ class UpgradeCheck:
         self.failures = []
         # The trainers whose events make up the current run's history, oldest first.
         self.trainer_names = []
+        self.upgraded_workers = []
 
     def check_equal(self, description, expected, actual):
         difference = find_difference(expected, actual)
@@ -224,6 +227,65 @@ class UpgradeCheck:
         deployment.kill_servers()
         time.sleep(2)
 
+    def check_refusal(self, node_index):
+        """This checkout must refuse the node, which is stopped, and change none of its files."""
+        deployment = self.deployment
+        host, digests = deployment.ledger_hosts[node_index], deployment.hash_node_files(node_index)
+        flags = ["--config", deployment.get_host_directory(host), f"--set=listen_host={host}"]
+        for part in ([], ["replica"], ["store"]):
+            result = deployment.run_program([NEW_ROLLEX, "ledger", *part, *flags], is_checked=False)
+            outcome = [result.returncode, "rollex ledger prepare-upgrade" in result.stderr]
+            self.check_equal(f"refusal by {' '.join(['ledger', *part])}", [2, True], outcome)
+        self.check_equal("refused files", digests, deployment.hash_node_files(node_index))
+
+    def prepare_upgrade(self, *flags):
+        host = self.deployment.ledger_hosts[0]
+        result = self.deployment.run_command("ledger", "prepare-upgrade", *flags, host=host)
+        log_message(result.stdout.strip())
+
+    def prepare_killed_cluster(self, barrier_rollex):
+        deployment = self.deployment
+        self.kill_during_step()
+        self.check_refusal(len(deployment.ledger_hosts) - 1)
+        deployment.rollex = barrier_rollex
+        deployment.start_ledger_nodes()
+        self.prepare_upgrade()
+        deployment.kill_servers()
+
+    def prepare_live_cluster(self, barrier_rollex, missing_indexes):
+        """Only the ledger nodes change to 0.6.1, one at a time, and the others keep training."""
+        deployment = self.deployment
+        deployment.rollex = barrier_rollex
+        for node_index in range(len(deployment.ledger_hosts)):
+            deployment.restart_ledger_node(node_index)
+        self.prepare_upgrade()
+        self.prepare_upgrade("--cancel")
+        self.wait_for_version(self.read_version() + 2)
+        deployment.kill_processes(*(f"ledger-{index}" for index in missing_indexes))
+        self.wait_for_version(self.read_version() + 1)
+        self.prepare_upgrade(*["--allow-missing-node"] * bool(missing_indexes))
+        deployment.signal_processes(["trainer-old"], signal.SIGSTOP)
+        self.killed_version = self.read_version()
+        deployment.kill_servers()
+        for node_index in missing_indexes:
+            self.check_refusal(node_index)
+            shutil.rmtree(deployment.get_node_directory(node_index) / "replica")
+
+    def upgrade_workers(self):
+        """Each earlier worker must exit and say what to install. It then restarts upgraded."""
+        deployment = self.deployment
+        running_names = [name for name in OLD_WORKERS if name not in self.upgraded_workers]
+        for name in running_names:
+            process = deployment.processes[name]
+            wait_until(lambda process=process: process.poll() is not None, f"the exit of {name}")
+            if name not in RECORDING_WORKERS:
+                last_line = (deployment.directory / f"{name}.log").read_text().splitlines()[-1]
+                log_message(f"{name} exited with {process.returncode}: {last_line}")
+                outcome = ["install" in last_line.lower(), "0.7" in last_line]
+                self.check_equal("the worker is told what to install", [True, True], outcome)
+            self.start_worker(name, self.invite)
+            self.upgraded_workers.append(name)
+
     def check_samples(self):
         acknowledgements = self.read_worker_events("acknowledged")
         found = asyncio.run(fetch_samples(self.deployment.fleet_directory, acknowledgements))
@@ -291,9 +353,9 @@ class UpgradeCheck:
             trained_ids = {sample[1] for batch in batches for sample in batch}
             return trained_ids >= {self.worker_ids[worker] for worker in OLD_WORKERS}
 
-        wait_until(has_every_worker, "a new trained sample of each 0.5.0 worker")
+        wait_until(has_every_worker, "a new trained sample of each earlier worker")
         exit_codes = [deployment.processes[worker].poll() for worker in OLD_WORKERS]
-        self.check_equal("0.5.0 workers are trained on", [None] * len(OLD_WORKERS), exit_codes)
+        self.check_equal("earlier workers are trained on", [None] * len(OLD_WORKERS), exit_codes)
         return [batch for batch in sealed_batches if batch[0] < checkpoint_version]
 
     def check_restart(self, trainer_name, batches):
@@ -301,6 +363,10 @@ class UpgradeCheck:
         deployment = self.deployment
         answered_ids = self.read_worker_events("acknowledged") | self.read_worker_events("refused")
         outbox_ids = self.read_worker_events("finished").keys() - answered_ids.keys()
+        if not self.upgraded_workers:
+            # The upgrade ends every lease, so these samples are never acknowledged.
+            self.abandoned_ids = outbox_ids
+        outbox_ids = outbox_ids - self.abandoned_ids
         deployment.start_ledger_nodes()
         status = deployment.read_json("status")
         version = status["version"]
@@ -311,7 +377,7 @@ class UpgradeCheck:
         self.check_equal("listings", self.listings, self.read_listings())
         rows = deployment.export_rows()
         old_rows = [row for row in rows if row["step"] < self.exported_step_count]
-        self.check_equal(f"{len(self.old_rows)} rows exported by 0.5.0", self.old_rows, old_rows)
+        self.check_equal(f"{len(self.old_rows)} rows exported before", self.old_rows, old_rows)
         self.check_consumed_samples(rows, batches, version)
         self.check_credit(rows)
         kept_version = (self.exported_step_count // CHECKPOINT_INTERVAL - 1) * CHECKPOINT_INTERVAL
@@ -319,6 +385,7 @@ class UpgradeCheck:
         self.check_ban_evidence()
 
         deployment.start_gateways_and_verifiers()
+        self.upgrade_workers()
         earlier_batches = self.resume_training(trainer_name, version, batches)
         batches = earlier_batches + self.read_batches(trainer_name)
         trained_ids = {sample[0] for _, batch in batches for sample in batch}
@@ -347,7 +414,7 @@ class UpgradeCheck:
         deployment.kill_processes("upgraded")
         backup_listings, self.listings = self.listings, self.read_listings()
         self.check_equal("bans with a new worker", backup_listings["bans"], self.listings["bans"])
-        log_message("restarting on logs with entries of both releases")
+        log_message("restarting on the migrated snapshot and the entries after it")
         self.kill_during_step()
         self.check_restart("trainer-restarted", batches + self.read_batches("trainer-upgraded"))
         self.check_nodes()
@@ -373,7 +440,7 @@ class UpgradeCheck:
         step_count = min(version, self.exported_step_count)
         old_rows = [row for row in self.old_rows if row["step"] < step_count]
         self.check_equal(
-            f"{len(old_rows)} rows exported by 0.5.0",
+            f"{len(old_rows)} rows exported before",
             omit_fields(old_rows, ("run_id", *PAYLOAD_FIELDS)),
             [row for row in rows if row["step"] < step_count],
         )
@@ -397,19 +464,29 @@ class UpgradeCheck:
             self.check_equal(f"versions seen by {name}", list(map(sorted, runs)), runs)
 
 
-def check_cluster(old_rollex, cell_count, is_directory_kept):
+def check_cluster(arguments, cell_count):
     """Return the exit code."""
-    error_exit_code = 2
+    error_exit_code, barrier_rollex = 2, arguments.barrier_rollex.absolute()
     try:
-        with Deployment(old_rollex, cell_count, is_directory_kept) as deployment:
+        with Deployment(
+            arguments.old_rollex.absolute(), cell_count, arguments.keep_directory
+        ) as deployment:
             check = UpgradeCheck(deployment)
-            log_message(f"running 0.5.0 with --cells={cell_count}")
+            log_message(f"running the earlier release with --cells={cell_count}")
             check.populate_old_release()
-            check.kill_during_step()
+            error_exit_code = 1
+            if arguments.scenario == "killed":
+                check.prepare_killed_cluster(barrier_rollex)
+            else:
+                missing_indexes = range(1, 3 * cell_count, 3)
+                has_missing_nodes = arguments.scenario == "missing-node"
+                check.prepare_live_cluster(barrier_rollex, [*missing_indexes] * has_missing_nodes)
             log_message(f"upgrading at version {check.killed_version}")
-            deployment.rollex, error_exit_code = NEW_ROLLEX, 1
+            deployment.rollex = NEW_ROLLEX
+            # It gives each verifier host the credential of a voter.
+            deployment.run_command("credentials", "rotate")
             check.check_upgrade()
-            for path in BACKUP_PATHS:
+            for path in BACKUP_PATHS if arguments.scenario == "killed" else ():
                 check.check_restore(path)
             check.check_observed_versions()
             if check.failures:
@@ -422,14 +499,15 @@ def check_cluster(old_rollex, cell_count, is_directory_kept):
 
 def run_checks():
     parser = argparse.ArgumentParser(prog="python -m tests.upgrade_check", description=__doc__)
-    parser.add_argument("old_rollex", type=Path, help="the `rollex` program of release 0.5.0")
+    parser.add_argument("old_rollex", type=Path, help="the `rollex` program of 0.5.0 or 0.6.0")
+    parser.add_argument("barrier_rollex", type=Path, help="the `rollex` program of 0.6.1")
     parser.add_argument("--cells", type=int, choices=(1, 2), help="default: 1, and then 2")
+    parser.add_argument("--scenario", choices=SCENARIOS, default=SCENARIOS[0])
     parser.add_argument("--keep-directory", action="store_true", help="keep the data and logs")
     arguments = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     for cell_count in [arguments.cells] if arguments.cells else [1, 2]:
-        old_rollex = arguments.old_rollex.absolute()
-        if exit_code := check_cluster(old_rollex, cell_count, arguments.keep_directory):
+        if exit_code := check_cluster(arguments, cell_count):
             print("FAILED" if exit_code == 1 else "SETUP FAILED")
             sys.exit(exit_code)
     print("PASSED")

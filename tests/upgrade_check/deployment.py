@@ -1,6 +1,7 @@
 """The multi-host TLS deployment of docs/operations.md, as processes on loopback addresses."""
 
 import contextlib
+import hashlib
 import json
 import os
 import shutil
@@ -105,6 +106,10 @@ class Deployment:
         host_directory = self.get_host_directory(self.ledger_hosts[node_index])
         return host_directory / "data" / f"ledger-{node_index}"
 
+    def hash_node_files(self, node_index):
+        paths = sorted(self.get_node_directory(node_index).rglob("*"))
+        return [(x, x.is_file() and hashlib.sha256(x.read_bytes()).hexdigest()) for x in paths]
+
     def read_events(self, name, kind):
         path = self.directory / f"{name}.jsonl"
         lines = path.read_text().split("\n")[:-1] if path.exists() else []
@@ -147,6 +152,16 @@ class Deployment:
         for index, host in enumerate(self.ledger_hosts):
             self.start_role(f"ledger-{index}", "ledger", host)
         wait_until(lambda: self.run_command("status", is_checked=False).returncode == 0, "a quorum")
+
+    def restart_ledger_node(self, node_index):
+        name, host = f"ledger-{node_index}", self.ledger_hosts[node_index]
+        self.kill_processes(name)
+        self.start_role(name, "ledger", host)
+        arguments = "health", "ledger", f"--host={host}"
+        wait_until(
+            lambda: self.run_command(*arguments, host=host, is_checked=False).returncode == 0,
+            f"the health of {name}",
+        )
 
     def start_gateways_and_verifiers(self):
         for index in range(self.cell_count):

@@ -1,4 +1,4 @@
-"""Makes every replica of release 0.5.0 take a snapshot, with commands that change nothing.
+"""Makes every replica of an earlier release take a snapshot, with commands that change nothing.
 
 The argument is the operator's directory.
 """

@@ -1,4 +1,4 @@
-"""The worker of release 0.5.0, with slow generation and a record of what it receives.
+"""The worker of either release, with slow generation and a record of what it receives.
 
 Arguments: its name and an invite. It appends events to NAME.jsonl.
 """

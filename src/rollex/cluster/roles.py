@@ -25,6 +25,7 @@ from rollex.cluster.garbage_collection import GarbageCollector, reduce_garbage_c
 from rollex.cluster.logs import configure_logging
 from rollex.cluster.monitoring import HEALTH_TIMEOUT_S, serve_admin_port
 from rollex.cluster.unconfirmed_settings import check_settings_are_confirmed
+from rollex.cluster.upgrades import check_directory_is_prepared
 from rollex.ledger.client.cells import CellClients
 from rollex.protocol.blobs import compute_digest
 from rollex.protocol.errors import UnavailableError
@@ -120,6 +121,7 @@ def run_replica_process(config: Config) -> None:
 
     node_index = config.get_node_index()
     options = build_replica_options(config, node_index)
+    check_directory_is_prepared(config, options.directory)
 
     async def run_leader_tasks(clients: Clients) -> None:
         index, cell = config.cell_index, clients.cells[config.cell_index]
@@ -161,6 +163,8 @@ def run_store_process(config: Config) -> None:
         security=load_security(config, Role.LEDGER, is_server=True),
         marker=build_store_marker(config, node_index),
     )
+
+    check_directory_is_prepared(config, options.directory.with_name(REPLICA_DIRECTORY_NAME))
 
     async def serve(_clients: Clients) -> None:
         await run_store(options)

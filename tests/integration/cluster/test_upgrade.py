@@ -1,19 +1,25 @@
-"""A data directory and a backup that 0.4.0 wrote open whole.
+"""Directories and backups of earlier releases open whole, or are refused unchanged.
 
-The recorded run has an archived page, a ban with evidence and 640 verified samples that are not
+The run of 0.4.0 has an archived page, a ban with evidence and 640 verified samples that are not
 consumed. Its last step, two invites, a revocation and a second ban follow the nodes' snapshots.
-expected.json holds the output of the commands of 0.4.0.
+The run of 0.6.0 has two cells, and comes from tests/upgrade_check/create_directory.py. In each
+archive, prepared/ has the replicas' directories after `rollex ledger prepare-upgrade`, and
+expected.json the output of that release's commands.
 """
 
 import hashlib
 import json
+import re
 import shutil
 import tarfile
 from pathlib import Path
 
 import pytest
 
+from rollex.cluster.config.schema import load_config
 from rollex.cluster.local.processes import LocalCluster
+from rollex.cluster.provisioning.directories import create_local_cluster
+from rollex.cluster.upgrades import BARRIER_COMMIT
 from tests.support.cluster import (
     SYNTHETIC_RUN,
     run_rollex,
@@ -21,39 +27,48 @@ from tests.support.cluster import (
     start_worker,
     train_steps,
 )
+from tests.support.scenario import poll_until
 
-ARCHIVE_PATH = Path(__file__).parent / "data" / "release-0.4.0.tar.xz"
-BATCH_SAMPLE_COUNT = 256
-RECORDED_RUN = SYNTHETIC_RUN | {
+# The archive of 0.6.0 has its own rollex.toml.
+RUN_OF_0_4_0 = SYNTHETIC_RUN | {
     "run.policy": {"name": "synthetic", "options": {"median_tokens": 2}},
-    "run.min_batch_samples": BATCH_SAMPLE_COUNT,
-    "run.max_batch_samples": BATCH_SAMPLE_COUNT,
+    "run.min_batch_samples": 256,
+    "run.max_batch_samples": 256,
     "verifier.process_count": 1,
     "ledger.marker_directory": "markers",
 }
+each_release = pytest.mark.parametrize("release", ["0.4.0", "0.6.0"])
 
 
 @pytest.fixture
-def stopped_cluster(tmp_path):
-    cluster = LocalCluster(tmp_path, overrides=RECORDED_RUN)
-    with tarfile.open(ARCHIVE_PATH) as archive:
+def directory(tmp_path, release):
+    create_local_cluster(tmp_path, RUN_OF_0_4_0)
+    with tarfile.open(Path(__file__).parent / "data" / f"release-{release}.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")
-    return cluster
+    return tmp_path
 
 
 @pytest.fixture
-def expected(stopped_cluster):
-    return json.loads((stopped_cluster.directory / "expected.json").read_text())
+def expected(directory):
+    return json.loads((directory / "expected.json").read_text())
 
 
-async def check_records(cluster, expected):
+def prepare_nodes(directory, pattern="ledger-*"):
+    for path in (directory / "prepared").glob(pattern):
+        shutil.rmtree(replica_directory := directory / "data" / path.name / "replica")
+        shutil.copytree(path, replica_directory)
+
+
+def read_files(directory):
+    return {path: path.is_file() and path.read_bytes() for path in directory.rglob("*")}
+
+
+async def check_records(directory, expected):
     """Compare what both a directory and a backup hold, and return the exported rows."""
-    flags, path = ["--config", cluster.directory], cluster.directory / "export.jsonl"
+    flags, path = ["--config", directory], directory / "export.jsonl"
     for command in ("ban list", "invite list", "account list", "account machines"):
-        rows = await run_rollex_json(*command.split(), *flags)
-        assert [{key: row[key] for key in expected[command][0]} for row in rows] == expected[
-            command
-        ]
+        rows, expected_rows = await run_rollex_json(*command.split(), *flags), expected[command]
+        assert [{key: row[key] for key in expected_rows[0]} for row in rows] == expected_rows
     assert "Reproduced" in (await run_rollex("ban", "verify", 0, *flags)).stdout
     await run_rollex("export", path, *flags)
     rows = [json.loads(line) for line in path.read_text().splitlines()]
@@ -61,24 +76,71 @@ async def check_records(cluster, expected):
     return rows
 
 
-async def test_a_released_data_directory_opens_whole(stopped_cluster, expected):
-    async with stopped_cluster as cluster:
-        status = await run_rollex_json("status", "--config", cluster.directory)
-        expected["status"]["sample_counts"]["evaluated"] = 0
-        assert {key: status[key] for key in expected["status"]} == expected["status"]
-        rows = await check_records(cluster, expected)
-        values = json.dumps([[row[key] for key in expected["export"]["fields"]] for row in rows])
-        assert hashlib.sha256(values.encode()).hexdigest() == expected["export"]["sha256"]
-        # No worker runs, so these are samples that 0.4.0 acknowledged.
-        assert len(await train_steps(cluster.config_path, 2)) == 2 * BATCH_SAMPLE_COUNT
+async def check_directory(cluster, expected):
+    status = await run_rollex_json("status", "--config", cluster.directory)
+    assert status["version"] == expected["status"]["version"]
+    rows = await check_records(cluster.directory, expected)
+    values = json.dumps([[row[key] for key in expected["export"]["fields"]] for row in rows])
+    assert hashlib.sha256(values.encode()).hexdigest() == expected["export"]["sha256"]
+    # No worker runs, so these are samples that the earlier release acknowledged.
+    assert len(await train_steps(cluster.config_path, 1)) == cluster.config.run.min_batch_samples
 
 
-async def test_a_released_backup_restores_whole(stopped_cluster, expected, tmp_path):
-    shutil.rmtree(tmp_path / "data")
-    await run_rollex(
-        "backup", "restore", tmp_path / "backup.tar", "--index=0", "--config", tmp_path
-    )
-    async with stopped_cluster as cluster:
-        await check_records(cluster, expected)
-        await start_worker(cluster, "laptop", "ana")
-        assert len(await train_steps(cluster.config_path, 1)) == BATCH_SAMPLE_COUNT
+@each_release
+async def test_prepared_directory_opens_whole(directory, expected):
+    prepare_nodes(directory)
+    async with LocalCluster(directory) as cluster:
+        await check_directory(cluster, expected)
+    async with LocalCluster(directory) as cluster:
+        await start_worker(cluster, "upgraded", "ana")
+        assert await train_steps(cluster.config_path, 2)
+        bans = await run_rollex_json("ban", "list", "--config", directory)
+        assert len(bans) == len(expected["ban list"])
+
+
+@each_release
+async def test_unprepared_directory_is_refused_unchanged(directory):
+    prepare_nodes(directory, "ledger-0")
+    files = read_files(directory)
+
+    for command in (["up"], ["ledger"], ["ledger", "replica"], ["ledger", "store"]):
+        flags = ["--data-dir", directory] if command == ["up"] else ["--index=1", "-c", directory]
+        result = await run_rollex(*command, *flags, exit_code=2)
+
+        assert BARRIER_COMMIT in result.stderr
+        assert "rollex ledger prepare-upgrade" in result.stderr
+        assert read_files(directory) == files
+
+
+@pytest.mark.parametrize("release", ["0.4.0"])
+async def test_node_that_missed_the_barrier_recovers_with_its_own_store(directory, expected):
+    prepare_nodes(directory, "ledger-[01]")
+    shutil.rmtree(directory / "data" / "ledger-2" / "replica")
+    async with LocalCluster(directory) as cluster:
+
+        async def are_all_nodes_in_service():
+            nodes = await cluster.ledger.get_node_statuses()
+            return all(node and node.waiting_reason is None for node in nodes)
+
+        await poll_until(are_all_nodes_in_service)
+        await cluster.stop_process("ledger-0")
+        await check_directory(cluster, expected)
+
+
+def test_documents_name_the_commit_of_the_barrier_release():
+    for name in ("CHANGELOG.md", "docs/operations.md"):
+        assert BARRIER_COMMIT in (Path(__file__).parents[3] / name).read_text(encoding="utf-8")
+
+
+@each_release
+async def test_backup_restores_whole_without_a_barrier(directory, expected):
+    shutil.rmtree(directory / "data")
+    config, flags = load_config(directory / "rollex.toml"), []
+    for cell_index in range(len(config.list_cells())):
+        arguments = directory / "backup.tar", "--index=0", "--config", directory, *flags
+        result = await run_rollex("backup", "restore", *arguments, f"--cell={cell_index}")
+        flags = flags or re.findall(r"--run-id=\w+", result.stdout)[:1]
+    async with LocalCluster(directory) as cluster:
+        await check_records(directory, expected)
+        await start_worker(cluster, "upgraded", "ana")
+        assert len(await train_steps(cluster.config_path, 1)) == config.run.min_batch_samples

@@ -216,16 +216,6 @@ def test_damaged_file_gives_the_whole_state_or_one_that_is_not_current(data):
         assert repaired.is_current
 
 
-def test_log_of_format_1_is_continued(tmp_path, monkeypatch):
-    entries = create_entries(1, 5)
-    with monkeypatch.context() as patch:
-        patch.setattr(write_ahead_log, "_FORMAT_VERSION", 1)
-        perform_writes(tmp_path, create_write(1, entries[:3]))
-    perform_writes(tmp_path, create_write(4, entries[3:]))
-    state = load_state(tmp_path)
-    assert (state.entries, state.is_current) == (entries, True)
-
-
 @pytest.mark.parametrize("field_count", [5, 6])
 @pytest.mark.parametrize("is_synced", [True, False])
 def test_record_that_ends_in_zero_bytes_is_continued(tmp_path, field_count, is_synced):

@@ -5,6 +5,7 @@ import contextlib
 import os
 import signal
 from collections.abc import Mapping, Sequence
+from itertools import product
 from pathlib import Path
 from typing import Any, Self
 from urllib.parse import urlsplit
@@ -29,7 +30,8 @@ from rollex.cluster.local.ports import PortReservations
 from rollex.cluster.local.supervisor import ROLLEX_COMMAND, Process, Supervisor, signal_group
 from rollex.cluster.provisioning.directories import create_local_cluster
 from rollex.cluster.provisioning.keys import replace_manifest_key
-from rollex.cluster.roles import build_replica_options, build_store_marker
+from rollex.cluster.roles import REPLICA_DIRECTORY_NAME, build_replica_options, build_store_marker
+from rollex.cluster.upgrades import check_directory_is_prepared
 from rollex.protocol.blobs import REQUIRED_COPY_COUNT
 from rollex.protocol.errors import ConfigError, RollexError, UnavailableError
 from rollex.protocol.queries import GetStatus
@@ -285,6 +287,12 @@ class LocalCluster:
         cells = config.list_cells()
         if cell_count is not None and cell_count < len(cells):
             raise ConfigError(f"{self.directory} has {len(cells)} cells; none can be removed")
+
+        for cell_config, index in product(
+            map(config.select_cell, range(len(cells))), range(LEDGER_NODE_COUNT)
+        ):
+            directory = cell_config.get_node_directory(index) / REPLICA_DIRECTORY_NAME
+            check_directory_is_prepared(cell_config, directory, self.directory)
 
         if not (config.credentials_directory / Credential.MANIFEST_KEY).exists():
             # The directory is from before 0.5.0.

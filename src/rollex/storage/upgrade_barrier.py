@@ -1,0 +1,38 @@
+"""Recognizes a directory that 0.6.1 has prepared (journal/upgrade-barrier.md). It only reads."""
+
+from pathlib import Path
+
+from rollex.consensus.durability import Replay
+from rollex.protocol.errors import CorruptDataError
+from rollex.storage.disk import Disk
+from rollex.storage.snapshot_files import SnapshotFiles
+from rollex.storage.write_ahead_log import WriteAheadLog, has_earlier_format
+
+# Of the MessagePack array (5, state, True). A snapshot from before the barrier has two elements.
+_BARRIER_SNAPSHOT_PREFIX = b"\x93\x05"
+
+
+def needs_upgrade_barrier(directory: Path, cluster_id: bytes) -> bool:
+    """Return whether only an earlier release can bring the state in `directory` up to date."""
+    # A store checks while its replica runs, which may replace the earlier files meanwhile.
+    return (
+        has_earlier_format(directory)
+        and not _is_at_barrier(directory, cluster_id)
+        and has_earlier_format(directory)
+    )
+
+
+def _is_at_barrier(directory: Path, cluster_id: bytes) -> bool:
+    replay = Replay(None)
+    WriteAheadLog(directory, cluster_id, Disk()).replay_records(replay)
+    state = replay.build_state()
+    if any(entry.command for entry in state.entries):
+        return False
+    if not state.snapshot.chunk_count:
+        # The node never had a command.
+        return True
+    try:
+        chunk = SnapshotFiles(directory, Disk()).read_chunk(state.snapshot, 0)
+    except CorruptDataError:
+        return False
+    return chunk.startswith(_BARRIER_SNAPSHOT_PREFIX)
