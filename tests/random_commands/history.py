@@ -15,7 +15,7 @@ from rollex.protocol.blobs import Receipt, Upload
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.manifests import Artifact, StoredFile
 from rollex.protocol.messages import Commit, Demand, Refusal, Release
-from rollex.protocol.records import Checkpoint, Run, RunDescription
+from rollex.protocol.records import Checkpoint, DiskReservation, Run, RunDescription
 from rollex.protocol.run import AddedProblems, PluginSpec, ProblemSet, SamplingParameters
 from rollex.protocol.segments import Segment
 from rollex.protocol.settings import RetentionSettings, RunSettings, VerificationSettings
@@ -595,6 +595,9 @@ class History:
             self.submit_command(cell_index, c.ArchivePage(self.rng.choice(page_indexes), upload))
         elif self.draw_bool(0.2):
             self.submit_command(0, c.StageUploads(1, [self.create_upload("shared")]))
+        elif self.draw_bool(0.3):
+            sizes = DiskReservation(*self.rng.choices([0, 1000, 10**6], k=3))
+            self.submit_command(0, c.ReserveSpace(sizes, self.epoch))
         else:
             self.submit_command(0, c.EndStaging(1))
 

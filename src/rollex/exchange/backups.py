@@ -11,6 +11,7 @@ from rollex.exchange.cell.runs import end_work_in_flight
 from rollex.exchange.cell.state import CellState, Suspicion
 from rollex.exchange.cell.trust import forfeit_credit
 from rollex.exchange.clients import ClientTable
+from rollex.exchange.eviction import update_file_use
 from rollex.exchange.hosting import get_cell_update, report_cell, update_host_cell
 from rollex.exchange.root.artifacts import find_checkpoint_route, find_route, retain_artifacts
 from rollex.exchange.root.state import RootState
@@ -50,6 +51,7 @@ def reduce_to_backup(
             routes += find_route(root, version)
     root.audit_versions = list_audit_versions(cell)
     retain_artifacts(root, cell, {pinned.artifact for pinned in routes})
+    update_file_use(state)
 
 
 def list_suspected_samples(cell: CellState) -> list[Sample]:

@@ -111,6 +111,7 @@ class BlobTable(Struct, dict=True):
             if self.get_state(digest) is _DELETED:
                 times_ms.pop(digest, None)
                 times_ms[digest] = time_ms
+                self._record_change(digest, _DELETED)
 
     def pin(self, digest: bytes, size: int) -> None:
         """Keep the blob until `unpin` has been called once for every call of `pin`."""

@@ -1,63 +1,68 @@
-"""Keeps the root's files within `disk_limit_mb`, and refuses what cannot fit.
+"""Reserves space for the learner's publications, and refuses what cannot fit in `disk_limit_mb`.
 
-*Required* bytes are those that nothing releases while the run goes on. Other files are deleted
-before leases have to stop. See journal/bug-052-disk-limit-deadlock.md.
+See journal/disk-reservations.md.
 """
 
 import math
 
 from msgspec.structs import replace
 
-from rollex.exchange.cell import checkpoints
-from rollex.exchange.cell.admission import BLOB_SHARE_OF_DISK, get_blob_limit_bytes
-from rollex.exchange.cell.bans import set_evidence_route
+from rollex.exchange.cell import disk_space
+from rollex.exchange.eviction import count_slack_bytes, update_file_use
 from rollex.exchange.root import artifacts
 from rollex.exchange.root.cells import find_usable_cells
-from rollex.exchange.root.checkpoints import release_excess_checkpoints
-from rollex.exchange.root.evidence import release_excess_evidence
+from rollex.exchange.root.file_use import count_window_versions, get_reservation, measure_file_use
+from rollex.exchange.root.learner import check_epoch
 from rollex.exchange.root.state import PinnedArtifact, RootState
 from rollex.exchange.state import HOST_CELL_INDEX, State
-from rollex.exchange.uploads import count_upload_only_bytes, list_uploaded_blobs
+from rollex.exchange.uploads import FileUse, end_upload_stagings, list_uploaded_blobs
 from rollex.protocol.cells import CellReport
-from rollex.protocol.commands import CreateRun, Publication
+from rollex.protocol.commands import CreateRun, OpenSession, Publication, ReserveSpace
 from rollex.protocol.errors import Reason, RefusedError
-from rollex.protocol.limits import MAX_CHECKPOINT_SHARE_OF_DISK
+from rollex.protocol.limits import BLOB_SHARE_OF_DISK
 from rollex.protocol.queries import IsCheckpointDue
 from rollex.protocol.settings import RunSettings
 
-CHECKPOINT_SHARE_OF_DISK = 0.125
-_EVIDENCE_SHARE_OF_DISK = 0.25
-# Artifacts that no kept version needs stay only while everything but payloads fits in this share.
-_FILE_SHARE_OF_DISK = 0.5
-# An upload in progress may take this share of `disk_limit_mb` beyond BLOB_SHARE_OF_DISK.
-_UPLOAD_SHARE_OF_DISK = 0.06
-# Checkpoint 0 often lacks the optimizer's state, which for Adam triples its size.
-_INITIAL_CHECKPOINT_GROWTH_FACTOR = 4
+
+def reserve_space(state: State, command: ReserveSpace) -> None:
+    root = state.root
+    if command.new_run_settings is None:
+        check_epoch(root, command.epoch)
+        reservation = command.reservation.merge_sizes(root.reservation)
+        _check_reservation(state, replace(root, reservation=reservation))
+        root.reservation = reservation
+        update_file_use(state)
+    elif root.run is None:
+        _check_files(
+            state, RootState(settings=command.new_run_settings, reservation=command.reservation)
+        )
+        # An interrupted creation had no session whose successor would release its uploads.
+        end_upload_stagings(state.cell)
 
 
-def check_new_run(command: CreateRun) -> None:
+def check_new_run(state: State, command: CreateRun) -> None:
     root = RootState(run=command.run, settings=command.settings)
-    root = _preview_publication(root, command.publication)
-    required_bytes = _count_file_bytes(root) + _estimate_upload_reserve(root)
-    _check_required_bytes(command.settings, required_bytes, HOST_CELL_INDEX)
+    _check_files(state, _preview_publication(root, command.publication))
 
 
-def check_new_settings(state: State, settings: RunSettings) -> None:
-    """Refuse a lowered limit that is too small, before it deletes anything."""
-    limit_mb = settings.retention.disk_limit_mb or math.inf
-    if limit_mb < (state.root.settings.retention.disk_limit_mb or math.inf):
-        root = replace(state.root, settings=settings, kept_checkpoints=[])
-        _check_required_bytes(settings, _count_required_bytes(state, root), HOST_CELL_INDEX)
+def check_new_session(state: State, command: OpenSession) -> None:
+    """Refuse a limit that is too small before it evicts anything."""
+    root = replace(state.root, settings=command.settings, reservation=command.reservation)
+    artifacts.raise_min_versions(root)
+    _check_reservation(state, root)
 
 
 def check_publication(state: State, publication: Publication) -> None:
     """Refuse a version after which no step would fit in one of the cells."""
-    root = state.root
+    root, cell = state.root, state.cell
     if root.settings.retention.disk_limit_mb is None:
         return
-    required_bytes = _count_required_bytes(state, _preview_publication(root, publication))
+    files = _check_files(state, _preview_publication(root, publication))
+    for index, remote in find_usable_cells(root, cell.time_ms).items():
+        if remote.report.disk_use:
+            _check_required_bytes(root.settings, remote.report.disk_use.required_bytes, index)
     if publication.checkpoint is None and (
-        required_bytes > get_blob_limit_bytes(state.cell)
+        disk_space.is_checkpoint_required(cell, files.route_bytes, _count_added_bytes(state, files))
         or any(r.disk_use and r.disk_use.is_checkpoint_required for r in _list_reports(root))
     ):
         raise RefusedError(
@@ -66,70 +71,19 @@ def check_publication(state: State, publication: Publication) -> None:
             "run.retention.disk_limit_mb: the batches and weights that the last checkpoint needs "
             "leave no space for another step; see LearnerClient.is_checkpoint_due",
         )
-    _check_required_bytes(root.settings, required_bytes, HOST_CELL_INDEX)
-    for index, cell in find_usable_cells(root, state.cell.time_ms).items():
-        if cell.report.disk_use:
-            _check_required_bytes(root.settings, cell.report.disk_use.required_bytes, index)
 
 
 def is_checkpoint_due(state: State, _query: IsCheckpointDue) -> bool:
     root = state.root
-    # The next version adds a delta, and a snapshot may arrive in the background at any time.
-    latest = {pinned.artifact.base_version is None: pinned for pinned in root.artifacts}
-    artifact_bytes = sum(pinned.artifact.file.size for pinned in latest.values())
-    artifact_bytes += state.cell.growth_reserve_bytes
-    route_bytes = sum(p.artifact.file.size for p in artifacts.list_checkpoint_only_artifacts(root))
-    return checkpoints.is_checkpoint_due(state.cell, artifact_bytes, route_bytes) or any(
+    if root.settings.retention.disk_limit_mb is None:
+        return False
+    files = measure_file_use(
+        _preview_publication(root, Publication(root.version + 1, b"", [], None, [], {}))
+    )
+    added_bytes = _count_added_bytes(state, files) + get_reservation(root).delta_bytes
+    return disk_space.is_checkpoint_due(state.cell, files.route_bytes, added_bytes) or any(
         report.is_checkpoint_due for report in _list_reports(root)
     )
-
-
-def release_excess_files(state: State) -> None:
-    """Apply the limits to kept checkpoints, to evidence and to artifacts that no version needs."""
-    root, limit_bytes = state.root, get_blob_limit_bytes(state.cell)
-    _update_reserves(state)
-    release_excess_checkpoints(root, state.cell, limit_bytes * CHECKPOINT_SHARE_OF_DISK)
-    limit_evidence(state)
-    if limit_bytes == math.inf:
-        return
-    required = artifacts.find_required_artifacts(root)
-    optional = [pinned for pinned in root.artifacts if pinned.artifact not in required]
-    used_bytes = _count_required_bytes(state, root, *root.evidence_artifacts.values())
-    for pinned in sorted(optional, key=lambda pinned: -pinned.artifact.version):
-        used_bytes += pinned.artifact.file.size
-        if used_bytes <= limit_bytes * _FILE_SHARE_OF_DISK:
-            required.add(pinned.artifact)
-    if len(required) < len(root.artifacts):
-        artifacts.retain_artifacts(root, state.cell, required)
-        root.revision += 1
-
-
-def update_staged_bytes(state: State) -> None:
-    """Call it when a staging has changed, so that the next checkpoint is not counted twice."""
-    root, cell = state.root, state.cell
-    cell.reserved_staged_bytes = 0
-    if cell.stagings and root.settings.retention.disk_limit_mb:
-        upload_bytes = sum(dict(root.checkpoint_blobs).values()) + _estimate_checkpoint_growth(root)
-        cell.reserved_staged_bytes = min(upload_bytes, count_upload_only_bytes(cell))
-
-
-def limit_evidence(state: State) -> None:
-    cell, root = state.cell, state.root
-    blob_limit_bytes = get_blob_limit_bytes(cell)
-    limit_bytes = min(
-        root.settings.retention.evidence_limit_mb * 1e6, blob_limit_bytes * _EVIDENCE_SHARE_OF_DISK
-    )
-    if (
-        root.evidence_artifacts
-        and blob_limit_bytes < math.inf
-        and blob_limit_bytes < _count_required_bytes(state, root, *root.evidence_artifacts.values())
-    ):
-        limit_bytes = min(
-            limit_bytes, max(0, blob_limit_bytes - _count_required_bytes(state, root))
-        )
-    for released in release_excess_evidence(root, cell, limit_bytes):
-        if released.cell_index == HOST_CELL_INDEX:
-            set_evidence_route(cell, released.ban_index, [])
 
 
 def _list_reports(root: RootState) -> list[CellReport]:
@@ -152,62 +106,48 @@ def _preview_publication(root: RootState, publication: Publication) -> RootState
     return preview
 
 
-def _count_required_bytes(state: State, root: RootState, *extra: PinnedArtifact) -> float:
-    cell_bytes = checkpoints.estimate_required_bytes(state.cell, root.settings)
-    return cell_bytes + _count_file_bytes(root, *extra) + _estimate_upload_reserve(root)
+def _count_added_bytes(state: State, files: FileUse) -> int:
+    return files.count_needed_bytes() - state.cell.file_use.count_needed_bytes()
 
 
-def _estimate_upload_reserve(root: RootState, growth_bytes: int = 0) -> int:
-    """A checkpoint is on disk before its commit releases the previous one."""
-    if (limit_mb := root.settings.retention.disk_limit_mb) is None:
-        return 0
-    upload_bytes = sum(dict(root.checkpoint_blobs).values()) + growth_bytes
-    return max(0, upload_bytes - int(limit_mb * 1e6 * _UPLOAD_SHARE_OF_DISK))
+def _check_reservation(state: State, root: RootState) -> None:
+    """No sample is evicted, so a larger file must fit beside those that the cell has."""
+    if root.settings.retention.disk_limit_mb is None:
+        return
+    cell, files = state.cell, _check_files(state, root)
+    if cell.settings.retention.disk_limit_mb is None:
+        return
+    # The first checkpoint of a new size releases the sealed batches before the second is uploaded.
+    added_bytes = _count_added_bytes(state, files)
+    sizes = [get_reservation(each).checkpoint_bytes or 0 for each in (root, state.root)]
+    added_bytes -= int(min(disk_space.estimate_sealed_bytes(cell), max(0, sizes[0] - sizes[1])))
+    if added_bytes > count_slack_bytes(root.settings):
+        free_bytes = disk_space.count_available_bytes(cell) + disk_space.count_evictable_bytes(cell)
+        used_bytes = disk_space.get_blob_limit_bytes(cell.settings) - free_bytes
+        _check_required_bytes(root.settings, used_bytes + added_bytes, HOST_CELL_INDEX)
 
 
-def _estimate_checkpoint_growth(root: RootState) -> int:
-    limit_mb = root.settings.retention.disk_limit_mb
-    if limit_mb is None or root.checkpoint is None or root.checkpoint.version > 0:
-        return 0
-    # Equal chunks, such as an optimizer's zeros, are stored once and will then differ.
-    grown_bytes = min(
-        _INITIAL_CHECKPOINT_GROWTH_FACTOR * sum(size for _, size in root.checkpoint_blobs),
-        int(limit_mb * 1e6 * MAX_CHECKPOINT_SHARE_OF_DISK),
-    )
-    return max(0, grown_bytes - sum(dict(root.checkpoint_blobs).values()))
+def _check_files(state: State, root: RootState) -> FileUse:
+    """Refuse unless the files of `root` and one step fit after a checkpoint."""
+    files, reservation = measure_file_use(root), get_reservation(root)
+    cell_bytes = disk_space.estimate_required_bytes(state.cell, root.settings)
+    # The size in the error also holds the deltas that will accumulate until the next snapshot.
+    delta_count = count_window_versions(root) + reservation.snapshot_interval
+    delta_count -= sum(a.base_version is not None for a in artifacts.find_window_artifacts(root))
+    required_bytes = cell_bytes + files.required_bytes + files.reserved_bytes
+    margin_bytes = max(0, delta_count) * reservation.delta_bytes
+    _check_required_bytes(root.settings, required_bytes, HOST_CELL_INDEX, margin_bytes)
+    return files
 
 
-def _update_reserves(state: State) -> None:
-    """Unconsumed samples outlast a grown checkpoint, so they must leave room for two of them."""
-    root, cell = state.root, state.cell
-    total_bytes = _estimate_upload_reserve(root, 2 * _estimate_checkpoint_growth(root))
-    cell.upload_reserve_bytes = _estimate_upload_reserve(root)
-    cell.growth_reserve_bytes = total_bytes - cell.upload_reserve_bytes
-    update_staged_bytes(state)
-
-
-def _count_file_bytes(root: RootState, *extra: PinnedArtifact) -> int:
-    """Count the problems, the checkpoints, the required artifacts and `extra`."""
-    run, _ = root.get_run()
-    problem_files = {run.problems, run.description.problems}
-    problem_files.update(*((added.problems, added.prompts) for added in run.list_additions()))
-    required = artifacts.find_required_artifacts(root)
-    sizes = dict(root.checkpoint_blobs)
-    for pinned in (*(each for each in root.artifacts if each.artifact in required), *extra):
-        sizes.update(pinned.blobs)
-    for kept in root.kept_checkpoints:
-        sizes.update(kept.blobs)
-    return sum(sizes.values()) + sum(file.size for file in problem_files)
-
-
-def _check_required_bytes(settings: RunSettings, required_bytes: float, cell_index: int) -> None:
-    limit_mb = settings.retention.disk_limit_mb
-    required_mb = required_bytes / BLOB_SHARE_OF_DISK / 1e6
-    if limit_mb is not None and required_mb > limit_mb:
+def _check_required_bytes(
+    settings: RunSettings, required_bytes: float, cell_index: int, margin_bytes: int = 0
+) -> None:
+    if required_bytes > disk_space.get_blob_limit_bytes(settings) + count_slack_bytes(settings):
+        required_mb = math.ceil((required_bytes + margin_bytes) / BLOB_SHARE_OF_DISK / 1e6)
         raise RefusedError(
             Reason.CONFLICT,
-            f"run.retention.disk_limit_mb is {limit_mb:g}, but cell {cell_index} needs at least "
-            f"{math.ceil(required_mb)} MB for weights, checkpoints including the next, problems, "
-            "sample records and one step's samples; raise it with a margin for growth, and "
-            "restart the learner",
+            f"run.retention.disk_limit_mb is {settings.retention.disk_limit_mb:g}, but cell "
+            f"{cell_index} needs at least {required_mb} MB for weights, two checkpoints, problems, "
+            "sample records and samples; raise it with a margin, and restart the learner",
         )

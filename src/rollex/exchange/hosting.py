@@ -2,14 +2,13 @@
 
 from itertools import islice
 
-from rollex.exchange import disk_limit, uploads
-from rollex.exchange.cell import accounts, checkpoints, claims, ticks
-from rollex.exchange.cell.admission import get_blob_limit_bytes
+from rollex.exchange import disk_limit, eviction, uploads
+from rollex.exchange.cell import accounts, claims, ticks
 from rollex.exchange.cell.attempts import list_suspected_batch_ids
 from rollex.exchange.cell.audit_retention import list_audit_versions
 from rollex.exchange.cell.bans import set_evidence_route
 from rollex.exchange.cell.batches import prepare_batch
-from rollex.exchange.cell.evidence import limit_evidence_payloads
+from rollex.exchange.cell.disk_space import count_evidence_payloads
 from rollex.exchange.cell.following import follow_root
 from rollex.exchange.moves import finish_moves
 from rollex.exchange.root import backups, cells, invites, learner, versions
@@ -67,22 +66,22 @@ from rollex.protocol.records import Account
 
 def create_run(state: State, command: CreateRun) -> None:
     if state.root.run is None and command.publication.checkpoint:
-        disk_limit.check_new_run(command)
+        disk_limit.check_new_run(state, command)
     versions.create_run(state.root, state.cell, command)
     update_host_cell(state)
+    eviction.update_file_use(state)
 
 
 def open_session(state: State, command: OpenSession) -> Resumption:
     is_new = command.token not in state.root.learner_tokens
     if is_new:
         cells.check_no_cell_is_ahead(state.root)
-        disk_limit.check_new_settings(state, command.settings)
+        disk_limit.check_new_session(state, command)
     resumption = learner.open_session(state.root, state.cell, command)
     if is_new:
         uploads.end_upload_stagings(state.cell)
     update_step_phase(state.root)
-    update_host_cell(state)
-    disk_limit.release_excess_files(state)
+    _follow_files(state)
     return resumption
 
 
@@ -136,35 +135,35 @@ def _check_ban_counts(state: State, command: CommitBatch) -> None:
 
 def publish_version(state: State, command: PublishVersion) -> None:
     if versions.check_new_version(state.root, state.cell, command):
-        checkpoints.check_disk_space(state.cell, command.publication)
         cells.check_no_cell_is_ahead(state.root)
         disk_limit.check_publication(state, command.publication)
         record_step_size(state.root)
         state.root.audit_versions = list_audit_versions(state.cell)
         versions.apply_publication(state.root, state.cell, command.publication)
-        _follow_publication(state)
+        _follow_files(state)
 
 
 def add_checkpoint(state: State, command: AddCheckpoint) -> None:
     versions.add_checkpoint(state.root, state.cell, command)
-    _follow_publication(state)
-
-
-def _follow_publication(state: State) -> None:
-    update_host_cell(state)
-    limit_bytes = get_blob_limit_bytes(state.cell) * disk_limit.CHECKPOINT_SHARE_OF_DISK
-    rotate_checkpoints(state.root, state.cell, limit_bytes)
-    disk_limit.release_excess_files(state)
+    _follow_files(state)
 
 
 def add_snapshot(state: State, command: AddSnapshot) -> None:
     versions.add_snapshot(state.root, state.cell, command)
-    disk_limit.release_excess_files(state)
+    _follow_files(state)
+
+
+def _follow_files(state: State) -> None:
+    update_host_cell(state)
+    rotate_checkpoints(state.root, state.cell)
+    eviction.limit_evidence(state)
+    eviction.update_file_use(state)
+    eviction.evict_files(state)
 
 
 def end_staging(state: State, command: EndStaging) -> None:
     uploads.end_staging(state.cell, command)
-    disk_limit.update_staged_bytes(state)
+    eviction.update_file_use(state)
 
 
 def update_host_cell(state: State) -> None:
@@ -223,15 +222,16 @@ def report_cell(state: State, command: ReportCell) -> None:
         return
     for ban_index, sample in cells.record_report(state.root, command, state.cell.time_ms).items():
         keep_evidence_weights(state.root, state.cell, command.report.cell_index, ban_index, sample)
-        disk_limit.limit_evidence(state)
+        eviction.limit_evidence(state)
 
 
 def apply_tick(state: State, command: Tick) -> bool:
     staging_count = len(state.cell.stagings)
     has_more_work = ticks.apply_tick(state.cell, command)
     if len(state.cell.stagings) < staging_count:
-        disk_limit.update_staged_bytes(state)
-    has_more_work |= limit_evidence_payloads(state.cell, command.limit)
+        eviction.update_file_use(state)
+    has_more_work |= count_evidence_payloads(state.cell, command.limit)
+    eviction.evict_files(state)
     finish_moves(state)
     return has_more_work
 
@@ -287,7 +287,7 @@ def keep_evidence(state: State, ban_index: int) -> None:
         return
     route = keep_evidence_weights(root, cell, HOST_CELL_INDEX, ban_index, evidence.sample)
     set_evidence_route(cell, ban_index, route)
-    disk_limit.limit_evidence(state)
+    eviction.limit_evidence(state)
 
 
 def get_run_view(state: State, _query: GetRun) -> RunView | None:

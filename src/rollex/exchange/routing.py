@@ -172,6 +172,7 @@ _HOST_HANDLERS: _Handlers[State] = {
     commands.FollowRoot: lambda state, command: runs.follow_series(state, command.update),
     commands.CreateRun: hosting.create_run,
     commands.OpenSession: hosting.open_session,
+    commands.ReserveSpace: disk_limit.reserve_space,
     commands.ChangeTask: task_changes.change_task,
     commands.AddProblemSet: task_changes.add_problem_set,
     commands.SetProblemWeights: task_changes.set_problem_weights,

@@ -3,10 +3,10 @@
 from rollex.exchange.cell.assignments import compute_stall_timeout_ms, find_pending_rescore
 from rollex.exchange.cell.attempts import list_suspected_batch_ids
 from rollex.exchange.cell.audit_retention import is_audit_running, list_audit_versions
-from rollex.exchange.cell.checkpoints import describe_disk_use
+from rollex.exchange.cell.disk_space import describe_disk_use
 from rollex.exchange.cell.runs import end_cell_run
 from rollex.exchange.cell.updates import apply_update, check_update, get_progress
-from rollex.exchange.disk_limit import update_staged_bytes
+from rollex.exchange.eviction import update_file_use
 from rollex.exchange.root import backups, checkpoints
 from rollex.exchange.root.learner import list_ended_tokens
 from rollex.exchange.root.state import RemoteCell, RootState
@@ -101,7 +101,8 @@ def stage_files(state: State, command: StageUploads) -> None:
     if command.restart_point is None:
         blobs = checkpoints.list_artifact_blobs(state.root, command.artifacts)
         stage_uploads(state.cell, command, blobs)
-        update_staged_bytes(state)
+        if command.uploads:
+            update_file_use(state)
     elif kept := checkpoints.find_checkpoint(state.root, command.restart_point):
         stage_uploads(state.cell, command, kept.blobs)
         state.cell.stagings[command.staging_id].restart_point = kept.point

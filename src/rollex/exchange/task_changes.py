@@ -6,6 +6,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
+from rollex.exchange.eviction import update_file_use
 from rollex.exchange.hosting import update_host_cell
 from rollex.exchange.root.idempotency import find_first_result, record_call
 from rollex.exchange.root.learner import check_epoch
@@ -78,6 +79,7 @@ def add_problem_set(state: State, command: AddProblemSet) -> None:
     problem_count = run.problem_count + new_set.problem_count
     root.run = replace(run, problem_count=problem_count, problem_sets=(*sets, new_set))
     _update_schedule(state, root.task_schedule.changes, 0)
+    update_file_use(state)
 
 
 def set_problem_weights(state: State, command: SetProblemWeights) -> CallResult:

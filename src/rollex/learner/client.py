@@ -134,21 +134,34 @@ class LearnerClient(LoopOwner):
 
     @run_on_own_loop
     async def open_session(
-        self, create_initial_state: Callable[[], TrainerState] | None, rank: Rank | None = None
+        self,
+        create_initial_state: Callable[[], TrainerState] | None,
+        rank: Rank | None = None,
+        *,
+        max_checkpoint_mb: float | None = None,
+        max_delta_mb: float = 0,
     ) -> ResumePoint:
         """Fence earlier learners and return the last checkpoint. Other ranks wait for rank 0.
 
         `create_initial_state` runs in a thread, only on rank 0 and only if the run is new. Its
-        result is version 0 and must have a checkpoint.
+        result is version 0 and must have a checkpoint. Under `disk_limit_mb`, space is reserved for
+        files of `max_checkpoint_mb` and `max_delta_mb`, or for the session's largest so far.
         """
+        for name, size_mb in {"checkpoint": max_checkpoint_mb, "delta": max_delta_mb}.items():
+            if not 0 <= (size_mb or 0) <= 1e12:
+                raise ConfigError(f"max_{name}_mb is {size_mb}; expected 0 to 1e12")
         await self.close()
+        checkpoint_bytes = None if max_checkpoint_mb is None else int(max_checkpoint_mb * 1e6)
+        reservation = self._publisher.declare_sizes(checkpoint_bytes, int(max_delta_mb * 1e6))
         self._rank = rank or Rank(0, 1, secrets.randbits(63))
         if self.settings.min_batch_samples < self._rank.count:
             raise ConfigError(
                 f"run.min_batch_samples is {self.settings.min_batch_samples}, which is less than "
                 f"one sample for each of {self._rank.count} ranks"
             )
-        enter = partial(enter_session, self._ledger, self.settings, self._rank, len(self._cells))
+        enter = partial(
+            enter_session, self._ledger, self.settings, self._rank, len(self._cells), reservation
+        )
         if self._rank.index == 0:
             view = await self._load_run(create_initial_state)
             resumption = await enter()

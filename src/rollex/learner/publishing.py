@@ -2,10 +2,10 @@
 
 import asyncio
 import logging
-import math
 import secrets
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable
 from functools import cached_property, partial
+from typing import Any
 
 from msgspec import Struct
 
@@ -21,22 +21,21 @@ from rollex.protocol.blobs import Upload, compute_digest
 from rollex.protocol.commands import (
     AddCheckpoint,
     AddSnapshot,
+    Command,
     CreateRun,
     Publication,
     PublishVersion,
+    ReserveSpace,
     StoredArtifact,
 )
 from rollex.protocol.errors import Reason, RefusedError, RollexError
-from rollex.protocol.limits import MAX_CHECKPOINT_SHARE_OF_DISK
 from rollex.protocol.manifests import Manifest, Weights
-from rollex.protocol.records import Checkpoint, RestartPoint, Run, RunDescription
+from rollex.protocol.records import Checkpoint, DiskReservation, RestartPoint, Run, RunDescription
 from rollex.protocol.run import PluginSpec, Problem, encode_problems
 from rollex.protocol.settings import RunSettings
 from rollex.weights.files import store_file
 from rollex.weights.parallel import Buffer
 from rollex.weights.publisher import load_weights, store_delta, store_snapshot
-
-_UNSTAGED_SHARE_OF_DISK = 0.01
 
 logger = logging.getLogger(__name__)
 
@@ -63,6 +62,13 @@ class Publisher:
         self._snapshot_version = 0
         self._snapshot_task: asyncio.Task[None] | None = None
         self._policy_spec = policy
+        self.declare_sizes(None, 0)
+
+    def declare_sizes(self, checkpoint_bytes: int | None, delta_bytes: int) -> DiskReservation:
+        """Return the reservation of a new session, which its larger files then raise."""
+        interval = self._options.snapshot_every_versions
+        self._reservation = DiskReservation(checkpoint_bytes, 0, delta_bytes, interval)
+        return self._reservation
 
     async def create_run(
         self,
@@ -79,6 +85,9 @@ class Publisher:
         sets = await asyncio.to_thread(describe_problem_sets, settings.environment, problems)
         set_sizes = [problem_set.problem_count for problem_set in sets]
         cases = await create_scoring_cases(settings.environment, problems, set_sizes)
+        sizes = self._reservation.merge_sizes(_measure_files(weights, initial.checkpoint))
+        if settings.retention.disk_limit_mb:
+            await self._ledger.submit(ReserveSpace(sizes, new_run_settings=settings))
 
         async def build_command(uploader: Uploader) -> CreateRun:
             public_file, private_file, uploads = await store_problems(
@@ -94,23 +103,27 @@ class Publisher:
             )
             problems_hash = compute_digest(encode_problems(problems))
             run = Run(description, private_file, problems_hash, len(problems), sets, cases)
-            publication = await self._store_version(uploader, None, weights, initial)
+            publication = await self._store_version(
+                uploader, self._store_snapshot(uploader, weights), weights, initial
+            )
             return CreateRun(run, uploads, settings, secrets.token_bytes(32), publication, start)
 
-        await submit_with_uploads(self._ledger, self._blobs, build_command)
+        await self._submit_with_uploads(build_command)
         return weights
 
     async def publish_version(
         self, epoch: int, seal_count: int, base: Weights, weights: Weights, state: TrainerState
     ) -> None:
         await asyncio.to_thread(self._check_weights, weights)
+        await self._reserve_space(epoch, _measure_files(weights, state.checkpoint))
 
         async def build_command(uploader: Uploader) -> PublishVersion:
+            delta = self._store_delta(uploader, epoch, base, weights)
             return PublishVersion(
-                epoch, seal_count, await self._store_version(uploader, base, weights, state)
+                epoch, seal_count, await self._store_version(uploader, delta, weights, state)
             )
 
-        await submit_with_uploads(self._ledger, self._blobs, build_command)
+        await self._submit_with_uploads(build_command)
 
         is_due = weights.version - self._snapshot_version >= self._options.snapshot_every_versions
         if is_due and (self._snapshot_task is None or self._snapshot_task.done()):
@@ -120,20 +133,21 @@ class Publisher:
         self, epoch: int, weights: Weights, content: Buffer | ExternalCheckpoint
     ) -> None:
         """Commit a checkpoint of a published version, with its weights if those are deleted."""
+        await self._reserve_space(epoch, _measure_files(weights, content))
 
         async def build_command(uploader: Uploader, has_snapshot: bool = False) -> AddCheckpoint:
             checkpoint, uploads = await self._store_checkpoint(uploader, weights.version, content)
             assert checkpoint is not None
-            snapshot = await self._store_artifact(uploader, None, weights) if has_snapshot else None
+            snapshot = await self._store_snapshot(uploader, weights) if has_snapshot else None
             return AddCheckpoint(epoch, checkpoint, uploads, snapshot)
 
         try:
-            await submit_with_uploads(self._ledger, self._blobs, build_command)
+            await self._submit_with_uploads(build_command)
         except RefusedError as error:
             if error.reason is not Reason.NOT_FOUND:
                 raise
             build_with_snapshot = partial(build_command, has_snapshot=True)
-            await submit_with_uploads(self._ledger, self._blobs, build_with_snapshot)
+            await self._submit_with_uploads(build_with_snapshot)
 
     async def check_fingerprint(self, expected: bytes) -> None:
         fingerprint = await asyncio.to_thread(lambda: self._policy.compute_fingerprint())
@@ -156,10 +170,10 @@ class Publisher:
 
     async def _add_snapshot(self, epoch: int, weights: Weights) -> None:
         async def build_command(uploader: Uploader) -> AddSnapshot:
-            return AddSnapshot(epoch, await self._store_artifact(uploader, None, weights))
+            return AddSnapshot(epoch, await self._store_snapshot(uploader, weights))
 
         try:
-            await submit_with_uploads(self._ledger, self._blobs, build_command)
+            await self._submit_with_uploads(build_command)
             self._snapshot_version = weights.version
         except RollexError as error:
             logger.warning("no snapshot of version %d: %s", weights.version, error)
@@ -173,10 +187,14 @@ class Publisher:
             self._policy.check_weights(weights)
 
     async def _store_version(
-        self, uploader: Uploader, base: Weights | None, weights: Weights, state: TrainerState
+        self,
+        uploader: Uploader,
+        upload: Awaitable[StoredArtifact],
+        weights: Weights,
+        state: TrainerState,
     ) -> Publication:
         artifact, (checkpoint, uploads) = await asyncio.gather(
-            self._store_artifact(uploader, base, weights),
+            upload,
             self._store_checkpoint(uploader, weights.version, state.checkpoint),
         )
         metrics = {name: float(value) for name, value in state.metrics.items()}
@@ -184,13 +202,38 @@ class Publisher:
             weights.version, weights.weights_hash, [artifact], checkpoint, uploads, metrics
         )
 
-    async def _store_artifact(
-        self, uploader: Uploader, base: Weights | None, weights: Weights
-    ) -> StoredArtifact:
+    async def _store_snapshot(self, uploader: Uploader, weights: Weights) -> StoredArtifact:
         put, scale = uploader.put_public, self._options.byte_scale
-        if base is None:
-            return StoredArtifact(*await store_snapshot(put, weights, byte_scale=scale))
-        return StoredArtifact(*await store_delta(put, base, weights, byte_scale=scale))
+        return StoredArtifact(*await store_snapshot(put, weights, byte_scale=scale))
+
+    async def _store_delta(
+        self, uploader: Uploader, epoch: int, base: Weights, weights: Weights
+    ) -> StoredArtifact:
+        stored = await store_delta(
+            uploader.put_public,
+            base,
+            weights,
+            byte_scale=self._options.byte_scale,
+            reserve_bytes=lambda size: self._reserve_space(
+                epoch, DiskReservation(delta_bytes=size)
+            ),
+        )
+        return StoredArtifact(*stored)
+
+    async def _reserve_space(self, epoch: int, sizes: DiskReservation) -> None:
+        """Declare a file that exceeds the reservation, which could otherwise fill the disks."""
+        reservation = self._reservation.merge_sizes(sizes)
+        if self._get_disk_limit_mb() and reservation != self._reservation:
+            await self._ledger.submit(ReserveSpace(reservation, epoch))
+            self._reservation = reservation
+
+    async def _submit_with_uploads(
+        self, build_command: Callable[[Uploader], Awaitable[Command[Any]]]
+    ) -> None:
+        is_announced = self._get_disk_limit_mb() is not None
+        await submit_with_uploads(
+            self._ledger, self._blobs, build_command, is_announced=is_announced
+        )
 
     async def _store_checkpoint(
         self, uploader: Uploader, version: int, checkpoint: Buffer | ExternalCheckpoint | None
@@ -201,26 +244,13 @@ class Publisher:
             return Checkpoint(version, checkpoint.digest, checkpoint.uri), []
         # A view's length and slices count its elements, which need not be bytes.
         data = checkpoint.tobytes() if isinstance(checkpoint, memoryview) else checkpoint
-        limit_mb = self._get_disk_limit_mb()
-        _check_checkpoint_size(limit_mb, len(data))
-        # After an interruption, the put in flight stays on the disks until its receipts expire.
-        max_put_bytes = (limit_mb or math.inf) * 1e6 * _UNSTAGED_SHARE_OF_DISK
-
-        async def put_chunks(chunks: Sequence[bytes]) -> Upload:
-            await uploader.limit_unstaged_bytes(max_put_bytes / 2)
-            return await uploader.put_private(chunks)
-
-        file, uploads = await store_file(put_chunks, data, max_put_bytes=max_put_bytes)
+        file, uploads = await store_file(uploader.put_private, data)
         return Checkpoint(version, file.index_digest, file), uploads
 
 
-def _check_checkpoint_size(limit_mb: float | None, checkpoint_bytes: int) -> None:
-    """The ledger checks only finished uploads, and this one could fill the disks first."""
-    required_mb = checkpoint_bytes / MAX_CHECKPOINT_SHARE_OF_DISK / 1e6
-    if limit_mb is not None and required_mb > limit_mb:
-        raise RefusedError(
-            Reason.CONFLICT,
-            f"run.retention.disk_limit_mb is {limit_mb:g}, but cell 0 needs at least "
-            f"{math.ceil(required_mb)} MB for two checkpoints alone; raise it with a margin for "
-            "weights and samples, and restart the learner",
-        )
+def _measure_files(
+    weights: Weights, checkpoint: Buffer | ExternalCheckpoint | None
+) -> DiskReservation:
+    if checkpoint is None or isinstance(checkpoint, ExternalCheckpoint):
+        return DiskReservation(None, len(weights.buffer))
+    return DiskReservation(memoryview(checkpoint).nbytes, len(weights.buffer))

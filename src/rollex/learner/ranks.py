@@ -10,6 +10,7 @@ from rollex.protocol.batches import StepPhase
 from rollex.protocol.commands import JoinSession, OpenSession, Resumption
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import GetRun, GetStepPhase, RunView
+from rollex.protocol.records import DiskReservation
 from rollex.protocol.settings import RunSettings
 
 logger = logging.getLogger(__name__)
@@ -34,12 +35,16 @@ async def check_run(ledger: LedgerClient, view: RunView) -> None:
 
 
 async def enter_session(
-    ledger: LedgerClient, settings: RunSettings, rank: Rank, cell_count: int
+    ledger: LedgerClient,
+    settings: RunSettings,
+    rank: Rank,
+    cell_count: int,
+    reservation: DiskReservation,
 ) -> Resumption:
     nonce = secrets.randbits(63)
     if rank.index == 0:
         return await ledger.submit(
-            OpenSession(rank.session_token, settings, rank.count, nonce, cell_count)
+            OpenSession(rank.session_token, settings, rank.count, nonce, cell_count, reservation)
         )
     command = JoinSession(rank.session_token, rank.index, rank.count, nonce, cell_count)
     while True:

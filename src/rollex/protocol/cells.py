@@ -31,7 +31,7 @@ LOST_VERSIONS_PROBLEM = (
 )
 
 # Stale versions whose weights are kept, so that audits which are already drawn can finish.
-_AUDIT_GRACE_VERSIONS = 4
+AUDIT_GRACE_VERSIONS = 4
 
 
 class RunSeries(Struct, frozen=True, array_like=True):
@@ -194,7 +194,7 @@ def get_sample_cell_index(sample_id: int) -> int:
 
 
 def get_oldest_kept_version(min_context_version: int) -> int:
-    return max(0, min_context_version - _AUDIT_GRACE_VERSIONS)
+    return max(0, min_context_version - AUDIT_GRACE_VERSIONS)
 
 
 def select_top_counts(*token_counts: Iterable[int]) -> list[int]:

@@ -29,7 +29,15 @@ from rollex.protocol.limits import (
 )
 from rollex.protocol.manifests import Artifact
 from rollex.protocol.operations import Operation, OperationResult
-from rollex.protocol.records import Account, Ban, Checkpoint, Invite, RestartPoint, Run
+from rollex.protocol.records import (
+    Account,
+    Ban,
+    Checkpoint,
+    DiskReservation,
+    Invite,
+    RestartPoint,
+    Run,
+)
 from rollex.protocol.rewards import SetRewards
 from rollex.protocol.roles import Role
 from rollex.protocol.run import ProblemSet, Weight
@@ -307,6 +315,20 @@ class OpenSession(Command[Resumption]):
     rank_count: _RankCount = 1
     nonce: int = 0
     cell_count: int = 1
+    reservation: DiskReservation = DiskReservation()
+
+
+class ReserveSpace(Command[None]):
+    """Raises the session's reservation before an upload, or refuses with the limit that it needs.
+
+    With `new_run_settings` it precedes `CreateRun`, and only checks that such a run would fit.
+    """
+
+    role = Role.LEARNER
+
+    reservation: DiskReservation
+    epoch: int = 0
+    new_run_settings: RunSettings | None = None
 
 
 class JoinSession(Command[Resumption]):
@@ -515,6 +537,7 @@ class StageUploads(Command[None]):
     They are unpinned by `EndStaging`, or once `staging_id` is silent for a bulk receipt's lifetime.
     `artifacts` are pinned likewise, for a reader. It is refused if the root has released one.
     The same holds for `restart_point`, from which `EndRun` can start while the staging lasts.
+    `announced_digests` are about to be uploaded. The staging's end revokes their receipts.
     """
 
     role = Role.LEARNER
@@ -523,6 +546,7 @@ class StageUploads(Command[None]):
     uploads: list[Upload]
     artifacts: list[Artifact] = []
     restart_point: RestartPoint | None = None
+    announced_digests: list[Digest] = []
 
 
 class EndStaging(Command[None]):

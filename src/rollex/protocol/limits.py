@@ -26,8 +26,8 @@ MAX_NAME_LENGTH = 100
 MAX_BAN_DETAIL_LENGTH = 1000
 MAX_KEPT_BACKUP_COUNT = 10_000
 MAX_RELEASE_DETAIL_LENGTH = 200
-# Blobs and an upload may take 86% of `disk_limit_mb`, and must hold two checkpoints.
-MAX_CHECKPOINT_SHARE_OF_DISK = 0.43
+# The rest of `disk_limit_mb` is for the log, snapshots and garbage that awaits collection.
+BLOB_SHARE_OF_DISK = 0.8
 
 HEARTBEAT_INTERVAL_S = 8.0
 # The ledger reopens the tasks of a session that was silent for this long.

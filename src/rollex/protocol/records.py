@@ -2,10 +2,11 @@
 
 from enum import StrEnum
 from itertools import accumulate, pairwise, starmap
+from typing import Annotated
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
-from rollex.protocol.limits import Digest
+from rollex.protocol.limits import Digest, Natural
 from rollex.protocol.manifests import Artifact, Manifest, StoredFile
 from rollex.protocol.run import (
     AddedProblems,
@@ -62,6 +63,26 @@ class Checkpoint(Struct, frozen=True):
     version: int
     digest: Digest
     location: StoredFile | str
+
+
+class DiskReservation(Struct, frozen=True):
+    """The largest files that a learner's session will upload."""
+
+    # None until the size of a checkpoint after version 0's is known.
+    checkpoint_bytes: Natural | None = None
+    snapshot_bytes: Natural = 0
+    delta_bytes: Natural = 0
+    # The versions from one snapshot to the next.
+    snapshot_interval: Annotated[int, Meta(ge=1)] = 16
+
+    def merge_sizes(self, other: "DiskReservation") -> "DiskReservation":
+        sizes = (each.checkpoint_bytes for each in (self, other))
+        return DiskReservation(
+            max((size for size in sizes if size is not None), default=None),
+            max(self.snapshot_bytes, other.snapshot_bytes),
+            max(self.delta_bytes, other.delta_bytes),
+            self.snapshot_interval,
+        )
 
 
 class RestartPoint(Struct, frozen=True):

@@ -1,6 +1,5 @@
 """Stores a file of any size as chunk blobs plus an index blob, and reads it back."""
 
-import math
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import TypeAlias
@@ -21,14 +20,14 @@ MAX_PUT_BYTES = 16 * 1024 * 1024
 
 
 async def store_file(
-    put: PutBlobs, data: Buffer, *, byte_scale: float = 1.0, max_put_bytes: float = math.inf
+    put: PutBlobs, data: Buffer, *, byte_scale: float = 1.0
 ) -> tuple[StoredFile, list[Upload]]:
     """Store `data`. The uploads cover every chunk and the index; a small file takes one.
 
     `byte_scale` shrinks the chunks of a scaled-down model in proportion to its size.
     """
     chunk_size = choose_chunk_size(len(data), byte_scale)
-    batch_size = max(1, int(min(max_put_bytes, MAX_PUT_BYTES)) // chunk_size) * chunk_size
+    batch_size = max(1, MAX_PUT_BYTES // chunk_size) * chunk_size
     uploads: list[Upload] = []
     digests = bytearray()
     blobs: list[bytes] = []

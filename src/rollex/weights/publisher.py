@@ -2,6 +2,7 @@
 
 import mmap
 import tempfile
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 from rollex.protocol.blobs import Upload
@@ -34,12 +35,19 @@ async def load_weights(version: int, source: bytes | Path) -> Weights:
 
 
 async def store_delta(
-    put: PutBlobs, base: Weights, target: Weights, *, byte_scale: float = 1.0
+    put: PutBlobs,
+    base: Weights,
+    target: Weights,
+    *,
+    byte_scale: float = 1.0,
+    reserve_bytes: Callable[[int], Awaitable[None]] | None = None,
 ) -> tuple[Artifact, list[Upload]]:
     """Store the delta from `base` to `target`. `put` must store public blobs."""
     await _check_unmodified(base)
     delta = await run_by_size(len(target.buffer), lambda: _spool_delta(base, target))
     await _check_unmodified(target)
+    if reserve_bytes:
+        await reserve_bytes(len(delta))
     file, uploads = await store_file(put, delta, byte_scale=byte_scale)
     return Artifact(target.version, base.version, target.weights_hash, file), uploads
 

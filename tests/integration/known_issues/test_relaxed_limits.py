@@ -9,7 +9,6 @@ from rollex.protocol.settings import RetentionSettings, VerificationSettings
 from tests.support.exchange import Harness
 from tests.support.known_issues import mark_known_issue
 from tests.support.problems import requires_sandbox
-from tests.unit.exchange.test_disk_limit_progress import TOKEN_COUNT, create_limited_run
 
 FORGIVEN_OUTAGE = pytest.param(True, marks=mark_known_issue("an outage costs only the stake"))
 
@@ -50,30 +49,6 @@ def test_audit_that_cannot_run_forfeits_all_trust(is_outage):
 def test_samples_after_an_audit_that_cannot_run_are_reexecuted(is_outage):
     harness, leases = lose_weights_of_drawn_audit(is_outage)
     assert {lease.sample_id for lease in leases} <= harness.state.audits.keys()
-
-
-@pytest.mark.parametrize(
-    "ban_count", [6, pytest.param(7, marks=mark_known_issue("evidence gets 5% of the limit"))]
-)
-def test_ban_evidence_stays_while_the_disk_has_space(ban_count):
-    harness, _ = create_limited_run(1000)
-    for index in range(ban_count):
-        forger = harness.add_volunteer()
-        lease = forger.take_lease()
-        forger.submit(lease, str(index), TOKEN_COUNT)
-        harness.report_verdicts([harness.state.samples[lease.sample_id]], True, Outcome.FAIL)
-        harness.advance_time()
-    assert harness.state.bans[0].evidence.sample.payload_digest in harness.state.blobs.permanent
-
-
-@pytest.mark.parametrize(
-    "delta_bytes", [1000, pytest.param(7000, marks=mark_known_issue("they get 40% of the limit"))]
-)
-def test_last_64_deltas_stay_while_the_disk_has_space(delta_bytes):
-    harness, _ = create_limited_run()
-    harness.delta_bytes = delta_bytes
-    harness.publish(80)
-    assert sum(each.artifact.base_version is not None for each in harness.root.artifacts) == 64
 
 
 @requires_sandbox

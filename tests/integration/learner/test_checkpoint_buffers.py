@@ -33,7 +33,7 @@ async def test_memoryview_is_restored_as_its_bytes(array):
 async def test_checkpoint_beyond_the_disk_limit_is_refused_before_its_upload(monkeypatch):
     harness = await create_learner_harness(retention=RetentionSettings(disk_limit_mb=0.5))
     monkeypatch.setattr("rollex.learner.publishing.store_file", upload := AsyncMock())
-    with pytest.raises(RefusedError, match="needs at least 1 MB for two checkpoints"):
+    with pytest.raises(RefusedError, match="needs at least 2 MB for weights, two checkpoints"):
         await harness.learner.publish_version(
             TrainerState(build_trainer_state(1).weights, VALUES.data)
         )

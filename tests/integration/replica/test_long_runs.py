@@ -97,14 +97,21 @@ async def test_retention_settings_alone_decide_which_payloads_can_be_exported():
         assert not blobs.bundles
 
 
-async def test_records_that_would_exceed_the_disk_limit_are_reduced():
+@pytest.mark.parametrize("payload_limit_mb", [0, 2000])
+async def test_records_that_would_exceed_the_disk_limit_are_reduced(payload_limit_mb):
     step_count, disk_limit_mb = 30, 1.0
-    async with open_run(disk_limit_mb=disk_limit_mb) as run:
+    async with open_run(disk_limit_mb=disk_limit_mb, payload_limit_mb=payload_limit_mb) as run:
         for _ in range(step_count):
             await run.train_step()
         assert 32 * len(run.payloads) > 0.8 * disk_limit_mb * 1e6, "the digests alone do not fit"
         status = run.harness.exchange.query(GetStatus())
-        assert 0 < status.permanent_bytes < status.free_bytes
+        assert status.retained_bytes < status.free_bytes
+        # A record keeps its digest for as long as its payload can be exported.
+        assert (
+            status.retained_bytes
+            if payload_limit_mb
+            else 0 < status.permanent_bytes < status.free_bytes
+        )
         assert [(s.step, s.worker_id, s.reward) for s in await run.read_records()] == [
             (step, 0, 1.0) for step in range(step_count) for _ in range(STEP_SAMPLE_COUNT)
         ]

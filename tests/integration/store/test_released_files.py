@@ -6,8 +6,16 @@ import shutil
 
 import pytest
 
-from rollex.exchange.uploads import StoreState, check_uploads, pin_uploads, unpin_blobs
+from rollex.exchange.uploads import (
+    StoreState,
+    check_uploads,
+    end_upload_stagings,
+    pin_uploads,
+    stage_uploads,
+    unpin_blobs,
+)
 from rollex.ledger.client.store_connection import StoreConnection
+from rollex.protocol.commands import StageUploads
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.storage import pack_directory
 from rollex.storage.blob_batch import PUBLIC_FLAG
@@ -50,6 +58,19 @@ async def test_released_checkpoint_is_deleted_at_once_and_its_receipts_pin_nothi
     with pytest.raises(RefusedError, match=Reason.INVALID_RECEIPT):
         check_uploads(list_states(cluster)[0], [upload])
     await pin_file(cluster, blobs, [0, 1])
+
+
+async def test_announced_upload_that_nothing_pinned_is_deleted_when_its_staging_ends(cluster):
+    await cluster.stop_store(2)
+    upload = await cluster.client.put_blobs(create_blobs(3), is_bulk=True)
+    await wait_for_copies(cluster, upload, 3, [0, 1])
+    command = StageUploads(1, [], announced_digests=[digest for digest, _ in upload.blobs])
+    cluster.time_ms += 1
+    for state in list_states(cluster):
+        stage_uploads(state, command, [])
+        end_upload_stagings(state)
+    await wait_for_copies(cluster, upload, 0, [0, 1])
+    assert all(cluster.time_ms < receipt.expires_at_ms for receipt in upload.receipts)
 
 
 async def test_garbage_and_spare_packs_shrink_to_the_disk_limit(cluster, monkeypatch):

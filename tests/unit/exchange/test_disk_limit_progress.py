@@ -5,7 +5,7 @@ import re
 
 import pytest
 
-from rollex.exchange.cell.admission import count_free_bytes
+from rollex.exchange.cell.disk_space import count_free_bytes
 from rollex.exchange.machine import Exchange
 from rollex.exchange.root.state import RootState
 from rollex.protocol import commands
@@ -13,10 +13,10 @@ from rollex.protocol.batches import CommittedBatch
 from rollex.protocol.errors import RefusedError
 from rollex.protocol.messages import WaitReason
 from rollex.protocol.queries import GetCellUpdate, GetEvidenceRoute, IsCheckpointDue
+from rollex.protocol.records import DiskReservation
 from rollex.protocol.settings import RetentionSettings
 from tests.support.checkpoints import CheckpointHarness
 from tests.support.exchange import check_invariants, create_upload
-from tests.support.known_issues import mark_known_issue
 
 STEP_SAMPLE_COUNT = 10
 # Blobs may take 800 kB. A payload has 8 kB, so a step has 80 kB.
@@ -123,15 +123,7 @@ def test_due_checkpoints_leave_room_for_background_snapshots(snapshot_bytes):
         assert harness.state.blobs.pinned_bytes + 80_000 <= BLOB_LIMIT_BYTES
 
 
-@pytest.mark.parametrize(
-    "file_kind",
-    [
-        "checkpoint_bytes",
-        pytest.param(
-            "snapshot_bytes", marks=mark_known_issue("admission reserves no space for a snapshot")
-        ),
-    ],
-)
+@pytest.mark.parametrize("file_kind", ["checkpoint_bytes", "snapshot_bytes"])
 def test_backlog_leaves_room_for_the_next_upload(file_kind):
     harness, volunteer = create_limited_run(max_batch_samples=1000)
     setattr(harness, file_kind, 300_000)
@@ -143,15 +135,44 @@ def test_backlog_leaves_room_for_the_next_upload(file_kind):
     assert harness.state.blobs.pinned_bytes + 300_000 <= 0.87e6 * DISK_LIMIT_MB
 
 
-@mark_known_issue("admission reserves the size of the latest checkpoint")
-def test_backlog_leaves_room_for_a_much_larger_checkpoint():
+def reserve_space(harness, **sizes):
+    harness.apply(commands.ReserveSpace(DiskReservation(**sizes), harness.epoch))
+
+
+def fill_backlog(harness, volunteer):
+    for _ in range(10):
+        deliver_samples(harness, volunteer, 1000)
+
+
+@pytest.mark.parametrize("file_kind", ["checkpoint_bytes", "snapshot_bytes", "delta_bytes"])
+def test_backlog_leaves_room_for_a_much_larger_file_that_was_declared(file_kind):
     harness, volunteer = create_limited_run(max_batch_samples=1000)
     harness.checkpoint_bytes = 50_000
     train_steps(harness, volunteer, 1)
-    for _ in range(10):
-        deliver_samples(harness, volunteer, 1000)
-        harness.consume()
-    assert harness.state.blobs.pinned_bytes + 300_000 <= 1e6 * DISK_LIMIT_MB
+    reserve_space(harness, **{file_kind: 300_000})
+    fill_backlog(harness, volunteer)
+    assert harness.state.blobs.pinned_bytes + 300_000 <= BLOB_LIMIT_BYTES + 8000
+
+
+def test_much_larger_checkpoint_that_the_backlog_leaves_no_room_for_is_refused():
+    harness, volunteer = create_limited_run(max_batch_samples=1000)
+    harness.checkpoint_bytes = 50_000
+    train_steps(harness, volunteer, 1)
+    fill_backlog(harness, volunteer)
+    reserve_space(harness, checkpoint_bytes=80_000)
+    with pytest.raises(RefusedError, match="needs at least 2 MB"):
+        reserve_space(harness, checkpoint_bytes=300_000)
+    harness.restart_learner(disk_limit_mb=2)
+    reserve_space(harness, checkpoint_bytes=300_000)
+
+
+def test_checkpoints_of_40_percent_of_the_limit_still_train():
+    harness, volunteer = create_limited_run()
+    harness.checkpoint_bytes = 400_000
+    for _ in range(20):
+        seal_step(harness, volunteer)
+        assert harness.state.blobs.pinned_bytes + 400_000 <= 0.9e6 * DISK_LIMIT_MB
+        harness.publish(has_checkpoint=harness.exchange.query(IsCheckpointDue()))
 
 
 def test_checkpoint_is_due_while_it_still_fits():
@@ -213,7 +234,7 @@ def test_backlog_leaves_room_for_the_growth_of_checkpoint_0():
         harness.publish()
 
 
-def test_large_snapshots_neither_shrink_steps_nor_require_checkpoints():
+def test_large_snapshots_reserve_one_snapshot_and_require_no_checkpoint():
     harness, volunteer = create_limited_run(max_batch_samples=100)
     harness.snapshot_bytes = 300_000
     train_steps(harness, volunteer, 32)
@@ -221,7 +242,8 @@ def test_large_snapshots_neither_shrink_steps_nor_require_checkpoints():
     harness.publish(has_checkpoint=False)
     train_steps(harness, volunteer, 12)
     assert harness.state.blobs.pinned_bytes < 2 * harness.snapshot_bytes
-    assert deliver_samples(harness, volunteer, 40) == 40
+    # These and two snapshots take the blobs' whole share.
+    assert deliver_samples(harness, volunteer, 40) == 25
 
 
 def test_possible_growth_of_checkpoint_0_refuses_no_version():
@@ -241,19 +263,25 @@ def create_run_with_growth_reserve():
     harness.end_run()
     harness.checkpoint_bytes = 110_000
     harness.create_next_run()
-    assert count_free_bytes(harness.state) <= 0
     return harness, harness.add_volunteer()
 
 
-@mark_known_issue("admission reserves two checkpoints of four times the size of checkpoint 0")
 def test_steps_before_the_first_checkpoint_exceed_the_minimum():
     harness, volunteer = create_run_with_growth_reserve()
     assert deliver_samples(harness, volunteer, 1000) > STEP_SAMPLE_COUNT
 
 
+def test_declared_checkpoint_size_replaces_the_growth_reserve():
+    harness, volunteer = create_run_with_growth_reserve()
+    reservation = DiskReservation(checkpoint_bytes=110_000)
+    harness.apply(commands.OpenSession(-1, harness.settings, reservation=reservation))
+    assert deliver_samples(harness, volunteer, 1000) == 73
+
+
 def test_checkpoint_is_due_if_the_growth_reserve_stops_leases():
     harness, volunteer = create_run_with_growth_reserve()
-    seal_step(harness, volunteer)
+    fill_backlog(harness, volunteer)
+    harness.consume()
     assert harness.exchange.query(IsCheckpointDue())
     harness.publish()
     seal_step(harness, volunteer)
@@ -267,10 +295,10 @@ def test_waiting_trainer_gets_samples_at_once_while_one_grown_checkpoint_fits():
         harness.claim_samples(0, min_count=STEP_SAMPLE_COUNT)
         deliver_samples(harness, volunteer, 1000)
         sealed_count += len(harness.consume())
-    assert sealed_count == 40
+    assert sealed_count == 49
     harness.checkpoint_bytes = 380_000
     for _ in range(2):
-        assert harness.state.blobs.pinned_bytes + 380_000 <= 0.87e6 * DISK_LIMIT_MB
+        assert harness.state.blobs.pinned_bytes + 380_000 <= 0.9e6 * DISK_LIMIT_MB
         harness.publish()
 
 
@@ -294,7 +322,7 @@ def test_old_deltas_are_deleted_before_leases_stop():
         assert harness.state.blobs.pinned_bytes + 80_000 <= BLOB_LIMIT_BYTES
     check_invariants(harness.state)
     deltas = [p.artifact for p in harness.root.artifacts if p.artifact.base_version is not None]
-    assert [delta.version for delta in deltas] == list(range(65, 81))
+    assert [delta.version for delta in deltas] == list(range(56, 81))
 
 
 def test_old_deltas_stay_while_there_is_space():
@@ -308,8 +336,8 @@ def test_run_that_0_5_0_has_deadlocked_goes_on_after_the_learner_restarts():
     harness.delta_bytes = 25_000
     harness.load_released_state("deadlock at the disk limit")
     harness.restart_learner()
-    assert harness.state.blobs.pinned_bytes + 80_000 <= BLOB_LIMIT_BYTES
     train_steps(harness, volunteer, 3)
+    assert harness.state.blobs.pinned_bytes + 80_000 <= BLOB_LIMIT_BYTES
 
 
 def test_weights_of_ban_evidence_give_way_to_the_run():
@@ -327,7 +355,7 @@ def test_weights_of_ban_evidence_give_way_to_the_run():
 
 
 @pytest.mark.parametrize("is_upgraded", [False, True])
-def test_payloads_of_ban_evidence_take_a_twentieth_of_the_limit(is_upgraded):
+def test_backlog_displaces_the_oldest_evidence_down_to_half_of_the_spare_space(is_upgraded):
     harness, volunteer = create_limited_run(1000)
     for index in range(100):
         forger = harness.add_volunteer()
@@ -341,7 +369,13 @@ def test_payloads_of_ban_evidence_take_a_twentieth_of_the_limit(is_upgraded):
     harness.restart_learner()
     harness.advance_time()
     digests = [ban.evidence.sample.payload_digest for ban in harness.state.bans]
-    assert list(harness.state.blobs.permanent) == digests[-6:]
+    assert list(harness.state.blobs.permanent) == digests[-88:]
+    for _ in range(20):
+        deliver_samples(harness, volunteer, 1000)
+        harness.advance_time()
+    assert list(harness.state.blobs.permanent) == digests[-44:]
+    harness.consume()
+    harness.publish()
     train_steps(harness, volunteer, 3)
 
 
@@ -373,7 +407,7 @@ def test_new_run_that_does_not_fit_is_refused_and_the_last_checkpoint_stays():
     harness.publish(3)
     harness.end_run()
     harness.snapshot_bytes = 2_000_000
-    with pytest.raises(RefusedError, match="needs at least 3 MB"):
+    with pytest.raises(RefusedError, match="needs at least 6 MB"):
         harness.create_next_run()
     assert harness.list_point_versions() == [3]
 
@@ -381,13 +415,14 @@ def test_new_run_that_does_not_fit_is_refused_and_the_last_checkpoint_stays():
 class RemoteFleet:
     """A run with two cells, whose only worker is in cell 1."""
 
-    def __init__(self):
-        self.host, _ = create_limited_run()
+    def __init__(self, max_batch_samples=STEP_SAMPLE_COUNT, forger_count=0):
+        self.host, _ = create_limited_run(max_batch_samples)
         command = commands.OpenSession(-1, self.host.settings, cell_count=2)
         self.host.epoch = self.host.apply(command).epoch
         self.cell = copy.copy(self.host)
         self.cell.exchange = Exchange.decode_snapshot(self.host.exchange.encode_snapshot())
         self.volunteer = self.cell.add_volunteer()
+        self.forgers = [self.cell.add_volunteer() for _ in range(forger_count)]
         self.cell.exchange.state.root, self.cell.state.cell_index = RootState(), 1
 
     def reconcile_cell(self):

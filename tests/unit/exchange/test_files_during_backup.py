@@ -121,7 +121,7 @@ def test_no_page_is_reduced_while_a_backup_runs():
 @pytest.mark.parametrize("is_export", [False, True])
 def test_export_or_backup_between_runs_makes_no_checkpoint_due(is_export):
     harness = CheckpointHarness(retention=RetentionSettings(disk_limit_mb=1))
-    harness.snapshot_bytes = 600_000
+    harness.snapshot_bytes = 380_000
     harness.publish(17)
     harness.snapshot_bytes = 100
     if is_export:
@@ -133,7 +133,7 @@ def test_export_or_backup_between_runs_makes_no_checkpoint_due(is_export):
     harness.publish(100)
     harness.add_volunteer().submit_samples(8)
     harness.verify_all()
-    harness.checkpoint_bytes = 420_000
+    harness.checkpoint_bytes = 380_000
     for has_checkpoint in (True, False):
         harness.seal_samples(harness.claim_samples(4)[0])
         assert not harness.exchange.query(IsCheckpointDue())
@@ -142,7 +142,7 @@ def test_export_or_backup_between_runs_makes_no_checkpoint_due(is_export):
 
 def test_backup_makes_no_checkpoint_due():
     harness = CheckpointHarness(retention=RetentionSettings(disk_limit_mb=1))
-    volunteer, harness.checkpoint_bytes = harness.add_volunteer(), 420_000
+    volunteer, harness.checkpoint_bytes = harness.add_volunteer(), 380_000
     train_steps(harness, volunteer, 1, has_checkpoint=True)
     harness.apply(RecordBackup(BACKUP_ID, 1, is_complete=False))
     volunteer.submit_samples(8)

@@ -19,7 +19,7 @@ async def test_last_receipts_do_not_vouch_for_released_blobs(monkeypatch, is_int
     async def put_blobs(blobs, **_):
         return create_upload(blobs[0].decode())
 
-    async def stage_uploads():
+    async def stage_uploads(_digests):
         nonlocal stage_count
         uploads, uploader.unstaged_uploads = uploader.unstaged_uploads, []
         harness.apply(StageUploads(1, uploads))
@@ -27,7 +27,7 @@ async def test_last_receipts_do_not_vouch_for_released_blobs(monkeypatch, is_int
         if is_interrupted and stage_count == 1:
             harness.apply(EndStaging(1))
 
-    uploader = staging.Uploader(Mock(put_blobs=put_blobs), 0, stage_uploads)
+    uploader = staging.Uploader(Mock(put_blobs=put_blobs), 0, stage_uploads, is_announced=False)
     upload = await uploader.put_private([b"first", b"second"])
     assert len(upload.blobs) == 2
     if is_interrupted:

@@ -21,7 +21,6 @@ from rollex.protocol.samples import SampleState
 from rollex.protocol.settings import RetentionSettings, RunSettings
 from tests.support.cluster import build_trainer_state
 from tests.support.exchange import Harness, create_upload, hash_text
-from tests.support.known_issues import mark_known_issue
 from tests.support.learners import create_learner_harness
 from tests.support.volunteers import MemoryLedger, MemoryStores
 
@@ -67,16 +66,15 @@ def test_the_staged_blobs_of_a_learner_that_died_are_released():
     assert hash_text("part") not in harness.state.blobs.pinned
 
 
-@pytest.mark.parametrize(
-    "put_index", [0, pytest.param(1, marks=mark_known_issue("the put in flight is never staged"))]
-)
-async def test_next_session_releases_an_interrupted_checkpoint(monkeypatch, put_index):
+@pytest.mark.parametrize("is_weights", [False, True])
+@pytest.mark.parametrize("put_index", [0, 1])
+async def test_next_session_releases_an_interrupted_upload(monkeypatch, put_index, is_weights):
     harness = await create_learner_harness(retention=RetentionSettings(disk_limit_mb=100))
     put_blobs, uploads, is_interrupted = harness.stores.put_blobs, [], asyncio.Event()
     receipts = [Receipt(node_index, 1, BULK_RECEIPT_LIFETIME_MS) for node_index in range(2)]
 
     async def put_first_part(blobs, *, is_public, **_options):
-        if is_public:
+        if is_public != is_weights:
             return await put_blobs(blobs)
         uploads.append(Upload((await put_blobs(blobs)).blobs, receipts))
         if len(uploads) > 1:
@@ -85,7 +83,10 @@ async def test_next_session_releases_an_interrupted_checkpoint(monkeypatch, put_
         return uploads[0]
 
     monkeypatch.setattr(harness.stores, "put_blobs", put_first_part)
-    state = TrainerState(build_trainer_state(1).weights, os.urandom(20 * 10**6))
+    data = os.urandom(20 * 10**6)
+    state = TrainerState(build_trainer_state(1).weights, data)
+    if is_weights:
+        state = TrainerState(save({"w": np.frombuffer(data, np.uint8)}))
     task = asyncio.ensure_future(harness.learner.publish_version(state))
     try:
         await is_interrupted.wait()
@@ -98,27 +99,6 @@ async def test_next_session_releases_an_interrupted_checkpoint(monkeypatch, put_
     finally:
         task.cancel()
         await asyncio.gather(task, return_exceptions=True)
-
-
-@mark_known_issue("weights are staged only after `STAGING_INTERVAL_S`")
-async def test_finished_puts_of_weights_are_staged(monkeypatch):
-    harness = await create_learner_harness(retention=RetentionSettings(disk_limit_mb=100))
-    submit = AsyncMock(side_effect=harness.ledger.submit)
-    monkeypatch.setattr(harness.ledger, "submit", submit)
-    monkeypatch.setattr(staging, "STAGING_INTERVAL_S", 10**4)
-    weights = save({"w": np.frombuffer(os.urandom(20 * 10**6), np.uint8)})
-    await harness.learner.publish_version(TrainerState(weights, b"checkpoint"))
-    assert any(isinstance(call.args[0], StageUploads) for call in submit.call_args_list)
-
-
-async def test_put_in_flight_takes_a_hundredth_of_the_disk_limit(monkeypatch):
-    harness = await create_learner_harness(retention=RetentionSettings(disk_limit_mb=100))
-    put_blobs = AsyncMock(side_effect=harness.stores.put_blobs)
-    monkeypatch.setattr(harness.stores, "put_blobs", put_blobs)
-    state = TrainerState(build_trainer_state(1).weights, os.urandom(20 * 10**6))
-    await harness.learner.publish_version(state)
-    # The last put also has the file's index.
-    assert max(sum(map(len, call.args[0])) for call in put_blobs.call_args_list) < 1.02e6
 
 
 def test_session_ends_no_staging_of_a_reader_and_none_when_repeated():

@@ -3,15 +3,16 @@
 from itertools import takewhile
 
 from rollex.exchange.cell.assignments import is_unscored
-from rollex.exchange.cell.lifecycle import CLAIMED, COMMITTED, LEASED, VERIFIED
+from rollex.exchange.cell.disk_space import (
+    count_free_bytes,
+    estimate_step_bytes,
+    get_blob_limit_bytes,
+)
+from rollex.exchange.cell.lifecycle import CLAIMED, VERIFIED
 from rollex.exchange.cell.state import AuditKind, CellState
 from rollex.exchange.cell.task_limit import adapt_task_limit, is_step_overdue, is_task_limit_reached
 from rollex.protocol.messages import WaitReason
 
-# The rest of `disk_limit_mb` is for the log, snapshots and garbage that awaits collection.
-BLOB_SHARE_OF_DISK = 0.8
-# Payloads that are kept only for export are evicted well before leases have to stop.
-_RETAINED_SHARE_OF_BLOBS = 0.5
 # Verified samples may wait for the rest of their groups within this share.
 _WAITING_SHARE_OF_BLOBS = 0.125
 _MIN_VERIFICATION_DELAY_MS = 5_000
@@ -53,24 +54,18 @@ def compute_audit_headroom(state: CellState) -> int:
     return budget - len(state.audit_queues[AuditKind.PROBATION])
 
 
-def get_blob_limit_bytes(state: CellState) -> float:
-    disk_limit_mb = state.settings.retention.disk_limit_mb
-    return float("inf") if disk_limit_mb is None else disk_limit_mb * 1e6 * BLOB_SHARE_OF_DISK
-
-
 def count_excess_waiting_samples(state: CellState) -> float:
     """Return how many samples of incomplete groups must be consumed now to save disk space."""
     waiting_count = state.state_counts[VERIFIED] - state.complete_sample_count
-    limit_bytes = get_blob_limit_bytes(state) * _WAITING_SHARE_OF_BLOBS
+    limit_bytes = get_blob_limit_bytes(state.settings) * _WAITING_SHARE_OF_BLOBS
     return waiting_count - limit_bytes / max(1.0, state.mean_payload_size)
 
 
 def enforce_retention(state: CellState, limit: int) -> bool:
     """Evict up to `limit` retained payloads, and return whether the limit was reached."""
     retention = state.settings.retention
-    free_bytes = get_blob_limit_bytes(state) * _RETAINED_SHARE_OF_BLOBS - state.blobs.pinned_bytes
     max_age_ms = int(retention.payload_age_hours * 3_600_000)
-    free_bytes += state.reserved_staged_bytes - state.blobs.permanent_bytes
+    free_bytes = count_free_bytes(state) - estimate_step_bytes(state)
     max_bytes = int(max(0, min(retention.payload_limit_mb * 1e6, free_bytes)))
     return state.blobs.enforce_retention(state.time_ms, max_bytes, max_age_ms, limit)
 
@@ -100,15 +95,6 @@ def update_pace(state: CellState, total_count: int) -> None:
     # One long outage of the learner must not stretch every timeout that follows the pace.
     elapsed_ms = min(elapsed_ms, 4 * state.step_duration_ms)
     state.step_duration_ms = max(100, (state.step_duration_ms + elapsed_ms) // 2)
-
-
-def count_free_bytes(state: CellState) -> float:
-    """The payloads of open leases count as used: they arrive whether or not more are granted."""
-    lease_count = state.state_counts[LEASED] + state.state_counts[COMMITTED]
-    blobs = state.blobs
-    used_bytes = blobs.pinned_bytes + blobs.permanent_bytes + lease_count * state.mean_payload_size
-    reserved_bytes = state.upload_reserve_bytes + state.growth_reserve_bytes
-    return get_blob_limit_bytes(state) - used_bytes - reserved_bytes + state.reserved_staged_bytes
 
 
 def _has_assigned_backlog(state: CellState, cutoff_ms: int) -> bool:
@@ -146,7 +132,7 @@ def _is_claim_short_of_tasks(state: CellState) -> bool:
     unclaimed_count = task_count - state.state_counts[CLAIMED]
     return (
         step.awaited_count > 0
-        and (is_step_overdue(state) or count_free_bytes(state) > -state.growth_reserve_bytes / 2)
+        and (is_step_overdue(state) or count_free_bytes(state) > -state.file_use.growth_bytes / 2)
         and unclaimed_count < max(step.awaited_count, settings.min_batch_samples)
         and sum(step.lag_counts) + task_count < settings.max_batch_samples
     )

@@ -4,18 +4,16 @@ A page's retained payloads are merged into bundles while there are too many sing
 are reduced while they use too much of the disk limit. See journal/long-runs.md.
 """
 
-from rollex.exchange.cell.admission import get_blob_limit_bytes
 from rollex.exchange.cell.archive import store_page
+from rollex.exchange.cell.disk_space import (
+    RECORD_SHARE_OF_BLOBS,
+    count_record_bytes,
+    get_blob_limit_bytes,
+)
 from rollex.exchange.cell.state import CellState
 from rollex.exchange.uploads import check_uploads
 from rollex.protocol.commands import BundlePayloads, ReducePage
 from rollex.protocol.queries import Compaction, GetCompaction, ListBundles
-
-RECORD_SHARE_OF_BLOBS = 0.25
-
-
-def count_record_bytes(state: CellState) -> int:
-    return state.blobs.permanent_bytes - state.evidence_payload_bytes
 
 
 def get_compaction(state: CellState, _query: GetCompaction) -> Compaction | None:
@@ -24,7 +22,7 @@ def get_compaction(state: CellState, _query: GetCompaction) -> Compaction | None
     if has_excess_payloads and (index := state.bundled_page_count) in pages:
         return Compaction(index, pages[index], is_reduction=False)
     has_excess_records = not state.is_backup_running and (
-        count_record_bytes(state) > get_blob_limit_bytes(state) * RECORD_SHARE_OF_BLOBS
+        count_record_bytes(state) > get_blob_limit_bytes(state.settings) * RECORD_SHARE_OF_BLOBS
     )
     # A reduced record lacks the digest by which a single payload is read.
     if has_excess_records and (index := state.reduced_page_count) < state.bundled_page_count:

@@ -6,7 +6,7 @@ not told to stop, and still wins if it reveals first.
 
 from itertools import islice
 
-from rollex.exchange.cell.admission import count_free_bytes
+from rollex.exchange.cell.disk_space import count_free_bytes
 from rollex.exchange.cell.leases import lose_lease
 from rollex.exchange.cell.shares import is_borrowing, restrict_borrower
 from rollex.exchange.cell.state import CellState, LeaseLoss, Session, Worker

@@ -4,8 +4,9 @@ from bisect import bisect_left
 from itertools import islice
 
 from rollex.exchange.cell.accounts import rank_accounts
-from rollex.exchange.cell.admission import count_free_bytes, find_admission_block
+from rollex.exchange.cell.admission import find_admission_block
 from rollex.exchange.cell.assignments import compute_stall_timeout_ms
+from rollex.exchange.cell.disk_space import count_free_bytes
 from rollex.exchange.cell.scheduling import is_leasable_version
 from rollex.exchange.cell.signal_gaps import describe_signal_gap
 from rollex.exchange.cell.state import CellState

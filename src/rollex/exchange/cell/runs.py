@@ -50,7 +50,6 @@ def end_work_in_flight(
 
     for staging_id in list(cell.stagings):
         end_staging(cell, EndStaging(staging_id))
-    cell.reserved_staged_bytes = 0
     cell.blobs.enforce_retention(cell.time_ms, max_bytes=-1, max_age_ms=0, limit=sys.maxsize)
 
 

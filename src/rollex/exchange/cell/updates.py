@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from rollex.exchange.cell.accounts import enroll_worker
 from rollex.exchange.cell.bans import ban_worker
 from rollex.exchange.cell.batches import abort_batch
-from rollex.exchange.cell.checkpoints import is_checkpoint_due
+from rollex.exchange.cell.disk_space import is_checkpoint_due
 from rollex.exchange.cell.following import follow_root
 from rollex.exchange.cell.state import CellState
 from rollex.protocol.cells import (
@@ -57,7 +57,7 @@ def apply_update(state: CellState, update: CellUpdate) -> CellReport:
         view.committed_batch_ids if view else [],
         ban_indexes.stop,
         {index: found.sample for index in ban_indexes if (found := state.bans[index].evidence)},
-        is_checkpoint_due(state, artifact_bytes=0),
+        is_checkpoint_due(state),
         state.forwarded_ban_count,
         state.problem_weights.sequence,
         state.run_series,

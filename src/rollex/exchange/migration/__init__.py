@@ -14,7 +14,8 @@ from collections.abc import Callable
 
 import msgspec
 
-from rollex.exchange.migration import early_formats, rules, task_changes, tokenizers
+from rollex.exchange.eviction import update_file_use
+from rollex.exchange.migration import disk_limit, early_formats, rules, task_changes, tokenizers
 from rollex.exchange.migration.records import Record
 from rollex.exchange.state import State
 
@@ -24,9 +25,11 @@ _LAYOUT_STEPS: list[Callable[[Record], None]] = [
     rules.remove_rules_versions,
     tokenizers.keep_plain_tokenizer,
     task_changes.convert_calls_to_keys,
+    disk_limit.remove_reserves,
 ]
 _STATE_STEPS: list[Callable[[State], None]] = [
     task_changes.reset_held_out_weights,
+    update_file_use,
 ]
 
 

@@ -95,24 +95,17 @@ def keep_checkpoint(state: RootState, stores: StoreState) -> None:
         state.kept_checkpoints.append(kept)
 
 
-def rotate_checkpoints(state: RootState, stores: StoreState, limit_bytes: float) -> None:
-    """Keep the last checkpoint if one is due, and release the oldest beyond the limits."""
+def rotate_checkpoints(state: RootState, stores: StoreState) -> None:
+    """Keep the last checkpoint if one is due, and release the oldest beyond their count."""
     (run, checkpoint), retention = state.get_run(), state.settings.retention
     kept = state.kept_checkpoints
     is_same_run = kept and kept[-1].point.manifest.run_id == run.description.run_id
     last_version = kept[-1].point.checkpoint.version if is_same_run else 0
-    if checkpoint.version - last_version < retention.keep_checkpoint_every_versions:
-        return
-    keep_checkpoint(state, stores)
-    release_excess_checkpoints(state, stores, limit_bytes)
-
-
-def release_excess_checkpoints(state: RootState, stores: StoreState, limit_bytes: float) -> None:
-    kept, limit_count = state.kept_checkpoints, state.settings.retention.kept_checkpoint_count
-    if state.version == 0 and has_external_start(state):
-        limit_count = len(kept)
-    while len(kept) > limit_count or _count_bytes(kept) > limit_bytes:
-        unpin_blobs(stores, kept.pop(0).blobs)
+    if checkpoint.version - last_version >= retention.keep_checkpoint_every_versions:
+        keep_checkpoint(state, stores)
+    if not (state.version == 0 and has_external_start(state)):
+        while len(kept) > retention.kept_checkpoint_count:
+            unpin_blobs(stores, kept.pop(0).blobs)
 
 
 def has_external_start(state: RootState) -> bool:
@@ -129,10 +122,6 @@ def release_earlier_runs(state: RootState, stores: StoreState) -> None:
             state.kept_checkpoints.append(kept)
         else:
             unpin_blobs(stores, kept.blobs)
-
-
-def _count_bytes(kept_checkpoints: list[KeptCheckpoint]) -> int:
-    return sum(dict(blob for kept in kept_checkpoints for blob in kept.blobs).values())
 
 
 def _describe_unkept_checkpoint(state: RootState) -> KeptCheckpoint | None:

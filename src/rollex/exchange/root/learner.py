@@ -32,6 +32,7 @@ def open_session(state: RootState, stores: StoreState, command: OpenSession) -> 
         del state.learner_tokens[:-_REMEMBERED_LEARNER_TOKENS]
         state.epoch += 1
         state.rank_count, state.cell_count = command.rank_count, command.cell_count
+        state.reservation = command.reservation
         state.rank_nonces, state.finished_seal_counts = {}, {}
         state.replay_steps = [checkpoint.version] * command.rank_count
         state.replay_end_step = state.version if command.rank_count > 1 else 0

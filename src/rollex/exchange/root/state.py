@@ -14,7 +14,7 @@ from rollex.protocol.cells import (
 )
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.manifests import Artifact
-from rollex.protocol.records import Checkpoint, Invite, RestartPoint, Run
+from rollex.protocol.records import Checkpoint, DiskReservation, Invite, RestartPoint, Run
 from rollex.protocol.rewards import SetRewards
 from rollex.protocol.samples import GroupStatistics
 from rollex.protocol.settings import RunSettings
@@ -123,6 +123,7 @@ class RootState(Struct):
     learner_tokens: list[int] = []
     rank_count: int = 1
     cell_count: int = 1
+    reservation: DiskReservation = DiskReservation()
     # For each rank that has joined the session, the nonce of that call.
     rank_nonces: dict[int, int] = {}
     # For each rank that has finished the open step, its `seal_count` at that time.

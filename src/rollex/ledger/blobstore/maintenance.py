@@ -10,11 +10,11 @@ from typing import TypeVar
 
 from prometheus_client import Counter
 
-from rollex.exchange.cell.admission import BLOB_SHARE_OF_DISK
 from rollex.ledger.blobstore.error_log import RateLimitedLog
 from rollex.ledger.blobstore.inventory import Inventory
 from rollex.ledger.client.store_connection import StoreConnection
 from rollex.protocol.errors import RefusedError, UnavailableError
+from rollex.protocol.limits import BLOB_SHARE_OF_DISK
 from rollex.storage.blob_batch import BULK_FLAG, PUBLIC_FLAG, Blob
 from rollex.storage.pack_directory import PackDirectory, Space
 from rollex.storage.pack_file import Pack

@@ -11,7 +11,7 @@ from typing import Any
 
 from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.replicas import LedgerClient
-from rollex.protocol.blobs import BULK_RECEIPT_LIFETIME_MS, Upload
+from rollex.protocol.blobs import BULK_RECEIPT_LIFETIME_MS, Upload, compute_digest
 from rollex.protocol.commands import Command, EndStaging, StageUploads
 from rollex.protocol.errors import Reason, RefusedError, RollexError
 from rollex.protocol.manifests import Artifact
@@ -30,8 +30,13 @@ logger = logging.getLogger(__name__)
 
 class Uploader:
     def __init__(
-        self, blobs: BlobClient, spare_wait_s: float, stage_uploads: Callable[[], Awaitable[None]]
+        self,
+        blobs: BlobClient,
+        spare_wait_s: float,
+        stage_uploads: Callable[[list[bytes]], Awaitable[None]],
+        is_announced: bool,
     ) -> None:
+        self._is_announced = is_announced
         self._put_blobs = partial(blobs.put_blobs, is_bulk=True, spare_wait_s=spare_wait_s)
         self._stage_uploads = stage_uploads
         self._is_link_slow = False
@@ -43,14 +48,11 @@ class Uploader:
     async def put_private(self, blobs: Sequence[bytes]) -> Upload:
         return await self._upload_blobs(blobs, is_public=False)
 
-    async def limit_unstaged_bytes(self, max_bytes: float) -> None:
-        """The ledger can release an interrupted upload's blobs only if they are staged."""
-        if sum(size for upload in self.unstaged_uploads for _, size in upload.blobs) > max_bytes:
-            await self._stage_uploads()
-
     async def _upload_blobs(self, blobs: Sequence[bytes], *, is_public: bool) -> Upload:
         """Once a put has outlasted the receipt of its first blob, stage each blob separately."""
         if not self._is_link_slow or len(blobs) <= 1:
+            if self._is_announced:
+                await self._stage_uploads([compute_digest(blob) for blob in blobs])
             started_at = time.monotonic()
             upload = await self._put_blobs(blobs, is_public=is_public)
             if time.monotonic() - started_at < _MAX_PUT_DURATION_S or len(blobs) <= 1:
@@ -60,7 +62,7 @@ class Uploader:
         staged_blobs = []
         for blob in blobs:
             upload = await self._upload_blobs([blob], is_public=is_public)
-            await self._stage_uploads()
+            await self._stage_uploads([])
             staged_blobs += upload.blobs
         # No receipt covers all of them, so the ledger accepts them only while they are staged.
         return Upload(staged_blobs, [])
@@ -68,18 +70,22 @@ class Uploader:
 
 @contextlib.asynccontextmanager
 async def open_uploader(
-    ledger: LedgerClient, blobs: BlobClient, spare_wait_s: float
+    ledger: LedgerClient, blobs: BlobClient, spare_wait_s: float, is_announced: bool
 ) -> AsyncIterator[Uploader]:
     """Submit the command that pins the uploads inside the block."""
     staging_id, is_staged = secrets.randbits(63), False
 
-    async def stage_uploads() -> None:
+    async def stage_uploads(digests: list[bytes]) -> None:
         nonlocal is_staged
-        uploads, uploader.unstaged_uploads, is_staged = uploader.unstaged_uploads, [], True
-        await ledger.submit(StageUploads(staging_id, uploads))
+        uploads: list[Upload] = []
+        # Staged uploads make the ledger measure all files, which is too slow for every put.
+        if not digests:
+            uploads, uploader.unstaged_uploads = uploader.unstaged_uploads, []
+        is_staged = True
+        await ledger.submit(StageUploads(staging_id, uploads, announced_digests=digests))
 
-    uploader = Uploader(blobs, spare_wait_s, stage_uploads)
-    task = asyncio.create_task(_renew_staging(stage_uploads))
+    uploader = Uploader(blobs, spare_wait_s, stage_uploads, is_announced)
+    task = asyncio.create_task(_renew_staging(lambda: stage_uploads([])))
     try:
         yield uploader
     finally:
@@ -138,12 +144,18 @@ async def submit_with_uploads(
     ledger: LedgerClient,
     blobs: BlobClient,
     build_command: Callable[[Uploader], Awaitable[Command[Any]]],
+    *,
+    is_announced: bool = False,
 ) -> None:
-    """Submit a command, and upload again if a store restarted before it committed."""
+    """Submit a command, and upload again if a store restarted before it committed.
+
+    With `is_announced`, the ledger learns of each put first, so that it can release an interrupted
+    upload before its receipts expire. That costs a log entry for each put.
+    """
     backoff, spare_wait_s = Backoff(), 0.0
     while True:
         try:
-            async with open_uploader(ledger, blobs, spare_wait_s) as uploader:
+            async with open_uploader(ledger, blobs, spare_wait_s, is_announced) as uploader:
                 await ledger.submit(await build_command(uploader))
             return
         except RefusedError as error:

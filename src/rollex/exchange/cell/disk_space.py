@@ -1,0 +1,115 @@
+"""A cell's share of `disk_limit_mb`: what is free for leases, and what a checkpoint would free."""
+
+from rollex.exchange.cell.lifecycle import ACKNOWLEDGED, COMMITTED, CONSUMED, LEASED
+from rollex.exchange.cell.state import CellState
+from rollex.protocol.cells import CellDiskUse
+from rollex.protocol.limits import BLOB_SHARE_OF_DISK
+from rollex.protocol.settings import RunSettings
+
+# Records are never deleted, so the archiver reduces them beyond this share.
+RECORD_SHARE_OF_BLOBS = 0.25
+
+
+def get_blob_limit_bytes(settings: RunSettings) -> float:
+    disk_limit_mb = settings.retention.disk_limit_mb
+    return float("inf") if disk_limit_mb is None else disk_limit_mb * 1e6 * BLOB_SHARE_OF_DISK
+
+
+def count_free_bytes(state: CellState) -> float:
+    """Return the space for new leases."""
+    files = state.file_use
+    reserved_bytes = max(0, files.reserved_bytes + files.growth_bytes - files.upload_bytes)
+    return _count_unused_bytes(state) - reserved_bytes
+
+
+def count_available_bytes(state: CellState) -> float:
+    """Return the free space once backups and uploads have ended. Nothing is evicted for those."""
+    files, batches = state.file_use, (*state.covered_batches, *state.backup_batches.values())
+    covered_bytes = sum(len(batch.sample_ids) for batch in batches) * state.mean_payload_size
+    transient_bytes = covered_bytes + files.upload_bytes + files.reader_bytes
+    return _count_unused_bytes(state) + transient_bytes - files.reserved_bytes
+
+
+def estimate_spare_bytes(state: CellState) -> float:
+    """Return the available space with nothing evictable, and only one minimal step unconsumed."""
+    stored_count = sum(state.state_counts[ACKNOWLEDGED:CONSUMED]) - len(state.prepared_ids)
+    live_count = stored_count + _count_pending_tasks(state)
+    backlog_bytes = live_count * state.mean_payload_size - estimate_step_bytes(state)
+    return count_available_bytes(state) + backlog_bytes + count_evictable_bytes(state)
+
+
+def count_evictable_bytes(state: CellState) -> int:
+    return state.file_use.optional_bytes + count_protected_bytes(state)
+
+
+def count_protected_bytes(state: CellState) -> int:
+    """Return the size of what can be evicted but not replaced."""
+    return state.file_use.protected_bytes + state.evidence_payload_bytes
+
+
+def count_record_bytes(state: CellState) -> int:
+    return state.blobs.permanent_bytes - state.evidence_payload_bytes
+
+
+def estimate_step_bytes(state: CellState) -> float:
+    return state.settings.min_batch_samples * state.mean_payload_size
+
+
+def estimate_sealed_bytes(state: CellState) -> float:
+    return sum(len(batch.sample_ids) for batch in state.batches.values()) * state.mean_payload_size
+
+
+def estimate_required_bytes(state: CellState, settings: RunSettings) -> float:
+    """Return the size of the cell's records and of its even share of a minimal step."""
+    record_bytes: float = count_record_bytes(state)
+    if state.reduced_page_count in state.archived_pages:
+        record_bytes = min(record_bytes, get_blob_limit_bytes(settings) * RECORD_SHARE_OF_BLOBS)
+    return record_bytes + settings.min_batch_samples / state.cell_count * state.mean_payload_size
+
+
+def is_checkpoint_due(state: CellState, route_bytes: int = 0, added_bytes: int = 0) -> bool:
+    """Return whether what a checkpoint releases takes half of the space that it can have.
+
+    It releases the sealed batches and `route_bytes`. The next version needs `added_bytes`.
+    """
+    spare_bytes = estimate_spare_bytes(state) - added_bytes - state.file_use.growth_bytes
+    spare_bytes = max(spare_bytes - count_protected_bytes(state), spare_bytes / 2, 0)
+    return estimate_sealed_bytes(state) + route_bytes > spare_bytes
+
+
+def is_checkpoint_required(state: CellState, route_bytes: int = 0, added_bytes: int = 0) -> bool:
+    """Return whether no step would fit after a version without a checkpoint."""
+    releasable_bytes = estimate_sealed_bytes(state) + route_bytes
+    return releasable_bytes > 0 >= estimate_spare_bytes(state) - added_bytes
+
+
+def describe_disk_use(state: CellState) -> CellDiskUse:
+    required_bytes = int(estimate_required_bytes(state, state.settings))
+    return CellDiskUse(required_bytes, is_checkpoint_required(state))
+
+
+def count_evidence_payloads(state: CellState, limit: int) -> bool:
+    """Make the payloads of up to `limit` new bans evictable, and return whether bans remain."""
+    payloads, start = state.evidence_payload_sizes, state.counted_ban_count
+    for ban in state.bans[start : start + limit]:
+        state.counted_ban_count += 1
+        if ban.evidence is not None:
+            digest = ban.evidence.sample.payload_digest
+            if (size := state.blobs.permanent.get(digest)) is not None:
+                # Several bans may have one payload, which then stays as long as the latest's would.
+                state.evidence_payload_bytes += size - payloads.pop(digest, 0)
+                payloads[digest] = size
+    return state.counted_ban_count < len(state.bans)
+
+
+def _count_unused_bytes(state: CellState) -> float:
+    blobs, pending_bytes = state.blobs, _count_pending_tasks(state) * state.mean_payload_size
+    used_bytes = blobs.pinned_bytes + blobs.permanent_bytes + pending_bytes
+    return get_blob_limit_bytes(state.settings) - used_bytes
+
+
+def _count_pending_tasks(state: CellState) -> int:
+    """Their payloads arrive whether or not more groups open, also if a task is leased again."""
+    counts = state.state_counts
+    stored_count = sum(counts[ACKNOWLEDGED:CONSUMED])
+    return max(counts[LEASED] + counts[COMMITTED], state.unfinished_task_count - stored_count)

@@ -1,0 +1,126 @@
+"""Evicts files in one order, and only when `disk_limit_mb` leaves no space for another step.
+
+Payloads that are kept for export go first (`admission.enforce_retention`), and then optional
+weights. Old checkpoints, evidence and audits' weights follow. Those are *protected*: they cannot be
+replaced, so a backlog of samples displaces them only down to half of the spare space.
+"""
+
+from rollex.exchange.cell import disk_space
+from rollex.exchange.cell.bans import set_evidence_route
+from rollex.exchange.root import artifacts
+from rollex.exchange.root.evidence import release_excess_evidence
+from rollex.exchange.root.file_use import get_reservation, measure_file_use
+from rollex.exchange.state import HOST_CELL_INDEX, State
+from rollex.exchange.uploads import FileUse, unpin_blobs
+from rollex.protocol.manifests import Artifact
+from rollex.protocol.settings import RunSettings
+
+# A file that exceeds its reservation may take this much beyond the blobs' share of the disk.
+_SLACK_SHARE_OF_BLOBS = 0.125
+# Checkpoint 0 often lacks the optimizer's state, which for Adam triples its size.
+_INITIAL_CHECKPOINT_GROWTH_FACTOR = 3
+
+
+def count_slack_bytes(settings: RunSettings) -> float:
+    return disk_space.get_blob_limit_bytes(settings) * _SLACK_SHARE_OF_BLOBS
+
+
+def update_file_use(state: State) -> None:
+    """Call it when a file, a staging, the reservation or the limit has changed."""
+    root, cell = state.root, state.cell
+    if cell.run is None or cell.settings.retention.disk_limit_mb is None:
+        cell.file_use = FileUse()
+        return
+    files = cell.file_use = measure_file_use(root, cell.stagings.values())
+    if (
+        root.checkpoint
+        and root.checkpoint.version == 0
+        and root.reservation.checkpoint_bytes is None
+    ):
+        # Until a trained checkpoint's size is known, leases leave room for two grown ones.
+        growth_bytes = _INITIAL_CHECKPOINT_GROWTH_FACTOR * (
+            get_reservation(root).checkpoint_bytes or 0
+        )
+        spare_bytes = disk_space.get_blob_limit_bytes(cell.settings) - files.count_needed_bytes()
+        files.growth_bytes = 2 * min(growth_bytes, max(0, int(spare_bytes / 3)))
+
+
+def evict_files(state: State) -> None:
+    cell = state.cell
+    if cell.run is None or cell.settings.retention.disk_limit_mb is None:
+        return
+    step_bytes = disk_space.estimate_step_bytes(cell)
+    while (available_bytes := disk_space.count_available_bytes(cell)) <= step_bytes:
+        if cell.file_use.optional_bytes and _evict_optional_artifact(state):
+            continue
+        is_displaced = available_bytes < -count_slack_bytes(cell.settings) or (
+            2 * disk_space.count_protected_bytes(cell) > disk_space.estimate_spare_bytes(cell)
+        )
+        if not (is_displaced and _evict_protected_file(state)):
+            return
+
+
+def limit_evidence(state: State, limit_bytes: float | None = None) -> bool:
+    """Release the oldest bans' weights beyond the limit, and return whether there were any."""
+    if limit_bytes is None:
+        limit_bytes = state.root.settings.retention.evidence_limit_mb * 1e6
+    routes = release_excess_evidence(state.root, state.cell, limit_bytes)
+    for route in routes:
+        if route.cell_index == HOST_CELL_INDEX:
+            set_evidence_route(state.cell, route.ban_index, [])
+    if routes:
+        update_file_use(state)
+    return bool(routes)
+
+
+def _evict_optional_artifact(state: State) -> bool:
+    root = state.root
+    kept = artifacts.find_required_artifacts(root) | artifacts.find_audit_artifacts(root)
+    return _evict_oldest_artifact(state, kept)
+
+
+def _evict_protected_file(state: State) -> bool:
+    cell, file_bytes = state.cell, state.cell.file_use.protected_bytes
+    if file_bytes and _evict_checkpoint(state):
+        return True
+    # Either kind of evidence is useless without the other, so the larger kind goes first.
+    if file_bytes > cell.evidence_payload_bytes and _evict_evidence_weights(state):
+        return True
+    if payload_sizes := cell.evidence_payload_sizes:
+        digest = next(iter(payload_sizes))
+        cell.evidence_payload_bytes -= payload_sizes.pop(digest)
+        cell.blobs.remove_permanent(digest)
+        return True
+    # A verifier that finds its audit's weights deleted reports that, which ends the audit.
+    return bool(file_bytes) and _evict_oldest_artifact(
+        state, artifacts.find_required_artifacts(state.root)
+    )
+
+
+def _evict_checkpoint(state: State) -> bool:
+    kept = state.root.kept_checkpoints
+    # The run's last checkpoint stays on the disks in any case.
+    if not kept or kept[0].point.checkpoint == state.root.checkpoint:
+        return False
+    unpin_blobs(state.cell, kept.pop(0).blobs)
+    update_file_use(state)
+    return True
+
+
+def _evict_evidence_weights(state: State) -> bool:
+    evidence = [pinned.artifact for pinned in state.root.evidence_artifacts.values()]
+    if artifacts.find_required_artifacts(state.root).issuperset(evidence):
+        return False
+    return limit_evidence(state, sum(artifact.file.size for artifact in evidence) - 1)
+
+
+def _evict_oldest_artifact(state: State, kept: set[Artifact]) -> bool:
+    root = state.root
+    stored = [pinned.artifact for pinned in root.artifacts]
+    if not (candidates := [artifact for artifact in stored if artifact not in kept]):
+        return False
+    oldest = min(candidates, key=lambda artifact: artifact.version)
+    artifacts.retain_artifacts(root, state.cell, set(stored) - {oldest})
+    root.revision += 1
+    update_file_use(state)
+    return True

@@ -1,0 +1,68 @@
+"""The sizes of the root's files, and the space that is reserved for the learner's next ones."""
+
+import math
+from collections.abc import Collection, Iterable
+from itertools import chain
+
+from rollex.exchange.root import artifacts
+from rollex.exchange.root.state import RootState
+from rollex.exchange.uploads import BlobList, FileUse, Staging
+from rollex.protocol.cells import AUDIT_GRACE_VERSIONS
+from rollex.protocol.records import DiskReservation
+
+
+def measure_file_use(root: RootState, stagings: Collection[Staging] = ()) -> FileUse:
+    """A blob with several holders counts for the one that is released last."""
+    sizes: dict[bytes, int] = {}
+
+    def add_blobs(blob_lists: Iterable[BlobList]) -> int:
+        known_bytes = sum(sizes.values())
+        sizes.update(chain.from_iterable(blob_lists))
+        return sum(sizes.values()) - known_bytes
+
+    window, audited = artifacts.find_window_artifacts(root), artifacts.find_audit_artifacts(root)
+    window_blobs = [pinned.blobs for pinned in root.artifacts if pinned.artifact in window]
+    protected_blobs = [pinned.blobs for pinned in root.artifacts if pinned.artifact in audited]
+    protected_blobs += (kept.blobs for kept in root.kept_checkpoints)
+    protected_blobs += (pinned.blobs for pinned in root.evidence_artifacts.values())
+    # Each snapshot in the window is the base of up to `snapshot_interval` of its versions.
+    reservation = get_reservation(root)
+    snapshot_count = math.ceil(count_window_versions(root) / reservation.snapshot_interval) + 1
+    # A checkpoint is on disk before its commit releases the previous one.
+    peak_bytes = snapshot_count * reservation.snapshot_bytes + 2 * (
+        reservation.checkpoint_bytes or 0
+    )
+    held_bytes = sum(artifact.file.size for artifact in window if artifact.base_version is None)
+    held_bytes = min(held_bytes, snapshot_count * reservation.snapshot_bytes)
+    held_bytes += sum(dict(root.checkpoint_blobs).values())
+    return FileUse(
+        required_bytes=add_blobs([root.checkpoint_blobs, *window_blobs])
+        + _count_problem_bytes(root),
+        route_bytes=add_blobs(pinned.blobs for pinned in artifacts.find_checkpoint_route(root)),
+        protected_bytes=add_blobs(protected_blobs),
+        optional_bytes=add_blobs(pinned.blobs for pinned in root.artifacts),
+        upload_bytes=add_blobs(each.blobs for each in stagings if not each.is_reader),
+        reader_bytes=add_blobs(each.blobs for each in stagings),
+        reserved_bytes=peak_bytes - held_bytes + reservation.delta_bytes,
+    )
+
+
+def get_reservation(root: RootState) -> DiskReservation:
+    """Return what the session has declared, or the size of the latest file if that is larger."""
+    sizes = {p.artifact.base_version is None: p.artifact.file.size for p in root.artifacts}
+    checkpoint_bytes = sum(size for _, size in root.checkpoint_blobs)
+    latest = DiskReservation(checkpoint_bytes, sizes.get(True, 0), sizes.get(False, 0))
+    return root.reservation.merge_sizes(latest)
+
+
+def count_window_versions(root: RootState) -> int:
+    """Return how many versions before the latest one keep their weights under any limit."""
+    return root.settings.context_lag_limit + AUDIT_GRACE_VERSIONS
+
+
+def _count_problem_bytes(root: RootState) -> int:
+    if (run := root.run) is None:
+        return 0
+    files = {run.problems, run.description.problems}
+    files.update(*((added.problems, added.prompts) for added in run.list_additions()))
+    return sum(file.size for file in files)
