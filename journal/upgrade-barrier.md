@@ -43,4 +43,13 @@ Only the chosen design was built, so the others have reasons and no numbers.
 ## Cost
 
 - One more installation and one more command for the operator. The next change of rules needs another barrier release, or the command in the release before it.
+- A start that migrates is slower, until the node's next snapshot. These are single runs on one busy core, with 100,000 samples in the state. Converting
+  only the fields that hold records, instead of testing every field, took the last column from 3.6 and 20.2 s.
+
+  | Machines | Snapshot | Peak memory, 0.6.0 and migration | CPU time, 0.6.0 | CPU time, migration |
+  |---|---|---|---|---|
+  | 40,000 | 31 MiB | 190 and 388 MiB | 0.4 s | 2.4 s |
+  | 400,000 | 153 MiB | 1,036 and 2,114 MiB | 2.6 s | 14.3 s |
+
+- A cancelled barrier leaves a snapshot that 0.6.0 refuses, so the nodes stay on 0.6.1.
 - The history check lost `--upgrade-from`, since its clients speak only one release's protocols. `tests/upgrade_check` covers the upgrade.

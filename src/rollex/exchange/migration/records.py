@@ -13,20 +13,19 @@ Record = SimpleNamespace
 
 def create_record(type_name: str, data: dict[str, Any] | list[Any]) -> Record:
     """`data` is a decoded map or array. Keys that the type lacks are left out."""
-    layout = _load_layouts()[type_name]
-    stored = data if isinstance(data, dict) else dict(zip(layout, data, strict=False))
-    record = Record()
-    for name, field in layout.items():
-        if name in stored:
-            value = stored[name]
-        elif "default" in field:
-            value = ast.literal_eval(field["default"])
-        else:
-            continue
-        if "record" in field:
-            value = _create_nested_records(field["record"], field.get("depth", 0), value)
-        setattr(record, name, value)
-    return record
+    layout, nested_types = _load_layouts()[type_name]
+    if isinstance(data, dict):
+        values = {name: data[name] for name in layout if name in data}
+    else:
+        values = dict(zip(layout, data, strict=False))
+    if len(values) < len(layout):
+        for name, field in layout.items():
+            if name not in values and "default" in field:
+                values[name] = ast.literal_eval(field["default"])
+    for name, nested_name, depth in nested_types:
+        if name in values:
+            values[name] = _create_nested_records(nested_name, depth, values[name])
+    return Record(**values)
 
 
 def _create_nested_records(type_name: str, depth: int, value: Any) -> Any:
@@ -40,5 +39,13 @@ def _create_nested_records(type_name: str, depth: int, value: Any) -> Any:
 
 
 @functools.cache
-def _load_layouts() -> dict[str, dict[str, dict[str, Any]]]:
-    return tomllib.loads(resources.files(__package__).joinpath("format_5.toml").read_text())
+def _load_layouts() -> dict[str, tuple[dict[str, Any], list[tuple[str, str, int]]]]:
+    """By type name, return the fields, and (name, type name, depth) of those that hold records."""
+    layouts = tomllib.loads(resources.files(__package__).joinpath("format_5.toml").read_text())
+    return {
+        type_name: (
+            layout,
+            [(k, v["record"], v.get("depth", 0)) for k, v in layout.items() if "record" in v],
+        )
+        for type_name, layout in layouts.items()
+    }
