@@ -30,6 +30,7 @@ from rollex.protocol.errors import RefusedError
 from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND, SAMPLES_PER_SHORT_COMMAND
 from rollex.protocol.messages import Commit, Demand, Grant
 from rollex.protocol.operations import CommitSample, RequestLeases, RevealSample
+from rollex.protocol.rewards import BaselineKind
 from rollex.protocol.settings import RetentionSettings, VerificationSettings
 from tests.support.exchange import RECEIPTS, Harness, create_upload, hash_text
 
@@ -98,7 +99,8 @@ class Recorder(Harness):
         self.open_audit_count = 0
         super().__init__(
             problem_count=100_000,
-            group_size=8,
+            group_size=options.group_size,
+            baseline=options.baseline,
             max_batch_samples=load.max_batch_samples,
             verification=VerificationSettings(max_audit_rate=load.max_audit_rate),
             retention=RetentionSettings(disk_limit_mb=load.disk_limit_mb),
@@ -305,6 +307,8 @@ def main():
     record.add_argument("load", choices=LOADS)
     record.add_argument("path")
     record.add_argument("--claim-size", type=int, default=MAX_SAMPLES_PER_COMMAND)
+    record.add_argument("--group-size", type=int, default=8)
+    record.add_argument("--baseline", type=BaselineKind, default=BaselineKind.GROUP)
     record.add_argument("--tick-limit", type=int, default=256)
     replay = actions.add_parser("replay")
     replay.add_argument("path")

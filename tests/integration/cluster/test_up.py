@@ -66,6 +66,8 @@ async def test_a_run_bans_cheats_resumes_and_survives_its_learner(tmp_path, requ
         "banned_worker_count",
     }
     assert (first["version"], first["consumed_count"], first["banned_worker_count"]) == (2, 64, 0)
+    settings = load_config(directory).run
+    assert (settings.group_size, settings.baseline) == (2, "problem_set")
     urls = load_config(directory).gateway.urls
     # Between two starts, the kernel could give the port to a concurrent test.
     ports = PortReservations()
@@ -148,7 +150,7 @@ async def test_a_directory_in_use_is_refused_and_a_killed_node_returns(tmp_path)
         assert "started no learner" in result.stderr
     status = await run_rollex_json("status", "--data-dir", directory, exit_code=1)
     assert "quorum" in status.pop("stall_cause")
-    assert status == {"has_quorum": False, "nodes": [None, None, None]}
+    assert status == {"has_quorum": False, "no_signal_cause": None, "nodes": [None, None, None]}
 
 
 @pytest.mark.parametrize(

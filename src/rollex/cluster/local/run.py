@@ -27,6 +27,8 @@ POLL_INTERVAL_S = 0.5
 _POLL_TIMEOUT_S = 2.0
 # Keeps glibc from returning NumPy's temporaries to the kernel, which cost 5 s of the demo's CPU.
 _LEARNER_ENVIRONMENT = {"MALLOC_MMAP_THRESHOLD_": str(2**25), "MALLOC_TRIM_THRESHOLD_": str(2**26)}
+# The built-in model needs far fewer tokens with these: journal/advantage-baseline.md.
+_BUILT_IN_LEARNER_RUN = {"run.group_size": 2, "run.baseline": "problem_set"}
 _CHEAT_COMMAND = (sys.executable, "-P", "-m", "rollex.bench.cheats")
 
 _logger = logging.getLogger(__name__)
@@ -69,7 +71,7 @@ class LocalRun:
         cluster = LocalCluster(
             options.directory,
             cell_count=options.cell_count,
-            overrides=options.overrides,
+            overrides=_add_learner_defaults(options),
             is_restarted=True,
         )
         cluster.add_role("dashboard", ["dashboard"])
@@ -143,6 +145,14 @@ class LocalRun:
         ]
         counts.update(dict(enumerate(map(len, pages))))
         return [ban for page in pages for ban in page]
+
+
+def _add_learner_defaults(options: LocalRunOptions) -> Mapping[str, Any]:
+    is_new = not (options.directory / CONFIG_FILE_NAME).exists()
+    is_overridden = not options.overrides.keys().isdisjoint(["run", *_BUILT_IN_LEARNER_RUN])
+    if is_new and options.has_learner and not is_overridden:
+        return {**_BUILT_IN_LEARNER_RUN, **options.overrides}
+    return options.overrides
 
 
 async def _fetch_status(cluster: LocalCluster, timeout_s: float) -> Status:
