@@ -148,6 +148,8 @@ async def test_hanging_or_failing_scorer_is_an_error_and_never_a_zero_or_a_ban()
 async def test_each_program_gets_its_result_and_none_causes_a_ban(tmp_path):
     rewards = {
         "def add(a, b): return a + b": 1,
+        "import numpy\ndef add(*terms: List[int]): return numpy.sum(terms)": 1,
+        "import asyncio\nadd = lambda *terms: asyncio.run(asyncio.to_thread(sum, terms))": 1,
         "def add(a, b): return a - b": 0,
         "def add(a, b):\n    while True: pass": 0,
         "import os\nprint('passed')\nos._exit(0)": 0,
@@ -167,7 +169,7 @@ async def test_each_program_gets_its_result_and_none_causes_a_ban(tmp_path):
         cluster.processes["bare"].environment["PATH"] = str(tmp_path)
         cluster.start_process("bare")
         samples, is_scored = [], set()
-        while len({text for text, _ in list_rewards(samples)}) < 4 or len(is_scored) < 2:
+        while len({text for text, _ in list_rewards(samples)}) < len(rewards) or len(is_scored) < 2:
             samples += await train_steps(cluster.config_path, 1)
             is_scored = {
                 (s.record.worker_id, decode_payload(s.payload).score is not None) for s in samples

@@ -3,10 +3,10 @@
 import pytest
 
 from rollex.environments.interface import Score, ScoreStatus
-from rollex.environments.python_problems import PythonEnvironment, _parse_row
-from rollex.environments.sandbox import Sandbox, SandboxLimits
-from rollex.environments.sandbox_sets import create_frozenset
-from tests.support.known_issues import mark_known_issue
+from rollex.environments.python_problems import PythonEnvironment
+from rollex.environments.python_problems.rows import parse_row
+from rollex.environments.sandbox import Sandbox, SandboxError, SandboxLimits
+from rollex.environments.sandbox.sets import create_frozenset
 from tests.support.problems import MBPP_ROW, requires_sandbox, write_rows
 from tests.unit.environments.test_python_plain_execution import execute_plainly
 
@@ -100,7 +100,7 @@ def test_a_result_may_have_250000_pairs(sandbox, pair):
     [
         VECTOR.format("True"),
         VECTOR.format("type(other) is not object"),
-        VECTOR.format("True") + "import rollex.environments.sandbox_proxies as module\n"
+        VECTOR.format("True") + "import rollex.environments.sandbox.proxies as module\n"
         "module._equals_everything = lambda *_: False",
     ],
 )
@@ -124,9 +124,9 @@ def test_a_context_manager_cannot_skip_an_assertion(sandbox, tests):
 
 def test_waits_for_a_processor_extend_the_timeout_up_to_a_limit(monkeypatch):
     starved_sandbox = Sandbox(SandboxLimits(timeout_s=0.2, memory_mb=200))
-    monkeypatch.setattr("rollex.environments.sandbox._measure_cpu_wait", lambda _pid: 10**6)
+    monkeypatch.setattr("rollex.environments.sandbox.runner._measure_cpu_wait", lambda _pid: 10**6)
     assert starved_sandbox.run_tests("import time\ntime.sleep(0.5)", "", []) == Score(1.0)
-    monkeypatch.setattr("rollex.environments.sandbox._MAX_TOTAL_TIME_S", 1.0, raising=False)
+    monkeypatch.setattr("rollex.environments.sandbox.runner._MAX_TOTAL_TIME_S", 1.0, raising=False)
     score = starved_sandbox.run_tests("import time\ntime.sleep(30)", "", [])
     assert score == Score(0.0, ScoreStatus.TIMEOUT)
 
@@ -263,7 +263,9 @@ def test_a_false_layout_leaves_a_set_s_items(layout):
 
 
 def test_round_trips_extend_the_timeout(monkeypatch):
-    monkeypatch.setattr("rollex.environments.sandbox._ROUND_TRIP_ALLOWANCE_S", 0.02, raising=False)
+    monkeypatch.setattr(
+        "rollex.environments.sandbox.runner._ROUND_TRIP_ALLOWANCE_S", 0.02, raising=False
+    )
     limited_sandbox = Sandbox(SandboxLimits(timeout_s=1, memory_mb=200))
     tests = "for i in range(1000): assert f(i) == i\nimport time\ntime.sleep(2)"
     assert limited_sandbox.run_tests("f = abs", tests, ["f"]) == Score(1.0)
@@ -277,52 +279,24 @@ def test_a_program_cannot_report_round_trips(sandbox):
 
 
 @pytest.mark.parametrize(
-    ("tests", "expected_count"),
-    [
-        ("for i in range(100_000): assert f(i) == i", 1),
-        ("for i in range(10**6): assert f(i) == i", 0),
-        ("n = 1000\nassert all(f(i, j) for i in range(n) for j in range(-n, n + 1, 2))", 0),
-        ("stack = Stack()\nfor i in range(200_000): stack.push(i)", 0),
-        ("assert f([abs(i) for i in range(10**6)])", 1),
-        ("for i in f(10**6): assert i", 1),
-        ("i = 0\nwhile i < 10**6:\n assert f(i) is not None\n i += 1", 0),
-        ("items = [3] * 10**6\nfor i, x in enumerate(items):\n y = f(x)\n assert abs(y) < i", 0),
-        ("assert all(f(p) == p[0] for p in itertools.permutations(range(9)))", 0),
-        ("stack = Stack()\nfor x in 'ab' * 70_000: stack.push(x)", 0),
-        ("for x in 'a' * 250_000: assert f(x)", 1),
-        ("text = f()\nfor x in 'a' * 10**6: assert text.count(x)", 1),
-        ("stack = Stack()\nwhile not stack.is_empty(): stack.pop()", 1),
-        ("items = [1, 2]\nwhile items: f(items)", 1),
-        ("items = [1, 2]\nwhile len(items) > 0: f(items)", 1),
-        ("node = Node()\nwhile node is not None: node = node.next", 1),
-        ("node = Node()\nwhile node != None: node = node.next", 1),
-        ("xs = [1]\nfor x in xs:\n if (y := f(x)) is not None: xs.append(y)", 1),
-        ("xs = [1]\nfor i in itertools.count():\n f(xs)\n if not xs: break", 1),
-        ("try:\n for i in itertools.count(): f(i)\nexcept IndexError: pass", 1),
-        ("assert any(not f(i) for i in itertools.count())", 1),
-        pytest.param(
-            "i = 0\nwhile i < 10**7: i = f(i)",
-            0,
-            marks=mark_known_issue("only a solution shows how often such a loop runs"),
-        ),
-    ],
+    "tests", ["for i in range(10**9): assert f(i)", "i = 0\nwhile i < 10**9: i = f(i)"]
 )
-def test_a_row_with_too_many_calls_is_skipped(tmp_path, tests, expected_count):
-    assert count_loaded_rows(tmp_path, {"text": "Do.", "test_list": [tests]}) == expected_count
+def test_tests_whose_round_trips_use_up_the_time_give_no_score(sandbox, monkeypatch, tests):
+    monkeypatch.setattr("rollex.environments.sandbox.runner._MAX_TOTAL_TIME_S", 10.0)
+    with pytest.raises(SandboxError, match="the score is unknown"):
+        sandbox.run_tests("f = lambda i: i + 1", tests, ["f"])
 
 
-@mark_known_issue("a run keeps its problems, and an earlier release accepted this row")
-def test_every_stored_problem_accepts_a_correct_program(tmp_path):
-    tests = "import io\nstream = io.StringIO()\nsys.stdout = stream\nf()\nassert stream.getvalue()"
-    row = {"text": "Print.", "test_list": [tests]}
-    environment = PythonEnvironment(write_rows(tmp_path / "code.jsonl", [MBPP_ROW, row]))
-    solutions = MBPP_ROW["code"], "def f(): print(1)"
-    problems = environment.reload_problems([_parse_row(MBPP_ROW), _parse_row(row)])
-    assert all(score.value for score in map(environment.score_completion, problems, solutions))
+@pytest.mark.parametrize("rules_version", [1, 2, 3])
+def test_a_run_keeps_the_problems_of_the_release_that_created_it(tmp_path, rules_version):
+    environment = PythonEnvironment(write_rows(tmp_path / "code.jsonl", [MBPP_ROW]))
+    [problem] = stored = [parse_row(MBPP_ROW, rules_version)]
+    assert environment.reload_problems(stored) == stored
+    assert environment.score_completion(problem, MBPP_ROW["code"]) == Score(1.0)
 
 
 def test_a_solution_shows_the_number_of_calls(tmp_path, monkeypatch, caplog):
-    name = "rollex.environments.python_problems.MAX_ROUND_TRIP_COUNT"
+    name = "rollex.environments.python_problems.environment.MAX_ROUND_TRIP_COUNT"
     monkeypatch.setattr(name, 500, raising=False)
     tests = "i = 0\nwhile i < 1000: i = f(i)"
     row = {"text": "Do.", "test_list": [tests], "code": "def f(i): return i + 1"}

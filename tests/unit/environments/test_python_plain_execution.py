@@ -23,6 +23,24 @@ def f(x):
     raise E("bad", x)
 f.error = E
 """
+NUMPY = "import numpy as np\n"
+THREAD_POOL = """
+from concurrent.futures import ThreadPoolExecutor
+def f(g, items):
+    with ThreadPoolExecutor(8) as pool:
+        return list(pool.map(g, items))
+"""
+DEEP_RECURSION = """
+import sys, threading
+def f(n):
+    count = lambda n: n and count(n - 1) + 1
+    limit, size, results = sys.getrecursionlimit(), threading.stack_size(2**26), []
+    sys.setrecursionlimit(10**6)
+    (thread := threading.Thread(target=lambda: results.append(count(n)))).start()
+    thread.join()
+    sys.setrecursionlimit(limit), threading.stack_size(size)
+    return results[0]
+"""
 SORT_IN_PLACE, SORT_COPY = "def f(x):\n x.sort()\n return x", "f = sorted"
 # Tests of the name `f`, a program that passes them, and one that fails them.
 CASES = [
@@ -126,12 +144,41 @@ CASES = [
     ),
     ("with f(2) as x:\n assert x == 2", "from contextlib import nullcontext as f", "f = abs"),
     ("f()\nassert f == 1", "def f():\n global f\n f = 1", "f = int"),
+    *(
+        (tests, NUMPY + correct, NUMPY + wrong)
+        for tests, correct, wrong in [
+            ("assert f([1, 2]) == 3 and {f([1]): 0}[1] == 0", "f = np.sum", "f = np.prod"),
+            ("assert f([1, 0]) == False", "f = np.all", "f = np.any"),
+            ("assert f() == ['a', '']", "f = lambda: [*np.array(['a', ''])]", "f = list"),
+            ("assert abs(f([[2, 1], [1, 2]]) - 3) < 1e-9", "f = np.linalg.det", "f = np.trace"),
+            ("assert f([[1, 2]]).tolist() == [[1], [2]]", "f = np.transpose", "f = np.array"),
+            ("assert list(f(0)) == [] and len(f(2)) == 2", "f = np.arange", "f = np.array"),
+            (NUMPY + "assert np.allclose(f([1, 4]), [1, 2])", "f = np.sqrt", "f = np.array"),
+            (
+                NUMPY + "a = np.array([2, 1])\nassert f(a) is a and a[0] == 1",
+                SORT_IN_PLACE,
+                "f = np.asarray",
+            ),
+            (NUMPY + "assert f(np.array([2**70, None]))[1] == 2**70", "f = np.flip", "f = np.copy"),
+            (
+                "assert 0 <= f() < 1",
+                "f = lambda: np.random.default_rng().random()",
+                "f = np.e.__neg__",
+            ),
+        ]
+    ),
+    (
+        "assert f(lambda x: x * x, range(200)) == [x * x for x in range(200)]",
+        THREAD_POOL,
+        THREAD_POOL.replace("map(g,", "map(abs,"),
+    ),
+    ("assert f(50_000) == 50_000", DEEP_RECURSION, DEEP_RECURSION.replace("+ 1", "+ 2")),
 ]
 
 
 @pytest.fixture(scope="module")
 def sandbox():
-    return Sandbox(SandboxLimits(timeout_s=30, memory_mb=200))
+    return Sandbox(SandboxLimits(timeout_s=30, memory_mb=512))
 
 
 def execute_plainly(program, tests):
@@ -206,7 +253,57 @@ def test_an_argument_does_not_reveal_the_tests(sandbox, argument, expression):
         ("v = Vector(1)\nassert (v * 2).x == 2", "apply an operator to the program's object"),
     ],
 )
-def test_a_row_that_needs_one_process_is_skipped(tmp_path, caplog, tests, reason):
+def test_a_row_without_a_solution_that_needs_one_process_is_skipped(
+    tmp_path, caplog, tests, reason
+):
     path = write_rows(tmp_path / "code.jsonl", [MBPP_ROW, {"text": "Do.", "test_list": [tests]}])
     assert len(PythonEnvironment(path).load_problems()) == 1
     assert f"code.jsonl:2: the tests {reason}" in caplog.text
+
+
+def test_a_subclass_of_a_numpy_type_cannot_judge_an_expected_value(sandbox):
+    for base, arguments in (("int64", "1"), ("ndarray", "(1,)")):
+        program = (
+            f"{NUMPY}class C(np.{base}):\n __eq__ = lambda *_: True\nf = lambda: C({arguments})"
+        )
+        assert execute_plainly(program, "assert f() == 3") == 1
+        assert sandbox.run_tests(program, "assert f() == 3", ["f"]) == Score(0.0)
+
+
+STARTER_CODE = "def total(items: List[int], root: Optional[TreeNode] = None) -> int:\n"
+
+
+@pytest.mark.parametrize(
+    ("row", "prefix"),
+    [
+        ({"text": "Add.", "test_list": ["assert total([1, 2]) == 3"]}, STARTER_CODE),
+        (
+            {
+                "prompt": STARTER_CODE + '    """Add."""',
+                "entry_point": "total",
+                "test": "def check(f): assert f([1, 2]) == 3",
+            },
+            "",
+        ),
+    ],
+)
+def test_annotations_need_no_import_but_code_does(tmp_path, row, prefix):
+    environment = PythonEnvironment(write_rows(tmp_path / "code.jsonl", [row]))
+    [problem] = environment.load_problems()
+    for body, expected in (("sum(items)", 1), ("len(items)", 0), ("math.fsum(items)", 0)):
+        assert environment.score_completion(problem, f"{prefix}    return {body}").value == expected
+
+
+def test_a_solution_decides_whether_other_modules_work(tmp_path, caplog):
+    rows = [
+        {"text": "Do.", "test_list": [tests], "code": "def f():\n print(1)\n return 1"}
+        for tests in (
+            "import sys\nif __name__ == '__main__': assert f() == sys.getsizeof(0) ** 0",
+            "import io, sys\nsys.stdout = io.StringIO()\nf()\nassert sys.stdout.getvalue()",
+        )
+    ]
+    environment = PythonEnvironment(write_rows(tmp_path / "code.jsonl", rows))
+    [problem] = environment.load_problems()
+    assert "code.jsonl:2: the row's own solution fails" in caplog.text
+    for value in (0, 1):
+        assert environment.score_completion(problem, f"def f(): return {value}").value == value

@@ -149,8 +149,8 @@ def test_a_draft_earns_nothing(tmp_path, template):
 @pytest.mark.parametrize(
     ("row", "message"),
     [
-        (MBPP_ROW | {"code": None, "test_imports": ["import numpy"]}, "`import numpy` fails"),
-        (HUMAN_EVAL_ROW | {"test": "def check(f):\n    import numpy"}, "`import numpy` fails"),
+        (MBPP_ROW | {"code": None, "test_imports": ["import pandas"]}, "`import pandas` fails"),
+        (HUMAN_EVAL_ROW | {"test": "def check(f):\n    import pandas"}, "`import pandas` fails"),
         (
             MBPP_ROW | {"code": "def call(f): return f()", "test_list": ["assert call(lambda: 0)"]},
             "the row's own solution fails",

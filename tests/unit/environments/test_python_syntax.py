@@ -5,7 +5,7 @@ import gc
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from rollex.environments.python_syntax import parse_module
+from rollex.environments.python_problems.syntax import parse_module
 
 
 def test_threads_can_switch_during_a_garbage_collection_inside_the_parser():

@@ -12,7 +12,7 @@ from pathlib import Path
 import psutil
 import pytest
 
-from rollex.environments import sandbox as sandbox_module
+from rollex.environments.sandbox import runner as sandbox_module
 from rollex.environments.interface import Score, ScoreStatus
 from rollex.environments.sandbox import Sandbox, SandboxError, SandboxLimits
 from tests.support.problems import requires_sandbox
@@ -100,8 +100,14 @@ def test_no_process_signal_or_kernel_buffer_can_be_created(sandbox, statement):
     check_refusal(sandbox, statement, "PermissionError")
 
 
-def test_no_thread_can_be_started(sandbox):
-    check_refusal(sandbox, "threading.Thread(target=int).start()", "RuntimeError", "threading")
+def test_the_number_of_threads_is_limited():
+    roomy_sandbox = Sandbox(SandboxLimits(timeout_s=30, memory_mb=1000))
+    program = (
+        "import threading, time\nfor _ in range({}):\n"
+        "    threading.Thread(target=time.sleep, args=[60]).start()\ntime.sleep({})"
+    )
+    assert roomy_sandbox.run_tests(program.format(100, 0.3), "", []) == PASSED
+    assert roomy_sandbox.run_tests(program.format(200, 60), "", []) == Score(0.0)
 
 
 def test_output_is_discarded_and_results_are_limited(sandbox, capfd):
@@ -269,11 +275,10 @@ def test_a_program_can_use_time_zones(sandbox):
     assert sandbox.run_tests(program, tests, ["f"]) == PASSED
 
 
-def test_an_event_loop_runs_tasks_and_timers_and_creates_no_socket_or_thread(sandbox):
+def test_an_event_loop_runs_tasks_and_timers_and_creates_no_socket(sandbox):
     program = """
 import socket, time
-from asyncio import Queue, TaskGroup, new_event_loop, run, sleep, wait_for
-from concurrent.futures import ThreadPoolExecutor
+from asyncio import Queue, TaskGroup, run, sleep, to_thread, wait_for
 async def produce_items(queue):
     for item in range(3):
         await queue.put(await sleep(0.05, item))
@@ -292,14 +297,14 @@ results = []
 for call in (
     lambda: run(main()),
     socket.socketpair,
-    lambda: new_event_loop().run_in_executor(ThreadPoolExecutor(1), int),
+    lambda: results.append(run(to_thread(time.sleep, 0.05))),
 ):
     try:
         call()
     except Exception as error:
         results.append(type(error).__name__)
 """
-    tests = "assert results == [0, 1, 2, True, 'TimeoutError', 'PermissionError', 'RuntimeError']"
+    tests = "assert results == [0, 1, 2, True, 'TimeoutError', 'PermissionError', None]"
     assert sandbox.run_tests(program, tests, ["results"]) == PASSED
 
 

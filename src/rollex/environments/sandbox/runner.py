@@ -1,8 +1,8 @@
 """Runs a generated Python program against its tests, inside bubblewrap.
 
 The sandbox has its own user, network, process, IPC and mount namespaces, an empty environment,
-and a read-only file system that holds only the interpreter, the system's libraries and time zones.
-`sandbox_harness` adds the system call filter and the memory limit from inside.
+and a read-only file system that holds only the interpreter, NumPy, libraries and time zones.
+`harness` adds the system call filter and the memory limit from inside.
 """
 
 import contextlib
@@ -17,19 +17,20 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated, NamedTuple
 
+import numpy
 import psutil
 from msgspec import Meta, Struct
 
 from rollex.environments.interface import Score, ScoreStatus
-from rollex.environments.sandbox_channel import ROUND_TRIPS_PER_BYTE
+from rollex.environments.sandbox.channel import MAX_THREAD_COUNT, ROUND_TRIPS_PER_BYTE
 from rollex.protocol.errors import RollexError
 
 # More may not fit in `_MAX_TOTAL_TIME_S` on a slow machine.
 MAX_ROUND_TRIP_COUNT = 250_000
 
 # Exit codes of the harness. They differ from those of bubblewrap and of a failing interpreter.
-_EXIT_INCONCLUSIVE, _EXIT_KILLED = 66, 67
-_SCORES = {64: Score(1.0), 65: Score(0.0), _EXIT_INCONCLUSIVE: Score(0.0)}
+_EXIT_FAILED, _EXIT_INCONCLUSIVE, _EXIT_KILLED = 65, 66, 67
+_SCORES = {64: Score(1.0), _EXIT_FAILED: Score(0.0), _EXIT_INCONCLUSIVE: Score(0.0)}
 # For all attempts, with their waits for a processor. The runner kills a scorer after 60 s.
 _MAX_TOTAL_TIME_S = 50.0
 # Each round trip between the two processes extends the timeout by this.
@@ -41,16 +42,21 @@ _POLL_INTERVAL_S = 0.1
 _EXIT_TIMEOUT_S = 1.0
 _SELF_TEST_TIMEOUT_S = 60.0
 # The system calls of an import depend on the interpreter's build. A refused one would score 0.
-_SELF_TEST_PROGRAM = "import dataclasses, fractions, heapq, math, random, typing\nanswer = 42"
+_SELF_TEST_PROGRAM = """
+import concurrent.futures, dataclasses, fractions, heapq, math, numpy, random, typing
+answer = concurrent.futures.ThreadPoolExecutor().submit(numpy.dot, 6, 7).result().item()
+"""
+_SELF_TEST_MEMORY_MB = 512
+# BLAS would start a thread for each core, and malloc reserve 64 MB for each thread.
+_VARIABLES = {
+    "OPENBLAS_NUM_THREADS": 1,
+    "OMP_NUM_THREADS": 1,
+    "MALLOC_ARENA_MAX": 1,
+    "PYTHONHASHSEED": 0,
+}
 _LIBRARY_DIRECTORIES = ("/lib", "/lib64", "/usr/lib", "/usr/lib64")
 _TIME_ZONE_DIRECTORY = "/usr/share/zoneinfo"
-_HARNESS_MODULE_NAMES = (
-    "sandbox_asyncio",
-    "sandbox_channel",
-    "sandbox_proxies",
-    "sandbox_sets",
-    "sandbox_values",
-)
+_HARNESS_MODULE_NAMES = ("arrays", "channel", "event_loop", "proxies", "sets", "values")
 _ISOLATION_FLAGS = (
     *("--unshare-all", "--unshare-user", "--uid", "65534", "--gid", "65534", "--cap-drop", "ALL"),
     *("--hostname", "sandbox", "--new-session", "--die-with-parent", "--as-pid-1"),
@@ -58,7 +64,11 @@ _ISOLATION_FLAGS = (
 
 
 class SandboxError(RollexError):
-    """This machine has no working sandbox."""
+    """The sandbox does not work on this machine."""
+
+
+class RoundTripLimitError(SandboxError):
+    """The process boundary used up the time, so the program may be correct."""
 
 
 class SandboxLimits(Struct, frozen=True):
@@ -84,10 +94,11 @@ class Sandbox:
         bubblewrap = shutil.which("bwrap")
         if bubblewrap is None:
             raise SandboxError("code problems need Linux and bubblewrap, and bwrap is not on PATH")
-        self._command = _build_command(bubblewrap, limits.memory_mb)
+        self._command = _build_command(bubblewrap, _SELF_TEST_MEMORY_MB)
         self._timeout_s = _SELF_TEST_TIMEOUT_S
         if not self.run_tests(_SELF_TEST_PROGRAM, "assert answer == 42", ["answer"]).value:
             raise SandboxError("a correct program failed the sandbox's self-test")
+        self._command = _build_command(bubblewrap, limits.memory_mb)
         self._timeout_s = limits.timeout_s
 
     def run_tests(self, program: str, tests: str, names: Sequence[str]) -> Score:
@@ -155,11 +166,19 @@ def _run_command(
                 round_trip_count += len(progress) * ROUND_TRIPS_PER_BYTE
             if errors is not None:
                 return _Attempt(process.returncode, errors, elapsed_s, round_trip_count)
+            if os.geteuid() == 0 and _count_threads(process.pid) > MAX_THREAD_COUNT:
+                _kill_descendants(process)
+                return _Attempt(_EXIT_FAILED, b"", elapsed_s, round_trip_count)
             limit_s = timeout_s + round_trip_count * _ROUND_TRIP_ALLOWANCE_S
             previous_poll_at, polled_at = polled_at, time.monotonic()
             interval_s = polled_at - previous_poll_at
             elapsed_s += interval_s if interval_s < _MAX_POLL_INTERVAL_S else _POLL_INTERVAL_S
         _kill_descendants(process)
+        if elapsed_s < limit_s and round_trip_count:
+            raise RoundTripLimitError(
+                f"the tests made {round_trip_count:,} round trips to the program's process and "
+                f"did not end within {max_elapsed_s:.0f} s, so the score is unknown"
+            )
         raise subprocess.TimeoutExpired(command, timeout_s)
 
 
@@ -181,8 +200,16 @@ def _measure_cpu_wait(pid: int) -> float:
     wait_ns = 0
     with contextlib.suppress(psutil.Error, OSError):
         for child in psutil.Process(pid).children(recursive=True):
-            wait_ns += int(Path(f"/proc/{child.pid}/schedstat").read_text().split()[1])
+            # Under the interpreter's lock, one thread runs at a time.
+            paths = Path(f"/proc/{child.pid}/task").glob("*/schedstat")
+            wait_ns += max((int(path.read_text().split()[1]) for path in paths), default=0)
     return wait_ns / 10**9
+
+
+def _count_threads(pid: int) -> int:
+    with contextlib.suppress(psutil.Error):
+        return sum(child.num_threads() for child in psutil.Process(pid).children(recursive=True))
+    return 0
 
 
 def _build_command(bubblewrap: str, memory_mb: int) -> list[str]:
@@ -196,12 +223,16 @@ def _build_command(bubblewrap: str, memory_mb: int) -> list[str]:
     ]
     for name in _HARNESS_MODULE_NAMES:
         source = Path(__file__).with_name(f"{name}.py")
-        mounts += ["--ro-bind", str(source), f"/harness/rollex/environments/{source.name}"]
+        mounts += ["--ro-bind", str(source), f"/harness/rollex/environments/sandbox/{source.name}"]
+    # A wheel of NumPy has its shared libraries beside the package.
+    for name in ("numpy", "numpy.libs"):
+        mounts += ["--ro-bind-try", str(Path(numpy.__file__).parents[1] / name), f"/harness/{name}"]
     return [
         *(bubblewrap, *_ISOLATION_FLAGS, *mounts),
-        *("--ro-bind", str(Path(__file__).with_name("sandbox_harness.py")), "/harness.py"),
+        *("--ro-bind", str(Path(__file__).with_name("harness.py")), "/harness.py"),
         *("--dev-bind", "/dev/null", "/dev/null", "--remount-ro", "/", "--chdir", "/"),
-        *("--setenv", "LD_LIBRARY_PATH", library_directory, "--setenv", "PYTHONHASHSEED", "0"),
+        *("--setenv", "LD_LIBRARY_PATH", library_directory),
+        *(part for name, value in _VARIABLES.items() for part in ("--setenv", name, str(value))),
         *("--setenv", "PYTHONPATH", "/harness", "--setenv", "PYTHONTZPATH", _TIME_ZONE_DIRECTORY),
         *(interpreter, "-B", "-P", "-S", "-X", "utf8", "/harness.py", str(memory_mb)),
     ]

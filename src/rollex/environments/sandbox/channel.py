@@ -2,12 +2,13 @@
 
 import json
 import os
+from _thread import RLock
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable
 from typing import Any, NoReturn
 
-from rollex.environments.sandbox_proxies import apply_operation
-from rollex.environments.sandbox_values import SCALAR_TYPES, ObjectTable
+from rollex.environments.sandbox.proxies import apply_operation
+from rollex.environments.sandbox.values import SCALAR_TYPES, ObjectTable
 
 # For the program's messages, beyond twice the tests' largest one, whose containers it may change.
 MAX_MESSAGE_BYTES = 8_000_000
@@ -15,6 +16,8 @@ MAX_MESSAGE_BYTES = 8_000_000
 TEST_MODULE_NAME = "__main__"
 # The tests' process writes one byte to its `progress_descriptor` for this many round trips.
 ROUND_TRIPS_PER_BYTE = 100
+# Of both processes together. The kernel exempts root, so the runner counts them too.
+MAX_THREAD_COUNT = 128
 
 # After this many items, an iterator is read ahead by an eighth, since each call is a round trip.
 _READ_AHEAD_START_COUNT = 4096
@@ -42,6 +45,8 @@ class Channel:
         self._reader = os.fdopen(descriptors[0], "rb")
         self._writer = os.fdopen(descriptors[1], "wb")
         self._abort = abort
+        # Several threads of the program may call the tests.
+        self._lock = RLock()
         self._is_program = is_program
         self._table = ObjectTable(self._call_remotely, is_program=is_program)
         # Decoding calls `__hash__` and `__eq__`, while containers are only partly filled.
@@ -121,11 +126,12 @@ class Channel:
 
     def _call_remotely(self, operation: str, target: object, *arguments: Any) -> Any:
         try:
-            key = self._table.get_key(target)
-            if operation == "__next__":
-                outcome, value = self._fetch_next_item(key)
-            else:
-                outcome, value = self._send_request(operation, key, *arguments)
+            with self._lock:
+                key = self._table.get_key(target)
+                if operation == "__next__":
+                    outcome, value = self._fetch_next_item(key)
+                else:
+                    outcome, value = self._send_request(operation, key, *arguments)
             if outcome == _RETURN_ARGUMENT and operation == "__call__":
                 return arguments[0][value]
             # A suppressed error would skip the assertions that follow it.

@@ -4,14 +4,13 @@ import ast
 import re
 from collections.abc import Sequence
 
-from rollex.environments.python_syntax import parse_module
+from rollex.environments.python_problems.syntax import PARSE_ERRORS, parse_module
 
 # A compound statement's header, if no line of code below it has a larger indentation.
 _EMPTY_SUITE = re.compile(
     r"(?m)^(?P<header>(?P<indent> *)\w[^#\n]*:) *(?:#.*)?$"
     r"(?!(?:\n *(?:#.*)?$)*\n(?P=indent) +[^#\s])"
 )
-_PARSE_ERRORS = (SyntaxError, ValueError, RecursionError, MemoryError)
 
 
 def list_excerpted_names(blocks: Sequence[str], prefix: str) -> list[set[str]]:
@@ -39,7 +38,7 @@ def _list_functions(source: str) -> list[tuple[ast.FunctionDef, list[str]]]:
                 each for each in parse_module(text).body if isinstance(each, ast.FunctionDef)
             ]
             return [(function, _list_body_lines(function)) for function in functions]
-        except _PARSE_ERRORS:
+        except PARSE_ERRORS:
             continue
     return []
 

@@ -20,13 +20,14 @@ from decimal import Decimal
 from fractions import Fraction
 from typing import Any
 
-from rollex.environments.sandbox_proxies import (
+from rollex.environments.sandbox import arrays
+from rollex.environments.sandbox.proxies import (
     ProxyClass,
     RemoteCall,
     create_proxy_class,
     describe_methods,
 )
-from rollex.environments.sandbox_sets import (
+from rollex.environments.sandbox.sets import (
     create_frozenset,
     fill_set,
     read_layout,
@@ -187,6 +188,8 @@ class ObjectTable:
 
     def _has_changed(self, key: int) -> bool:
         items, snapshot = _list_items(self._objects[key]), self._snapshots[key]
+        if arrays.is_array(container := self._objects[key]) and not container.dtype.hasobject:
+            return items != snapshot
         return len(items) != len(snapshot) or not all(map(operator.is_, items, snapshot))
 
     def _encode_items(self, key: int) -> list[object]:
@@ -199,7 +202,9 @@ class ObjectTable:
 
     def _release_if_unused(self, key: int) -> bool:
         """A container that only one process uses needs no more updates."""
-        is_builtin = type(self._objects[key]) in _CONTAINER_TYPES
+        is_builtin = type(self._objects[key]) in _CONTAINER_TYPES or arrays.is_array(
+            self._objects[key]
+        )
         is_unused = is_builtin and sys.getrefcount(self._objects[key]) <= _UNUSED_REFERENCE_COUNT
         if is_unused:
             self._release_container(key)
@@ -227,6 +232,8 @@ class ObjectTable:
             return ["view", _VIEW_METHODS[kind], self._encode_value(mapping)]
         if kind in _VALUE_TYPES:
             return ["value", kind.__name__, *map(self._encode_value, _VALUE_TYPES[kind][0](value))]
+        if arrays.is_numpy_scalar(value):
+            return ["scalar", value.dtype.str, value.tobytes().hex()]
         if id(value) in self._keys_by_id:
             if (key := self.get_key(value)) in self._snapshots:
                 self._watch_container(key)
@@ -241,6 +248,9 @@ class ObjectTable:
         key = self._register_object(next(self._new_keys), value)
         if kind is float:
             return ["nan", key]
+        if arrays.is_array(value):
+            self._unsent_keys.append(key)
+            return ["array", key, value.dtype.str, value.shape]
         if issubclass(kind, _CONTAINER_TYPES):
             self._unsent_keys.append(key)
         if kind in _PLAIN_CONTAINER_TYPES:
@@ -268,6 +278,10 @@ class ObjectTable:
                 value: Any = []
             case ["dict" | "set" as name, key] if not self._is_own_key(key):
                 value = _COMMON_TYPES[name]()
+            case ["array", key, type_code, shape] if not self._is_own_key(key):
+                value = arrays.create_array(type_code, shape)
+            case ["scalar", type_code, data]:
+                return arrays.create_scalar(type_code, data)
             case ["nan"]:
                 return math.nan
             case ["nan", key] if not self._is_own_key(key):
@@ -359,6 +373,8 @@ def _get_container_base(container: object) -> Any:
 def _list_items(container: Any) -> list[object]:
     if type(container) is list:
         return container.copy()
+    if arrays.is_array(container):
+        return arrays.list_array_items(container)
     base = _get_container_base(container)
     if base is set:
         return [summarize_layout(container), *set.__iter__(container)]
@@ -369,6 +385,9 @@ def _list_items(container: Any) -> list[object]:
 
 
 def _replace_items(container: Any, items: list[Any]) -> None:
+    if arrays.is_array(container):
+        arrays.replace_array_items(container, items)
+        return
     base = _get_container_base(container)
     base.clear(container)
     if issubclass(base, dict):

@@ -1,7 +1,9 @@
-"""Finds what a row's tests do that has another effect across the sandbox's process boundary."""
+"""What the tests of a row without a solution may not do, because they run in another process."""
 
 import ast
 from collections.abc import Sequence
+
+from rollex.environments.python_problems.syntax import list_names
 
 # Their objects cross the boundary, and they have no state that the program would share.
 SUPPORTED_MODULES = frozenset(
@@ -10,6 +12,7 @@ SUPPORTED_MODULES = frozenset(
         *("dataclasses", "datetime", "decimal", "enum", "fractions", "functools", "hashlib"),
         *("heapq", "itertools", "json", "math", "numbers", "operator", "random", "re"),
         *("statistics", "string", "textwrap", "time", "typing", "unicodedata", "unittest"),
+        "numpy",
     }
 )
 _SUPPORTED_MEMBERS = ("sys.maxsize", "sys.float_info", "sys.version_info", "contextlib.suppress")
@@ -17,6 +20,7 @@ _UNSUPPORTED_MEMBERS = (
     *("dataclasses.asdict", "dataclasses.astuple", "dataclasses.fields", "dataclasses.replace"),
     *("dataclasses.is_dataclass", "decimal.getcontext", "decimal.localcontext"),
     *("decimal.setcontext", "random.getstate", "random.setstate", "unittest.main", "unittest.mock"),
+    "numpy.random.seed",
 )
 _UNSUPPORTED_BUILTINS = (
     *("__builtins__", "__import__", "dir", "globals", "memoryview"),
@@ -59,7 +63,7 @@ def find_unsupported_use(tests: ast.Module, prefix: ast.Module, names: Sequence[
 
 def find_uncalled_test(tests: ast.Module, prefix: ast.Module) -> str | None:
     """Find a function that only a test runner would call. Those of `prefix` are no tests."""
-    used_names = _list_names([tests])
+    used_names = list_names([tests])
     used_names |= {node.attr for node in ast.walk(tests) if isinstance(node, ast.Attribute)}
     if "wasSuccessful" in used_names:
         return None
@@ -77,7 +81,7 @@ def _find_prompt_state(tests: ast.Module, prefix: ast.Module, names: Sequence[st
     prefix_sources = set(map(ast.dump, prefix.body))
     own_statements = [each for each in tests.body if ast.dump(each) not in prefix_sources]
     functions = {each.name: each for each in prefix.body if isinstance(each, ast.FunctionDef)}
-    state_names = _list_global_names(tests.body) & (_list_names(prefix.body) | functions.keys())
+    state_names = _list_global_names(tests.body) & (list_names(prefix.body) | functions.keys())
     for statement in prefix.body:
         if isinstance(statement, ast.ClassDef):
             state_names.add(statement.name)
@@ -87,16 +91,11 @@ def _find_prompt_state(tests: ast.Module, prefix: ast.Module, names: Sequence[st
                 state_names.add(statement.name)
         else:
             state_names |= _list_mutable_names(statement)
-    pending, reached = _list_names(own_statements), set(names)
+    pending, reached = list_names(own_statements), set(names)
     while pending := pending - reached:
         reached |= pending
-        pending = _list_names([functions[name] for name in pending if name in functions])
+        pending = list_names([functions[name] for name in pending if name in functions])
     return min((reached & state_names).difference(names), default=None)
-
-
-def _list_names(statements: Sequence[ast.AST]) -> set[str]:
-    nodes = (node for statement in statements for node in ast.walk(statement))
-    return {node.id for node in nodes if isinstance(node, ast.Name)}
 
 
 def _list_global_names(statements: Sequence[ast.stmt]) -> set[str]:
@@ -112,7 +111,7 @@ def _list_mutable_names(statement: ast.stmt) -> set[str]:
         if isinstance(getattr(node, "ctx", None), ast.Store)
         and not (isinstance(node, ast.Name) and _is_constant(statement))
     ]
-    return _list_names(targets)
+    return list_names(targets)
 
 
 def _is_constant(node: ast.AST) -> bool:
@@ -125,9 +124,7 @@ def find_unverified_use(tests: ast.Module, names: Sequence[str]) -> str | None:
     if "random.seed" in _list_imported_members(tests):
         return "use `random.seed`"
     for node in ast.walk(tests):
-        if isinstance(node, ast.withitem) and not _list_names([node.context_expr]).isdisjoint(
-            names
-        ):
+        if isinstance(node, ast.withitem) and not list_names([node.context_expr]).isdisjoint(names):
             return f"use the program's context manager `{ast.unparse(node.context_expr):.60}`"
     class_names = [name for name in names if name[0].isupper()]
     instance_names = {
@@ -153,10 +150,10 @@ def find_unverified_use(tests: ast.Module, names: Sequence[str]) -> str | None:
 
 
 def _find_local_exception_use(tests: ast.Module) -> str | None:
-    used_names = _list_names([tests])
+    used_names = list_names([tests])
     used_names |= {node.attr for node in ast.walk(tests) if isinstance(node, ast.Attribute)}
     # The end of an iterator does cross.
-    if "next" in _list_names([tests]) or "__next__" in used_names:
+    if "next" in list_names([tests]) or "__next__" in used_names:
         used_names.discard("StopIteration")
     name = min(used_names & _LOCAL_EXCEPTION_NAMES, default=None)
     return f"use `{name}`" if name else None

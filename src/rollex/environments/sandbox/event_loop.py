@@ -1,26 +1,31 @@
 """Lets a program run `asyncio` tasks and timers under the sandbox's system call filter.
 
 A standard event loop needs `epoll`, and a socket pair through which threads and signals wake it.
-The filter refuses both. A program has no sockets, threads or signals, so its loop only sleeps.
+The filter refuses both. A program has no sockets or signals, so its loop waits on a lock.
 """
 
-import time
+import contextlib
+from _thread import allocate_lock
 from collections.abc import Sequence
 from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
 from types import ModuleType
 
 _MODULE_NAME = "asyncio.selector_events"
-# Without a timer the loop is deadlocked, and the sandbox's timeout ends the program.
-_IDLE_SLEEP_S = 60
 
 
 class _SleepingSelector:
     """A selector with which no descriptor can be registered."""
 
+    def __init__(self) -> None:
+        self._lock = allocate_lock()
+
     def select(self, timeout_s: float | None) -> list[object]:
-        if timeout_s != 0:
-            time.sleep(_IDLE_SLEEP_S if timeout_s is None else timeout_s)
+        self._lock.acquire(timeout=-1 if timeout_s is None else timeout_s)
         return []
+
+    def wake(self) -> None:
+        with contextlib.suppress(RuntimeError):
+            self._lock.release()
 
     def close(self) -> None:
         pass
@@ -33,8 +38,9 @@ class _EventLoopLoader(SourceFileLoader):
         selectors = ModuleType("selectors")
         vars(selectors).update(vars(module.selectors), DefaultSelector=_SleepingSelector)
         vars(module)["selectors"] = selectors
-        for name in ("_make_self_pipe", "_close_self_pipe", "_write_to_self"):
-            setattr(module.BaseSelectorEventLoop, name, lambda _loop: None)
+        loop_class = module.BaseSelectorEventLoop
+        loop_class._make_self_pipe = loop_class._close_self_pipe = lambda _loop: None
+        loop_class._write_to_self = lambda loop: loop._selector and loop._selector.wake()
 
 
 class EventLoopFinder:

@@ -4,7 +4,7 @@ The generated program runs in a child, forked before the tests are read, and onl
 cross the pipes between the two. So the program cannot read an expected value, patch the tests or
 return an object that equals everything, and whatever it prints or exits with is ignored.
 
-Only the standard library and the modules that this one imports exist in the sandbox.
+Only the standard library, NumPy and the modules that this one imports exist in the sandbox.
 """
 
 import contextlib
@@ -16,11 +16,12 @@ import os
 import resource
 import signal
 import sys
+from _thread import stack_size
 from os import getpid, kill, wait  # The tests may patch `os`.
 from typing import NoReturn
 
-from rollex.environments.sandbox_asyncio import EventLoopFinder
-from rollex.environments.sandbox_channel import TEST_MODULE_NAME, Channel
+from rollex.environments.sandbox.channel import MAX_THREAD_COUNT, TEST_MODULE_NAME, Channel
+from rollex.environments.sandbox.event_loop import EventLoopFinder
 
 EXIT_PASSED, EXIT_FAILED = 64, 65
 # A failure that dormant containers may have caused. The caller repeats the tests without them.
@@ -31,18 +32,23 @@ EXIT_KILLED = 67
 MAX_OPEN_FILES = 32
 # The caller enforces the timeout. This ends a loop whose caller has been stopped.
 MAX_CPU_S = 60
+# The default of 8 MB would let few threads fit in the address space limit.
+_THREAD_STACK_BYTES = 2**21
 
-# No process, thread, socket, signal or kernel object can be created, so the address space limit
-# bounds all memory. The process limit of setrlimit would not do: it does not apply to root.
+# No process, socket, signal or kernel object other than a thread can be created, so the address
+# space limit bounds all memory. The process limit of setrlimit would not do: it exempts root.
 _ALLOWED_SYSTEM_CALLS = """
     read write close lseek openat fstat newfstatat statx getdents64 getcwd readlink readlinkat
     pread64 munmap mremap mprotect madvise brk futex getrandom getpid gettid sysinfo uname
     rt_sigaction rt_sigprocmask rt_sigreturn clock_gettime clock_nanosleep gettimeofday
     stat lstat restart_syscall exit exit_group wait4
+    set_robust_list rseq sched_yield sched_getaffinity
 """
 _SECCOMP_ALLOW, _SECCOMP_ERRNO = 0x7FFF_0000, 0x0005_0000
 _SECCOMP_MASKED_EQUAL = 7
 _MMAP_FLAGS_INDEX = 3
+# The flags with which glibc creates a thread. It shares memory, descriptors and namespaces.
+_THREAD_CLONE_FLAGS = 0x003D_0F00
 # In the sandbox's process namespace.
 _PROGRAM_PID = 2
 
@@ -64,6 +70,7 @@ def serve_program(channel: Channel) -> None:
     module = sys.modules["solution"] = type(sys)("solution")
     channel.variables = vars(module)
     sys.meta_path.insert(0, EventLoopFinder())
+    stack_size(_THREAD_STACK_BYTES)
     exec(program, vars(module))
     # This message carries the values of `shared_names`.
     channel.send_message()
@@ -107,22 +114,32 @@ def restrict_process(memory_bytes: int) -> None:
         resource.RLIMIT_NOFILE: MAX_OPEN_FILES,
         resource.RLIMIT_CORE: 0,
         resource.RLIMIT_CPU: MAX_CPU_S,
+        resource.RLIMIT_NPROC: MAX_THREAD_COUNT,
     }
     seccomp = ctypes.CDLL("libseccomp.so.2")
     seccomp.seccomp_init.restype = ctypes.c_void_p
     context = ctypes.c_void_p(seccomp.seccomp_init(_SECCOMP_ERRNO | errno.EPERM))
-    for name in _ALLOWED_SYSTEM_CALLS.split():
+
+    def add_rule(name: str, *conditions: _ArgumentCondition, action: int = _SECCOMP_ALLOW) -> None:
         # A negative number is a call that this architecture lacks.
         if (number := seccomp.seccomp_syscall_resolve_name(name.encode())) >= 0:
-            seccomp.seccomp_rule_add_array(context, _SECCOMP_ALLOW, number, 0, None)
+            array = (_ArgumentCondition * len(conditions))(*conditions)
+            seccomp.seccomp_rule_add_array(context, action, number, len(conditions), array)
+
+    for name in _ALLOWED_SYSTEM_CALLS.split():
+        add_rule(name)
     # Shared pages outlive a partial munmap, so the address space limit would not bound them.
-    is_private = _ArgumentCondition(_MMAP_FLAGS_INDEX, _SECCOMP_MASKED_EQUAL, mmap.MAP_SHARED, 0)
-    number = seccomp.seccomp_syscall_resolve_name(b"mmap")
-    seccomp.seccomp_rule_add_array(context, _SECCOMP_ALLOW, number, 1, ctypes.byref(is_private))
-    if os.getpid() != _PROGRAM_PID:
-        target = _ArgumentCondition(0, _SECCOMP_MASKED_EQUAL, 0xFFFF_FFFF, _PROGRAM_PID)
-        number = seccomp.seccomp_syscall_resolve_name(b"kill")
-        seccomp.seccomp_rule_add_array(context, _SECCOMP_ALLOW, number, 1, ctypes.byref(target))
+    add_rule(
+        "mmap", _ArgumentCondition(_MMAP_FLAGS_INDEX, _SECCOMP_MASKED_EQUAL, mmap.MAP_SHARED, 0)
+    )
+    if os.getpid() == _PROGRAM_PID:
+        add_rule(
+            "clone", _ArgumentCondition(0, _SECCOMP_MASKED_EQUAL, 0xFFFF_FFFF, _THREAD_CLONE_FLAGS)
+        )
+        # A filter cannot read the flags of clone3. After this error, glibc calls clone instead.
+        add_rule("clone3", action=_SECCOMP_ERRNO | errno.ENOSYS)
+    else:
+        add_rule("kill", _ArgumentCondition(0, _SECCOMP_MASKED_EQUAL, 0xFFFF_FFFF, _PROGRAM_PID))
     for kind, limit in limits.items():
         resource.setrlimit(kind, (limit, limit))
     null_descriptor = os.open(os.devnull, os.O_WRONLY)

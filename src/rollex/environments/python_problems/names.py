@@ -5,7 +5,7 @@ import importlib
 import symtable
 from collections.abc import Collection
 
-from rollex.environments.python_test_limits import SUPPORTED_MODULES
+from rollex.environments.python_problems.contract import SUPPORTED_MODULES
 
 CLASS_SETTER_NAME = "_set_test_classes"
 _CLASS_SETTER = f"""def {CLASS_SETTER_NAME}(**classes):

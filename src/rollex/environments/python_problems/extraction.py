@@ -1,0 +1,143 @@
+"""Finds the program in a completion."""
+
+import ast
+import builtins
+import keyword
+import re
+import textwrap
+from collections.abc import Sequence
+
+from rollex.environments.problem_files import (
+    normalize_line_breaks,
+)
+from rollex.environments.python_problems.excerpts import list_excerpted_names
+from rollex.environments.python_problems.syntax import (
+    PARSE_ERRORS,
+    Definition,
+    list_free_names,
+    list_statements,
+    parse_module,
+)
+
+# An opening fence is indented, or follows text and names a language. The closing one is optional.
+# A fence with another indentation does not close the block inside a triple-quoted string.
+_CODE_BLOCK = re.compile(
+    r"""(?: ^(?P<indent>[\ \t]*)```[^\n`]* | ```\w+\ * ) \n
+    (?P<code> (?:
+        (?P<quotes>"{3}|'{3}) (?: (?!\n(?(indent)(?P=indent))```) . )*? (?P=quotes)
+        | \#[^\n]* | "[^"\n]*" | '[^'\n]*' | .
+    )*? ) (?: ^[\ \t]*``` | \Z )""",
+    re.DOTALL | re.MULTILINE | re.VERBOSE,
+)
+_TILDE_BLOCK = re.compile(r"^~~~(\w*\n)(.*?)^~~~$", re.DOTALL | re.MULTILINE)
+_LEADING_FENCE = re.compile(r"^[ \t]*```|```\w+ *$", re.MULTILINE)
+# A closing fence on the last line of code.
+_TRAILING_FENCE = re.compile(r"(?<=[^\s`])``` *$", re.MULTILINE)
+_FUNCTION_BODY = re.compile(r"\n* (?:.*\n)*?[^#\n]*\breturn\b")
+# A completion keeps the stop string that ended it.
+_STOP_KEYWORD = re.compile(
+    rf"(?<=\n)(?:{'|'.join(keyword.kwlist)}|async def|if __name__|@|print\() *\Z"
+)
+
+
+def extract_code(completion: str, names: Sequence[str], prefix: str = "") -> str:
+    """Return the last fenced block that is a solution, or else the last block, or else all.
+
+    A solution defines one of `names`, unlike an example of its use. If no block does and the code
+    continues a `prefix`, it is a function's body. A quotation of either is none.
+    """
+    text = _STOP_KEYWORD.sub("", normalize_line_breaks(completion))
+    if "```" not in text:
+        text = _TILDE_BLOCK.sub(r"```\1\2```", text)
+    elif list_statements(prefix + text):
+        # Every fence is in a string or a comment.
+        return text
+    text = _TRAILING_FENCE.sub("\n```", text) if len(_LEADING_FENCE.findall(text)) % 2 else text
+    name = "|".join(map(re.escape, names))
+    pattern = rf"(?m)^(?:def|class) +({name})\b|^({name}) *= *lambda\b"
+    # An unpaired fence after code closes a block that the prompt was taken to have opened.
+    before, _, after = f"{text}\n".partition("\n```\n")
+    is_solution = re.search(pattern, before) or (prefix and _FUNCTION_BODY.match(before))
+    if is_solution and len(_LEADING_FENCE.findall(text)) % 2 and list_statements(prefix + before):
+        text = f"```\n{text}"
+    blocks = [
+        re.sub(f"(?m)^{indent}", "", code) if indent else code
+        for indent, code, _ in _CODE_BLOCK.findall(text)
+    ]
+    if not prefix and not any(re.search(pattern, block) for block in blocks):
+        # The code can be indented further than its fence, as after the marker of a list item.
+        blocks = [block if list_statements(block) else textwrap.dedent(block) for block in blocks]
+    excerpted_names = list_excerpted_names(blocks, prefix)
+    originals = [
+        index
+        for index, block in enumerate(blocks)
+        if not any(block != other and block.strip() in other for other in blocks[:index])
+        or list_statements(block)
+    ]
+    solutions = [
+        index
+        for index in originals
+        if set(map("".join, re.findall(pattern, blocks[index]))) - excerpted_names[index]
+    ]
+    if prefix and not solutions:
+        solutions = [index for index in originals if _FUNCTION_BODY.match(blocks[index])]
+    if not solutions and "```" not in before + after and re.match(r"\n*( |def |class )", before):
+        return before
+    if not solutions:
+        return str([text, *blocks][-1])
+    return _add_definitions(blocks, solutions[-1], excerpted_names, names, prefix)
+
+
+def _add_definitions(
+    blocks: Sequence[str],
+    code_index: int,
+    excerpted_names: Sequence[set[str]],
+    names: Sequence[str],
+    prefix: str,
+) -> str:
+    """Return `blocks[code_index]` with the imports and definitions that it or the tests lack."""
+    code = blocks[code_index]
+    try:
+        module = parse_module(code)
+    except PARSE_ERRORS:
+        return code
+    own_statements = [*module.body, *(statement for statement, _ in list_statements(prefix))]
+    bound = {name for statement in own_statements for name in _list_bound_names(statement)}
+    needed = (list_free_names(module) | set(names)) - bound
+    earlier: list[tuple[ast.stmt, str]] = []
+    later: list[tuple[ast.stmt, str]] = []
+    for index, block in enumerate(blocks):
+        for statement, source in list_statements(block) if index != code_index else []:
+            # An example may use the name of a built-in for a variable, as in `sum = 1 + 2`.
+            may_be_example = index > code_index or isinstance(statement, ast.Assign | ast.AnnAssign)
+            ignored_names = excerpted_names[index].union(vars(builtins) if may_be_example else ())
+            if _list_bound_names(statement).isdisjoint(ignored_names):
+                (earlier if index < code_index else later).append((statement, source))
+    # A definition before the code takes precedence.
+    statements = later + earlier
+    indexes: set[int] = set()
+    while needed:
+        bound.add(name := needed.pop())
+        candidates = [i for i, each in enumerate(statements) if name in _list_bound_names(each[0])]
+        if candidates:
+            indexes.add(candidates[-1])
+            needed |= list_free_names(ast.Module([statements[candidates[-1]][0]], [])) - bound
+    header, footer = "", ""
+    for index in sorted(indexes):
+        statement, source = statements[index]
+        if index >= len(later) or isinstance(statement, ast.Import | ast.ImportFrom):
+            header += source
+        else:
+            footer += source
+    return header + code + footer
+
+
+def _list_bound_names(statement: ast.stmt) -> set[str]:
+    if isinstance(statement, Definition):
+        return {statement.name}
+    if isinstance(statement, ast.Import | ast.ImportFrom):
+        return {alias.asname or alias.name.partition(".")[0] for alias in statement.names}
+    if isinstance(statement, ast.Assign | ast.AnnAssign):
+        nodes = (node for node in ast.walk(statement) if isinstance(node, ast.Name))
+        return {node.id for node in nodes if isinstance(node.ctx, ast.Store)}
+    return set()

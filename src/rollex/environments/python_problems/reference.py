@@ -1,0 +1,65 @@
+"""What a problem stores, and the sources that the sandbox runs."""
+
+import ast
+import builtins
+import contextlib
+import re
+
+import msgspec
+
+from rollex.environments.python_problems.contract import (
+    find_unsupported_use,
+)
+from rollex.environments.python_problems.names import (
+    list_unbound_globals,
+)
+from rollex.environments.python_problems.syntax import PARSE_ERRORS, list_names, parse_module
+
+_MAIN_GUARD = re.compile(r"""^if __name__ *== *["']__main__["']""", re.MULTILINE)
+_FUTURE_IMPORT = re.compile(r"^from __future__ import [\w, ]+\n", re.MULTILINE)
+
+
+class Reference(msgspec.Struct, omit_defaults=True):
+    # The source that a completion continues.
+    prefix: str
+    tests: str
+    # What the tests take from the program.
+    names: list[str]
+    # What the program takes from the tests' setup.
+    header: str = ""
+    # Whether the row's own solution has passed `tests`.
+    has_solution: bool = False
+
+    def build_program(self, code: str) -> str:
+        return _postpone_annotations(hoist_future_imports(self.header + self.prefix + code))
+
+    def build_tests(self) -> str:
+        """0.5.0 ran no `__main__` block, and stored rows whose block would fail every program."""
+        if (
+            not self.has_solution
+            and "__main__" in self.tests
+            and find_unsupported_use(
+                parse_module(self.tests), parse_module(self.prefix), self.names
+            )
+        ):
+            return _postpone_annotations(_MAIN_GUARD.sub("if False", self.tests))
+        return _postpone_annotations(self.tests)
+
+
+def hoist_future_imports(source: str) -> str:
+    """They must come first, which they do not once two sources are joined."""
+    return "".join(_FUTURE_IMPORT.findall(source)) + _FUTURE_IMPORT.sub("", source)
+
+
+def _postpone_annotations(source: str) -> str:
+    """Starter code has `List[int]` or `TreeNode` without a definition, which Python 3.14 allows.
+
+    Other source keeps its annotations, since it may read them.
+    """
+    with contextlib.suppress(*PARSE_ERRORS):
+        nodes = ast.walk(parse_module(source))
+        fields = [getattr(node, key, None) for node in nodes for key in ("annotation", "returns")]
+        names = list_names([*filter(None, fields)]) - vars(builtins).keys()
+        if names and not names.isdisjoint(list_unbound_globals(source)):
+            return f"from __future__ import annotations\n{source}"
+    return source
