@@ -17,3 +17,5 @@ would give every such row the plain reward, but a program could then read or pat
 
 **Costs.** A row without a solution whose tests make a million calls now loads, and each of its samples takes 50 s per attempt before it is dropped. Under root, a program that calls `clone`
 itself can exceed the thread limit for 0.1 s. A stored run keeps rows that no program passes: they give reward 0, as they did.
+
+A trivial program takes a median of 98 ms against 96 ms in 0.6.0 (three alternating runs of 25, on two busy cores; the worst run had 117 ms), and 320 ms if it imports NumPy.

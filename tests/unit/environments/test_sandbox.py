@@ -12,9 +12,9 @@ from pathlib import Path
 import psutil
 import pytest
 
-from rollex.environments.sandbox import runner as sandbox_module
 from rollex.environments.interface import Score, ScoreStatus
 from rollex.environments.sandbox import Sandbox, SandboxError, SandboxLimits
+from rollex.environments.sandbox import runner as sandbox_module
 from tests.support.problems import requires_sandbox
 from tests.support.waiting import wait_until
 
