@@ -14,5 +14,4 @@
 **Cost.** Removing the option from the timer no longer lowers the count: pass `--keep-checkpoints=24` once.
 
 **Tests.** `test_a_backup_without_keep_checkpoints_does_not_lower_the_count` in tests/integration/cluster/test_backup.py;
-`test_kept_backup_count_survives_the_upgrade_and_the_end_of_a_run` in tests/unit/exchange/test_restart_points.py;
-tests/reproductions/operator/trainer_deletes_checkpoints_of_backup.py.
+`test_kept_backup_count_survives_the_upgrade_and_the_end_of_a_run` in tests/unit/exchange/test_restart_points.py.

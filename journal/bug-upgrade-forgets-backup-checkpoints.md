@@ -17,5 +17,4 @@ previous run's until it publishes version 1, and `run new` offers them under `--
 **Cost.** Those checkpoints stay for one more step. A checkpoint that 0.5.0 released after the backup is already deleted.
 
 **Tests.** `test_kept_checkpoints_of_a_backup_by_0_5_0_are_needed_after_the_upgrade` and `test_start_from_an_external_checkpoint_keeps_the_others_until_version_1` in
-tests/unit/exchange/test_restart_points.py; `test_a_backup_prints_the_uri_of_every_kept_checkpoint` in tests/integration/cluster/test_backup.py;
-tests/reproductions/operator/trainer_deletes_checkpoints_of_backup.py.
+tests/unit/exchange/test_restart_points.py; `test_a_backup_prints_the_uri_of_every_kept_checkpoint` in tests/integration/cluster/test_backup.py.

@@ -10,4 +10,4 @@
 
 **Cost.** The files of one backup, until the operator deletes it.
 
-**Tests.** `test_the_backup_of_an_earlier_release_is_preserved`, and tests/reproductions/operator/timer_replaces_backup_from_before_upgrade.py.
+**Tests.** `test_the_backup_of_an_earlier_release_is_preserved`.
