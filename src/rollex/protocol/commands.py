@@ -162,97 +162,92 @@ class Checks(Struct):
     audits: list[Sample]
     # This many at the end of `audits` only use spare capacity.
     spare_count: int = 0
-
-
-class AssignedChecks(Checks):
-    """The result of `TakeChecks` from rules version 5 on."""
-
-    # The samples whose mismatch is a FAIL, because it would confirm an earlier one.
-    confirming_rescore_ids: list[int] = []
-    confirming_audit_ids: list[int] = []
-    # Whether no other verifier is available, so that this one confirms its own mismatches.
-    is_sole_scorer: bool = False
-    is_sole_auditor: bool = False
     # By version, the weights to which the samples of `audits` are committed.
     weights_hashes: dict[int, bytes] = {}
-    # Whether no audit has passed since a report with `has_failed_controls`.
-    has_failed_controls: bool = False
-    # The highest `failed_control_score` reported, until a rescore passes with a higher reward.
-    failed_control_score: float | None = None
-    # The confirming IDs whose FAIL the verifier reports only after it has run control samples.
-    control_required_ids: list[int] = []
+    # The rescores that may still ban, and so need a vote even if their samples have ended.
+    suspected_rescore_ids: list[int] = []
 
 
-class TakeChecks(Command[AssignedChecks]):
-    """Assigns up to `rescore_count` rescores and `audit_count` re-executions.
+class TakeChecks(Command[Checks]):
+    """Assigns up to `rescore_count` rescores and `audit_count` re-executions, and renews leases.
 
-    `verifier_id` is random per process. Repeating `sequence` repeats the assignment. The checks of
-    a verifier that sends nothing for a few seconds are assigned again. `capacity` is the number
-    of samples that it can check at once.
+    `host` is that of the sender's credential. It and `peers` join the cell's voters for good,
+    unless they are retired. `verifier_id` is random per process. Repeating `sequence` repeats the
+    assignment. `capacity` is the number of samples that the process can check at once.
+    A check that is neither reported nor renewed within `CHECK_LEASE_MS` is also offered to other
+    verifiers, and so are all checks of one that sends nothing for a few seconds.
     """
 
     role = Role.VERIFIER
-    result_type = AssignedChecks
+    result_type = Checks
 
+    host: str
     verifier_id: int
     sequence: int
     capacity: Natural
     rescore_count: _BatchCount
     audit_count: _BatchCount
-    # A read of weights has outlasted two publications, and no read has succeeded since.
-    is_download_stalled: bool = False
+    # The held checks that make progress.
+    renewed_rescore_ids: list[int] = []
+    renewed_audit_ids: list[int] = []
+    peers: list[str] = []
+    # The host takes the first vote of a check only while no other host that may is online.
+    is_standby: bool = False
 
 
 class Outcome(StrEnum):
+    # An audit matches, or a rescore gives a score that is no cause for a ban.
     PASS = "pass"
+    # An audit differs, or a reproducible score is below a reproducible claim.
     FAIL = "fail"
+    # The host abstains, and the check then needs two votes that agree.
     DOUBTFUL = "doubtful"
-    # The check did not finish: it is repeated, and never counts as a pass or a fail.
+    # The check did not finish. It is repeated, and a host abstains with its third error.
     ERROR = "error"
-    # A first mismatch. It holds the worker's unconsumed samples until the check is repeated.
-    SUSPECTED = "suspected"
+
+
+class Certainty(IntEnum):
+    """Whether a sound host can get another result."""
+
+    REPRODUCIBLE = 0
+    # As after a timeout. A host is not outvoted for such a result, nor by it.
+    VARIABLE = 1
+    # The scorer has no true score, as a judge model has none, so one vote decides.
+    SUBJECTIVE = 2
 
 
 class Verdict(Struct, array_like=True, gc=False):
-    """`detail` is the `ScoreStatus` of a rescore that passed, and otherwise the cause."""
+    """One vote. `detail` is the `ScoreStatus` of a rescore that passed, and otherwise the cause."""
 
     sample_id: int
     is_audit: bool
     outcome: Outcome
+    # The score of a rescore's PASS or FAIL.
     reward: Annotated[float, Meta(ge=-MAX_ABSOLUTE_SCORE, le=MAX_ABSOLUTE_SCORE)] = 0.0
     detail: str = ""
-    # With a FAIL, the sample as it was assigned, so that the ban holds however late it comes.
+    # With a FAIL, the sample as it was assigned, so that it counts even after the check has ended.
     evidence: Sample | None = None
     # Set on a rescore that took far longer than usual, or whose prefix audit did not pass.
     needs_audit: bool = False
-    # Set on the ERROR of a verifier that has found that it passes forgeries.
-    is_too_lenient: bool = False
-    # Set on the ERROR of an audit whose weights the root has deleted.
-    has_no_weights: bool = False
-    # Set on the DOUBTFUL of a rescore whose `reward` exceeds the claim. It counts as a PASS once
-    # another verifier has doubted too, or no other one can give a result.
-    is_underclaim: bool = False
+    certainty: Certainty = Certainty.REPRODUCIBLE
 
 
 class ReportVerdicts(Command[None]):
-    """A FAIL bans the worker, unless a ban of it has been lifted since the sample's lease.
+    """Casts the votes of `host`. Only its first result for a check counts.
 
-    `audit_limit` is that of `AddBan`.
+    A FAIL holds the worker's unconsumed samples. Two that agree, or one in a cell with one voter,
+    ban the worker, unless a ban of it has been lifted since the sample's lease. `audit_limit` is
+    that of `AddBan`.
     """
 
     role = Role.VERIFIER
 
+    host: str
     verifier_id: int
     verdicts: Annotated[list[Verdict], _BatchLimit]
     audit_limit: Natural | None = None
-    # The verifier fails audits that have passed before, and is about to exit.
-    has_failed_controls: bool = False
-    # Likewise for rescores: the score that it gave the sample for which it ran the controls.
-    failed_control_score: float | None = None
-    # With either of those: it exits only because it found no control, which shows no new fault.
-    has_no_controls: bool = False
-    # The verifier exits because its controls with rewards below this score now score higher.
-    lenient_control_score: float | None = None
+    # The process is about to exit, and none of the payloads that it holds is the cause.
+    is_exiting: bool = False
 
 
 # The learner.
@@ -583,6 +578,18 @@ class ResumeInvites(Command[int]):
     result_type = int
 
     invite_ids: Annotated[list[Digest], _BatchLimit]
+
+
+class RetireVoter(Command[None]):
+    """Removes `host` from the cell's voters, with its pending votes, and refuses its commands."""
+
+    host: str
+
+
+class ClearVoter(Command[None]):
+    """Ends the exclusion or the retirement of `host`, and resets its counts of disagreements."""
+
+    host: str
 
 
 class PendingChecks(Struct):

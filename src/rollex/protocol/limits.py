@@ -9,6 +9,10 @@ MAX_PAYLOAD_BYTES = 8 * MAX_TOKENS_PER_SAMPLE + 256
 MAX_MESSAGE_BYTES = MAX_PAYLOAD_BYTES + 256
 # The largest `Hello` has about 10,000 bytes. The rest is for pings during a ledger outage.
 MAX_BYTES_BEFORE_WELCOME = 32 * 1024
+# A verifier keeps a check to itself for this long after its assignment or its last renewal.
+CHECK_LEASE_MS = 3_000
+# Scores that differ by no more than this agree.
+SCORE_TOLERANCE = 1e-6
 # Keeps sums of squared rewards finite.
 MAX_ABSOLUTE_SCORE = 1e6
 

@@ -22,6 +22,7 @@ from rollex.protocol.records import (
     Run,
     StepSummary,
     Totals,
+    UndecidedChecks,
     WorkerError,
 )
 from rollex.protocol.rewards import SignalGap
@@ -109,6 +110,21 @@ class StepProgress(Struct):
     ready_session_count: int
 
 
+class VoterStatus(Struct):
+    """A verifier host. Its counts are those since the last `ClearVoter`."""
+
+    cell_index: int
+    host: str
+    is_standby: bool
+    is_online: bool
+    # It gets no first votes. At most one host of a cell is excluded.
+    is_excluded: bool
+    # The checks in which two other hosts agreed on another result.
+    outvoted_count: int
+    # The checks that ended undecided, and in which its result contradicted another host's.
+    unresolved_count: int
+
+
 class Status(Struct):
     """`version` is None before the run is created. `sample_counts` is keyed by state name."""
 
@@ -157,12 +173,16 @@ class Status(Struct):
     pending_changes: list[TaskChange] = []
     # In hexadecimal. Empty before the run is created.
     run_id: str = ""
-    # Every verifier of the cell holds audits, and none has reported one for unusually long.
+    # Every verifier of the cell holds audits, and none has reported or renewed one for a minute.
     are_audits_stalled: bool = False
     # The cell has verified samples, but none was sealed in the open step or the last one.
     are_samples_skipped: bool = False
-    # A score above a claim was recently discarded, because its verifier may be too lenient.
-    are_underclaims_requeued: bool = False
+    # Without those that are retired.
+    voters: list[VoterStatus] = []
+    # The checks that need another vote, which no online host can give.
+    blocked_check_count: int = 0
+    # The workers whose samples a vote for a ban holds.
+    suspected_worker_count: int = 0
     # The cell acknowledges no sample. See `DrainChecks`.
     is_draining: bool = False
     signal_gap: SignalGap = field(default_factory=SignalGap)
@@ -456,6 +476,16 @@ class ListBans(Query[list[Ban]]):
 
     offset: Natural = 0
     limit: _PageLimit = 1000
+
+
+class ListUndecidedChecks(Query[list[UndecidedChecks]]):
+    """One record for each worker that has any. `worker_id` selects one, in place of a page."""
+
+    result_type = list[UndecidedChecks]
+
+    offset: Natural = 0
+    limit: _PageLimit = 1000
+    worker_id: int | None = None
 
 
 class BanChanges(Struct):

@@ -111,10 +111,6 @@ class Trust(Struct, array_like=True, gc=False):
     reputation: int = 0
     sample_count: int = 0
     token_count: int = 0
-    # This many of its next samples are re-executed, in place of audits that could not run.
-    owed_audit_count: int = 0
-    # After those, its audit rate stays raised until a secret draw ends that.
-    has_raised_audit_rate: bool = False
 
 
 class Account(Struct, gc=False):
@@ -183,6 +179,26 @@ class Ban(Struct):
     is_from_earlier_run: bool = False
 
 
+class UndecidedCause(StrEnum):
+    NO_AGREEMENT = "no_agreement"
+    VERIFIER_EXITS = "verifier_exits"
+    DEADLINE = "deadline"
+    RUN_END = "run_end"
+    RESTORE = "restore"
+
+
+class UndecidedChecks(Struct):
+    """A worker's audits and disputed overclaims that ended without a decision, in all runs."""
+
+    worker_id: int
+    count: int
+    # Those in which a host had voted for a ban.
+    suspected_count: int
+    last_sample_id: int
+    last_cause: UndecidedCause
+    last_run_id: bytes
+
+
 class StepSummary(Struct):
     """One published version. `lag_counts[n]` samples of its step had version lag n."""
 
@@ -221,6 +237,8 @@ class Totals(Struct):
     busy_slot_ms: int = 0
     lost_slot_ms: int = 0
     reexecuted_count: int = 0
+    undecided_audit_count: int = 0
+    undecided_rescore_count: int = 0
     # Rescores by `ScoreStatus` value, and "error".
     score_status_counts: dict[str, int] = {}
     closed_task_count: int = 0
