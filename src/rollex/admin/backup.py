@@ -18,7 +18,8 @@ from rollex.admin.superseded_backups import preserve_superseded_backup, read_arc
 from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
 from rollex.cluster.config.credentials import load_cell_id
 from rollex.cluster.config.schema import Config
-from rollex.exchange.backups import list_suspected_samples, reconcile_cell, reduce_to_backup
+from rollex.exchange.backups import reconcile_cell, reduce_to_backup
+from rollex.exchange.cell.verification.checks import list_lasting_checks
 from rollex.exchange.machine import Exchange
 from rollex.exchange.root.backups import record_backup
 from rollex.exchange.root.cells import check_no_cell_is_ahead
@@ -104,7 +105,8 @@ async def _complete_backup(
     # Its restore would continue the run with samples of the lost steps recorded as consumed.
     check_no_cell_is_ahead(state.root)
     payloads, deleted_digests = await _read_check_payloads(clients, [state, *remote_states])
-    suspected = (s for each in (state, *remote_states) for s in list_suspected_samples(each.cell))
+    checks = (entry for each in (state, *remote_states) for entry in list_lasting_checks(each.cell))
+    suspected = (sample for _, check, sample in checks if check.is_suspected)
     if keeps_suspicions and any(sample.payload_digest in deleted_digests for sample in suspected):
         raise SourceChangedError("a pending mismatch was decided before its payload was read")
     # Before the completion, which drops the oldest backup: this one may yet fail.
@@ -132,8 +134,7 @@ async def _read_check_payloads(
     """Return them by digest, and the deleted ones. Nothing pins one once its check has a result."""
     payloads, deleted_digests = {}, set()
     for cell, state in zip(clients.cells, states, strict=True):
-        audited = (audit.sample for audit in state.cell.audits.values())
-        samples = (*list_suspected_samples(state.cell), *audited)
+        samples = (sample for _, _, sample in list_lasting_checks(state.cell))
         sizes = {sample.payload_digest: sample.payload_size for sample in samples}
         for digests in filter(None, _group_digests(sizes)):
             found = await read_deletable_blobs(

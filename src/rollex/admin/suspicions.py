@@ -13,8 +13,7 @@ from rollex.protocol.commands import DrainChecks, PendingChecks
 from rollex.protocol.errors import RollexError, UnavailableError
 from rollex.protocol.queries import GetCellUpdate, ListSilentCells, ListSuspectedWorkers
 
-# For a cell in which no check is running. A verifier waits up to 30 s for another before it
-# confirms its own mismatch.
+# For a cell in which no check is running, so that a verifier which restarts can still vote.
 CONFIRMATION_TIMEOUT_S = 60.0
 _POLL_INTERVAL_S = 0.2
 _REMOTE_TIMEOUT_S = 3.0
@@ -61,8 +60,8 @@ async def wait_for_confirmations(clients: Clients) -> None:
         await _poll_cells(clients, cells)
     if description := _describe_pending_checks(cells):
         _logger.warning(
-            "no verifier makes progress on %s. Their workers start the next run on probation if an "
-            "audit was pending, and suspected ones also without trust",
+            "no verifier makes progress on %s. They end undecided, which costs a worker with an "
+            "audit or a mismatch the credit at stake",
             description,
         )
 

@@ -5,11 +5,10 @@ from collections.abc import Container, Sequence
 from blake3 import blake3
 from msgspec.structs import replace
 
-from rollex.exchange.cell.audit_retention import list_audit_versions, retain_audits
-from rollex.exchange.cell.audits import start_probation
 from rollex.exchange.cell.runs import end_work_in_flight
-from rollex.exchange.cell.state import CellState, Suspicion
-from rollex.exchange.cell.trust import forfeit_credit
+from rollex.exchange.cell.state import CellState
+from rollex.exchange.cell.verification.checks import list_audit_versions, list_lasting_checks
+from rollex.exchange.cell.verification.state import CheckId
 from rollex.exchange.clients import ClientTable
 from rollex.exchange.eviction import update_file_use
 from rollex.exchange.hosting import get_cell_update, report_cell, update_host_cell
@@ -20,7 +19,7 @@ from rollex.exchange.state import State
 from rollex.protocol.cells import WORKER_IDS_PER_CELL, CellReport, RunSeries
 from rollex.protocol.commands import ReportCell
 from rollex.protocol.queries import GetCellUpdate
-from rollex.protocol.samples import Sample
+from rollex.protocol.records import UndecidedCause
 
 _SKIPPED_WORKER_IDS = range(100_000, 1_000_000)
 _MAX_SKIPPED_WORKER_IDS = WORKER_IDS_PER_CELL * 9 // 10
@@ -52,17 +51,6 @@ def reduce_to_backup(
     root.audit_versions = list_audit_versions(cell)
     retain_artifacts(root, cell, {pinned.artifact for pinned in routes})
     update_file_use(state)
-
-
-def list_suspected_samples(cell: CellState) -> list[Sample]:
-    """Return the samples of the checks whose mismatch awaits confirmation."""
-    checks = [(audit.sample, True) for audit in cell.audits.values()]
-    checks += [(sample, False) for sample in cell.suspected_rescores.values()]
-    return [
-        sample
-        for sample, is_audit in checks
-        if Suspicion(sample.sample_id, is_audit) in cell.suspicions.get(sample.worker_id, ())
-    ]
 
 
 def begin_restored_run(
@@ -106,24 +94,15 @@ def _count_skipped_worker_ids(cell: CellState, run_id: bytes) -> int:
 
 
 def _reduce_cell(root: RootState, cell: CellState, deleted_digests: Container[bytes]) -> None:
-    samples = [s for s in list_suspected_samples(cell) if s.payload_digest in deleted_digests]
-    for sample in samples:
-        suspicions = cell.suspicions[sample.worker_id]
-        suspicions[:] = [each for each in suspicions if each.sample_id != sample.sample_id]
-    # An audit that cannot run in the restored run would forfeit all of its worker's trust.
     versions = {version for version in list_audit_versions(cell) if find_route(root, version)}
-    kept_audit_ids = {
-        sample.sample_id
-        for sample in (audit.sample for audit in cell.audits.values())
+    kept_check_ids = {
+        CheckId(is_audit, sample.sample_id)
+        for is_audit, _, sample in list_lasting_checks(cell)
         if sample.payload_digest not in deleted_digests
-        and versions >= {sample.version, *(segment.version for segment in sample.segments)}
+        and (not is_audit or versions >= {sample.version, *(s.version for s in sample.segments)})
     }
-    end_work_in_flight(cell, kept_audit_ids=kept_audit_ids, keeps_suspicions=True)
-    retain_audits(cell, cell.audits.values())
+    end_work_in_flight(cell, UndecidedCause.RESTORE, kept_check_ids=kept_check_ids)
     cell.drain_end_ms = 0
-    for sample in samples:
-        forfeit_credit(cell.workers[sample.worker_id])
-        start_probation(cell, cell.workers[sample.worker_id])
 
 
 def _detach_from_run(state: State, ended_runs: RunSeries) -> None:
@@ -131,8 +110,8 @@ def _detach_from_run(state: State, ended_runs: RunSeries) -> None:
     for ban in cell.bans:
         if ban.evidence is not None and ban.evidence.earlier_run_id is None:
             ban.evidence.earlier_run_id = cell.run_id
-    for sample_id in (*cell.audits, *cell.suspected_rescores):
-        cell.earlier_run_ids.setdefault(sample_id, cell.run_id)
+    for _, check, _ in list_lasting_checks(cell):
+        check.earlier_run_id = check.earlier_run_id or cell.run_id
     state.clients, cell.ended_runs = ClientTable(), ended_runs
     # A store that has outlived the lost run must not give valid receipts.
     for node_index, incarnation in cell.blobs.incarnations.items():

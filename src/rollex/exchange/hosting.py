@@ -4,12 +4,11 @@ from itertools import islice
 
 from rollex.exchange import disk_limit, eviction, uploads
 from rollex.exchange.cell import accounts, claims, ticks
-from rollex.exchange.cell.attempts import list_suspected_batch_ids
-from rollex.exchange.cell.audit_retention import list_audit_versions
 from rollex.exchange.cell.bans import set_evidence_route
 from rollex.exchange.cell.batches import prepare_batch
 from rollex.exchange.cell.disk_space import count_evidence_payloads
 from rollex.exchange.cell.following import follow_root
+from rollex.exchange.cell.verification.checks import list_audit_versions, list_suspected_batch_ids
 from rollex.exchange.moves import finish_moves
 from rollex.exchange.root import backups, cells, invites, learner, versions
 from rollex.exchange.root.batches import (

@@ -52,8 +52,8 @@ def finish_moves(state: State) -> None:
     usable_cells = find_usable_cells(state.root, cell.time_ms)
     stall_ms = max(_STALLED_STEP_FACTOR * cell.step_duration_ms, _MIN_STALLED_STEP_MS)
     is_stalled = cell.time_ms - cell.step.started_at_ms >= stall_ms
-    audits = cell.audits.values() if moves else ()
-    audited_ids = {a.sample.worker_id for a in audits if not a.is_detached}.union(cell.suspicions)
+    audits = cell.verification.audits.values() if moves else ()
+    audited_ids = {check.worker_id for check in audits}.union(cell.verification.suspicions)
     for name in list(islice(moves, _MOVES_PER_TICK)):
         index, account = moves.pop(name), cell.accounts[name]
         suspension = state.root.move_suspensions.get(name)

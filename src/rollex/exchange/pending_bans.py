@@ -3,13 +3,13 @@
 A ban is pending while the root may still commit a prepared sample of its worker. That ends when the
 cell hears the outcome of the batch, or that the root has the ban and so refuses the commit. Until
 then no reply may show the ban, so every commit that the root accepts precedes the catch.
-Likewise, the report of a suspicion returns only once its worker has no prepared sample.
+Likewise, a vote for a ban returns only once its worker has no prepared sample.
 """
 
 from typing import Any
 
-from rollex.exchange.cell.attempts import list_suspected_batch_ids
 from rollex.exchange.cell.bans import has_prepared_samples
+from rollex.exchange.cell.verification.checks import list_suspected_batch_ids
 from rollex.exchange.state import HOST_CELL_INDEX, State
 from rollex.protocol import commands, queries
 
@@ -34,7 +34,7 @@ def has_pending_suspicion(
         isinstance(request, commands.ReportVerdicts)
         and state.cell.cell_index != HOST_CELL_INDEX
         and bool(list_suspected_batch_ids(state.cell))
-        and any(verdict.outcome is commands.Outcome.SUSPECTED for verdict in request.verdicts)
+        and any(verdict.outcome is commands.Outcome.FAIL for verdict in request.verdicts)
     )
 
 

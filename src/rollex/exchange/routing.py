@@ -16,9 +16,9 @@ from rollex.exchange.cell import (
     sessions,
     submissions,
     updates,
-    verifiers,
 )
 from rollex.exchange.cell.state import CellState, get_run
+from rollex.exchange.cell.verification import assignments, voters, votes
 from rollex.exchange.root import batches as root_batches
 from rollex.exchange.root import cells, evidence, invites, learner
 from rollex.exchange.root.state import RootState
@@ -46,7 +46,7 @@ def is_request_ready(state: State, request: Command[Any] | Query[Any]) -> bool:
     cell, root = state.cell, state.root
     match request:
         case commands.TakeChecks():
-            return verifiers.has_checks(cell, request)
+            return assignments.has_checks(cell, request)
         case commands.JoinSession():
             return request.token in root.learner_tokens + root.ended_learner_tokens
         case queries.CountReadySamples() | queries.GetStepPhase() if request.epoch != cell.epoch:
@@ -118,8 +118,10 @@ _CELL_HANDLERS: _Handlers[CellState] = {
     commands.ArchivePage: archive.archive_page,
     commands.BundlePayloads: compaction.bundle_payloads,
     commands.ReducePage: compaction.reduce_page,
-    commands.TakeChecks: verifiers.take_checks,
-    commands.ReportVerdicts: verifiers.report_verdicts,
+    commands.TakeChecks: assignments.take_checks,
+    commands.ReportVerdicts: votes.report_verdicts,
+    commands.RetireVoter: votes.retire_voter,
+    commands.ClearVoter: voters.clear_voter,
     commands.ClaimSamples: claims.claim_samples,
     commands.AddBan: bans.add_ban,
     commands.FenceCommands: lambda _state, _command: None,
@@ -144,6 +146,7 @@ _CELL_HANDLERS: _Handlers[CellState] = {
     queries.GetRunPosition: lambda state, _query: updates.get_run_position(state),
     queries.HasPreparedSamples: bans.has_prepared_samples,
     queries.CountConsumedSamples: reports.count_consumed_samples,
+    queries.ListUndecidedChecks: reports.list_undecided_checks,
     queries.ListBans: reports.list_bans,
     queries.ListBanChanges: bans.list_ban_changes,
     queries.ListAccounts: reports.list_accounts,

@@ -1,11 +1,10 @@
 """Ends a run and keeps its volunteers, so that the next learner can create another."""
 
-from rollex.exchange.cell.assignments import compute_stall_timeout_ms, find_pending_rescore
-from rollex.exchange.cell.attempts import list_suspected_batch_ids
-from rollex.exchange.cell.audit_retention import is_audit_running, list_audit_versions
 from rollex.exchange.cell.disk_space import describe_disk_use
 from rollex.exchange.cell.runs import end_cell_run
 from rollex.exchange.cell.updates import apply_update, check_update, get_progress
+from rollex.exchange.cell.verification.checks import list_audit_versions, list_suspected_batch_ids
+from rollex.exchange.cell.verification.delays import describe_pending_checks
 from rollex.exchange.eviction import update_file_use
 from rollex.exchange.root import backups, checkpoints
 from rollex.exchange.root.learner import list_ended_tokens
@@ -25,8 +24,6 @@ from rollex.protocol.queries import (
 from rollex.protocol.records import Checkpoint, RestartPoint
 
 _MAX_REPORTED_SUSPICIONS = 16
-# The same time for which a run retains an assigned audit.
-_DRAIN_TO_STALL_RATIO = 5
 
 
 def list_restart_points(state: State, _query: ListRestartPoints) -> RestartPoints:
@@ -70,7 +67,7 @@ def list_needed_checkpoints(state: State, query: ListNeededCheckpoints) -> list[
 
 
 def list_suspected_workers(state: State, _query: ListSuspectedWorkers) -> list[int]:
-    worker_ids = list(state.cell.suspicions)
+    worker_ids = list(state.cell.verification.suspicions)
     for remote in state.root.remote_cells.values():
         worker_ids += remote.report.suspected_worker_ids or []
     return worker_ids
@@ -80,21 +77,7 @@ def drain_checks(state: State, command: DrainChecks) -> PendingChecks:
     cell = state.cell
     if cell.run is not None:
         cell.drain_end_ms = cell.time_ms + command.duration_ms
-    running_rescore_ids = {
-        sample_id
-        for verifier in cell.verifiers.values()
-        for sample_id in verifier.rescore_ids
-        if sample_id in cell.ended_rescores or find_pending_rescore(cell, sample_id)
-    }
-    rescore_count = len(running_rescore_ids.union(cell.rescore_queue))
-    # A hold and an entry of `probation_queue` can each still become an audit.
-    audit_count = len(cell.audits) + len(cell.hold_deadlines) + len(cell.probation_queue)
-    return PendingChecks(
-        rescore_count + audit_count,
-        sorted(cell.suspicions),
-        bool(running_rescore_ids) or any(is_audit_running(cell, key) for key in cell.audits),
-        int(_DRAIN_TO_STALL_RATIO * compute_stall_timeout_ms(cell, True)),
-    )
+    return describe_pending_checks(cell)
 
 
 def stage_files(state: State, command: StageUploads) -> None:
@@ -176,7 +159,7 @@ def follow_series(state: State, update: CellUpdate) -> CellReport:
     state.cell.reported_ban_count = max(state.cell.reported_ban_count, update.ban_count)
     report.audit_versions = list_audit_versions(state.cell)
     report.suspected_batch_ids = list_suspected_batch_ids(state.cell)
-    report.suspected_worker_ids = [*state.cell.suspicions][:_MAX_REPORTED_SUSPICIONS]
+    report.suspected_worker_ids = [*state.cell.verification.suspicions][:_MAX_REPORTED_SUSPICIONS]
     if state.cell.settings.retention.disk_limit_mb:
         report.disk_use = describe_disk_use(state.cell)
     return report

@@ -8,6 +8,7 @@ from msgspec import Struct, field
 
 from rollex.exchange.blobs import BlobTable
 from rollex.exchange.cell.state import CellState, Group, Session, Share, Worker
+from rollex.exchange.cell.verification.state import Assignments, Check, VerificationState
 from rollex.exchange.clients import ClientTable
 from rollex.exchange.root.state import RootState
 from rollex.protocol.records import Account, Totals, Trust
@@ -37,5 +38,6 @@ def _enable_direct_stores(*record_types: type[Struct]) -> None:
 
 
 _enable_direct_stores(
-    Account, BlobTable, CellState, Group, Sample, Session, Share, Totals, Trust, Worker
+    *(Account, BlobTable, CellState, Group, Sample, Session, Share, Totals, Trust, Worker),
+    *(Assignments, Check, VerificationState),
 )

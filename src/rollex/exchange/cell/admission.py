@@ -1,23 +1,19 @@
 """Admission control: issue only the work that can be verified, stored and trained on in time."""
 
-from itertools import takewhile
-
-from rollex.exchange.cell.assignments import is_unscored
 from rollex.exchange.cell.disk_space import (
     count_free_bytes,
     estimate_step_bytes,
     get_blob_limit_bytes,
 )
 from rollex.exchange.cell.lifecycle import CLAIMED, VERIFIED
-from rollex.exchange.cell.state import AuditKind, CellState
+from rollex.exchange.cell.state import CellState
 from rollex.exchange.cell.task_limit import adapt_task_limit, is_step_overdue, is_task_limit_reached
+from rollex.exchange.cell.verification.checks import get_first_vote_queue
+from rollex.exchange.cell.verification.state import AuditKind
 from rollex.protocol.messages import WaitReason
 
 # Verified samples may wait for the rest of their groups within this share.
 _WAITING_SHARE_OF_BLOBS = 0.125
-_MIN_VERIFICATION_DELAY_MS = 5_000
-# Verifiers may hold too few rescores to delay half of a large fleet.
-_MAX_DELAYED_WORKERS = 128
 # Generating takes longer than re-executing, so verifiers need more leases than queued audits.
 _LEASES_PER_QUEUED_AUDIT = 2
 
@@ -28,7 +24,7 @@ def find_admission_block(state: CellState) -> WaitReason | None:
     # A cell that has only some of the root's problem weights could draw a problem of weight 0.
     if is_task_limit_reached(state) or state.problem_weights.sequence < state.root_weight_sequence:
         return WaitReason.LEARNER_BUSY
-    if state.is_verification_behind:
+    if state.verification.is_behind:
         return WaitReason.VERIFIERS_BUSY
     if settings.retention.disk_limit_mb and count_free_bytes(state) <= 0:
         # Only a publication frees space, so the open step gets what it needs in any case.
@@ -49,9 +45,9 @@ def compute_probation_capacity(state: CellState) -> int:
 
 def compute_audit_headroom(state: CellState) -> int:
     """Return how many more audits above the floor may be queued."""
-    capacity = sum(verifier.capacity for verifier in state.verifiers.values())
+    capacity = sum(verifier.capacity for verifier in state.verification.verifiers.values())
     budget = max(4 * capacity, state.audits_per_step, 4 * state.settings.group_size)
-    return budget - len(state.audit_queues[AuditKind.PROBATION])
+    return budget - len(get_first_vote_queue(state, True, AuditKind.PROBATION))
 
 
 def count_excess_waiting_samples(state: CellState) -> float:
@@ -68,16 +64,6 @@ def enforce_retention(state: CellState, limit: int) -> bool:
     free_bytes = count_free_bytes(state) - estimate_step_bytes(state)
     max_bytes = int(max(0, min(retention.payload_limit_mb * 1e6, free_bytes)))
     return state.blobs.enforce_retention(state.time_ms, max_bytes, max_age_ms, limit)
-
-
-def update_verification_delay(state: CellState) -> None:
-    cutoff_ms = state.time_ms - max(state.step_duration_ms, _MIN_VERIFICATION_DELAY_MS)
-    # A second attempt waits for one particular verifier, which says nothing about their throughput.
-    queues = state.rescore_queue, state.audit_queues[AuditKind.FLOOR]
-    state.is_verification_behind = any(
-        next((queue[key] for key in queue if key not in attempts), state.time_ms) < cutoff_ms
-        for queue, attempts in zip(queues, state.failed_attempts, strict=True)
-    ) or _has_assigned_backlog(state, cutoff_ms)
 
 
 def update_pace(state: CellState, total_count: int) -> None:
@@ -97,28 +83,11 @@ def update_pace(state: CellState, total_count: int) -> None:
     state.step_duration_ms = max(100, (state.step_duration_ms + elapsed_ms) // 2)
 
 
-def _has_assigned_backlog(state: CellState, cutoff_ms: int) -> bool:
-    """Return whether most workers wait for a rescore that was assigned before `cutoff_ms`.
-
-    One worker's samples must not suffice, since a completion decides how long its scoring takes.
-    """
-    worker_ids: set[int] = set()
-    for verifier in state.verifiers.values():
-        times_ms = verifier.progress[False].assignment_times_ms
-        overdue_ids = [
-            key for key, _ in takewhile(lambda item: item[1] < cutoff_ms, times_ms.items())
-        ]
-        worker_ids.update(
-            s.worker_id for s in state.samples.find_all(overdue_ids) if is_unscored(s)
-        )
-    return len(worker_ids) > min(state.online_worker_count // 2, _MAX_DELAYED_WORKERS)
-
-
 def _is_step_short_of_tasks(state: CellState) -> bool:
     if (deficit := state.step_deficit) is None:
         return False
     unusable_count = state.state_counts[CLAIMED] if deficit.has_filled_rank else 0
-    unusable_count += state.long_audit_task_count
+    unusable_count += state.verification.delayed_task_count
     return state.unfinished_task_count - unusable_count < deficit.sample_count
 
 

@@ -2,12 +2,12 @@
 
 from rollex.exchange.blobs import BlobState
 from rollex.exchange.cell.accounts import get_worker
-from rollex.exchange.cell.attempts import end_suspected_rescore
-from rollex.exchange.cell.audits import end_audit, start_account_probation
 from rollex.exchange.cell.leases import abandon_sample, discard_sample
 from rollex.exchange.cell.lifecycle import ACKNOWLEDGED, EXCLUDED
 from rollex.exchange.cell.sessions import end_session
 from rollex.exchange.cell.state import AbortAction, CellState, LeaseLoss, Worker
+from rollex.exchange.cell.verification.audits import start_account_probation
+from rollex.exchange.cell.verification.checks import remove_check
 from rollex.protocol.commands import AddBan, RemoveBan
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.manifests import Artifact
@@ -52,7 +52,6 @@ def ban_worker(
     state.bans.append(ban)
     if sample is not None:
         ban.evidence = Evidence(sample, [], state.weights_hashes.get(sample.version, b""))
-        ban.evidence.earlier_run_id = state.earlier_run_ids.get(sample.sample_id)
         # Before the exclusion unpins the payload. A very late verdict finds it deleted, and the
         # stores must not be asked to hold what none of them has.
         if state.blobs.get_state(sample.payload_digest) is not BlobState.DELETED:
@@ -60,11 +59,11 @@ def ban_worker(
     ban.excluded_count = _exclude_samples(state, worker)
     if ban.cause is BanCause.OPERATOR:
         # A pending audit may still convict the worker.
-        worker.unverified_ids[:] = [key for key in worker.unverified_ids if key in state.audits]
+        worker.unverified_ids[:] = [
+            key for key in worker.unverified_ids if key in state.verification.audits
+        ]
     else:
-        _end_audits(state, worker)
-        for suspicion in state.suspicions.get(worker.worker_id, ()):
-            end_suspected_rescore(state, suspicion.sample_id)
+        _end_checks(state, worker)
 
     account = state.accounts[worker.account]
     account.ban_count += 1
@@ -150,10 +149,13 @@ def _exclude_samples(state: CellState, worker: Worker) -> int:
     return excluded_count
 
 
-def _end_audits(state: CellState, worker: Worker) -> None:
+def _end_checks(state: CellState, worker: Worker) -> None:
+    verification = state.verification
+    for check_id in list(verification.suspicions.get(worker.worker_id, ())):
+        remove_check(state, *check_id)
     # An audited sample stays in `unverified_ids`, unless it is a check that accuses another.
-    for sample_id in [*(state.audits if state.accusation_counts else worker.unverified_ids)]:
-        audit = state.audits.get(sample_id)
-        if audit is not None and audit.sample.worker_id == worker.worker_id:
-            end_audit(state, sample_id)
+    audits = verification.audits
+    for sample_id in [*(audits if verification.accusation_counts else worker.unverified_ids)]:
+        if sample_id in audits and audits[sample_id].worker_id == worker.worker_id:
+            remove_check(state, True, sample_id)
     worker.unverified_ids.clear()

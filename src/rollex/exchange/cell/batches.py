@@ -11,7 +11,6 @@ from msgspec.structs import asdict
 from rollex.exchange.cell.accounts import trim_leaderboard
 from rollex.exchange.cell.admission import count_excess_waiting_samples
 from rollex.exchange.cell.archive import release_consumed_samples
-from rollex.exchange.cell.audits import hold_suspected_samples, start_audit, start_probation_audits
 from rollex.exchange.cell.baselines import add_baselines, discard_unsealed_first_part
 from rollex.exchange.cell.claims import check_epoch, describe_samples, list_claimed_samples
 from rollex.exchange.cell.leases import discard_sample
@@ -25,8 +24,14 @@ from rollex.exchange.cell.lifecycle import (
 from rollex.exchange.cell.placement import count_lengths
 from rollex.exchange.cell.rewards import compute_statistics, is_split, record_rewards
 from rollex.exchange.cell.signal_gaps import record_signal
-from rollex.exchange.cell.state import AbortAction, AuditKind, CellState, Group, increment_count
+from rollex.exchange.cell.state import AbortAction, CellState, Group, increment_count
 from rollex.exchange.cell.task_limit import record_backlog
+from rollex.exchange.cell.verification.audits import (
+    hold_suspected_samples,
+    start_audit,
+    start_probation_audits,
+)
+from rollex.exchange.cell.verification.state import AuditKind
 from rollex.protocol.batches import BatchContents, BatchId, PreparedPart, StoredBatch
 from rollex.protocol.cells import RootView
 from rollex.protocol.commands import ReleaseSamples, SealRequest
@@ -136,9 +141,11 @@ def select_batch(state: CellState, request: SealRequest) -> tuple[BatchContents,
     claimed = state.select_fresh(claimed)
     if request.withheld_sample_ids or request.unreadable_sample_ids:
         _remove_flagged_samples(state, claimed, request)
-    if state.probation_queue:
-        start_probation_audits(state, [s for s in claimed if s.worker_id in state.probation_queue])
-    if state.suspicions:
+    if state.verification.probation_queue:
+        start_probation_audits(
+            state, [s for s in claimed if s.worker_id in state.verification.probation_queue]
+        )
+    if state.verification.suspicions:
         # A batch that was aborted after the suspicion has made its samples verified again.
         hold_suspected_samples(state, claimed)
     selected: list[Sample] = []

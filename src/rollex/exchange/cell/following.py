@@ -3,10 +3,8 @@
 import msgspec
 
 from rollex.exchange.cell.admission import update_pace
-from rollex.exchange.cell.audit_retention import list_audit_versions
 from rollex.exchange.cell.batches import resolve_batches
 from rollex.exchange.cell.claims import release_claims
-from rollex.exchange.cell.ended_rescores import list_rescore_versions
 from rollex.exchange.cell.history import record_history
 from rollex.exchange.cell.leases import expire_context_only_samples
 from rollex.exchange.cell.losses import decay_worker_errors
@@ -14,8 +12,9 @@ from rollex.exchange.cell.signal_gaps import end_signal_step
 from rollex.exchange.cell.state import CellState, GroupTemplate, OpenStep, get_run
 from rollex.exchange.cell.task_limit import count_backlog, reset_task_limit
 from rollex.exchange.cell.tasks import trim_group_flags
-from rollex.exchange.cell.verifiers import drop_audits_below
-from rollex.exchange.cell.volunteer_checks import cancel_late_volunteer_checks
+from rollex.exchange.cell.verification.checks import list_audit_versions, list_rescore_versions
+from rollex.exchange.cell.verification.outcomes import end_overdue_checks
+from rollex.exchange.cell.verification.volunteer_checks import cancel_late_volunteer_checks
 from rollex.protocol.batches import BatchId
 from rollex.protocol.cells import RootView, get_oldest_kept_version
 from rollex.protocol.limits import MAX_METRICS
@@ -143,18 +142,13 @@ def _summarize_step(state: CellState, weights_hash: bytes, metrics: dict[str, fl
 
 
 def _advance_window(state: CellState, view: RootView) -> None:
-    last_min_context_version = state.min_context_version
-    has_skipped_versions = view.version > state.version + 1
     state.version, state.min_version = view.version, view.min_version
     state.min_context_version = view.min_context_version
     last_hashes, state.weights_hashes = state.weights_hashes, dict(view.weights_hashes)
     state.searched_page_indexes.clear()
     trim_group_flags(state)
     cancel_late_volunteer_checks(state)
-    oldest_kept_version = get_oldest_kept_version(view.min_context_version)
-    # After an outage of the cell, which no worker can cause, audits end without their grace period.
-    is_outage = has_skipped_versions and oldest_kept_version > last_min_context_version
-    drop_audits_below(state, oldest_kept_version, keeps_trust=is_outage)
+    end_overdue_checks(state, get_oldest_kept_version(view.min_context_version))
     for version in (*list_audit_versions(state), *list_rescore_versions(state)):
         if version in last_hashes:
             state.weights_hashes.setdefault(version, last_hashes[version])

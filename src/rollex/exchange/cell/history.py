@@ -5,6 +5,7 @@ import copy
 from msgspec.structs import replace
 
 from rollex.exchange.cell.state import CellState
+from rollex.exchange.cell.verification.checks import count_queued_rescores
 from rollex.protocol.history import HistoryPoint
 
 RECENT_POINT_COUNT = 32
@@ -14,7 +15,10 @@ MAX_SPACED_POINT_COUNT = 512
 def record_history(state: CellState) -> None:
     step = replace(state.step_summaries[-1], metrics=dict(state.latest_metrics))
     point = HistoryPoint(
-        step, copy.deepcopy(state.totals), len(state.rescore_queue), len(state.audits)
+        step,
+        copy.deepcopy(state.totals),
+        count_queued_rescores(state),
+        len(state.verification.audits),
     )
     stride = 1 << (step.version // MAX_SPACED_POINT_COUNT).bit_length()
     state.history = [

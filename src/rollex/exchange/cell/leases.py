@@ -2,14 +2,14 @@
 
 from itertools import islice
 
-from rollex.exchange.cell.audits import advance_worker, remove_hold
-from rollex.exchange.cell.ended_rescores import keep_running_rescore
 from rollex.exchange.cell.enrollment_pacing import charge_failed_key
 from rollex.exchange.cell.lifecycle import ABANDONED, ACKNOWLEDGED, EXPIRED, set_sample_state
 from rollex.exchange.cell.losses import attribute_loss, limit_failure_weight
 from rollex.exchange.cell.placement import count_lengths, record_unfinished_length
 from rollex.exchange.cell.state import CellState, LeaseLoss, Session, increment_count
 from rollex.exchange.cell.tasks import reopen_task
+from rollex.exchange.cell.verification.audits import advance_worker, remove_hold
+from rollex.exchange.cell.verification.checks import detach_rescore
 from rollex.protocol.limits import MAX_LEASES_PER_SESSION
 from rollex.protocol.samples import Sample, SampleState
 
@@ -78,10 +78,8 @@ def discard_sample(
     state: CellState, sample: Sample, target: SampleState, *, is_failure: bool = False
 ) -> None:
     """End an acknowledged sample and reopen its task. A pending audit or suspicion goes on."""
-    keep_running_rescore(state, sample)
+    detach_rescore(state, sample)
     set_sample_state(state, sample, target)
-    if sample.sample_id not in state.suspected_rescores:
-        state.rescore_queue.pop(sample.sample_id, None)
     remove_hold(state, sample.sample_id)
     cancel_volunteer_check(state, sample.sample_id)
     increment_count(state.totals.lost_token_counts, target.name.lower(), sample.token_count)
@@ -91,12 +89,12 @@ def discard_sample(
 
 
 def end_volunteer_check(state: CellState, repeated_sample_id: int) -> None:
-    del state.volunteer_checks[repeated_sample_id]
+    del state.verification.volunteer_checks[repeated_sample_id]
     advance_worker(state, state.workers[state.samples[repeated_sample_id].worker_id])
 
 
 def cancel_volunteer_check(state: CellState, repeated_sample_id: int) -> None:
-    check_id = state.volunteer_checks.get(repeated_sample_id)
+    check_id = state.verification.volunteer_checks.get(repeated_sample_id)
     if check_id is not None:
         lose_lease(state, state.samples[check_id], LeaseLoss.CANCELLED)
 

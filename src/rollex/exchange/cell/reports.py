@@ -5,11 +5,14 @@ from itertools import islice
 
 from rollex.exchange.cell.accounts import rank_accounts
 from rollex.exchange.cell.admission import find_admission_block
-from rollex.exchange.cell.assignments import compute_stall_timeout_ms
 from rollex.exchange.cell.disk_space import count_free_bytes
 from rollex.exchange.cell.scheduling import is_leasable_version
 from rollex.exchange.cell.signal_gaps import describe_signal_gap
 from rollex.exchange.cell.state import CellState
+from rollex.exchange.cell.verification.assignments import count_blocked_checks
+from rollex.exchange.cell.verification.checks import count_queued_rescores
+from rollex.exchange.cell.verification.delays import are_audits_stalled
+from rollex.exchange.cell.verification.voters import describe_voters
 from rollex.protocol.queries import (
     CountConsumedSamples,
     GetLeaderboard,
@@ -17,17 +20,17 @@ from rollex.protocol.queries import (
     ListAccounts,
     ListBans,
     ListSteps,
+    ListUndecidedChecks,
     ListWorkers,
     Status,
     StepProgress,
     WorkerSummary,
 )
-from rollex.protocol.records import Account, Ban, StepSummary
+from rollex.protocol.records import Account, Ban, StepSummary, UndecidedChecks
 from rollex.protocol.samples import SampleState
 from rollex.protocol.task_changes import resolve_task_settings
 
 _RECENT_STEP_COUNT = 10
-_RECENT_REQUEUE_MS = 30_000
 
 
 def get_status(state: CellState, _query: GetStatus) -> Status:
@@ -54,9 +57,9 @@ def get_status(state: CellState, _query: GetStatus) -> Status:
         version_spread=state.session_counts_by_version,
         last_sample_id=state.last_sample_id,
         sample_counts={value.name.lower(): state.state_counts[value] for value in SampleState},
-        verifier_count=len(state.verifiers),
-        rescore_backlog=len(state.rescore_queue),
-        audit_backlog=len(state.audits),
+        verifier_count=len(state.verification.verifiers),
+        rescore_backlog=count_queued_rescores(state),
+        audit_backlog=len(state.verification.audits),
         pinned_bytes=state.blobs.pinned_bytes,
         retained_bytes=state.blobs.retained_bytes,
         permanent_bytes=state.blobs.permanent_bytes,
@@ -70,10 +73,12 @@ def get_status(state: CellState, _query: GetStatus) -> Status:
         cell_index=state.cell_index,
         cell_count=state.cell_count,
         run_id=state.run_id.hex(),
-        are_audits_stalled=_are_audits_stalled(state),
+        are_audits_stalled=are_audits_stalled(state),
         are_samples_skipped=_are_samples_skipped(state),
-        are_underclaims_requeued=_are_underclaims_requeued(state),
         signal_gap=describe_signal_gap(state),
+        voters=describe_voters(state),
+        blocked_check_count=count_blocked_checks(state),
+        suspected_worker_count=len(state.verification.suspicions),
         is_draining=state.time_ms < state.drain_end_ms,
     )
 
@@ -118,6 +123,13 @@ def list_bans(state: CellState, query: ListBans) -> list[Ban]:
     return state.bans[query.offset :][: query.limit]
 
 
+def list_undecided_checks(state: CellState, query: ListUndecidedChecks) -> list[UndecidedChecks]:
+    records = state.verification.undecided_checks
+    if query.worker_id is not None:
+        return [records[query.worker_id]] if query.worker_id in records else []
+    return list(records.values())[query.offset :][: query.limit]
+
+
 def list_accounts(state: CellState, query: ListAccounts) -> list[Account]:
     return list(islice(islice(state.accounts.values(), query.offset, None), query.limit))
 
@@ -126,28 +138,10 @@ def get_leaderboard(state: CellState, query: GetLeaderboard) -> list[Account]:
     return [state.accounts[name] for name in rank_accounts(state)[: query.limit]]
 
 
-def _are_audits_stalled(state: CellState) -> bool:
-    # Half of the timeout, so that operators hear of it before the ledger acts on it.
-    timeout_ms = compute_stall_timeout_ms(state, True) / 2
-    verifiers = state.verifiers.values()
-    # That timeout follows a mean, which needs many audits to adapt when they become slow.
-    timeout_ms = max([timeout_ms, *(2 * v.progress[True].recent_interval_ms for v in verifiers)])
-    cutoff_ms = state.time_ms - timeout_ms
-    return bool(verifiers) and all(
-        verifier.audit_ids and verifier.progress[True].last_progress_ms < cutoff_ms
-        for verifier in verifiers
-    )
-
-
 def _are_samples_skipped(state: CellState) -> bool:
     lag_counts = [summary.lag_counts for summary in state.step_summaries[-1:]]
     has_samples = state.complete_sample_count + state.state_counts[SampleState.CLAIMED] > 0
     return has_samples and not any(map(any, [*lag_counts, state.step.lag_counts]))
-
-
-def _are_underclaims_requeued(state: CellState) -> bool:
-    requeued_at_ms = state.underclaim_requeued_at_ms
-    return requeued_at_ms is not None and state.time_ms - requeued_at_ms < _RECENT_REQUEUE_MS
 
 
 def _describe_open_step(state: CellState) -> StepProgress:

@@ -8,41 +8,46 @@ from rollex.exchange.cell.batches import (
     resolve_all_batches,
 )
 from rollex.exchange.cell.claims import release_claims
-from rollex.exchange.cell.ended_rescores import release_ended_rescores
 from rollex.exchange.cell.leases import expire_stale_samples
 from rollex.exchange.cell.sessions import end_session, iterate_sessions
 from rollex.exchange.cell.state import CellState, LeaseLoss, Share
-from rollex.exchange.cell.verifiers import drop_all_checks
+from rollex.exchange.cell.verification.outcomes import end_undecided_check
+from rollex.exchange.cell.verification.state import CheckId, VerificationState
+from rollex.exchange.cell.verification.timeouts import remove_verifier
 from rollex.exchange.uploads import end_staging
 from rollex.protocol.batches import BatchId
 from rollex.protocol.cells import RunSeries
 from rollex.protocol.commands import EndStaging
+from rollex.protocol.records import UndecidedCause
 
 
 def end_cell_run(
     cell: CellState, series: RunSeries, committed_ids: Container[BatchId] = ()
 ) -> CellState:
     """Return the state that replaces `cell`. It has the volunteers, and no run and no blob."""
-    end_work_in_flight(cell, committed_ids)
+    end_work_in_flight(cell, UndecidedCause.RUN_END, committed_ids)
     _release_blobs(cell)
     return _carry_volunteers(cell, series)
 
 
 def end_work_in_flight(
     cell: CellState,
+    cause: UndecidedCause,
     committed_ids: Container[BatchId] = (),
-    *,
-    kept_audit_ids: Container[int] = (),
-    keeps_suspicions: bool = False,
+    kept_check_ids: Container[CheckId] = (),
 ) -> None:
     resolve_all_batches(cell, committed_ids)
     release_claims(cell)
     for session in list(iterate_sessions(cell)):
         end_session(cell, session, LeaseLoss.CANCELLED)
     cell.min_version = cell.min_context_version = cell.version + 1
-    drop_all_checks(cell, kept_audit_ids, keeps_suspicions=keeps_suspicions)
+    for verifier_id in list(cell.verification.verifiers):
+        remove_verifier(cell, verifier_id, has_crashed=False)
     expire_stale_samples(cell, sys.maxsize)
-    release_ended_rescores(cell, includes_assigned=True)
+    for is_audit in (False, True):
+        for sample_id in list(cell.verification.get_checks(is_audit)):
+            if CheckId(is_audit, sample_id) not in kept_check_ids:
+                end_undecided_check(cell, is_audit, sample_id, cause)
     cell.min_version = cell.min_context_version = cell.version
     cell.covered_batches += cell.backup_batches.values()
     cell.backup_batches = {}
@@ -84,10 +89,12 @@ def _carry_volunteers(cell: CellState, series: RunSeries) -> CellState:
         forwarded_ban_count=cell.forwarded_ban_count,
         unbanned_worker_ids=cell.unbanned_worker_ids,
         enrollment_debts=cell.enrollment_debts,
-        has_concurrent_verifiers=cell.has_concurrent_verifiers,
-        has_failed_controls=cell.has_failed_controls,
-        failed_control_score=cell.failed_control_score,
-        lenient_control_score=cell.lenient_control_score,
+        verification=VerificationState(
+            cell.verification.voters,
+            cell.verification.retired_hosts,
+            cell.verification.excluded_host,
+            undecided_checks=cell.verification.undecided_checks,
+        ),
     )
 
 

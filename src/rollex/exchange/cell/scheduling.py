@@ -8,7 +8,6 @@ from rollex.exchange.cell.admission import (
     compute_probation_capacity,
     find_admission_block,
 )
-from rollex.exchange.cell.audit_retention import is_verifier_outage
 from rollex.exchange.cell.leases import hold_lease
 from rollex.exchange.cell.lifecycle import LEASED, create_sample
 from rollex.exchange.cell.losses import list_retryable_tasks
@@ -21,12 +20,14 @@ from rollex.exchange.cell.shares import (
     compute_newcomer_capacity,
     record_contention,
 )
-from rollex.exchange.cell.state import AuditKind, CellState, Group, Session
+from rollex.exchange.cell.state import CellState, Group, Session
 from rollex.exchange.cell.task_limit import count_backlog, is_held_by_long_audit, is_on_standby
 from rollex.exchange.cell.tasks import open_group, take_open_task
 from rollex.exchange.cell.throttling import count_allowed_leases, is_reliable
-from rollex.exchange.cell.trust import is_above_floor
-from rollex.exchange.cell.volunteer_checks import lease_volunteer_checks
+from rollex.exchange.cell.verification.checks import get_first_vote_queue
+from rollex.exchange.cell.verification.state import AuditKind
+from rollex.exchange.cell.verification.trust import is_above_floor
+from rollex.exchange.cell.verification.volunteer_checks import lease_volunteer_checks
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.messages import Grant, WaitReason
 from rollex.protocol.operations import RequestLeases
@@ -85,11 +86,11 @@ def _grant_leases(
     if version is None or not is_leasable_version(state, version):
         return WaitReason.OLD_VERSION
     count, wait_reason = _limit_demand(state, session, count)
-    if state.checker_credit >= 1:
-        limit = min(count, int(state.checker_credit))
+    if state.verification.checker_credit >= 1:
+        limit = min(count, int(state.verification.checker_credit))
         checks = lease_volunteer_checks(state, session, version, limit)
         leases += map(_describe_lease, checks)
-        state.checker_credit -= len(checks)
+        state.verification.checker_credit -= len(checks)
         count -= len(checks)
     is_standby = is_on_standby(state, session)
     if is_standby:
@@ -109,7 +110,7 @@ def _lease_tasks(
     state: CellState, session: Session, version: int, count: int, leases: list[Lease]
 ) -> int:
     """Lease open, new and then reclaimed tasks, and return how many of `count` are missing."""
-    if state.is_verification_behind and is_verifier_outage(state):
+    if state.verification.is_behind and not state.verification.verifiers:
         # Each expiry reopens its task, whose next sample would expire too.
         return count
     count -= _lease_open_tasks(state, session, version, count, leases)
@@ -139,7 +140,9 @@ def _record_refusal(state: CellState, session: Session) -> None:
 def _limit_demand(state: CellState, session: Session, count: int) -> tuple[int, WaitReason | None]:
     """Return how many of `count` leases the session may take, and the reason if they are fewer."""
     worker, wait_reason = state.workers[session.worker_id], None
-    if worker.worker_id in state.suspicions or is_held_by_long_audit(state, worker.worker_id):
+    if worker.worker_id in state.verification.suspicions or is_held_by_long_audit(
+        state, worker.worker_id
+    ):
         # Its samples would be held, and would fill the task limit.
         return 0, WaitReason.THROTTLED
     is_restricted = state.time_ms < state.contended_until_ms or not can_borrow(state, worker)
@@ -151,7 +154,7 @@ def _limit_demand(state: CellState, session: Session, count: int) -> tuple[int, 
     if worker.probation_remaining:
         missing_count = count - _count_newcomer_leases(state, is_restricted)
         # While newcomers' audits are queued, their late leases leave no verifier idle.
-        if missing_count > 0 and not state.audit_queues[AuditKind.PROBATION]:
+        if missing_count > 0 and not get_first_vote_queue(state, True, AuditKind.PROBATION):
             reclaim_leases(state, session, missing_count, only_newcomers=True)
         if (capacity := _count_newcomer_leases(state, is_restricted)) < count:
             count, wait_reason = capacity, WaitReason.PROBATION_QUEUE

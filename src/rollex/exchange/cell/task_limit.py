@@ -37,7 +37,7 @@ def is_task_limit_reached(state: CellState) -> bool:
     An overdue step that lacks samples therefore gets the initial limit, and at least two batches
     if the second can still be trained on in the next step.
     """
-    task_count = state.unfinished_task_count - state.long_audit_task_count
+    task_count = state.unfinished_task_count - state.verification.delayed_task_count
     if task_count < compute_task_limit(state):
         return False
     if not (state.task_limit and is_step_overdue(state)):
@@ -54,7 +54,7 @@ def is_task_limit_reached(state: CellState) -> bool:
 
 def is_held_by_long_audit(state: CellState, worker_id: int) -> bool:
     """Tasks beyond the limit replace the groups that a long audit holds. It would hold them too."""
-    is_held = worker_id in state.long_audit_worker_ids
+    is_held = worker_id in state.verification.delayed_worker_ids
     return is_held and state.unfinished_task_count >= compute_task_limit(state)
 
 

@@ -2,22 +2,16 @@
 
 from rollex.exchange.cell import (
     admission,
-    assignments,
-    attempts,
-    audits,
     batches,
     compaction,
-    ended_rescores,
     enrollment_pacing,
     leases,
-    long_audits,
     reclamation,
     sessions,
     shares,
-    verifiers,
-    volunteer_checks,
 )
 from rollex.exchange.cell.state import CellState
+from rollex.exchange.cell.verification import audits, delays, timeouts, volunteer_checks
 from rollex.exchange.uploads import expire_stagings
 from rollex.protocol.commands import Tick
 
@@ -36,12 +30,8 @@ def apply_tick(state: CellState, command: Tick) -> bool:
     enrollment_pacing.drop_paid_debt(state)
     has_more_work |= audits.expire_holds(state, limit)
     has_more_work |= audits.drain_probation_queue(state, limit // 2)
-    verifiers.expire_verifiers(state)
-    assignments.requeue_overdue_checks(state)
-    attempts.remove_ended_attempts(state)
-    ended_rescores.release_ended_rescores(state)
-    long_audits.update_long_audits(state)
-    admission.update_verification_delay(state)
+    timeouts.expire_assignments(state)
+    delays.update_delays(state)
     has_more_work |= batches.consume_committed_samples(state, limit)
     has_more_work |= batches.release_covered_batches(state, limit)
     has_more_work |= admission.enforce_retention(state, 2 * limit)

@@ -7,10 +7,11 @@ nothing by agreeing.
 
 from itertools import islice
 
-from rollex.exchange.cell.audits import start_audit
 from rollex.exchange.cell.leases import cancel_volunteer_check, end_volunteer_check, hold_lease
 from rollex.exchange.cell.lifecycle import DUPLICATE, create_sample, set_sample_state
-from rollex.exchange.cell.state import AuditKind, CellState, Session, increment_count
+from rollex.exchange.cell.state import CellState, Session, increment_count
+from rollex.exchange.cell.verification.audits import start_audit
+from rollex.exchange.cell.verification.state import AuditKind
 from rollex.protocol.samples import Sample
 
 # Pending audits that one account's accusations may cause.
@@ -27,7 +28,7 @@ def lease_volunteer_checks(
     checker = state.workers[session.worker_id]
     if checker.probation_remaining or not _can_accuse(state, checker.account):
         return []
-    recent_ids = list(islice(reversed(state.checkable_ids), _MAX_CANDIDATES))
+    recent_ids = list(islice(reversed(state.verification.checkable_ids), _MAX_CANDIDATES))
     candidates = [
         sample
         for sample in state.samples.find_all(recent_ids)
@@ -35,15 +36,15 @@ def lease_volunteer_checks(
         and not sample.segments
         and state.workers[sample.worker_id].account != checker.account
     ]
-    candidates.sort(key=lambda sample: -state.hold_risks[sample.sample_id])
+    candidates.sort(key=lambda sample: -state.verification.hold_risks[sample.sample_id])
     checks = []
     for sample in candidates[:count]:
         # The hold stays: otherwise a colluder's lease would cancel the chance of a spare audit.
-        del state.checkable_ids[sample.sample_id]
+        del state.verification.checkable_ids[sample.sample_id]
         group = state.get_group(sample.task_id)
         check = create_sample(state, session, group, sample.task_id, version, sample.sample_id)
         hold_lease(state, session, check)
-        state.volunteer_checks[sample.sample_id] = check.sample_id
+        state.verification.volunteer_checks[sample.sample_id] = check.sample_id
         checks.append(check)
     return checks
 
@@ -63,7 +64,7 @@ def finish_volunteer_check(state: CellState, check: Sample, repeated: Sample) ->
 def cancel_late_volunteer_checks(state: CellState) -> None:
     """Stop waiting for checks of samples that are in their last fresh step."""
     last_fresh_version = state.version - state.settings.max_lag
-    for sample_id in list(state.volunteer_checks):
+    for sample_id in list(state.verification.volunteer_checks):
         if state.samples[sample_id].version <= last_fresh_version:
             cancel_volunteer_check(state, sample_id)
 
@@ -71,12 +72,12 @@ def cancel_late_volunteer_checks(state: CellState) -> None:
 def cancel_overdue_volunteer_checks(state: CellState) -> None:
     """A check holds its worker's later samples, so it can stop the versions that would end it."""
     timeout_ms = max(_MIN_CHECK_TIMEOUT_MS, _TIMEOUT_TO_SAMPLE_TIME_RATIO * state.mean_sample_ms)
-    while state.volunteer_checks:
-        sample_id, check_id = next(iter(state.volunteer_checks.items()))
+    while state.verification.volunteer_checks:
+        sample_id, check_id = next(iter(state.verification.volunteer_checks.items()))
         if state.time_ms - state.samples[check_id].leased_at_ms <= timeout_ms:
             return
         cancel_volunteer_check(state, sample_id)
 
 
 def _can_accuse(state: CellState, account: str) -> bool:
-    return state.accusation_counts.get(account, 0) < _MAX_ACCUSATIONS_PER_ACCOUNT
+    return state.verification.accusation_counts.get(account, 0) < _MAX_ACCUSATIONS_PER_ACCOUNT

@@ -6,7 +6,7 @@ samples and in tokens, so the bound holds for both (proof: docs/threat-model.md)
 
 A sample earns credit when it is acknowledged, before its own checks end. That is safe because no
 later sample of the worker is verified until those checks have ended, and an audit that does not
-pass forfeits all credit.
+pass costs that credit and the stake.
 """
 
 import math
@@ -14,7 +14,6 @@ import sys
 
 from rollex.exchange.cell.state import CellState, Worker
 from rollex.protocol.records import Trust
-from rollex.protocol.samples import Sample
 from rollex.protocol.settings import VerificationSettings
 
 
@@ -31,15 +30,10 @@ def earn_credit(trust: Trust, token_count: int) -> None:
     trust.token_count += token_count
 
 
-def get_credit_before(trust: Trust, sample: Sample) -> Trust:
-    """`sample` is the last one that has earned credit."""
-    return Trust(trust.reputation, trust.sample_count - 1, trust.token_count - sample.token_count)
-
-
 def deduct_credit_at_stake(
     trust: Trust, credit_at_draw: Trust, token_count: int, settings: VerificationSettings
 ) -> None:
-    """Take the least credit that keeps the bound if a drawn forgery's audit never runs.
+    """Take the least credit that keeps the bound if a drawn forgery's audit ends undecided.
 
     That is the credit at which the rate reaches the floor, and all that was earned since the draw.
     """
@@ -58,13 +52,6 @@ def deduct_credit_at_stake(
 
 def forfeit_credit(worker: Worker) -> None:
     worker.trust = Trust()
-
-
-def defer_audit(worker: Worker) -> None:
-    """Keep the worker on probation until a later sample has passed in place of a lost audit."""
-    worker.trust.owed_audit_count += 1
-    worker.trust.has_raised_audit_rate = True
-    worker.probation_remaining = max(worker.probation_remaining, worker.trust.owed_audit_count)
 
 
 def is_above_floor(state: CellState, worker: Worker) -> bool:

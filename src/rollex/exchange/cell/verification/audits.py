@@ -21,18 +21,21 @@ from rollex.exchange.cell.lifecycle import (
 )
 from rollex.exchange.cell.state import (
     AbortAction,
-    Audit,
-    AuditKind,
     CellState,
     Worker,
-    decrement_count,
     increment_count,
 )
-from rollex.exchange.cell.trust import (
+from rollex.exchange.cell.verification.checks import (
+    FIRST_VOTE_KEYS,
+    copy_sample,
+    enqueue_check,
+    update_queue,
+)
+from rollex.exchange.cell.verification.state import AuditKind, Check, CheckId
+from rollex.exchange.cell.verification.trust import (
     compute_audit_rate,
     earn_credit,
     forfeit_credit,
-    get_credit_before,
 )
 from rollex.protocol.records import Account
 from rollex.protocol.samples import Sample
@@ -47,70 +50,83 @@ _MIN_SPARE_CANDIDATES = 512
 # Passed audits beyond this many do not lower a worker's risk.
 _MAX_TRUSTED_AUDITS = 200
 _MAX_TRUST = math.sqrt(20 + _MAX_TRUSTED_AUDITS)
-# See `Trust.has_raised_audit_rate`.
-_RAISED_AUDIT_RATE = 0.25
-_MEAN_RAISED_RATE_SAMPLES = 48
+_RESCORE_KEY = FIRST_VOTE_KEYS[0]
 
 
-def start_verification(state: CellState, worker: Worker, sample: Sample) -> None:
+def start_verification(
+    state: CellState, worker: Worker, sample: Sample, claimed_score: float | None
+) -> None:
     """Queue the rescore of a newly acknowledged sample and make its audit draw."""
-    settings = state.settings.verification
-    state.audit_credit = _add_credit(state.audit_credit, settings.max_audit_rate)
+    verification, settings = state.verification, state.settings.verification
+    verification.audit_credit = _add_credit(verification.audit_credit, settings.max_audit_rate)
     if settings.checker_rate:
-        state.checker_credit = _add_credit(state.checker_credit, settings.checker_rate)
-    worker.unverified_ids.append(sample.sample_id)
+        credit = _add_credit(verification.checker_credit, settings.checker_rate)
+        verification.checker_credit = credit
+    sample_id = sample.sample_id
+    worker.unverified_ids.append(sample_id)
     worker.samples_since_audit += 1
+    # Before the sample earns credit, which its audit puts at stake.
     if (kind := _draw_audit(state, worker, sample)) is not None:
         start_audit(state, sample, kind)
-        state.audits[sample.sample_id].credit_at_draw = get_credit_before(worker.trust, sample)
+    earn_credit(worker.trust, sample.token_count)
+    check = verification.rescores[sample_id] = Check(worker.worker_id, state.time_ms, claimed_score)
     if worker.probation_remaining:
         # A forger chooses how long scoring takes, but not how long a re-execution takes.
-        worker.deferred_rescore_ids.append(sample.sample_id)
+        worker.deferred_rescore_ids.append(sample_id)
         _queue_deferred_rescores(state, worker)
     else:
-        state.rescore_queue[sample.sample_id] = state.time_ms
+        enqueue_check(state, False, sample_id, check, _RESCORE_KEY)
 
 
 def start_audit(
     state: CellState, sample: Sample, kind: AuditKind, accuser: str | None = None
 ) -> None:
     """Queue a re-execution of an unconsumed sample, unless one is pending or has passed."""
-    if sample.is_reexecuted or sample.sample_id in state.audits:
+    verification, sample_id = state.verification, sample.sample_id
+    if sample.is_reexecuted or sample_id in verification.audits:
         return
     worker = state.workers[sample.worker_id]
     if sample.state is VERIFIED or sample.state is CLAIMED:
-        if (action := state.prepared_ids.get(sample.sample_id)) is not None:
-            state.prepared_ids[sample.sample_id] = max(action, AbortAction.AUDIT)
+        if (action := state.prepared_ids.get(sample_id)) is not None:
+            state.prepared_ids[sample_id] = max(action, AbortAction.AUDIT)
             return
         set_sample_state(state, sample, ACKNOWLEDGED)
-        worker.unverified_ids.insert(0, sample.sample_id)
-    remove_hold(state, sample.sample_id)
-    state.blobs.pin(sample.payload_digest, sample.payload_size)
-    state.audits[sample.sample_id] = Audit(replace(sample), kind, accuser)
-    state.audit_queues[kind][sample.sample_id] = state.time_ms
+        worker.unverified_ids.insert(0, sample_id)
+    remove_hold(state, sample_id)
+    check = verification.audits[sample_id] = Check(
+        worker.worker_id,
+        state.time_ms,
+        0.0,
+        kind=kind,
+        credit=replace(worker.trust),
+        accuser=accuser,
+    )
+    copy_sample(state, check, sample)
+    enqueue_check(state, True, sample_id, check, FIRST_VOTE_KEYS[kind])
     worker.samples_since_audit = 0
     if accuser is not None:
-        increment_count(state.accusation_counts, accuser)
+        increment_count(verification.accusation_counts, accuser)
     if kind is not AuditKind.PROBATION:
-        state.audit_credit = _add_credit(state.audit_credit, -1)
+        verification.audit_credit = _add_credit(verification.audit_credit, -1)
 
 
-def end_audit(state: CellState, sample_id: int) -> None:
-    """Remove the audit. The caller decides the sample's fate, then calls `advance_worker`."""
-    audit = state.audits.pop(sample_id)
-    state.audit_queues[audit.kind].pop(sample_id, None)
-    state.blobs.unpin(audit.sample.payload_digest, state.time_ms, retain=False)
-    if audit.accuser is not None:
-        decrement_count(state.accusation_counts, audit.accuser)
+def start_requested_audit(state: CellState, sample: Sample) -> None:
+    """Audit a sample whose rescore was slow, had a wrong prefix or ended verifiers."""
+    if state.settings.verification.max_audit_rate > 0 and state.is_fresh(sample):
+        start_audit(state, sample, AuditKind.SUSPICION)
 
 
-def detach_audit(state: CellState, sample_id: int) -> None:
-    """Like `end_audit` for the worker's samples, but a verdict still finds payload and weights."""
-    audit = state.audits[sample_id]
-    audit.is_detached, worker = True, state.workers[audit.sample.worker_id]
-    for sample_ids in (worker.unverified_ids, worker.deferred_rescore_ids):
-        if sample_id in sample_ids:
-            sample_ids.remove(sample_id)
+def suspect_worker(state: CellState, is_audit: bool, sample: Sample, check: Check) -> None:
+    """Hold all of the worker's unconsumed samples until `check` ends."""
+    if check.is_suspected:
+        return
+    worker = state.workers[check.worker_id]
+    check.is_suspected, check.credit = True, check.credit or replace(worker.trust)
+    copy_sample(state, check, sample)
+    check_ids = state.verification.suspicions.setdefault(worker.worker_id, [])
+    check_ids.append(CheckId(is_audit, sample.sample_id))
+    if len(check_ids) == 1:
+        hold_suspected_samples(state, state.samples.find_all(worker.sample_ids))
 
 
 def start_probation(state: CellState, worker: Worker) -> None:
@@ -128,18 +144,18 @@ def start_account_probation(state: CellState, account: Account, audit_limit: int
         if worker.probation_remaining < count:
             worker.probation_remaining = count
         if worker.probation_remaining:
-            state.probation_queue[worker_id] = None
+            state.verification.probation_queue[worker_id] = None
     drain_probation_queue(state, sys.maxsize if audit_limit is None else audit_limit)
 
 
 def drain_probation_queue(state: CellState, limit: int) -> bool:
     """Audit whole workers until they have had `limit` samples; return whether any remain."""
-    while state.probation_queue and limit > 0:
-        worker = state.workers[next(iter(state.probation_queue))]
-        del state.probation_queue[worker.worker_id]
+    while state.verification.probation_queue and limit > 0:
+        worker = state.workers[next(iter(state.verification.probation_queue))]
+        del state.verification.probation_queue[worker.worker_id]
         start_probation_audits(state, state.samples.find_all(worker.sample_ids))
         limit -= len(worker.sample_ids) or 1
-    return bool(state.probation_queue)
+    return bool(state.verification.probation_queue)
 
 
 def start_probation_audits(state: CellState, samples: list[Sample]) -> None:
@@ -149,11 +165,11 @@ def start_probation_audits(state: CellState, samples: list[Sample]) -> None:
 
 
 def hold_suspected_samples(state: CellState, samples: list[Sample]) -> None:
-    """Make those of `samples` unverified whose worker is in `state.suspicions`."""
+    """Make those of `samples` unverified whose worker is in `state.verification.suspicions`."""
     for sample in reversed(samples):
         is_verified = sample.state is VERIFIED or sample.state is CLAIMED
         is_prepared = sample.sample_id in state.prepared_ids
-        if is_verified and not is_prepared and sample.worker_id in state.suspicions:
+        if is_verified and not is_prepared and sample.worker_id in state.verification.suspicions:
             set_sample_state(state, sample, ACKNOWLEDGED)
             state.workers[sample.worker_id].unverified_ids.insert(0, sample.sample_id)
 
@@ -162,15 +178,16 @@ def advance_worker(state: CellState, worker: Worker) -> None:
     """Mark the worker's samples verified, in order, up to the first with a pending check."""
     if worker.deferred_rescore_ids:
         _queue_deferred_rescores(state, worker)
-    if worker.worker_id in state.suspicions:
+    verification = state.verification
+    if worker.worker_id in verification.suspicions:
         return
     unverified_ids = worker.unverified_ids
     released_count = 0
     for sample_id in unverified_ids:
         if (
-            sample_id in state.audits
-            or sample_id in state.hold_deadlines
-            or sample_id in state.volunteer_checks
+            sample_id in verification.audits
+            or sample_id in verification.hold_deadlines
+            or sample_id in verification.volunteer_checks
         ):
             break
         sample = state.samples.get(sample_id)
@@ -188,27 +205,33 @@ def hold_for_spare_capacity(state: CellState, worker: Worker, sample: Sample) ->
     settings = state.settings.verification
     has_checkers = settings.checker_rate > 0.0 or settings.check_with_idle_slots
     has_optional_checks = has_checkers or settings.max_audit_rate > settings.min_audit_rate
-    if not has_optional_checks or sample.is_reexecuted or sample.sample_id in state.audits:
+    if (
+        not has_optional_checks
+        or sample.is_reexecuted
+        or sample.sample_id in state.verification.audits
+    ):
         return False
     # A forger can choose to be late, so even a sample that may expire in its audit is held.
-    state.hold_deadlines[sample.sample_id] = state.time_ms + int(settings.audit_hold_s * 1000)
-    state.hold_risks[sample.sample_id] = _estimate_risk(state, worker, sample)
+    state.verification.hold_deadlines[sample.sample_id] = state.time_ms + int(
+        settings.audit_hold_s * 1000
+    )
+    state.verification.hold_risks[sample.sample_id] = _estimate_risk(state, worker, sample)
     if has_checkers:
-        state.checkable_ids[sample.sample_id] = None
+        state.verification.checkable_ids[sample.sample_id] = None
     return True
 
 
 def remove_hold(state: CellState, sample_id: int) -> None:
-    if state.hold_deadlines.pop(sample_id, None) is not None:
-        del state.hold_risks[sample_id]
-        if state.checkable_ids:
-            state.checkable_ids.pop(sample_id, None)
+    if state.verification.hold_deadlines.pop(sample_id, None) is not None:
+        del state.verification.hold_risks[sample_id]
+        if state.verification.checkable_ids:
+            state.verification.checkable_ids.pop(sample_id, None)
 
 
 def expire_holds(state: CellState, limit: int) -> bool:
     """End up to `limit` holds that are due, and return whether the limit was reached."""
     expired_ids, time_ms = [], state.time_ms
-    for sample_id, deadline_ms in islice(state.hold_deadlines.items(), limit):
+    for sample_id, deadline_ms in islice(state.verification.hold_deadlines.items(), limit):
         if deadline_ms > time_ms:
             break
         expired_ids.append(sample_id)
@@ -219,7 +242,7 @@ def expire_holds(state: CellState, limit: int) -> bool:
 
 
 def count_spare_audits(state: CellState) -> int:
-    return max(0, min(len(state.hold_risks), int(state.audit_credit)))
+    return max(0, min(len(state.verification.hold_risks), int(state.verification.audit_credit)))
 
 
 def start_spare_audits(state: CellState, count: int) -> None:
@@ -227,7 +250,9 @@ def start_spare_audits(state: CellState, count: int) -> None:
     if count <= 0:
         return
     # Ranks the holds that end next; the others come to the front later.
-    candidates = islice(state.hold_risks.items(), max(_MIN_SPARE_CANDIDATES, 8 * count))
+    candidates = islice(
+        state.verification.hold_risks.items(), max(_MIN_SPARE_CANDIDATES, 8 * count)
+    )
     for sample_id, _ in sorted(candidates, key=itemgetter(1), reverse=True)[:count]:
         start_audit(state, state.samples[sample_id], AuditKind.SPARE)
 
@@ -238,14 +263,6 @@ def _draw_audit(state: CellState, worker: Worker, sample: Sample) -> AuditKind |
         rate = compute_audit_rate(worker.trust, settings.probation_count, sample.token_count)
     else:
         rate = 1.0 if worker.probation_remaining else 0.0
-    if worker.trust.owed_audit_count:
-        worker.trust.owed_audit_count -= 1
-        rate = 1.0
-    elif worker.trust.has_raised_audit_rate:
-        rate = max(rate, _RAISED_AUDIT_RATE)
-        if state.draw_uniform(b"raised rate", sample.sample_id) < 1 / _MEAN_RAISED_RATE_SAMPLES:
-            worker.trust.has_raised_audit_rate = False
-    earn_credit(worker.trust, sample.token_count)
     draw = state.draw_uniform(b"audit", sample.sample_id)
     if draw < settings.min_audit_rate:
         return AuditKind.FLOOR
@@ -254,11 +271,13 @@ def _draw_audit(state: CellState, worker: Worker, sample: Sample) -> AuditKind |
 
 def _queue_deferred_rescores(state: CellState, worker: Worker) -> None:
     """Queue them in order, up to the first sample whose re-execution is pending."""
-    sample_ids = list(takewhile(lambda key: key not in state.audits, worker.deferred_rescore_ids))
+    sample_ids = list(
+        takewhile(lambda key: key not in state.verification.audits, worker.deferred_rescore_ids)
+    )
     del worker.deferred_rescore_ids[: len(sample_ids)]
-    for sample in state.samples.find_all(sample_ids):
-        if sample.state is ACKNOWLEDGED:
-            state.rescore_queue[sample.sample_id] = state.time_ms
+    for sample_id in sample_ids:
+        if (check := state.verification.rescores.get(sample_id)) is not None:
+            update_queue(state, False, sample_id, check)
 
 
 def _add_credit(credit: float, amount: float) -> float:

@@ -1,0 +1,199 @@
+"""Which verifier takes which check, so that no faulty host blocks one."""
+
+import math
+from collections.abc import Iterator
+from itertools import islice, takewhile
+
+from rollex.exchange.cell.state import CellState
+from rollex.exchange.cell.verification.audits import count_spare_audits, start_spare_audits
+from rollex.exchange.cell.verification.checks import FIRST_VOTE_KEYS, update_queue
+from rollex.exchange.cell.verification.state import AuditKind, QueueKey, Verifier
+from rollex.exchange.cell.verification.voters import register_voters
+from rollex.protocol.cells import AUDIT_GRACE_VERSIONS
+from rollex.protocol.commands import Checks, TakeChecks
+from rollex.protocol.limits import CHECK_LEASE_MS
+
+# To isolate a payload that ends verifiers, each holds at most this many checks of one exit count.
+CHECK_LIMITS_BY_EXIT_COUNT = {2: 64, 3: 8, 4: 1}
+_SPARE_KEY = FIRST_VOTE_KEYS[AuditKind.SPARE]
+
+
+def has_checks(state: CellState, command: TakeChecks) -> bool:
+    verifier_id = command.verifier_id
+    verifier = state.verification.verifiers.get(verifier_id)
+    if verifier is None or command.sequence <= verifier.sequence:
+        return True
+    if command.renewed_rescore_ids or command.renewed_audit_ids:
+        return True
+    for is_audit, count in ((False, command.rescore_count), (True, command.audit_count)):
+        for key in state.verification.queues[is_audit] if count else ():
+            if next(_iterate_assignable_ids(state, verifier_id, is_audit, key), None) is not None:
+                return True
+    return command.audit_count > 0 and _can_take_spare_audits(state, verifier_id)
+
+
+def take_checks(state: CellState, command: TakeChecks) -> Checks:
+    register_voters(state, command)
+    verification, verifier_id = state.verification, command.verifier_id
+    if (verifier := verification.verifiers.get(verifier_id)) is None:
+        # A delayed duplicate must assign nothing, since nobody waits for its reply.
+        sequence = verification.ended_verifier_sequences.pop(verifier_id, -1)
+        verifier = Verifier(command.host, command.capacity, 0, sequence)
+        verification.verifiers[verifier_id] = verifier
+    verifier.last_seen_ms = state.time_ms
+    if command.sequence > verifier.sequence:
+        verifier.sequence = command.sequence
+        _renew_leases(state, verifier, False, command.renewed_rescore_ids)
+        _renew_leases(state, verifier, True, command.renewed_audit_ids)
+        _assign_checks(state, verifier_id, False, command.rescore_count)
+        _assign_checks(state, verifier_id, True, command.audit_count)
+    return _describe_checks(state, verifier)
+
+
+def count_blocked_checks(state: CellState) -> int:
+    """Count the checks on which no online host may vote, except in an outage of all verifiers."""
+    verification = state.verification
+    hosts = {verifier.host for verifier in verification.verifiers.values()}
+    return sum(
+        len(queue)
+        for queues in verification.queues
+        for key, queue in queues.items()
+        if (hosts or key.voted_hosts) and not any(_may_vote(state, host, key) for host in hosts)
+    )
+
+
+def _renew_leases(
+    state: CellState, verifier: Verifier, is_audit: bool, sample_ids: list[int]
+) -> None:
+    assignments, checks = verifier.assignments[is_audit], state.verification.get_checks(is_audit)
+    for sample_id in sample_ids:
+        if sample_id in assignments.assigned_at_ms:
+            has_expired = assignments.renewed_at_ms.pop(sample_id, None) is None
+            assignments.renewed_at_ms[sample_id] = assignments.last_progress_ms = state.time_ms
+            if has_expired and sample_id in checks:
+                update_queue(state, is_audit, sample_id, checks[sample_id])
+
+
+def _assign_checks(state: CellState, verifier_id: int, is_audit: bool, count: int) -> None:
+    assignments = state.verification.verifiers[verifier_id].assignments[is_audit]
+    if not assignments.assigned_at_ms:
+        assignments.last_progress_ms = state.time_ms
+    assignments.last_ids = []
+    for key in _sort_queues(state, is_audit):
+        _take_from_queue(state, verifier_id, is_audit, key, count - len(assignments.last_ids))
+    free_count = count - len(assignments.last_ids)
+    if is_audit and free_count and _can_take_spare_audits(state, verifier_id):
+        start_spare_audits(state, free_count)
+        _take_from_queue(state, verifier_id, True, _SPARE_KEY, free_count)
+
+
+def _sort_queues(state: CellState, is_audit: bool) -> list[QueueKey]:
+    """Disputes come first. Each kind of audit yields to the one before for a version window.
+
+    A pending audit holds its worker's later samples, so no kind may starve.
+    """
+    queues = state.verification.queues[is_audit]
+    window_ms = (state.settings.context_lag_limit + AUDIT_GRACE_VERSIONS) * state.step_duration_ms
+
+    def rank_queue(key: QueueKey) -> tuple[bool, int]:
+        return not key.is_disputed, next(iter(queues[key].values())) + key.kind * window_ms
+
+    return sorted(queues, key=rank_queue)
+
+
+def _take_from_queue(
+    state: CellState, verifier_id: int, is_audit: bool, key: QueueKey, count: int
+) -> None:
+    verification = state.verification
+    if count <= 0 or (queue := verification.queues[is_audit].get(key)) is None:
+        return
+    sample_ids = list(islice(_iterate_assignable_ids(state, verifier_id, is_audit, key), count))
+    checks = verification.get_checks(is_audit)
+    for sample_id in sample_ids:
+        del queue[sample_id]
+        checks[sample_id].queue_key = None
+    if not queue:
+        del verification.queues[is_audit][key]
+    assignments = verification.verifiers[verifier_id].assignments[is_audit]
+    times_ms = dict.fromkeys(sample_ids, state.time_ms)
+    assignments.assigned_at_ms |= times_ms
+    assignments.renewed_at_ms |= times_ms
+    assignments.last_ids += sample_ids
+
+
+def _iterate_assignable_ids(
+    state: CellState, verifier_id: int, is_audit: bool, key: QueueKey
+) -> Iterator[int]:
+    queue = state.verification.queues[is_audit][key]
+    cutoff_ms = _find_cutoff_ms(state, verifier_id, is_audit, key)
+    sample_ids = iter(queue)
+    if cutoff_ms < math.inf:
+        sample_ids = takewhile(lambda sample_id: queue[sample_id] <= cutoff_ms, sample_ids)
+    if (limit := CHECK_LIMITS_BY_EXIT_COUNT.get(key.exit_count)) is None:
+        return sample_ids
+    checks = state.verification.get_checks(is_audit)
+    held_ids = state.verification.verifiers[verifier_id].assignments[is_audit].assigned_at_ms
+    exit_counts = (len(checks[sample_id].exits) for sample_id in held_ids if sample_id in checks)
+    held_counts = [count for count in exit_counts if count in CHECK_LIMITS_BY_EXIT_COUNT]
+    has_other_count = any(count != key.exit_count for count in held_counts)
+    return islice(sample_ids, 0 if has_other_count else max(0, limit - len(held_counts)))
+
+
+def _find_cutoff_ms(state: CellState, verifier_id: int, is_audit: bool, key: QueueKey) -> float:
+    """Return the time up to which the verifier may take the checks that were added to a queue.
+
+    It leaves each to a better verifier for the length of a lease.
+    """
+    voters = state.verification.voters
+    candidates = {
+        candidate_id: each
+        for candidate_id, each in state.verification.verifiers.items()
+        if candidate_id not in key.holder_ids and _may_vote(state, each.host, key)
+    }
+    if (verifier := candidates.get(verifier_id)) is None:
+        return -math.inf
+    is_reserved = voters[verifier.host].is_standby and key == FIRST_VOTE_KEYS[key.kind]
+    if is_reserved and not all(voters[each.host].is_standby for each in candidates.values()):
+        return -math.inf
+
+    def rank_verifier(each: Verifier) -> tuple[bool, int, bool, bool]:
+        assignments = each.assignments[is_audit]
+        is_stalled = len(assignments.renewed_at_ms) < len(assignments.assigned_at_ms)
+        return (
+            is_stalled and state.time_ms - assignments.last_progress_ms > CHECK_LEASE_MS,
+            key.failed_hosts.count(each.host),
+            each.host == state.verification.excluded_host,
+            voters[each.host].is_standby and not key.is_disputed,
+        )
+
+    rank = rank_verifier(verifier)
+    is_best = not any(rank) or rank == min(map(rank_verifier, candidates.values()))
+    return math.inf if is_best else state.time_ms - CHECK_LEASE_MS
+
+
+def _may_vote(state: CellState, host: str, key: QueueKey) -> bool:
+    if host == state.verification.excluded_host and not key.voted_hosts:
+        return False
+    return host not in key.voted_hosts
+
+
+def _can_take_spare_audits(state: CellState, verifier_id: int) -> bool:
+    return count_spare_audits(state) > 0 and (
+        _find_cutoff_ms(state, verifier_id, True, _SPARE_KEY) == math.inf
+    )
+
+
+def _describe_checks(state: CellState, verifier: Verifier) -> Checks:
+    verification, samples = state.verification, state.samples
+    rescore_ids, audit_ids = (assignments.last_ids for assignments in verifier.assignments)
+    rescores, audits = verification.rescores, verification.audits
+    assigned_audits = [audits[key] for key in audit_ids if key in audits]
+    spare_audits = takewhile(lambda each: each.kind is AuditKind.SPARE, reversed(assigned_audits))
+    suspected_ids = rescore_ids if verification.suspicions else ()
+    return Checks(
+        [rescores[key].sample or samples[key] for key in rescore_ids if key in rescores],
+        [check.sample for check in assigned_audits if check.sample is not None],
+        sum(not check.is_suspected for check in spare_audits),
+        dict(state.weights_hashes) if assigned_audits else {},
+        [key for key in suspected_ids if key in rescores and rescores[key].is_suspected],
+    )

@@ -1,0 +1,160 @@
+"""The table of pending checks, with their queues and their pins."""
+
+from msgspec.structs import replace
+
+from rollex.exchange.cell.state import CellState, decrement_count
+from rollex.exchange.cell.verification.decisions import is_claim_confirmed, list_voted_hosts
+from rollex.exchange.cell.verification.state import AuditKind, Check, CheckId, QueueKey
+from rollex.protocol.batches import BatchId
+from rollex.protocol.commands import Outcome
+from rollex.protocol.samples import Sample
+
+# By `AuditKind`, the queue of the checks that no verifier has had. Rescores use the first.
+FIRST_VOTE_KEYS = [QueueKey(kind) for kind in AuditKind]
+_ERROR = Outcome.ERROR
+
+
+def get_check_sample(state: CellState, sample_id: int, check: Check) -> Sample:
+    return check.sample or state.samples[sample_id]
+
+
+def copy_sample(state: CellState, check: Check, sample: Sample) -> None:
+    """Let `check` outlive `sample`."""
+    if check.sample is None:
+        check.sample = replace(sample)
+        state.blobs.pin(sample.payload_digest, sample.payload_size)
+
+
+def get_first_vote_queue(
+    state: CellState, is_audit: bool, kind: AuditKind = AuditKind.FLOOR
+) -> dict[int, int]:
+    return state.verification.queues[is_audit].get(FIRST_VOTE_KEYS[kind], {})
+
+
+def count_queued_rescores(state: CellState) -> int:
+    return sum(map(len, state.verification.queues[False].values()))
+
+
+def enqueue_check(
+    state: CellState, is_audit: bool, sample_id: int, check: Check, key: QueueKey
+) -> None:
+    queues = state.verification.queues[is_audit]
+    check.queue_key = key
+    if (queue := queues.get(key)) is None:
+        queue = queues[key] = {}
+    queue[sample_id] = state.time_ms
+
+
+def update_queue(state: CellState, is_audit: bool, sample_id: int, check: Check) -> None:
+    """Queue the check for the hosts that may vote, unless one of them has a lease on it."""
+    voted_hosts, holder_ids, is_leased = list_voted_hosts(check.votes), [], False
+    for verifier_id, verifier in state.verification.verifiers.items():
+        assignments = verifier.assignments[is_audit]
+        if sample_id in assignments.assigned_at_ms and verifier.host not in voted_hosts:
+            holder_ids.append(verifier_id)
+            is_leased |= sample_id in assignments.renewed_at_ms
+    failed_hosts = [vote.host for vote in check.votes if vote.outcome is _ERROR]
+    failed_hosts += [each.host for each in check.exits]
+    key = QueueKey(
+        check.kind,
+        check.is_suspected or _is_claim_contradicted(check),
+        tuple(sorted(voted_hosts)),
+        tuple(sorted(failed_hosts)),
+        len(check.exits),
+        tuple(holder_ids),
+    )
+    if key.is_disputed or failed_hosts or (holder_ids and not is_leased):
+        state.verification.delayed_checks.setdefault(CheckId(is_audit, sample_id), state.time_ms)
+    if is_leased or key != check.queue_key:
+        _dequeue_check(state, is_audit, sample_id, check)
+        if not is_leased:
+            enqueue_check(state, is_audit, sample_id, check, key)
+
+
+def remove_check(state: CellState, is_audit: bool, sample_id: int) -> None:
+    """The caller decides the sample's fate, and then calls `advance_worker`."""
+    verification = state.verification
+    check = (verification.audits if is_audit else verification.rescores).pop(sample_id)
+    if check.queue_key is not None:
+        _dequeue_check(state, is_audit, sample_id, check)
+    if verification.delayed_checks:
+        verification.delayed_checks.pop(CheckId(is_audit, sample_id), None)
+    if (sample := check.sample) is None:
+        return
+    state.blobs.unpin(sample.payload_digest, state.time_ms, retain=False)
+    if check.accuser is not None:
+        decrement_count(verification.accusation_counts, check.accuser)
+    if check.is_suspected:
+        check_ids = verification.suspicions[check.worker_id]
+        check_ids.remove(CheckId(is_audit, sample_id))
+        if not check_ids:
+            del verification.suspicions[check.worker_id]
+
+
+def detach_rescore(state: CellState, sample: Sample) -> None:
+    """Call before `sample` ends. Its rescore goes on only if a vote for a ban may still come."""
+    if (check := state.verification.rescores.get(sample.sample_id)) is None:
+        return
+    # A verifier that has timed out may only be paused.
+    if check.is_suspected or check.exits or is_check_assigned(state, False, sample.sample_id):
+        copy_sample(state, check, sample)
+    else:
+        remove_check(state, False, sample.sample_id)
+
+
+def is_check_assigned(state: CellState, is_audit: bool, sample_id: int) -> bool:
+    verifiers = state.verification.verifiers.values()
+    return any(sample_id in each.assignments[is_audit].assigned_at_ms for each in verifiers)
+
+
+def list_lasting_checks(state: CellState) -> list[tuple[bool, Check, Sample]]:
+    """Return the audits and the suspected rescores, each with `is_audit` and its sample."""
+    verification = state.verification
+    suspected = (check for check in verification.rescores.values() if check.is_suspected)
+    return [
+        (is_audit, check, check.sample)
+        for is_audit, checks in ((True, verification.audits.values()), (False, suspected))
+        for check in checks
+        if check.sample is not None
+    ]
+
+
+def list_audit_versions(state: CellState) -> list[int]:
+    """Return the versions whose weights the pending audits need."""
+    versions = set()
+    for sample_id, check in state.verification.audits.items():
+        sample = get_check_sample(state, sample_id, check)
+        versions.add(sample.version)
+        versions.update(segment.version for segment in sample.segments)
+    return sorted(versions)
+
+
+def list_rescore_versions(state: CellState) -> list[int]:
+    """Return the versions whose hashes the evidence of a pending overclaim would need."""
+    rescores = state.verification.rescores.items()
+    return sorted({get_check_sample(state, key, check).version for key, check in rescores})
+
+
+def list_suspected_batch_ids(state: CellState) -> list[BatchId]:
+    """Return the prepared batches of which a worker was suspected after the prepare."""
+    suspicions = state.verification.suspicions
+    return [
+        batch_id
+        for batch_id, batch in (state.prepared_batches.items() if suspicions else ())
+        if any(s.worker_id in suspicions for s in state.samples.find_all(batch.sample_ids))
+    ]
+
+
+def _is_claim_contradicted(check: Check) -> bool:
+    return check.claim is not None and any(
+        vote.outcome is not _ERROR and not is_claim_confirmed(check.claim, vote)
+        for vote in check.votes
+    )
+
+
+def _dequeue_check(state: CellState, is_audit: bool, sample_id: int, check: Check) -> None:
+    if (key := check.queue_key) is not None:
+        queues, check.queue_key = state.verification.queues[is_audit], None
+        del queues[key][sample_id]
+        if not queues[key]:
+            del queues[key]

@@ -1,0 +1,110 @@
+"""What admission control and operators learn of checks that wait."""
+
+from collections.abc import Iterator
+from itertools import chain, takewhile
+
+from rollex.exchange.cell.lifecycle import ACKNOWLEDGED
+from rollex.exchange.cell.state import CellState
+from rollex.exchange.cell.verification.checks import get_first_vote_queue
+from rollex.protocol.commands import PendingChecks
+from rollex.protocol.limits import CHECK_LEASE_MS
+
+_MIN_BACKLOG_AGE_MS = 5_000
+# Verifiers may hold too few rescores to delay half of a large fleet.
+_MAX_DELAYED_WORKERS = 128
+_MIN_LONG_AUDIT_MS = 500
+_LONG_AUDIT_TO_LATENCY_RATIO = 4
+_LATENCY_SMOOTHING = 1 / 16
+_STALL_TIMEOUT_MS = 60_000
+# How long `rollex run new` waits for one running check.
+_MIN_DRAIN_TIMEOUT_MS = 600_000
+_DRAIN_TO_LATENCY_RATIO = 160
+
+
+def record_audit_latency(state: CellState, latency_ms: int) -> None:
+    """One slow audit must not raise the mean much."""
+    verification = state.verification
+    limit_ms = 2 * max(CHECK_LEASE_MS, _LONG_AUDIT_TO_LATENCY_RATIO * verification.audit_latency_ms)
+    difference_ms = min(latency_ms, limit_ms) - verification.audit_latency_ms
+    verification.audit_latency_ms += _LATENCY_SMOOTHING * difference_ms
+
+
+def update_delays(state: CellState) -> None:
+    state.verification.is_behind = _has_backlog(state)
+    _update_delayed_workers(state)
+
+
+def are_audits_stalled(state: CellState) -> bool:
+    all_audits = [each.assignments[True] for each in state.verification.verifiers.values()]
+    return bool(all_audits) and all(
+        audits.assigned_at_ms and audits.last_progress_ms < state.time_ms - _STALL_TIMEOUT_MS
+        for audits in all_audits
+    )
+
+
+def describe_pending_checks(state: CellState) -> PendingChecks:
+    verification = state.verification
+    # A hold and an entry of `probation_queue` can each still become an audit.
+    future_count = len(verification.hold_deadlines) + len(verification.probation_queue)
+    return PendingChecks(
+        len(verification.rescores) + len(verification.audits) + future_count,
+        sorted(verification.suspicions),
+        any(
+            sample_id in verification.get_checks(is_audit)
+            for verifier in verification.verifiers.values()
+            for is_audit in (False, True)
+            for sample_id in verifier.assignments[is_audit].assigned_at_ms
+        ),
+        max(_MIN_DRAIN_TIMEOUT_MS, int(_DRAIN_TO_LATENCY_RATIO * verification.audit_latency_ms)),
+    )
+
+
+def _has_backlog(state: CellState) -> bool:
+    """Return whether a first vote is overdue in its queue, or most workers wait for a rescore.
+
+    One worker must not suffice, since a payload decides how long and how often it is scored.
+    """
+    verification = state.verification
+    cutoff_ms = state.time_ms - max(state.step_duration_ms, _MIN_BACKLOG_AGE_MS)
+    for is_audit in (False, True):
+        if any(_iterate_older_ids(get_first_vote_queue(state, is_audit), cutoff_ms)):
+            return True
+    held = (each.assignments[False].assigned_at_ms for each in verification.verifiers.values())
+    queued = (queue for key, queue in verification.queues[False].items() if not key.is_disputed)
+    worker_ids, limit = set(), min(state.online_worker_count // 2, _MAX_DELAYED_WORKERS)
+    for times_ms in chain(held, queued):
+        for check in map(verification.rescores.get, _iterate_older_ids(times_ms, cutoff_ms)):
+            # A rescore has a copy only if it is suspected or its sample has ended.
+            if check is not None and check.sample is None:
+                worker_ids.add(check.worker_id)
+                if len(worker_ids) > limit:
+                    return True
+    return False
+
+
+def _update_delayed_workers(state: CellState) -> None:
+    """A long check holds a worker's samples, and so their groups. Others replace those."""
+    verification = state.verification
+    long_audit_ms = _LONG_AUDIT_TO_LATENCY_RATIO * verification.audit_latency_ms
+    cutoff_ms = state.time_ms - max(state.step_duration_ms, _MIN_LONG_AUDIT_MS, long_audit_ms)
+    delayed = takewhile(lambda item: item[1] < cutoff_ms, verification.delayed_checks.items())
+    worker_ids = {
+        verification.get_checks(is_audit)[sample_id].worker_id: None
+        for (is_audit, sample_id), _ in delayed
+    }
+    for verifier in verification.verifiers.values():
+        for sample_id in _iterate_older_ids(verifier.assignments[True].assigned_at_ms, cutoff_ms):
+            if (check := verification.audits.get(sample_id)) is not None:
+                worker_ids[check.worker_id] = None
+    group_ids = {
+        sample.task_id // state.settings.group_size
+        for worker_id in worker_ids
+        for sample in state.samples.find_all(state.workers[worker_id].unverified_ids)
+        if sample.state is ACKNOWLEDGED
+    }
+    verification.delayed_worker_ids = worker_ids
+    verification.delayed_task_count = sum(state.groups[key].unfinished_count for key in group_ids)
+
+
+def _iterate_older_ids(times_ms: dict[int, int], cutoff_ms: float) -> Iterator[int]:
+    return takewhile(lambda sample_id: times_ms[sample_id] < cutoff_ms, times_ms)

@@ -1,0 +1,131 @@
+"""What the end of a check does: a pass, a ban, or the one consequence of no decision."""
+
+from itertools import takewhile
+
+from rollex.exchange.cell.bans import ban_worker
+from rollex.exchange.cell.enrollment_pacing import refund_working_key
+from rollex.exchange.cell.leases import discard_sample
+from rollex.exchange.cell.lifecycle import ACKNOWLEDGED, CLAIMED, EXPIRED, REJECTED
+from rollex.exchange.cell.state import CellState, increment_count
+from rollex.exchange.cell.verification.audits import (
+    advance_worker,
+    hold_for_spare_capacity,
+    start_probation,
+)
+from rollex.exchange.cell.verification.checks import get_check_sample, remove_check
+from rollex.exchange.cell.verification.state import Check
+from rollex.exchange.cell.verification.trust import deduct_credit_at_stake
+from rollex.exchange.cell.verification.voters import record_disagreements
+from rollex.protocol.records import Ban, BanCause, UndecidedCause, UndecidedChecks
+from rollex.protocol.samples import Sample
+
+# A check outlives its versions for this long, so that a host can return from an outage.
+CHECK_DEADLINE_MS = 3_600_000
+
+
+def find_unsealed_sample(state: CellState, sample_id: int) -> Sample | None:
+    """Return the sample if it has neither ended nor been prepared for a batch."""
+    sample = state.samples.get(sample_id)
+    if sample is None or sample.state is ACKNOWLEDGED:
+        return sample
+    is_open = ACKNOWLEDGED < sample.state <= CLAIMED and sample_id not in state.prepared_ids
+    return sample if is_open else None
+
+
+def pass_rescore(
+    state: CellState, sample_id: int, check: Check, reward: float, score_status: str
+) -> None:
+    remove_check(state, False, sample_id)
+    worker = state.workers[check.worker_id]
+    if (sample := find_unsealed_sample(state, sample_id)) is not None:
+        is_first_score, sample.reward = sample.reward is None, reward
+        if is_first_score:
+            increment_count(state.totals.score_status_counts, score_status)
+            if worker.enrollment_source:
+                refund_working_key(state, worker)
+            if hold_for_spare_capacity(state, worker, sample) and not check.is_suspected:
+                return
+    advance_worker(state, worker)
+
+
+def pass_audit(state: CellState, sample_id: int, check: Check) -> None:
+    remove_check(state, True, sample_id)
+    worker = state.workers[check.worker_id]
+    worker.passed_audit_count += 1
+    if worker.probation_remaining:
+        worker.probation_remaining -= 1
+    state.step.audit_count += 1
+    state.totals.reexecuted_count += 1
+    if (sample := find_unsealed_sample(state, sample_id)) is not None:
+        sample.is_reexecuted = True
+    advance_worker(state, worker)
+
+
+def can_ban(state: CellState, worker_id: int, sample_id: int) -> bool:
+    worker = state.workers[worker_id]
+    if worker.ban_index is not None and state.bans[worker.ban_index].cause is not BanCause.OPERATOR:
+        return False
+    return sample_id > worker.last_exempt_sample_id
+
+
+def ban_for_sample(
+    state: CellState, is_audit: bool, sample: Sample, detail: str, audit_limit: int | None
+) -> Ban:
+    cause = BanCause.GENERATION_MISMATCH if is_audit else BanCause.OVERCLAIMED_SCORE
+    return ban_worker(state, state.workers[sample.worker_id], cause, detail, sample, audit_limit)
+
+
+def end_undecided_check(
+    state: CellState, is_audit: bool, sample_id: int, cause: UndecidedCause
+) -> None:
+    """Drop the sample. If the check could have banned, take the stake and re-execute the rest.
+
+    A forger can bring about most causes, so none is cheaper than another (step 3 of the proof in
+    docs/threat-model.md).
+    """
+    checks = state.verification.get_checks(is_audit)
+    check = checks[sample_id]
+    worker, checked = state.workers[check.worker_id], get_check_sample(state, sample_id, check)
+    record_disagreements(state, check.votes, None)
+    # The check stays until the end, so that none of the samples behind it is released meanwhile.
+    if (sample := find_unsealed_sample(state, sample_id)) is not None:
+        is_fresh = state.is_fresh(sample)
+        discard_sample(state, sample, REJECTED if is_fresh else EXPIRED, is_failure=is_fresh)
+    if check.credit is not None:
+        settings = state.settings.verification
+        deduct_credit_at_stake(worker.trust, check.credit, checked.token_count, settings)
+        start_probation(state, worker)
+        _record_undecided_check(state, sample_id, check, cause)
+    if is_audit:
+        state.totals.undecided_audit_count += 1
+    elif sample is not None or check.is_suspected:
+        state.totals.undecided_rescore_count += 1
+    if sample_id in checks:
+        remove_check(state, is_audit, sample_id)
+    advance_worker(state, worker)
+
+
+def end_overdue_checks(state: CellState, oldest_kept_version: int) -> None:
+    """End the checks that are past their deadline, and that alone keep their version."""
+    cutoff_ms = state.time_ms - CHECK_DEADLINE_MS
+    for is_audit in (False, True):
+        checks = state.verification.get_checks(is_audit)
+        overdue = takewhile(lambda item: item[1].started_at_ms <= cutoff_ms, checks.items())
+        for sample_id, check in list(overdue):
+            if get_check_sample(state, sample_id, check).version < oldest_kept_version:
+                end_undecided_check(state, is_audit, sample_id, UndecidedCause.DEADLINE)
+
+
+def _record_undecided_check(
+    state: CellState, sample_id: int, check: Check, cause: UndecidedCause
+) -> None:
+    records = state.verification.undecided_checks
+    last = records.get(check.worker_id)
+    records[check.worker_id] = UndecidedChecks(
+        check.worker_id,
+        1 + (last.count if last else 0),
+        check.is_suspected + (last.suspected_count if last else 0),
+        sample_id,
+        cause,
+        check.earlier_run_id or state.run_id,
+    )

@@ -1,0 +1,158 @@
+"""The records of a cell's verification."""
+
+from enum import IntEnum
+from typing import NamedTuple
+
+from msgspec import Struct, field
+
+from rollex.protocol.commands import Certainty, Outcome
+from rollex.protocol.records import Trust, UndecidedChecks
+from rollex.protocol.samples import Sample
+
+
+class AuditKind(IntEnum):
+    """Why a sample is re-executed, in order of priority."""
+
+    FLOOR = 0
+    SUSPICION = 1
+    PROBATION = 2
+    SPARE = 3
+
+
+class Vote(Struct, frozen=True, array_like=True, gc=False):
+    """A host's `Verdict`. An audit's `reward` is 0."""
+
+    host: str
+    outcome: Outcome
+    reward: float = 0.0
+    certainty: Certainty = Certainty.REPRODUCIBLE
+    detail: str = ""
+
+
+class VerifierExit(Struct, frozen=True, array_like=True, gc=False):
+    """A process that timed out while it held a check."""
+
+    host: str
+    verifier_id: int
+    time_ms: int
+
+
+class QueueKey(NamedTuple):
+    """All that decides who may take a check, so that a verifier takes or skips a whole queue."""
+
+    kind: AuditKind = AuditKind.FLOOR
+    # Whether a vote has contradicted or doubted the worker's claim.
+    is_disputed: bool = False
+    voted_hosts: tuple[str, ...] = ()
+    # With one entry for each error and each exit.
+    failed_hosts: tuple[str, ...] = ()
+    exit_count: int = 0
+    # The verifiers that still have the check, under an expired lease.
+    holder_ids: tuple[int, ...] = ()
+
+
+class Check(Struct, array_like=True, gc=False):
+    """A pending rescore or audit."""
+
+    worker_id: int
+    started_at_ms: int
+    # The reward of the PASS that the worker claims. A generation claims that its audit passes.
+    claim: float | None
+    # None while a verifier has a lease on it, or while it is in `Worker.deferred_rescore_ids`.
+    queue_key: QueueKey | None = None
+    # A copy, which pins the payload, so that the check can outlive the sample. Otherwise a forger
+    # could reveal so late that every drawn sample expires unchecked. A rescore gets one as needed.
+    sample: Sample | None = None
+    votes: tuple[Vote, ...] = ()
+    exits: tuple[VerifierExit, ...] = ()
+    # Whether a host has voted for a ban. It stays set if that host is retired.
+    is_suspected: bool = False
+    kind: AuditKind = AuditKind.FLOOR
+    # The worker's credit before the draw, or else when the audit or the suspicion began.
+    credit: Trust | None = None
+    # The account of the volunteer checker whose accusation caused the audit.
+    accuser: str | None = None
+    # The run ID that the worker signed, if a restore has since changed it.
+    earlier_run_id: bytes | None = None
+
+
+class CheckId(NamedTuple):
+    is_audit: bool
+    sample_id: int
+
+
+class Voter(Struct):
+    """A verifier host. See `VoterStatus`."""
+
+    is_standby: bool = False
+    outvoted_count: int = 0
+    unresolved_count: int = 0
+
+
+class Assignments(Struct):
+    """One verifier's rescores, or its audits. Both dicts are keyed by sample ID, oldest first."""
+
+    assigned_at_ms: dict[int, int] = {}
+    # Only those whose lease has not expired.
+    renewed_at_ms: dict[int, int] = {}
+    # The assignment that a repeat of `Verifier.sequence` gets again.
+    last_ids: list[int] = []
+    # When it last renewed one, reported one other than as an error, or took one while it had none.
+    last_progress_ms: int = 0
+
+
+class Verifier(Struct):
+    """One process."""
+
+    host: str
+    capacity: int
+    last_seen_ms: int
+    sequence: int = -1
+    # Indexed by `is_audit`.
+    assignments: list[Assignments] = field(default_factory=lambda: [Assignments(), Assignments()])
+
+
+class VerificationState(Struct):
+    """Lists of two are indexed by `is_audit`. Checks are keyed by sample ID, oldest first."""
+
+    voters: dict[str, Voter] = {}
+    retired_hosts: dict[str, None] = {}
+    excluded_host: str | None = None
+    verifiers: dict[int, Verifier] = {}
+    # The last `sequence` of each verifier that has timed out or exited, oldest first.
+    ended_verifier_sequences: dict[int, int] = {}
+
+    rescores: dict[int, Check] = {}
+    audits: dict[int, Check] = {}
+    # Each queue maps a sample ID to the time at which it was added. None is empty.
+    queues: list[dict[QueueKey, dict[int, int]]] = field(default_factory=lambda: [{}, {}])
+    # By worker ID, its checks with `is_suspected`. None of its samples is verified.
+    suspicions: dict[int, list[CheckId]] = {}
+    # The checks that have had a dispute, an error or an expired lease, with the time of the first.
+    delayed_checks: dict[CheckId, int] = {}
+    # By worker ID.
+    undecided_checks: dict[int, UndecidedChecks] = {}
+
+    # Workers whose unconsumed samples need audits, which ticks and seals start.
+    probation_queue: dict[int, None] = {}
+    # Rescored samples that wait for spare capacity: their deadlines and their risks.
+    hold_deadlines: dict[int, int] = {}
+    hold_risks: dict[int, float] = {}
+    # Those of them that a volunteer may still repeat.
+    checkable_ids: dict[int, None] = {}
+    audit_credit: float = 0.0
+    checker_credit: float = 0.0
+    # A sample that a volunteer is repeating, mapped to that volunteer's sample.
+    volunteer_checks: dict[int, int] = {}
+    accusation_counts: dict[str, int] = {}
+
+    # A moving average, from assignment to PASS.
+    audit_latency_ms: float = 0.0
+    # As of the last tick: whether a backlog stops admission, the workers with a long check, and the
+    # tasks of the groups that those hold.
+    is_behind: bool = False
+    delayed_worker_ids: dict[int, None] = {}
+    delayed_task_count: int = 0
+
+    def get_checks(self, is_audit: bool) -> dict[int, Check]:
+        return self.audits if is_audit else self.rescores

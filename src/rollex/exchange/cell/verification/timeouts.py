@@ -1,0 +1,68 @@
+"""Takes checks back from verifiers that make no progress, or that have exited."""
+
+from itertools import takewhile
+
+from rollex.exchange.cell.state import CellState
+from rollex.exchange.cell.verification.assignments import CHECK_LIMITS_BY_EXIT_COUNT
+from rollex.exchange.cell.verification.audits import start_requested_audit
+from rollex.exchange.cell.verification.checks import update_queue
+from rollex.exchange.cell.verification.outcomes import end_undecided_check, find_unsealed_sample
+from rollex.exchange.cell.verification.state import Check, Verifier, VerifierExit
+from rollex.protocol.limits import CHECK_LEASE_MS
+from rollex.protocol.records import UndecidedCause
+
+_VERIFIER_TIMEOUT_MS = 5_000
+_REMEMBERED_VERIFIER_COUNT = 1024
+_MAX_EXIT_COUNT = max(CHECK_LIMITS_BY_EXIT_COUNT)
+
+
+def expire_assignments(state: CellState) -> None:
+    """The holder of an expired lease keeps the check too, so a slow one still finishes."""
+    verification, cutoff_ms = state.verification, state.time_ms - CHECK_LEASE_MS
+    for verifier_id, verifier in list(verification.verifiers.items()):
+        if state.time_ms - verifier.last_seen_ms > _VERIFIER_TIMEOUT_MS:
+            remove_verifier(state, verifier_id, has_crashed=True)
+            continue
+        for is_audit in (False, True):
+            times_ms = verifier.assignments[is_audit].renewed_at_ms
+            for sample_id, _ in list(takewhile(lambda item: item[1] < cutoff_ms, times_ms.items())):
+                del times_ms[sample_id]
+                if (check := verification.get_checks(is_audit).get(sample_id)) is not None:
+                    update_queue(state, is_audit, sample_id, check)
+
+
+def remove_verifier(state: CellState, verifier_id: int, *, has_crashed: bool) -> None:
+    verification = state.verification
+    verifier, sequences = verification.verifiers[verifier_id], verification.ended_verifier_sequences
+    del verification.verifiers[verifier_id]
+    sequences[verifier_id] = verifier.sequence
+    if len(sequences) > _REMEMBERED_VERIFIER_COUNT:
+        del sequences[next(iter(sequences))]
+    for is_audit in (False, True):
+        checks = verification.get_checks(is_audit)
+        for sample_id in verifier.assignments[is_audit].assigned_at_ms:
+            if (check := checks.get(sample_id)) is None:
+                continue
+            if has_crashed:
+                _record_exit(state, verifier_id, verifier, check)
+            _requeue_check(state, is_audit, sample_id, check)
+
+
+def _record_exit(state: CellState, verifier_id: int, verifier: Verifier, check: Check) -> None:
+    """A process that times out again had not exited. Those that time out together count once."""
+    if not any(
+        each.verifier_id == verifier_id or verifier.last_seen_ms < each.time_ms
+        for each in check.exits
+    ):
+        check.exits += (VerifierExit(verifier.host, verifier_id, state.time_ms),)
+
+
+def _requeue_check(state: CellState, is_audit: bool, sample_id: int, check: Check) -> None:
+    sample = find_unsealed_sample(state, sample_id)
+    is_needed = is_audit or check.is_suspected or sample is not None
+    if len(check.exits) <= (_MAX_EXIT_COUNT if is_needed else 1):
+        update_queue(state, is_audit, sample_id, check)
+        return
+    if sample is not None and not is_audit:
+        start_requested_audit(state, sample)
+    end_undecided_check(state, is_audit, sample_id, UndecidedCause.VERIFIER_EXITS)

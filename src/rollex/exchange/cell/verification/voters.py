@@ -1,0 +1,79 @@
+"""The cell's verifier hosts. A restart or another process of a host adds no voter."""
+
+from collections.abc import Sequence
+
+from rollex.exchange.cell.state import CellState
+from rollex.exchange.cell.verification.decisions import QUORUM, are_equal_results
+from rollex.exchange.cell.verification.state import Vote, Voter
+from rollex.protocol.commands import Certainty, ClearVoter, Outcome, TakeChecks
+from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.queries import VoterStatus
+
+
+def check_not_retired(state: CellState, host: str) -> None:
+    if host in state.verification.retired_hosts:
+        raise RefusedError(Reason.FORBIDDEN, f"the operator has retired verifier host {host!r}")
+
+
+def check_known_host(state: CellState, host: str) -> None:
+    if host not in state.verification.voters and host not in state.verification.retired_hosts:
+        raise RefusedError(Reason.NOT_FOUND, f"cell {state.cell_index} has no voter {host!r}")
+
+
+def register_voters(state: CellState, command: TakeChecks) -> None:
+    """A peer counts before its first poll, so that the host which starts first is not trusted."""
+    check_not_retired(state, command.host)
+    voters = state.verification.voters
+    for host in (command.host, *command.peers):
+        if host not in voters and host not in state.verification.retired_hosts:
+            voters[host] = Voter()
+    voters[command.host].is_standby = command.is_standby
+
+
+def clear_voter(state: CellState, command: ClearVoter) -> None:
+    """A retired host becomes a voter again with the next poll that names it."""
+    verification, host = state.verification, command.host
+    check_known_host(state, host)
+    verification.retired_hosts.pop(host, None)
+    if (voter := verification.voters.get(host)) is not None:
+        voter.outvoted_count = voter.unresolved_count = 0
+    if verification.excluded_host == host:
+        verification.excluded_host = None
+
+
+def record_disagreements(state: CellState, votes: Sequence[Vote], decision: Vote | None) -> None:
+    """Only reproducible results count, so that no payload can have a sound host excluded."""
+    verification = state.verification
+    results = [
+        vote
+        for vote in votes
+        if vote.outcome in (Outcome.PASS, Outcome.FAIL) and vote.certainty is Certainty.REPRODUCIBLE
+    ]
+    if all(are_equal_results(vote, results[0]) for vote in results):
+        return
+    if decision is None:
+        for vote in results:
+            verification.voters[vote.host].unresolved_count += 1
+        return
+    outvoted_hosts = [vote.host for vote in results if not are_equal_results(vote, decision)]
+    if len(results) - len(outvoted_hosts) >= QUORUM:
+        for host in outvoted_hosts:
+            verification.voters[host].outvoted_count += 1
+            if verification.excluded_host is None:
+                verification.excluded_host = host
+
+
+def describe_voters(state: CellState) -> list[VoterStatus]:
+    online_hosts = {verifier.host for verifier in state.verification.verifiers.values()}
+    return [
+        VoterStatus(
+            state.cell_index,
+            host,
+            voter.is_standby,
+            host in online_hosts,
+            host == state.verification.excluded_host,
+            voter.outvoted_count,
+            voter.unresolved_count,
+        )
+        for host, voter in state.verification.voters.items()
+    ]
