@@ -139,7 +139,7 @@ PLANTED_BUGS = {
         bans._exclude_samples, "AbortAction.EXCLUDE", "AbortAction.RELEASE"
     ),
     "verify_despite_a_pending_audit": PlantedBug(
-        audits.advance_worker, "sample_id in state.audits", "False"
+        audits.advance_worker, "sample_id in state.verification.audits", "False"
     ),
     "run_a_resent_command_again": PlantedBug(ClientTable.find_result, "return result", "pass"),
     "run_a_call_that_has_ended": PlantedBug(

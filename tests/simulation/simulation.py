@@ -122,7 +122,7 @@ def _check_progress(cluster: Cluster) -> None:
     )
     _run_until(
         world,
-        lambda: not oracle.reference.state.cell.suspicions,
+        lambda: not oracle.reference.state.cell.verification.suspicions,
         2 * PROGRESS_TIMEOUT_MS // world.ms_per_tick,
         "every suspicion to be confirmed or refuted",
     )

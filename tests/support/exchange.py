@@ -34,6 +34,8 @@ from rollex.protocol.segments import Segment
 from rollex.protocol.settings import RunSettings, VerificationSettings
 
 RECEIPTS = [Receipt(0, 1, 2**60), Receipt(1, 1, 2**60)]
+# Unless a test names others, the cell has this one voter.
+HOST = "host"
 NO_AUDITS = VerificationSettings(min_audit_rate=0, max_audit_rate=0, probation_count=0)
 
 
@@ -89,6 +91,7 @@ class Volunteer:
         self.slot_count = slot_count
         self.session_id = next(harness.identifiers)
         self.last_sample_id = 0
+        self.claimed_score = 1.0
         self.worker_id = self.attach([]).worker_id
 
     def attach(self, held_ids):
@@ -143,6 +146,7 @@ class Volunteer:
                 receipts,
                 generation_ms,
                 segments,
+                claimed_score=self.claimed_score,
             )
         )
 
@@ -196,6 +200,10 @@ class Harness:
         return self.exchange.state.cell
 
     @property
+    def verification(self):
+        return self.state.verification
+
+    @property
     def root(self):
         return self.exchange.state.root
 
@@ -230,15 +238,25 @@ class Harness:
         name = name or f"worker {next(self.identifiers)}"
         return Volunteer(self, name, hash_text(account), slot_count, source)
 
-    def take_checks(self, rescore_count=2048, audit_count=2048, verifier_id=1, capacity=1000):
-        sequence = next(self.identifiers)
-        return self.apply(
-            commands.TakeChecks(verifier_id, sequence, capacity, rescore_count, audit_count)
-        )
+    def take_checks(
+        self,
+        rescore_count=2048,
+        audit_count=2048,
+        verifier_id=1,
+        capacity=1000,
+        host=HOST,
+        **fields,
+    ):
+        counts = next(self.identifiers), capacity, rescore_count, audit_count
+        return self.apply(commands.TakeChecks(host, verifier_id, *counts, **fields))
 
-    def report_verdicts(self, samples, is_audit, outcome=Outcome.PASS, reward=1.0, verifier_id=1):
+    def report_verdicts(
+        self, samples, is_audit, outcome=Outcome.PASS, reward=1.0, verifier_id=1, host=HOST
+    ):
+        if not self.state.verification.voters:
+            self.take_checks(0, 0, verifier_id, host=host)
         verdicts = [Verdict(s.sample_id, is_audit, outcome, reward, "scored", s) for s in samples]
-        self.apply(commands.ReportVerdicts(verifier_id, verdicts))
+        self.apply(commands.ReportVerdicts(host, verifier_id, verdicts))
 
     def rescore_all(self, reward=1.0):
         self.report_verdicts(self.take_checks(audit_count=0).rescores, False, reward=reward)
@@ -286,6 +304,54 @@ class Harness:
     def archive_pages(self):
         for page_index in self.exchange.query(ListFinishedPages()):
             self.apply(commands.ArchivePage(page_index, create_upload(f"page {page_index}")))
+
+
+def check_verification(state, acknowledged):
+    """Every check can reach a verifier, and every unverified sample waits for a check."""
+    verification, suspected_ids = state.verification, set()
+    deferred_ids = {key for w in state.workers.values() for key in w.deferred_rescore_ids}
+    for is_audit in (False, True):
+        checks, queues = verification.get_checks(is_audit), verification.queues[is_audit]
+        assert all(queues.values())
+        queued = [(sample_id, key) for key, queue in queues.items() for sample_id in queue]
+        assert sorted(queued) == sorted((k, c.queue_key) for k, c in checks.items() if c.queue_key)
+        held = [each.assignments[is_audit] for each in verification.verifiers.values()]
+        assert all(each.renewed_at_ms.keys() <= each.assigned_at_ms.keys() for each in held)
+        for sample_id, check in checks.items():
+            sample = check.sample or state.samples[sample_id]
+            assert check.sample or (not is_audit and sample.state is SampleState.ACKNOWLEDGED)
+            assert all(vote.host in verification.voters for vote in check.votes)
+            if check.is_suspected:
+                suspected_ids.add((check.worker_id, is_audit, sample_id))
+            is_needed = is_audit or check.is_suspected or not check.sample
+            assert (
+                check.queue_key
+                or any(
+                    sample_id in (a.renewed_at_ms if is_needed else a.assigned_at_ms) for a in held
+                )
+                or (not is_audit and sample_id in deferred_ids)
+            )
+    assert all(verification.suspicions.values())
+    assert suspected_ids == {
+        (k, *each) for k, ids in verification.suspicions.items() for each in ids
+    }
+    assert all(key in verification.get_checks(flag) for flag, key in verification.delayed_checks)
+    assert verification.excluded_host in (None, *verification.voters)
+
+    blockers = {*verification.audits, *verification.hold_deadlines, *verification.volunteer_checks}
+    assert set(verification.checkable_ids) <= set(verification.hold_deadlines)
+    assert set(verification.hold_deadlines) == set(verification.hold_risks)
+    for sample in acknowledged:
+        key, is_suspected = sample.sample_id, sample.worker_id in verification.suspicions
+        if sample.state is not SampleState.ACKNOWLEDGED:
+            assert sample.reward is not None
+            # A late vote reopens a check even if its sample is in a prepared batch.
+            assert key not in blockers or (is_suspected and sample.is_reexecuted)
+            continue
+        assert sample.reward is not None or key in verification.rescores
+        queue = state.workers[sample.worker_id].unverified_ids
+        assert key in queue
+        assert queue[0] in blockers or is_suspected or state.samples[queue[0]].reward is None
 
 
 def check_invariants(state):
@@ -353,24 +419,7 @@ def check_invariants(state):
     assert sorted(prepared_ids) == sorted(state.prepared_ids)
     assert all(state.samples[key].state is SampleState.CLAIMED for key in prepared_ids)
 
-    assigned_rescores = {key for v in state.verifiers.values() for key in v.rescore_ids}
-    assigned_rescores |= {key for w in state.workers.values() for key in w.deferred_rescore_ids}
-    assigned_audits = {key for v in state.verifiers.values() for key in v.audit_ids}
-    blockers = {*state.audits, *state.hold_deadlines, *state.volunteer_checks}
-    assert set(state.checkable_ids) <= set(state.hold_deadlines) == set(state.hold_risks)
-    assert set(state.audits) <= assigned_audits.union(*state.audit_queues)
-    assert set().union(*state.audit_queues) <= set(state.audits)
-    for sample in acknowledged:
-        key = sample.sample_id
-        if sample.state is not SampleState.ACKNOWLEDGED:
-            assert sample.reward is not None
-            assert key not in blockers
-            continue
-        assert sample.reward is not None or key in state.rescore_queue or key in assigned_rescores
-        queue = state.workers[sample.worker_id].unverified_ids
-        assert key in queue
-        is_blocked = queue[0] in blockers or sample.worker_id in state.suspicions
-        assert is_blocked or state.samples[queue[0]].reward is None
+    check_verification(state, acknowledged)
 
     batches = [*state.covered_batches, *state.backup_batches.values(), *state.batches.values()]
     needed = live + [
@@ -380,10 +429,8 @@ def check_invariants(state):
         if key not in state.prepared_ids
     ]
     pins = Counter(s.payload_digest for s in needed if s.payload_digest)
-    pins.update(audit.sample.payload_digest for audit in state.audits.values())
-    for copies in (state.suspected_rescores, state.ended_rescores):
-        pins.update(sample.payload_digest for sample in copies.values())
-    assert set(state.suspected_rescores) <= assigned_rescores.union(state.rescore_queue)
+    checks = [*state.verification.rescores.values(), *state.verification.audits.values()]
+    pins.update(check.sample.payload_digest for check in checks if check.sample)
     for digest, count in pins.items():
         assert digest in state.blobs.pinned
         assert state.blobs.extra_pin_counts.get(digest, 0) == count - 1

@@ -22,9 +22,9 @@ def lose_weights_of_drawn_audit(is_outage):
     )
     harness.import_account("veteran", 1, 1000)
     volunteer = harness.add_volunteer(account="veteran")
-    while not harness.state.audits:
+    while not harness.verification.audits:
         volunteer.submit_samples(1)
-    [sample_id] = harness.state.audits
+    [sample_id] = harness.verification.audits
     harness.rescore_all()
     harness.take_checks()
     if is_outage:
@@ -32,7 +32,7 @@ def lose_weights_of_drawn_audit(is_outage):
     harness.publish(20)
     leases = volunteer.submit_samples(2)
     harness.rescore_all()
-    while sample_id in harness.state.audits:
+    while sample_id in harness.verification.audits:
         harness.take_checks()
         error = Verdict(sample_id, True, Outcome.ERROR, has_no_weights=True)
         harness.apply(ReportVerdicts(1, [error]))
@@ -48,7 +48,7 @@ def test_audit_that_cannot_run_forfeits_all_trust(is_outage):
 @pytest.mark.parametrize("is_outage", [False, True])
 def test_samples_after_an_audit_that_cannot_run_are_reexecuted(is_outage):
     harness, leases = lose_weights_of_drawn_audit(is_outage)
-    assert {lease.sample_id for lease in leases} <= harness.state.audits.keys()
+    assert {lease.sample_id for lease in leases} <= harness.verification.audits.keys()
 
 
 @requires_sandbox

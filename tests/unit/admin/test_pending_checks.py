@@ -3,7 +3,7 @@
 import pytest
 
 from rollex.admin import suspicions
-from rollex.exchange.cell.audits import start_audit
+from rollex.exchange.cell.verification.audits import start_audit
 from rollex.exchange.cell.state import AuditKind
 from rollex.protocol.commands import DrainChecks, EndRun, Outcome, ReportVerdicts, Verdict
 from rollex.protocol.errors import RefusedError, UnavailableError

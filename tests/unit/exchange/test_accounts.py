@@ -26,13 +26,13 @@ def test_ban_leaves_its_accounts_audits_to_ticks_and_seals(is_verdict):
     harness.apply(
         ReportVerdicts(1, [verdict], 8) if is_verdict else AddBan(forgery.worker_id, "", 8)
     )
-    assert len(harness.state.audits) == 8
+    assert len(harness.verification.audits) == 8
     assert harness.seal_samples(claimed_ids).samples == []
-    assert len(harness.state.audits) == 40
+    assert len(harness.verification.audits) == 40
     assert harness.apply(Tick(16))
     while harness.apply(Tick(16)):
         check_invariants(harness.state)
-    assert len(harness.state.audits) == 80
+    assert len(harness.verification.audits) == 80
     harness.verify_all()
     assert [sample.is_reexecuted for sample in harness.consume()] == [True] * 80
 

@@ -57,7 +57,7 @@ def test_hung_audit_holds_no_sample_after_the_retention_period(harness):
     harness.add_volunteer(harness.state.workers[0].name, "veteran").submit_samples(1)
     harness.verify_all()
     harness.publish()
-    assert harness.state.audits and len(harness.consume()) == 1
+    assert harness.verification.audits and len(harness.consume()) == 1
     assert harness.state.workers[0].trust.sample_count == 1
     check_invariants(harness.state)
 
@@ -104,7 +104,7 @@ def test_audit_that_is_queued_behind_a_stalled_verifier_keeps_the_trust(harness)
     harness.take_checks(audit_count=1)
     harness.advance_time_while_online(10)
     harness.publish(20)
-    assert len(harness.state.audits) == 2
+    assert len(harness.verification.audits) == 2
     assert harness.state.workers[0].trust.reputation == 1000
 
 
@@ -113,7 +113,7 @@ def test_audit_at_which_every_verifier_exits_expires(harness):
         harness.take_checks(verifier_id=verifier_id)
         harness.advance_time(10)
         harness.publish()
-    assert not harness.state.audits
+    assert not harness.verification.audits
     assert harness.state.workers[0].trust == Trust()
 
 
@@ -163,7 +163,7 @@ def test_stalled_downloads_of_all_verifiers_are_an_outage(are_weights_deleted, s
     for verifier_id in [1, 2] * 3 * are_weights_deleted:
         poll_for_audits()
         harness.apply(commands.ReportVerdicts(verifier_id, [error]))
-    assert bool(harness.state.audits) != are_weights_deleted
+    assert bool(harness.verification.audits) != are_weights_deleted
     assert (harness.state.workers[0].trust.reputation > 0) == (stalled_count == 2)
 
 

@@ -200,7 +200,7 @@ def test_backlog_of_assigned_rescores_stops_admission():
     for _ in range(100):
         harness.advance_time(1)
         harness.take_checks()
-    assert harness.state.is_verification_behind
+    assert harness.verification.is_behind
 
 
 def test_verifier_that_reports_only_errors_is_not_awaited_for_a_confirmation():
@@ -233,7 +233,7 @@ def test_suspicion_outlives_its_sample(scenario, outcome):
 
     scenario.report_outcome(HEALTHY, outcome)
     assert len(scenario.state.bans) == (outcome is Outcome.FAIL)
-    assert not scenario.state.suspicions
+    assert not scenario.verification.suspicions
     assert scenario.sample.payload_digest not in scenario.state.blobs.pinned
 
 
@@ -259,7 +259,7 @@ def test_mismatch_from_before_a_restart_of_all_verifiers_confirms_nothing(scenar
     first_id, second_id = RESTARTED, RESTARTED + 1
     scenario.advance_while_polling(40, [first_id, second_id])
     assert scenario.take_samples(first_id)
-    assert scenario.state.suspicions and not scenario.is_confirmation
+    assert scenario.verification.suspicions and not scenario.is_confirmation
     scenario.report_outcome(first_id, Outcome.SUSPECTED)
     assert not scenario.take_samples(first_id)
     assert scenario.take_samples(second_id)
@@ -312,7 +312,7 @@ def test_long_check_that_every_verifier_holds_does_not_stop_admission():
     scenario.advance_while_polling(4)
     assert scenario.take_samples(HEALTHY)
     scenario.advance_while_polling(60)
-    assert not scenario.state.is_verification_behind
+    assert not scenario.verification.is_behind
 
 
 @pytest.mark.parametrize("is_taken", [False, True])
@@ -321,7 +321,7 @@ def test_long_check_does_not_stop_admission_once_its_holder_is_alone(is_taken):
     scenario.advance_while_polling(4)
     assert not is_taken or scenario.take_samples(HEALTHY)
     scenario.advance_while_polling(60, [FAULTY])
-    assert not scenario.state.is_verification_behind
+    assert not scenario.verification.is_behind
     check_invariants(scenario.state)
     scenario.advance_while_polling(2, [FAULTY, RESTARTED])
     assert scenario.take_samples(RESTARTED)
@@ -331,8 +331,8 @@ def test_long_check_does_not_stop_admission_once_its_holder_is_alone(is_taken):
 def test_check_that_awaits_another_verifier_does_not_stop_admission(scenario, outcome):
     scenario.report_outcome(FAULTY, outcome)
     scenario.advance_while_polling(60)
-    assert not scenario.state.is_verification_behind
-    assert scenario.state.long_audit_task_count == 1
+    assert not scenario.verification.is_behind
+    assert scenario.verification.delayed_task_count == 1
 
 
 @pytest.mark.parametrize(("worker_count", "first_count"), [(1, 1), (4, 2), (4, 3), (4, 4)])
@@ -347,9 +347,9 @@ def test_last_slot_gets_the_audit_of_a_hung_verifier(worker_count, first_count):
         harness.advance_time(1)
         # After a partial batch, the hung verifier also takes the remaining audits.
         harness.take_checks(0, worker_count - first_count, FAULTY, capacity=1)
-        assert len(harness.state.verifiers[FAULTY].audit_ids) == worker_count
+        assert len(harness.verification.verifiers[FAULTY].audit_ids) == worker_count
         copied_audits += harness.take_checks(0, 64, HEALTHY, capacity=1).audits
-        assert not harness.state.is_verification_behind
+        assert not harness.verification.is_behind
         assert second < 5 or len(copied_audits) == worker_count
 
 
@@ -371,7 +371,9 @@ def test_suspension_doubles_only_if_the_last_one_was_recent(healthy_s, expected_
         scenario.report_outcome(FAULTY, Outcome.SUSPECTED)
         scenario.take_samples(HEALTHY)
         scenario.report_outcome(HEALTHY, Outcome.PASS)
-        suspension_ms = scenario.state.verifiers[FAULTY].suspended_until_ms - scenario.time_ms
+        suspension_ms = (
+            scenario.verification.verifiers[FAULTY].suspended_until_ms - scenario.time_ms
+        )
         scenario.advance_while_polling(healthy_s + 1)
         scenario.add_volunteer().submit_samples(1)
         [scenario.sample] = scenario.take_samples(FAULTY)
@@ -441,11 +443,11 @@ def test_deleted_weights_keep_the_trust_only_after_an_outage(cause, disk_limit_m
     if cause != "cell is behind the root":
         scenario.publish(20)
     error = Verdict(scenario.sample.sample_id, True, Outcome.ERROR, has_no_weights=True)
-    assert scenario.state.audits
+    assert scenario.verification.audits
     for verifier_id in [FAULTY, HEALTHY] * 3:
         scenario.take_samples(verifier_id)
         scenario.apply(ReportVerdicts(verifier_id, [error]))
-    assert not scenario.state.audits
+    assert not scenario.verification.audits
     assert scenario.worker.trust.sample_count == keeps_trust
 
 

@@ -17,9 +17,9 @@ def count_consumed_forgeries(secret):
     harness = Harness(secret, verification=SETTINGS, retention=retention)
     harness.import_account("forger", 1, CREDIT)
     forger = harness.add_volunteer(account="forger")
-    while not harness.state.audits:
+    while not harness.verification.audits:
         forger.submit_samples(1)
-    [lost_id] = harness.state.audits
+    [lost_id] = harness.verification.audits
     harness.rescore_all()
     consumed_count = len(harness.consume())
     harness.take_checks()
@@ -27,7 +27,7 @@ def count_consumed_forgeries(secret):
     harness.publish(10)
     forger.submit_samples(8)
     harness.rescore_all()
-    while lost_id in harness.state.audits:
+    while lost_id in harness.verification.audits:
         harness.take_checks()
         error = Verdict(lost_id, True, Outcome.ERROR, has_no_weights=True)
         harness.apply(ReportVerdicts(1, [error]))

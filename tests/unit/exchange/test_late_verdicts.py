@@ -39,7 +39,7 @@ def check_ban_has_evidence(scenario):
     assert ban.evidence.weights_hash
     scenario.publish(20)
     scenario.advance_while_polling(1)
-    assert not scenario.state.suspicions and not scenario.state.audits
+    assert not scenario.verification.suspicions and not scenario.verification.audits
     assert scenario.sample.payload_digest not in scenario.state.blobs.pinned
 
 
@@ -157,7 +157,7 @@ def test_only_the_rescores_that_end_verifiers_are_rejected_and_audited(fatal_ind
     samples = harness.state.samples.find_all([lease.sample_id for lease in leases])
     assert {s.sample_id for s in samples if s.state is SampleState.REJECTED} == fatal_ids
     assert {s.sample_id for s in samples if s.reward is None} == fatal_ids
-    assert set(harness.state.audits) == fatal_ids
+    assert set(harness.verification.audits) == fatal_ids
     assert not harness.state.rescore_exits
 
 
@@ -186,7 +186,7 @@ def test_overclaim_has_its_payload_after_both_holders_time_out_together(interval
     scenario.publish(20)
     scenario.advance_time()
     scenario.report_outcome(FIRST, Outcome.SUSPECTED)
-    assert scenario.state.suspicions
+    assert scenario.verification.suspicions
     scenario.report_outcome(SECOND, Outcome.FAIL)
     check_ban_has_evidence(scenario)
 
@@ -204,7 +204,7 @@ def test_second_suspicion_of_a_rescore_is_recorded_after_its_page_is_archived():
     assert scenario.state.samples.get(scenario.lease.sample_id) is None
 
     scenario.report_outcome(SECOND, Outcome.SUSPECTED)
-    assert scenario.state.suspicions
+    assert scenario.verification.suspicions
 
 
 def test_suspected_check_stays_while_its_only_verifier_may_not_confirm_it(scenario):
@@ -226,7 +226,7 @@ def test_end_of_work_does_not_forgive_a_suspected_check(scenario, is_backup):
     scenario.report_outcome(FIRST, Outcome.SUSPECTED)
     if is_backup:
         reduce_to_backup(scenario.exchange.state, deleted_digests={*scenario.state.blobs.pinned})
-        assert not (scenario.state.audits or scenario.state.suspected_rescores)
+        assert not (scenario.verification.audits or scenario.state.suspected_rescores)
     else:
         scenario.apply(EndRun(bytes(16), None))
     assert scenario.worker.trust == Trust()
@@ -249,7 +249,7 @@ def test_restored_run_decides_a_suspected_check(scenario, is_forged):
     assert scenario.take_samples(FIRST) and not scenario.take_samples(SECOND)
     scenario.report_outcome(FIRST, Outcome.SUSPECTED if is_forged else Outcome.PASS)
     if not is_forged:
-        assert not scenario.state.suspicions and scenario.worker.trust == scenario.trust
+        assert not scenario.verification.suspicions and scenario.worker.trust == scenario.trust
         return
     assert scenario.take_samples(SECOND) and scenario.is_confirmation
     scenario.report_outcome(SECOND, Outcome.FAIL)

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from rollex.exchange.backups import begin_restored_run, reduce_to_backup
-from rollex.exchange.cell.audits import start_audit
+from rollex.exchange.cell.verification.audits import start_audit
 from rollex.exchange.cell.state import AuditKind
 from rollex.protocol import commands
 from rollex.protocol.queries import GetCellUpdate
@@ -23,7 +23,7 @@ def withhold_sample(harness, account="open"):
     [lease] = volunteer.submit_samples(1)
     harness.rescore_all()
     harness.seal_samples(harness.claim_samples()[0], [lease.sample_id])
-    assert list(harness.state.audits) == [lease.sample_id]
+    assert list(harness.verification.audits) == [lease.sample_id]
     return volunteer
 
 
@@ -89,7 +89,7 @@ def test_worker_cannot_predict_all_audits_that_replace_a_lost_one():
         volunteer, indexes = harness.add_volunteer(name, "veteran"), []
         for index in range(400):
             volunteer.submit_samples(1)
-            indexes += [index] * len(harness.state.audits)
+            indexes += [index] * len(harness.verification.audits)
             harness.verify_all()
             harness.consume()
         assert indexes[-1] < 350
@@ -105,8 +105,8 @@ def test_drawn_audit_that_never_runs_costs_the_credit_at_stake(
     harness = Harness(verification=VerificationSettings(0.05, 0.05), max_batch_samples=1000)
     harness.import_account("veteran", 1, reputation)
     harness.add_volunteer(account="veteran").submit_samples(144)
-    assert len(harness.state.audits) > 1
-    honest_count = min(harness.state.audits) - 1
+    assert len(harness.verification.audits) > 1
+    honest_count = min(harness.verification.audits) - 1
     if is_backup:
         back_up_without_payloads(harness)
     else:
@@ -120,7 +120,7 @@ def test_audit_outlives_the_end_of_its_run():
     harness = Harness()
     withhold_sample(harness)
     harness.apply(commands.EndRun(bytes(16), None))
-    assert harness.state.audits
+    assert harness.verification.audits
 
 
 @mark_known_issue("cell 0 has deleted the run's weights and problems when the cell returns")
@@ -135,7 +135,10 @@ def test_check_of_a_cell_that_misses_the_end_of_its_run_outlives_it(is_mismatch)
         start_audit(cells.remote_harness.state, sample, AuditKind.FLOOR)
     cells.apply(commands.EndRun(bytes(16), None))
     cells.reconcile_cell()
-    assert cells.remote_harness.state.audits or cells.remote_harness.state.suspicions
+    assert (
+        cells.remote_harness.state.verification.audits
+        or cells.remote_harness.state.verification.suspicions
+    )
 
 
 def test_move_waits_for_the_audit_of_an_expired_sample():
@@ -174,14 +177,14 @@ def test_audit_that_expires_in_an_outage_of_its_cell_keeps_the_trust(is_outage):
     request = cells.create_seal_request(cells.claim_samples()[0])
     request.withheld_sample_ids.append(lease.sample_id)
     cells.apply(commands.PrepareBatch(request))
-    assert cells.state.audits
+    assert cells.verification.audits
 
     cells.exchange = root_exchange
     for _ in range(1 if is_outage else 20):
         cells.publish(20 if is_outage else 1)
         cells.remote.apply(commands.FollowRoot(root_exchange.query(GetCellUpdate(1))), 0)
     [worker] = cells.remote.state.cell.workers.values()
-    assert not cells.remote.state.cell.audits
+    assert not cells.remote.state.cell.verification.audits
     assert (worker.trust.reputation, worker.probation_remaining) == (1000 * is_outage, 1)
 
 

@@ -66,4 +66,4 @@ def test_long_sample_near_its_expiry_is_held_for_spare_audits():
         volunteer.submit(lease)
     verdicts = [Verdict(s.sample_id, False, Outcome.PASS) for s in harness.take_checks().rescores]
     harness.exchange.apply(ReportVerdicts(1, verdicts), harness.time_ms)
-    assert [*harness.state.hold_deadlines] == [old.sample_id, fresh.sample_id]
+    assert [*harness.verification.hold_deadlines] == [old.sample_id, fresh.sample_id]

@@ -150,7 +150,7 @@ class RandomHistory(Harness):
             for sample in state.samples.find_all(contents.sample_ids):
                 assert state.workers[sample.worker_id].ban_index is None
                 assert sample.reward is not None
-                assert sample.sample_id not in state.audits
+                assert sample.sample_id not in state.verification.audits
         # Only the reply to a first `PrepareBatch` has the cell's ban count.
         contents = BatchContents(
             *(getattr(contents, key) for key in BatchContents.__struct_fields__)

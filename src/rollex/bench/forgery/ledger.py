@@ -32,7 +32,7 @@ R = TypeVar("R")
 TRUSTED_REPUTATION = 1000
 
 _RECEIPTS = [Receipt(node_index, 1, 2**62) for node_index in range(REQUIRED_COPY_COUNT)]
-_VERIFIER_ID = 1
+_VERIFIER_HOST, _VERIFIER_ID = "verifier", 1
 _VERIFIER_CAPACITY = 64
 # What a worker meets in normal operation. Any other refusal is a bug in the benchmark.
 _EXPECTED_REFUSALS = {Reason.BANNED, Reason.STALE, Reason.DUPLICATE}
@@ -134,7 +134,7 @@ class InProcessLedger:
         return self.take_checks(0, max_count).audits
 
     def report_verdicts(self, verdicts: list[Verdict]) -> None:
-        self._apply(commands.ReportVerdicts(_VERIFIER_ID, verdicts))
+        self._apply(commands.ReportVerdicts(_VERIFIER_HOST, _VERIFIER_ID, verdicts))
 
     def claim_samples(
         self, min_count: int, max_count: int | None = None, *, allow_partial: bool = False
@@ -173,7 +173,12 @@ class InProcessLedger:
         sequence = next(self._sequence)
         return self._apply(
             commands.TakeChecks(
-                _VERIFIER_ID, sequence, _VERIFIER_CAPACITY, rescore_count, audit_count
+                _VERIFIER_HOST,
+                _VERIFIER_ID,
+                sequence,
+                _VERIFIER_CAPACITY,
+                rescore_count,
+                audit_count,
             )
         )
 

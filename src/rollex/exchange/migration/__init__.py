@@ -15,7 +15,14 @@ from collections.abc import Callable
 import msgspec
 
 from rollex.exchange.eviction import update_file_use
-from rollex.exchange.migration import disk_limit, early_formats, rules, task_changes, tokenizers
+from rollex.exchange.migration import (
+    disk_limit,
+    early_formats,
+    rules,
+    task_changes,
+    tokenizers,
+    verification,
+)
 from rollex.exchange.migration.records import Record
 from rollex.exchange.state import State
 
@@ -26,10 +33,12 @@ _LAYOUT_STEPS: list[Callable[[Record], None]] = [
     tokenizers.keep_plain_tokenizer,
     task_changes.convert_calls_to_keys,
     disk_limit.remove_reserves,
+    verification.convert_checks,
 ]
 _STATE_STEPS: list[Callable[[State], None]] = [
     task_changes.reset_held_out_weights,
     update_file_use,
+    verification.queue_checks,
 ]
 
 
@@ -43,10 +52,10 @@ def migrate_snapshot(format_version: int, body: msgspec.Raw) -> State:
 def migrate_layout(format_version: int, body: msgspec.Raw) -> Record:
     try:
         state = early_formats.decode_as_format_5(format_version, body)
+        for step in _LAYOUT_STEPS:
+            step(state)
     except (LookupError, AttributeError, TypeError) as error:
         raise ValueError(f"it lacks the layout of format {format_version}: {error!r}") from error
-    for step in _LAYOUT_STEPS:
-        step(state)
     return state
 
 
