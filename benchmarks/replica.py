@@ -134,13 +134,13 @@ class Load:
 
     async def run_verifier(self) -> None:
         for sequence in itertools.count():
-            command = commands.TakeChecks(1, sequence, 1000, MAX_SAMPLES_PER_COMMAND, 0)
+            command = commands.TakeChecks("host", 1, sequence, 1000, MAX_SAMPLES_PER_COMMAND, 0)
             checks = await self._ledger.submit(command, wait_s=1)
             verdicts = [
                 commands.Verdict(sample.sample_id, False, commands.Outcome.PASS, 1.0, "scored")
                 for sample in checks.rescores
             ]
-            await self._ledger.submit(commands.ReportVerdicts(1, verdicts))
+            await self._ledger.submit(commands.ReportVerdicts("host", 1, verdicts))
 
     async def run_learner(self) -> None:
         submit = self._ledger.submit

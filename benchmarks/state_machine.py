@@ -32,7 +32,7 @@ from rollex.protocol.messages import Commit, Demand, Grant
 from rollex.protocol.operations import CommitSample, RequestLeases, RevealSample
 from rollex.protocol.rewards import BaselineKind
 from rollex.protocol.settings import RetentionSettings, VerificationSettings
-from tests.support.exchange import RECEIPTS, Harness, create_upload, hash_text
+from tests.support.exchange import HOST, RECEIPTS, Harness, create_upload, hash_text
 
 ROUND_MS = 10
 HEARTBEAT_MS = 8000
@@ -196,7 +196,7 @@ class Recorder(Harness):
         token_count = self.rng.randrange(500, 3500)
         reveal = RevealSample(
             worker.worker_id, sample_id, digest, bytes(16), digest, PAYLOAD_BYTES, token_count,
-            RECEIPTS,
+            RECEIPTS, claimed_score=float(sample_id % 2),
         )  # fmt: skip
 
         def send_reveal(_result):
@@ -217,13 +217,13 @@ class Recorder(Harness):
             commands.Verdict(s.sample_id, is_audit, commands.Outcome.FAIL, evidence=s)
             if is_audit and self.rng.random() < self.load.forged_share
             else commands.Verdict(
-                s.sample_id, is_audit, commands.Outcome.PASS, self.rng.randrange(2), "scored"
+                s.sample_id, is_audit, commands.Outcome.PASS, s.sample_id % 2, "scored"
             )
             for s in samples
         ]
         size = SAMPLES_PER_SHORT_COMMAND
         for start in range(0, len(verdicts), size):
-            self.apply(commands.ReportVerdicts(1, verdicts[start : start + size], audit_limit=size))
+            self.apply(commands.ReportVerdicts(HOST, 1, verdicts[start : start + size], size))
 
     def run_learner(self):
         size = self.options.claim_size

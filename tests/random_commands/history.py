@@ -42,12 +42,10 @@ class History:
         self.failure_share = rng.choice([0, 0.05, 0.2, 0.5])
         self.empty_step_share = rng.choice([0, 0.1, 0.5])
         self.checkpoint_share = rng.choice([0.02, 0.5])
-        self.verdict_weights = [
-            200,
-            *(rng.choice([0, 1, 10, 40]) for _ in range(3)),
-            rng.choice([0, 3, 20, 100]),
-        ]
-        self.verifier_ids = list(range(rng.choice([1, 2, 2, 3])))
+        self.verdict_weights = [200, *(rng.choice([0, 1, 10, 40]) for _ in range(3))]
+        self.hosts = list("abcd"[: rng.choice([1, 2, 3, 3, 4])])
+        self.verifier_ids = list(range(len(self.hosts) + rng.choice([0, 0, 1])))
+        self.false_score_share = rng.choice([0, 0.05, 0.5])
         self.late_verdict_share = rng.choice([0.01, 0.1, 0.3])
         self.epoch, self.rank_count, self.session_count = 0, 1, rng.choice([2, 6, 6, 12])
         weights = {
@@ -75,6 +73,7 @@ class History:
             self.change_invite: 0.3,
             self.add_checkpoint: 0.7,
             self.restart_verifier: 0.5,
+            self.change_voter: 0.2,
         }
         self.actions, fault_scale = list(weights), rng.choice([0.1, 1, 5])
         self.weights = [
@@ -318,6 +317,7 @@ class History:
             self.create_receipts(session.cell_index),
             self.rng.choice([0, 50, 2**63 - 1]),
             segments,
+            claimed_score=self.rng.choice([None, 0.0, 1.0, 1.0, 1.0]),
         )
         if self.draw_bool(0.05):
             run_id = self.logs[session.cell_index].cell.run_id
@@ -326,29 +326,31 @@ class History:
             self.submit_operation(session, reveal)
 
     def run_verifier(self):
-        rng, cell_index, verifier_id = (
-            self.rng,
-            self.draw_cell_index(),
-            self.rng.choice(self.verifier_ids),
-        )
+        rng, cell_index = self.rng, self.draw_cell_index()
+        index = rng.randrange(len(self.verifier_ids))
+        verifier = self.hosts[index % len(self.hosts)], self.verifier_ids[index]
         counts = rng.choice([1, 100]), rng.randrange(8), rng.randrange(3)
-        command = c.TakeChecks(verifier_id, next(self.identifiers), *counts)
+        held_ids = [sample.sample_id for *_, sample in self.checks[-8:] if self.draw_bool(0.3)]
+        fields = held_ids, held_ids, self.hosts, index == 2
+        command = c.TakeChecks(*verifier, next(self.identifiers), *counts, *fields)
         checks, run_id = self.submit_command(cell_index, command), self.logs[cell_index].cell.run_id
         for is_audit, samples in ((False, checks.rescores), (True, checks.audits)):
-            self.checks += [(cell_index, run_id, verifier_id, is_audit, x) for x in samples]
+            self.checks += [(cell_index, run_id, verifier, is_audit, x) for x in samples]
         for _ in range(min(len(self.checks), rng.randrange(8))):
-            cell_index, run_id, verifier_id, is_audit, sample = self.draw_item(self.checks)
+            cell_index, run_id, verifier, is_audit, sample = self.draw_item(self.checks)
             [outcome] = rng.choices(list(c.Outcome), self.verdict_weights)
             verdict = c.Verdict(
                 sample.sample_id,
                 is_audit,
                 outcome,
-                rng.choice([0, 1, -1e6]),
+                rng.choice([0, -1e6]) if self.draw_bool(self.false_score_share) else 1,
                 "scored",
-                sample if outcome in (c.Outcome.FAIL, c.Outcome.SUSPECTED) else None,
+                sample if outcome is c.Outcome.FAIL else None,
                 self.draw_bool(0.05),
+                *rng.choices(list(c.Certainty), [20, 2, 1]),
             )
-            command = c.ReportVerdicts(verifier_id, [verdict], rng.choice([None, 0, 1]))
+            limit, is_exiting = rng.choice([None, 0, 1]), self.draw_bool(0.01)
+            command = c.ReportVerdicts(*verifier, [verdict], limit, is_exiting)
             if self.draw_bool(self.late_verdict_share):
                 self.delayed.append((cell_index, command, run_id))
             else:
@@ -530,6 +532,10 @@ class History:
     def restart_verifier(self):
         self.verifier_ids[self.rng.randrange(len(self.verifier_ids))] = next(self.identifiers) + 9
 
+    def change_voter(self):
+        command_type = self.rng.choice([c.RetireVoter, c.ClearVoter, c.ClearVoter, c.ClearVoter])
+        self.submit_command(self.draw_cell_index(), command_type(self.rng.choice(self.hosts)))
+
     def add_checkpoint(self):
         if self.root.run is None:
             return
@@ -612,6 +618,7 @@ class History:
             q.ListRestartPoints(),
             q.ListNeededCheckpoints(),
             q.ListBans(),
+            q.ListUndecidedChecks(),
             q.ListWorkers(),
             q.ListAccounts(),
             q.GetLeaderboard(),

@@ -41,7 +41,7 @@ def _parse_arguments() -> argparse.Namespace:
     mode = parser.add_mutually_exclusive_group()
     mode.add_argument("--cells", action="store_true", help="several cells, without Raft")
     mode.add_argument("--faulty-problems", action="store_true", help="most workers fail some")
-    mode.add_argument("--faulty-verifiers", action="store_true", help="two, with false suspicions")
+    mode.add_argument("--faulty-verifiers", action="store_true", help="up to four hosts; one lies")
     parser.add_argument("--planted-bug", choices=_BUGS_BY_NAME, help="seeds should then fail")
     return parser.parse_args()
 

@@ -9,7 +9,7 @@ from rollex.protocol.settings import RetentionSettings, RunSettings, Verificatio
 from rollex.protocol.task_changes import TaskChange
 from tests.simulation.cluster import Cluster
 from tests.simulation.ledger_client import LedgerClient
-from tests.simulation.world import Process, World
+from tests.simulation.world import FAULTY_HOST, Process, World
 from tests.support.exchange import create_set_addition
 
 
@@ -93,6 +93,10 @@ def run_operator(cluster: Cluster) -> Process:
             yield from submit_command(commands.ResumeInvites([account.invite_id]))
             yield from submit_command(commands.FenceCommands())
             yield from submit_command(commands.DrainChecks(500))
+            # With two hosts left, a ban still needs two votes.
+            retired_host = FAULTY_HOST if len(world.hosts) > 2 else "unknown"
+            yield from submit_command(commands.RetireVoter(retired_host))
+            yield from submit_command(commands.ClearVoter(FAULTY_HOST))
         if world.draw_chance(0.02):
             yield from submit_command(commands.SetAccountBan("imported", world.draw_chance(0.5)))
             yield from submit_command(commands.MoveAccounts([], 1))

@@ -20,8 +20,9 @@ from rollex.consensus.messages import (
 from rollex.consensus.recovery import Recovery
 from rollex.exchange.machine import Exchange
 from rollex.ledger.replica.applier import Job
-from rollex.protocol.commands import Command
+from rollex.protocol.commands import Command, ReportVerdicts
 from rollex.protocol.envelopes import decode_log_command
+from rollex.protocol.queries import GetStatus, ListBans
 from tests.simulation.calls import CallChecker
 from tests.simulation.disk import SimulatedDisk
 from tests.simulation.promises import PromiseChecker
@@ -42,6 +43,8 @@ class _ObservedExchange(Exchange):
         self.run_count += 1
         result = super().apply(command, *arguments)
         self._promises.check_command(command, result)
+        if isinstance(command, ReportVerdicts):
+            self._promises.check_decisions(self.query(ListBans()), self.query(GetStatus()).voters)
         self._promises.check_bans(self.state.cell.bans)
         return result
 

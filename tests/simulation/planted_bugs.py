@@ -14,7 +14,8 @@ from rollex.consensus.leader import Leader
 from rollex.consensus.node import Node
 from rollex.consensus.recovery import Recovery
 from rollex.exchange.blobs import BlobTable
-from rollex.exchange.cell import audits, bans, batches, sessions, verifiers
+from rollex.exchange.cell import bans, batches, sessions
+from rollex.exchange.cell.verification import audits, decisions, outcomes, voters, votes
 from rollex.exchange.clients import ClientTable
 from rollex.exchange.machine import Exchange
 from rollex.exchange.root import batches as root_batches
@@ -139,7 +140,7 @@ PLANTED_BUGS = {
         bans._exclude_samples, "AbortAction.EXCLUDE", "AbortAction.RELEASE"
     ),
     "verify_despite_a_pending_audit": PlantedBug(
-        audits.advance_worker, "sample_id in state.verification.audits", "False"
+        audits.advance_worker, "sample_id in verification.audits", "False"
     ),
     "run_a_resent_command_again": PlantedBug(ClientTable.find_result, "return result", "pass"),
     "run_a_call_that_has_ended": PlantedBug(
@@ -164,9 +165,7 @@ PLANTED_BUGS = {
     "lift_a_later_ban": PlantedBug(
         bans.remove_ban, "command.ban_time_ms not in (None, ban.time_ms)", "False"
     ),
-    "verdict_undoes_a_lift": PlantedBug(
-        verifiers._apply_failure, "worker.last_exempt_sample_id", "0"
-    ),
+    "verdict_undoes_a_lift": PlantedBug(outcomes.can_ban, "worker.last_exempt_sample_id", "0"),
     "old_connection_takes_the_session": PlantedBug(
         sessions._record_connection, "indexes.get(operation.session_id, 0)", "0"
     ),
@@ -175,5 +174,20 @@ PLANTED_BUGS = {
         "self.state",
         "msgspec.structs.replace(self.state, "
         "cell=msgspec.structs.replace(self.state.cell, batches={}))",
+    ),
+}
+
+# For runs with a faulty verifier host.
+PLANTED_VOTING_BUGS = {
+    "one_vote_decides": PlantedBug(decisions.decide_check, "min(QUORUM, host_count)", "1"),
+    "host_votes_twice": PlantedBug(
+        votes._add_vote, "command.host not in list_voted_hosts(check.votes)", "True"
+    ),
+    "first_score_is_the_reward": PlantedBug(votes.report_verdicts, "or is_alone:", "or True:"),
+    "vote_holds_no_verified_sample": PlantedBug(
+        audits.hold_suspected_samples, "is_verified and not is_prepared", "False"
+    ),
+    "winner_is_outvoted": PlantedBug(
+        voters.record_disagreements, "for host in outvoted_hosts", "for host in [decision.host]"
     ),
 }

@@ -13,9 +13,11 @@ from rollex.protocol.blobs import compute_digest
 from rollex.protocol.commands import Command, Outcome
 from rollex.protocol.messages import Grant, Refusal
 from rollex.protocol.operations import AttachSession, CommitSample, RevealSample
-from rollex.protocol.records import Ban
+from rollex.protocol.queries import VoterStatus
+from rollex.protocol.records import Ban, BanCause
 from rollex.protocol.samples import Lease
-from tests.simulation.world import World, require
+from tests.simulation.ground_truth import compute_claim, compute_score, should_fail
+from tests.simulation.world import FAULTY_HOST, World, require
 
 INITIAL_WEIGHTS_HASH = compute_digest(b"weights")
 
@@ -39,6 +41,11 @@ class PromiseChecker:
         self._counters = world.counters
         self._count_copies = count_copies
         self._max_lag = 0
+        self._hosts = world.hosts
+        # By sample ID and `is_audit`: every verdict with its host, and the checks that hold a worker.
+        self._verdicts: dict[tuple[int, bool], list[tuple[str, Outcome]]] = {}
+        self._holding_checks: set[tuple[int, bool]] = set()
+        self._ban_count = 0
         self._leases: dict[int, Lease] = {}
         self._commitments: dict[int, bytes] = {}
         self._owners: dict[int, int] = {}
@@ -75,7 +82,7 @@ class PromiseChecker:
                 self._audited_ids.update(sample.sample_id for sample in result.audits)
             case commands.ReportVerdicts():
                 for verdict in command.verdicts:
-                    self._record_verdict(verdict)
+                    self._record_verdict(command.host, verdict)
             case commands.AddBan():
                 self._record_ban(command.worker_id)
             case commands.RemoveBan():
@@ -102,6 +109,24 @@ class PromiseChecker:
     def check_bans(self, bans: list[Ban]) -> None:
         banned_ids = {ban.worker_id for ban in bans if not ban.is_lifted}
         require(banned_ids == self._banned_worker_ids, "P4b: a ban or a lift was undone")
+
+    def check_decisions(self, bans: list[Ban], voters: list[VoterStatus]) -> None:
+        """Call after each report."""
+        for voter in voters:
+            require(voter.host == FAULTY_HOST or not voter.outvoted_count, "a sound host lost")
+            self._counters["host excluded"] += voter.is_excluded
+        new_bans, self._ban_count = bans[self._ban_count :], len(bans)
+        for ban in (ban for ban in new_bans if ban.evidence and len(self._hosts) > 1):
+            key, is_audit = ban.evidence.sample.sample_id, ban.cause is BanCause.GENERATION_MISMATCH
+            digest = self.acknowledged_digests[key]
+            is_guilty = should_fail(self._leases[key], digest, is_audit=is_audit)
+            require(is_guilty and ban.worker_id == self._owners[key], "P4d: an honest ban")
+            verdicts = self._verdicts[key, is_audit]
+            hosts = {host for host, outcome in verdicts if outcome is Outcome.FAIL}
+            require(len(hosts) > 1, "one of several hosts has banned a worker")
+            require(key not in self._pardoned_ids, "P4b: a verdict has undone a lift")
+            self._counters["ban by two hosts"] += 1
+            self._record_conviction(ban.worker_id)
 
     def _check_operation(self, operation: Any, result: Any) -> None:
         if isinstance(result, Refusal):
@@ -138,16 +163,33 @@ class PromiseChecker:
         self._owners[sample_id] = reveal.worker_id
         self._counters["sample acknowledged"] += 1
 
-    def _record_verdict(self, verdict: commands.Verdict) -> None:
-        if verdict.outcome is Outcome.FAIL and verdict.sample_id in self._pardoned_ids:
-            is_lifted = self._owners[verdict.sample_id] not in self._banned_worker_ids
+    def _record_verdict(self, host: str, verdict: commands.Verdict) -> None:
+        sample_id, is_failure = verdict.sample_id, verdict.outcome is Outcome.FAIL
+        verdicts = self._verdicts.setdefault(key := (sample_id, verdict.is_audit), [])
+        verdicts.append((host, verdict.outcome))
+        if len({host for host, _ in verdicts}) > 1:
+            self._holding_checks.discard(key)
+        if is_failure and sample_id in self._pardoned_ids:
+            is_lifted = self._owners[sample_id] not in self._banned_worker_ids
             self._counters["failed verdict after a lift"] += is_lifted
-        elif verdict.outcome is Outcome.FAIL:
-            self._record_ban(self._owners[verdict.sample_id])
-            self._convicted_worker_ids.add(self._owners[verdict.sample_id])
+        elif is_failure and len(self._hosts) == 1:
+            self._record_conviction(self._owners[sample_id])
+        elif is_failure:
+            lease, digest = self._leases[sample_id], self.acknowledged_digests[sample_id]
+            is_false = not should_fail(lease, digest, is_audit=verdict.is_audit)
+            self._counters["false vote for a ban"] += is_false
+            is_live = self.version - lease.version <= self._max_lag
+            if len(verdicts) == 1 and is_live and sample_id not in self._excluded_ids:
+                self._counters["vote that holds a worker"] += 1
+                self._holding_checks.add(key)
         elif verdict.outcome is Outcome.PASS:
             passed_ids = self._passed_audit_ids if verdict.is_audit else self._rescored_ids
-            passed_ids.add(verdict.sample_id)
+            passed_ids.add(sample_id)
+
+    def _record_conviction(self, worker_id: int) -> None:
+        self._record_ban(worker_id)
+        self._convicted_worker_ids.add(worker_id)
+        self._holding_checks -= {k for k in self._holding_checks if self._owners[k[0]] == worker_id}
 
     def _record_ban(self, worker_id: int) -> None:
         if worker_id not in self._banned_worker_ids:
@@ -181,6 +223,10 @@ class PromiseChecker:
         for record in records:
             digest = self.acknowledged_digests.get(record.sample_id)
             require(digest == record.payload_digest, "P2a: claimed bytes were not acknowledged")
+            lease = self._leases[record.sample_id]
+            # The faulty host may have voted first, and confirmed a false claim.
+            claim = compute_claim(lease, digest) if FAULTY_HOST in self._hosts else None
+            require(record.reward in (compute_score(lease), claim), "one host has set a reward")
         self.claimed_worker_ids = [record.worker_id for record in records]
 
     def _check_preparation(self, batch_id: BatchId, sample_ids: list[int]) -> None:
@@ -191,7 +237,10 @@ class PromiseChecker:
             self._counters["seal repeated"] += 1
             return
         self._prepared_batches[batch_id] = [*sample_ids]
+        held_worker_ids = {self._owners[sample_id] for sample_id, _ in self._holding_checks}
         for sample_id in sample_ids:
+            is_held = self._owners[sample_id] in held_worker_ids
+            require(not is_held, "P4c: consumed after a vote for its worker's ban")
             require(sample_id in self._rescored_ids, "P2a: consumed without a rescore")
             is_pending = sample_id in self._audited_ids and sample_id not in self._passed_audit_ids
             require(not is_pending, "P2a: consumed while its re-execution is pending")

@@ -16,8 +16,9 @@ from tests.simulation.gateway import Gateways
 from tests.simulation.gateway_worker import GatewayWorker
 from tests.simulation.learners import Learner, run_reconciler
 from tests.simulation.operators import draw_settings, run_archiver, run_operator, run_uploader
-from tests.simulation.volunteers import FAULTY_RUN_GROUP_SIZE, Worker, run_verifier
-from tests.simulation.world import ViolationError, World, require
+from tests.simulation.verifiers import run_verifier
+from tests.simulation.volunteers import FAULTY_RUN_GROUP_SIZE, Worker
+from tests.simulation.world import FAULTY_HOST, ViolationError, World, require
 
 FAULT_DURATION = 8000
 # In ledger time. It exceeds the longest that a lease can stay lost or a worker be throttled.
@@ -41,7 +42,8 @@ def run_seed(
     """Return the counts of the paths that the run reached, or raise what it found."""
     world = World(seed)
     world.has_faulty_problems = has_faulty_problems
-    world.has_faulty_verifiers = has_faulty_verifiers
+    if has_faulty_verifiers:
+        world.hosts += [FAULTY_HOST, "third", "fourth"][: world.random.choice([1, 2, 2, 3])]
     # With the smaller table, the ledger also forgets clients that are still running.
     max_client_count = world.random.choice([5, 12, 1000])
     with (
@@ -61,9 +63,9 @@ def run_seed(
         _check_reconnection(world, gateways, gateway_workers)
         _check_progress(cluster)
         _check_final_state(cluster)
-        world.counters["task closed"] += (
-            cluster.oracle.reference.state.cell.totals.closed_task_count
-        )
+        cell = cluster.oracle.reference.state.cell
+        world.counters["task closed"] += cell.totals.closed_task_count
+        world.counters["undecided audit"] += cell.totals.undecided_audit_count
         return world.counters
 
 
@@ -80,10 +82,12 @@ def _start_roles(cluster: Cluster, gateways: Gateways) -> list[GatewayWorker]:
         world.start_process(Worker(cluster, think_time, forgery_rate).run())
     for is_rival in (False, True):
         world.start_process(Learner(cluster, settings, is_rival=is_rival).run())
-    for run_role in (run_verifier, run_reconciler, run_archiver, run_operator, run_uploader):
+    for run_role in (run_reconciler, run_archiver, run_operator, run_uploader):
         world.start_process(run_role(cluster))
-    if world.has_faulty_verifiers:
-        world.start_process(run_verifier(cluster))
+    for host in world.hosts:
+        is_standby = host != world.hosts[0] and world.draw_chance(0.2)
+        for _ in range(1 + (host == FAULTY_HOST and world.draw_chance(0.5))):
+            world.start_process(run_verifier(cluster, host, is_standby=is_standby))
     return gateway_workers
 
 
@@ -124,7 +128,7 @@ def _check_progress(cluster: Cluster) -> None:
         world,
         lambda: not oracle.reference.state.cell.verification.suspicions,
         2 * PROGRESS_TIMEOUT_MS // world.ms_per_tick,
-        "every suspicion to be confirmed or refuted",
+        "every suspicion to be decided",
     )
     _run_until(
         world,

@@ -1,15 +1,10 @@
-"""Simulated verifiers, and workers that call the ledger as a faulty gateway might."""
+"""Simulated workers that call the ledger as a faulty gateway might."""
 
 import itertools
 
 from rollex.protocol.blobs import compute_digest
 from rollex.protocol.commands import (
-    AssignedChecks,
     Intake,
-    Outcome,
-    ReportVerdicts,
-    TakeChecks,
-    Verdict,
 )
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.messages import Commit, Demand, Grant, Refusal, Release, Welcome
@@ -22,8 +17,9 @@ from rollex.protocol.operations import (
     RevealSample,
 )
 from rollex.protocol.queries import GetRun
-from rollex.protocol.samples import Lease, Sample
+from rollex.protocol.samples import Lease
 from tests.simulation.cluster import Cluster
+from tests.simulation.ground_truth import compute_claim, compute_honest_digest
 from tests.simulation.ledger_client import LedgerClient
 from tests.simulation.world import Process, require
 
@@ -31,11 +27,6 @@ INVITE_ID = compute_digest(b"invite")
 FAULTY_RUN_GROUP_SIZE = 4
 _SLOT_COUNT = 3
 _RETRYABLE_REASONS = (Reason.INVALID_RECEIPT, Reason.NOT_COMMITTED, Reason.UNAVAILABLE)
-
-
-def compute_honest_digest(sample: Lease | Sample) -> bytes:
-    """A reissued task yields the same payload, so several samples can share one blob."""
-    return compute_digest(b"%d/%d" % (sample.task_id, sample.version))
 
 
 class Worker:
@@ -132,7 +123,7 @@ class Worker:
                 reveal = (lease.sample_id, digest, bytes(16), digest, 1000, 10, upload.receipts)
                 operations += [
                     CommitSample(worker_id, Commit(*key, weights_hash, digest, bytes(64))),
-                    RevealSample(worker_id, *reveal),
+                    RevealSample(worker_id, *reveal, claimed_score=compute_claim(lease, digest)),
                 ]
             results = yield from self._submit(operations)
             for lease, result in zip(list(digests), results[1::2], strict=True):
@@ -149,58 +140,3 @@ class Worker:
         if not self._world.is_healed and self._world.draw_chance(self._forgery_rate):
             return self._world.random.randbytes(32)
         return compute_honest_digest(lease)
-
-
-def run_verifier(cluster: Cluster) -> Process:
-    world, ledger = cluster.world, LedgerClient(cluster)
-    verifier_id = sequence = 0
-    while True:
-        if verifier_id == 0 or (not world.is_healed and world.draw_chance(0.02)):
-            verifier_id = 1 + world.random.getrandbits(62)
-        sequence += 1
-        checks = yield from ledger.call(TakeChecks(verifier_id, sequence, 8, 16, 8), wait=250)
-        is_paused = not world.is_healed and world.draw_chance(0.03)
-        yield world.draw_duration(2000 if is_paused else 150)
-        verdicts = [_check_sample(cluster, sample, is_audit=False) for sample in checks.rescores]
-        verdicts += [_check_sample(cluster, sample, is_audit=True) for sample in checks.audits]
-        if world.has_faulty_verifiers:
-            verdicts = [_limit_to_suspicion(cluster, checks, verdict) for verdict in verdicts]
-        if verdicts:
-            # As in the real verifier, reports overlap the next calls.
-            world.start_process(
-                _report_verdicts(cluster, ledger, ReportVerdicts(verifier_id, verdicts))
-            )
-
-
-def _limit_to_suspicion(cluster: Cluster, checks: AssignedChecks, verdict: Verdict) -> Verdict:
-    """Report an unconfirmed failure as a suspicion, and now and then an honest sample too."""
-    world, is_audit = cluster.world, verdict.is_audit
-    confirming_ids = checks.confirming_audit_ids if is_audit else checks.confirming_rescore_ids
-    if verdict.outcome is Outcome.FAIL:
-        is_suspected = not (checks.is_sole_auditor if is_audit else checks.is_sole_scorer)
-    else:
-        is_suspected = not world.is_healed and world.draw_chance(0.1)
-    if verdict.sample_id in confirming_ids:
-        world.counters[f"suspected {'audit' if is_audit else 'rescore'}: {verdict.outcome}"] += 1
-    elif is_suspected:
-        return Verdict(verdict.sample_id, is_audit, Outcome.SUSPECTED)
-    return verdict
-
-
-def _report_verdicts(cluster: Cluster, ledger: LedgerClient, report: ReportVerdicts) -> Process:
-    yield from ledger.call(report)
-    if failures := [verdict for verdict in report.verdicts if verdict.outcome is Outcome.FAIL]:
-        # A verifier that had these checks first, and was paused, comes to the same verdicts.
-        yield cluster.world.draw_duration(4000)
-        yield from LedgerClient(cluster).call(ReportVerdicts(0, failures))
-
-
-def _check_sample(cluster: Cluster, sample: Sample, *, is_audit: bool) -> Verdict:
-    world = cluster.world
-    if not world.is_healed and world.draw_chance(0.06):
-        outcome = world.random.choice([Outcome.ERROR, Outcome.ERROR, Outcome.DOUBTFUL])
-        return Verdict(sample.sample_id, is_audit, outcome)
-    is_forged = sample.payload_digest != compute_honest_digest(sample)
-    if is_forged and (is_audit or world.draw_chance(0.2)):
-        return Verdict(sample.sample_id, is_audit, Outcome.FAIL, evidence=sample)
-    return Verdict(sample.sample_id, is_audit, Outcome.PASS, float(sample.seed % 2), "ok")

@@ -14,6 +14,8 @@ CLIENT = -1
 # A process yields a delay, or a `Mailbox` to wait on.
 Process = Generator[Any, Any, Any]
 
+FAULTY_HOST = "faulty"
+
 
 class ViolationError(Exception):
     """A safety or liveness property does not hold."""
@@ -51,7 +53,7 @@ class World:
         self.is_healed = False
         # Selects a run with many problems, half of which fail on most workers.
         self.has_faulty_problems = False
-        self.has_faulty_verifiers = False
+        self.hosts = ["sound"]
         self.late_task_ids: set[int] = set()
         self.blocked_links: set[tuple[int, int]] = set()
         self.loss_rate = random.choice([0, 0.01, 0.05, 0.15])

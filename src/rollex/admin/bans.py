@@ -2,11 +2,13 @@
 
 import sys
 from collections import Counter
+from itertools import chain
 
 from msgspec import Struct
 
 from rollex.admin.cells import (
     PROPAGATION_WAIT_S,
+    call_cells,
     check_cell_run,
     find_account_cell,
     find_worker_cell,
@@ -28,9 +30,16 @@ from rollex.protocol.queries import (
     HasPreparedSamples,
     ListBans,
     ListRestartPoints,
+    ListUndecidedChecks,
     WorkerSummary,
 )
-from rollex.protocol.records import ACCOUNT_BAN_PREFIX, Ban, BanCause, is_account_ban
+from rollex.protocol.records import (
+    ACCOUNT_BAN_PREFIX,
+    Ban,
+    BanCause,
+    UndecidedChecks,
+    is_account_ban,
+)
 from rollex.protocol.samples import SampleState
 
 
@@ -62,6 +71,8 @@ class WorkerImpact(Struct):
     # Its consumed samples of earlier runs, if this run started from an earlier run's checkpoint.
     # None if they are unknown, because 0.5.0 kept only the count of its account.
     inherited_consumed_count: int | None = 0
+    # Its audits and disputed overclaims that ended without a decision, in all runs.
+    undecided_check_count: int = 0
 
     def add_impact(self, other: "WorkerImpact") -> None:
         """Add that of another ID of the same machine."""
@@ -125,7 +136,11 @@ async def list_current_run_bans(
         await check_cell_run(cell, get_worker_cell_index(worker.worker_id), position.run_id)
         bans += await _list_bans(cell, worker.worker_id)
     if not bans:
-        raise RefusedError(Reason.NOT_FOUND, f"worker {worker_id} was never banned")
+        count = await _count_undecided_checks(await find_worker_cell(clients, worker_id), worker_id)
+        suffix = f", but {count} of its checks ended undecided; see `rollex ban report`" * (
+            count > 0
+        )
+        raise RefusedError(Reason.NOT_FOUND, f"worker {worker_id} was never banned{suffix}")
     if not (bans := [ban for ban in bans if not ban.is_from_earlier_run]):
         raise RollexError(f"worker {worker_id} was banned in an earlier run; use its backup")
     return workers, bans
@@ -208,6 +223,7 @@ async def fetch_ban_report(
         cell = await find_worker_cell(clients, worker.worker_id)
         await _wait_for_outcomes(cell, worker, max(kept_versions, default=0))
         impact.add_impact(await trace_worker(cell, bans, step_count, worker.worker_id))
+        impact.undecided_check_count += await _count_undecided_checks(cell, worker.worker_id)
     impact.inherited_consumed_count = await count_inherited_samples(clients, workers)
     # Cell 0 ends a run before any other cell does.
     await check_run_id(clients.ledger, position.run_id, ADMIN_TIMEOUT_S)
@@ -215,6 +231,17 @@ async def fetch_ban_report(
     ban.consumed_count += sum(w.consumed_count for w in workers if w.worker_id != ban.worker_id)
     ban.evidence = find_evidence_ban(bans, ban.worker_id).evidence
     return ban, impact, kept_versions
+
+
+async def list_undecided_checks(clients: Clients) -> list[UndecidedChecks]:
+    """Return the workers that may have escaped a ban, those with most votes for one first."""
+    records = await call_cells(clients, lambda cell: list_all(cell.ledger, ListUndecidedChecks))
+    return sorted(chain(*records), key=lambda each: (-each.suspected_count, -each.count))
+
+
+async def _count_undecided_checks(cell: CellClients, worker_id: int) -> int:
+    query = ListUndecidedChecks(worker_id=worker_id)
+    return sum(each.count for each in await cell.ledger.query(query, timeout_s=ADMIN_TIMEOUT_S))
 
 
 async def count_inherited_samples(clients: Clients, workers: list[WorkerSummary]) -> int | None:

@@ -16,7 +16,7 @@ from rollex.protocol.limits import MAX_BAN_DETAIL_LENGTH
 
 if TYPE_CHECKING:
     from rollex.cluster.clients import Clients
-    from rollex.protocol.records import Ban
+    from rollex.protocol.records import Ban, UndecidedChecks
 
 _WORKER_ARGUMENT = typer.Argument(
     min=0, max=2**63 - 1, help="A worker ID from `rollex account machines`."
@@ -96,18 +96,25 @@ def verify_ban(worker_id: WorkerArgument, config_path: ConfigOption = None) -> N
 
 
 def report_ban(
-    worker_id: WorkerArgument,
+    worker_id: OptionalWorkerArgument = None,
     steps: Annotated[
         int, typer.Option(min=0, max=10**9, help="Steps before the ban to list.")
     ] = 1000,
     config_path: ConfigOption = None,
     is_json: JsonOption = False,
 ) -> None:
-    """Show a ban, the samples that it excluded, and the versions that earlier ones went into."""
+    """Show a ban, the samples that it excluded, and the versions that earlier ones went into.
+
+    Without a worker, list those with audits or disputed overclaims that ended undecided.
+    """
     from msgspec.structs import asdict
 
-    from rollex.admin.bans import fetch_ban_report, summarize_ban
+    from rollex.admin.bans import fetch_ban_report, list_undecided_checks, summarize_ban
 
+    if worker_id is None:
+        records = call_cluster(load_command_config(config_path), list_undecided_checks)
+        _print_undecided_checks(records, is_json)
+        return
     ban, impact, kept_versions = call_cluster(
         load_command_config(config_path),
         lambda clients: fetch_ban_report(clients, worker_id, steps),
@@ -121,6 +128,7 @@ def report_ban(
         return
     if impact.inherited_consumed_count is None:
         fields["last_clean_checkpoint"] = "unknown"
+    fields["undecided_check_count"] = impact.undecided_check_count
     print_fields(fields | {"excluded_sample_ids": impact.excluded_sample_ids})
     print()
     if impact.inherited_consumed_count is None:
@@ -142,6 +150,19 @@ def report_ban(
         ["WENT INTO VERSION", "SAMPLES", "NOT RE-EXECUTED"],
         ((v, count, impact.unchecked_counts[v]) for v, count in impact.consumed_counts.items()),
     )
+
+
+def _print_undecided_checks(records: "list[UndecidedChecks]", is_json: bool) -> None:
+    from msgspec.structs import asdict
+
+    rows = [asdict(each) | {"last_run_id": each.last_run_id.hex()} for each in records]
+    if is_json:
+        print_json(rows)
+    elif not rows:
+        print("No audit has ended undecided.")
+    else:
+        headers = ["WORKER", "UNDECIDED", "WITH A VOTE TO BAN", "LAST SAMPLE", "CAUSE", "RUN"]
+        print_table(headers, (row.values() for row in rows))
 
 
 def _choose_target(worker_id: int | None, account: str | None) -> int | str:

@@ -15,6 +15,7 @@ from rollex.protocol.commands import Outcome
 from rollex.protocol.envelopes import Envelope
 from rollex.protocol.errors import RefusedError
 from tests.support.cluster import build_trainer_state
+from tests.support.exchange import HOST
 from tests.support.learners import create_learner_harness
 from tests.support.volunteers import MemoryLedger
 from tests.unit.exchange.test_two_phase_seal import CELL_INDEX, TwoLogs
@@ -55,8 +56,9 @@ async def test_seal_whose_commit_follows_a_suspicion_is_empty(monkeypatch):
     assert len(claim.samples) == 1
 
     async def submit_after_suspicion(command, **options):
-        if isinstance(command, commands.CommitBatch) and not harness.state.suspicions:
-            harness.report_verdicts(harness.take_checks().rescores, False, Outcome.SUSPECTED)
+        if isinstance(command, commands.CommitBatch) and not harness.verification.suspicions:
+            rescores = harness.take_checks(peers=["other"]).rescores
+            harness.report_verdicts(rescores, False, Outcome.FAIL)
         return await submit(command, **options)
 
     monkeypatch.setattr(harness.ledger, "submit", submit_after_suspicion)
@@ -131,10 +133,10 @@ def test_ban_of_a_worker_without_a_prepared_sample_is_answered_without_the_root(
 def test_no_commit_has_a_workers_sample_after_the_report_of_its_suspicion(reconciliation_count):
     logs = TwoLogs()
     reconcile_cell(logs)
-    [lease] = logs.workers[0].submit_samples(1)
-    logs.cell.take_checks()
-    verdict = commands.Verdict(lease.sample_id, False, Outcome.SUSPECTED)
-    logs.cell.apply(report := commands.ReportVerdicts(1, [verdict]))
+    logs.workers[0].submit_samples(1)
+    [sample] = logs.cell.take_checks(peers=["other"]).rescores
+    verdict = commands.Verdict(sample.sample_id, False, Outcome.FAIL, evidence=sample)
+    logs.cell.apply(report := commands.ReportVerdicts(HOST, 1, [verdict]))
     for _ in range(reconciliation_count):
         reconcile_cell(logs)
     assert logs.cell.exchange.is_reply_withheld(report) == (reconciliation_count < 2)

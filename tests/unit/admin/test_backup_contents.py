@@ -64,21 +64,16 @@ def test_a_backup_ends_work_in_flight_and_keeps_what_the_checkpoint_does_not_cov
     harness.claim_samples(max_count=1)
     volunteer.commit(volunteer.take_lease())
     state = harness.state
-    credit, audit_ids = (
-        state.workers[volunteer.worker_id].consumed_count,
-        [*state.verification.audits],
-    )
+    credit = state.workers[volunteer.worker_id].consumed_count
+    audit_ids = [*state.verification.audits]
 
     reduce_to_backup(harness.exchange.state)
     begin_restored_run(harness.exchange.state, b"new run", epoch=1000)
 
     check_invariants(state)
     assert all(sample.state.is_terminal for sample in state.samples)
-    assert (state.sessions, [*state.verification.audits], len(state.blobs.retained)) == (
-        {},
-        audit_ids,
-        0,
-    )
+    assert (state.sessions, len(state.blobs.retained)) == ({}, 0)
+    assert [*state.verification.audits] == audit_ids
     assert state.workers[volunteer.worker_id].consumed_count == credit == 8
     assert harness.exchange.query(GetBatch(batch_id)).records == describe_samples(state, sealed)
     assert {sample.payload_digest for sample in sealed} <= set(state.blobs.pinned)

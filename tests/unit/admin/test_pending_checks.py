@@ -4,10 +4,9 @@ import pytest
 
 from rollex.admin import suspicions
 from rollex.exchange.cell.verification.audits import start_audit
-from rollex.exchange.cell.state import AuditKind
-from rollex.protocol.commands import DrainChecks, EndRun, Outcome, ReportVerdicts, Verdict
+from rollex.exchange.cell.verification.state import AuditKind
+from rollex.protocol.commands import DrainChecks, EndRun, Outcome
 from rollex.protocol.errors import RefusedError, UnavailableError
-from rollex.protocol.records import Trust
 from tests.support.exchange import Harness
 from tests.unit.exchange.test_lost_cell_data import CellsWithRemoteWorker, create_clients
 
@@ -41,8 +40,7 @@ class WaitingCells(CellsWithRemoteWorker):
 
     def report_remote_outcome(self, sample_id, outcome):
         [sample] = self.remote_harness.state.samples.find_all([sample_id])
-        verdict = Verdict(sample_id, False, outcome, evidence=sample)
-        self.remote_harness.apply(ReportVerdicts(1, [verdict]))
+        self.remote_harness.report_verdicts([sample], False, outcome)
 
 
 @pytest.fixture
@@ -51,21 +49,22 @@ def cells():
 
 
 @pytest.mark.parametrize("is_down_at_start", [False, True])
-async def test_mismatch_of_a_down_cell_is_awaited_and_then_costs_the_trust(
+async def test_mismatch_of_a_down_cell_is_awaited_and_then_ends_undecided(
     cells, caplog, is_down_at_start
 ):
     [lease] = cells.volunteer.submit_samples(1)
-    cells.report_remote_outcome(lease.sample_id, Outcome.SUSPECTED)
+    cells.remote_harness.take_checks(peers=["other"])
+    cells.report_remote_outcome(lease.sample_id, Outcome.FAIL)
     if is_down_at_start:
         cells.reconcile_cell()
     cells.is_remote_up = not is_down_at_start
     assert await cells.measure_wait(lambda: setattr(cells, "is_remote_up", False)) == 60
-    assert f"[{cells.volunteer.worker_id}]). Their workers" in caplog.text
+    assert f"[{cells.volunteer.worker_id}]). They end undecided" in caplog.text
     worker = cells.remote_harness.state.workers[cells.volunteer.worker_id]
-    assert worker.trust != Trust()
+    assert not worker.probation_remaining
     cells.apply(EndRun(bytes(16), None))
     cells.reconcile_cell()
-    assert worker.trust == Trust()
+    assert worker.probation_remaining
 
 
 async def test_down_cell_without_a_known_mismatch_is_not_awaited(cells):

@@ -8,7 +8,7 @@ from rollex.exchange.cell import accounts
 from rollex.protocol.commands import AddBan, Outcome, ReportVerdicts, Tick, Verdict
 from rollex.protocol.queries import GetLeaderboard
 from rollex.protocol.settings import VerificationSettings
-from tests.support.exchange import Harness, check_invariants
+from tests.support.exchange import HOST, Harness, check_invariants
 
 
 @pytest.mark.parametrize("is_verdict", [False, True])
@@ -24,7 +24,7 @@ def test_ban_leaves_its_accounts_audits_to_ticks_and_seals(is_verdict):
         forgery.sample_id, True, Outcome.FAIL, evidence=harness.state.samples[forgery.sample_id]
     )
     harness.apply(
-        ReportVerdicts(1, [verdict], 8) if is_verdict else AddBan(forgery.worker_id, "", 8)
+        ReportVerdicts(HOST, 1, [verdict], 8) if is_verdict else AddBan(forgery.worker_id, "", 8)
     )
     assert len(harness.verification.audits) == 8
     assert harness.seal_samples(claimed_ids).samples == []

@@ -12,7 +12,7 @@ from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.messages import WaitReason
 from rollex.protocol.queries import GetStatus, ListBanChanges
 from rollex.protocol.settings import VerificationSettings
-from tests.support.exchange import Harness, check_invariants
+from tests.support.exchange import HOST, Harness, check_invariants
 
 TICK_S = 0.1
 BATCH_SAMPLES = 256
@@ -261,7 +261,9 @@ def test_sample_that_was_slow_to_score_is_reexecuted(outcome):
     harness = Harness(verification=VerificationSettings(0, 1e-9, 0, probation_count=0))
     [lease] = harness.add_volunteer().submit_samples(1)
     harness.take_checks()
-    harness.apply(ReportVerdicts(1, [Verdict(lease.sample_id, False, outcome, needs_audit=True)]))
+    harness.apply(
+        ReportVerdicts(HOST, 1, [Verdict(lease.sample_id, False, outcome, needs_audit=True)])
+    )
     assert [sample.sample_id for sample in harness.take_checks().audits] == [lease.sample_id]
 
 

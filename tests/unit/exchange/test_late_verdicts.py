@@ -1,6 +1,7 @@
 """A mismatch is confirmed, and bans with evidence, whatever has ended its sample meanwhile."""
 
 import pytest
+from msgspec.structs import replace
 
 from rollex.exchange.backups import begin_restored_run, reduce_to_backup
 from rollex.protocol.commands import AddBan, EndRun, Outcome, RemoveBan, ReportVerdicts
@@ -9,11 +10,8 @@ from rollex.protocol.records import BanCause, Trust
 from rollex.protocol.samples import SampleState
 from rollex.protocol.settings import VerificationSettings
 from tests.support.exchange import Harness, check_invariants
+from tests.support.voters import FIRST, SECOND, THIRD, Scenario, get_verifier_id
 from tests.unit.exchange.test_audit_retention import publish_snapshots
-from tests.unit.exchange.test_faulty_verifiers import FAULTY, HEALTHY, Scenario
-
-# The first verifier to report a mismatch, and the one that confirms it.
-FIRST, SECOND = FAULTY, HEALTHY
 
 
 @pytest.fixture(params=[False, True], ids=["rescore", "audit"])
@@ -47,21 +45,23 @@ def check_ban_has_evidence(scenario):
 @pytest.mark.parametrize("event", ["expiry", "ban", "lifted ban"])
 def test_mismatch_is_confirmed_after_its_sample_has_ended(scenario, event, is_reported_first):
     if is_reported_first:
-        scenario.report_outcome(FIRST, Outcome.SUSPECTED)
+        scenario.cast_vote(FIRST, Outcome.FAIL)
     end_sample(scenario, event)
     if not is_reported_first:
-        scenario.report_outcome(FIRST, Outcome.SUSPECTED)
-    assert scenario.take_samples(SECOND) and scenario.is_confirmation
-    scenario.report_outcome(SECOND, Outcome.FAIL)
+        scenario.cast_vote(FIRST, Outcome.FAIL)
+    checks = scenario.poll_checks(SECOND, 1, 1)
+    assert checks.audits if scenario.is_audit else checks.suspected_rescore_ids
+    scenario.cast_vote(SECOND, Outcome.FAIL)
     check_ban_has_evidence(scenario)
 
 
+@pytest.mark.parametrize("is_audit", [False, True])
 @pytest.mark.parametrize("event", ["expiry", "lifted ban"])
-def test_late_failure_on_the_only_verifier_has_its_payload(scenario, event):
-    scenario.advance_time_while_online(3600)
-    scenario.take_checks(0, 0, FIRST)
+def test_late_failure_on_the_only_verifier_has_its_payload(is_audit, event):
+    scenario = Scenario(is_audit, "a")
+    scenario.advance_while_polling(600)
     end_sample(scenario, event)
-    scenario.report_outcome(FIRST, Outcome.FAIL)
+    scenario.cast_vote(FIRST, Outcome.FAIL)
     check_ban_has_evidence(scenario)
 
 
@@ -69,14 +69,14 @@ def test_late_failure_on_the_only_verifier_has_its_payload(scenario, event):
 def test_overclaim_that_is_reported_after_a_timeout_and_the_expiry_has_its_payload(
     is_expired_first,
 ):
-    scenario = Scenario(is_audit=False)
+    scenario = Scenario(False, "a")
     if is_expired_first:
         scenario.publish(20)
         scenario.advance_time()
     scenario.advance_time(6)
     scenario.publish(20)
     scenario.advance_time()
-    scenario.report_outcome(FIRST, Outcome.FAIL)
+    scenario.cast_vote(FIRST, Outcome.FAIL)
     check_ban_has_evidence(scenario)
 
 
@@ -89,36 +89,31 @@ def test_rescore_that_an_outage_has_retained_ends_at_no_cost(is_run_ended):
     if is_run_ended:
         scenario.apply(EndRun(bytes(16), None))
     else:
-        assert scenario.take_samples(SECOND)
-        scenario.report_outcome(SECOND, Outcome.PASS)
+        scenario.take_and_vote(SECOND, Outcome.PASS)
     assert scenario.sample.payload_digest not in scenario.state.blobs.pinned
     assert scenario.worker.trust == scenario.trust
 
 
 @pytest.mark.parametrize("outcome", [Outcome.PASS, Outcome.ERROR, None])
-def test_payload_of_an_ended_check_is_released_after_its_verifier(scenario, outcome):
-    scenario.advance_time_while_online(3600)
-    scenario.take_checks(0, 0, FIRST)
+def test_payload_of_an_ended_rescore_is_released_after_its_verifier(outcome):
+    scenario = Scenario(is_audit=False, claim=None)
     end_sample(scenario, "expiry")
     if outcome is not None:
-        scenario.report_outcome(FIRST, outcome)
+        scenario.cast_vote(FIRST, outcome)
     scenario.advance_while_polling(6, [SECOND])
-    scenario.publish()
-    if outcome is None and not scenario.is_audit:
+    if outcome is None:
         # FIRST may only be paused, so its rescore stays until it has a result.
-        assert scenario.take_samples(SECOND)
-        scenario.report_outcome(SECOND, Outcome.PASS)
+        scenario.take_and_vote(SECOND, Outcome.PASS)
     assert not scenario.take_samples(SECOND)
     assert scenario.sample.payload_digest not in scenario.state.blobs.pinned
-    check_invariants(scenario.state)
 
 
-def crash_verifiers(scenario, count):
-    """Return how many of `count` verifiers take the rescore. Each then times out."""
+def crash_verifiers(scenario, count, host=FIRST):
+    """Return how many of `count` new processes take the check. Each then times out."""
     taken_count = 0
-    for verifier_id in range(10, 10 + count):
+    for _ in range(count):
         scenario.advance_time(6)
-        taken_count += bool(scenario.take_samples(verifier_id))
+        taken_count += bool(scenario.take_samples(f"{host}{next(scenario.identifiers)}"))
     scenario.advance_time(6)
     return taken_count
 
@@ -137,40 +132,48 @@ def test_rescore_at_which_every_verifier_exits_ends_after_its_sample(event, earl
     check_invariants(scenario.state)
 
 
-def test_rescore_at_which_every_verifier_exits_ends_without_a_ban():
-    assert crash_verifiers(Scenario(is_audit=False), 50) < 50
+def test_check_at_which_every_verifier_exits_ends_without_a_ban(scenario):
+    assert crash_verifiers(scenario, 50) == 4
+    assert scenario.sample_state is SampleState.REJECTED and not scenario.state.bans
 
 
+def test_host_in_a_restart_loop_leaves_its_checks_to_another(scenario):
+    scenario.advance_while_polling(6, [SECOND])
+    assert not scenario.take_samples("a1")
+    scenario.take_and_vote(SECOND, Outcome.PASS)
+
+
+@pytest.mark.parametrize("is_audit", [False, True])
 @pytest.mark.parametrize("fatal_indexes", [[0], [199], [3, 70, 71]])
-def test_only_the_rescores_that_end_verifiers_are_rejected_and_audited(fatal_indexes):
-    harness = Harness(
-        verification=VerificationSettings(0, 1, probation_count=0), max_batch_samples=1000
-    )
+def test_only_the_checks_that_end_verifiers_are_undecided(fatal_indexes, is_audit):
+    verification = VerificationSettings(is_audit * 1.0, 1, 0, probation_count=0)
+    harness = Harness(verification=verification, max_batch_samples=1000)
     leases = [lease for _ in range(8) for lease in harness.add_volunteer().submit_samples(25)]
     fatal_ids = {leases[index].sample_id for index in fatal_indexes}
+    counts = (0, 2048) if is_audit else (2048, 0)
     for verifier_id in range(5 * len(fatal_ids) + 1):
-        while rescores := harness.take_checks(2048, 0, verifier_id).rescores:
-            if not fatal_ids & {sample.sample_id for sample in rescores}:
-                harness.report_verdicts(rescores, False, verifier_id=verifier_id)
+        while (
+            samples := (checks := harness.take_checks(*counts, verifier_id)).audits
+            or checks.rescores
+        ):
+            if not fatal_ids & {sample.sample_id for sample in samples}:
+                harness.report_verdicts(samples, is_audit, verifier_id=verifier_id)
         harness.advance_time(6)
         check_invariants(harness.state)
     samples = harness.state.samples.find_all([lease.sample_id for lease in leases])
     assert {s.sample_id for s in samples if s.state is SampleState.REJECTED} == fatal_ids
-    assert {s.sample_id for s in samples if s.reward is None} == fatal_ids
-    assert set(harness.verification.audits) == fatal_ids
-    assert not harness.state.rescore_exits
+    assert not harness.verification.get_checks(is_audit)
+    assert is_audit or set(harness.verification.audits) == fatal_ids
 
 
-def test_exits_for_failed_controls_reject_no_sample():
-    scenario = Scenario(is_audit=False)
-    for verifier_id in range(10, 20):
+def test_announced_exits_reject_no_sample(scenario):
+    for name in (f"a{index}" for index in range(10)):
         scenario.advance_time(6)
-        assert scenario.take_samples(verifier_id)
-        scenario.apply(ReportVerdicts(verifier_id, [], failed_control_score=0.0))
+        assert scenario.take_samples(name)
+        scenario.apply(ReportVerdicts(FIRST, get_verifier_id(name), [], is_exiting=True))
 
 
-def test_repeated_timeouts_of_one_verifier_process_reject_no_sample():
-    scenario = Scenario(is_audit=False)
+def test_repeated_timeouts_of_one_verifier_process_reject_no_sample(scenario):
     for _ in range(10):
         scenario.advance_time(6)
         assert scenario.take_samples(FIRST)
@@ -181,60 +184,57 @@ def test_overclaim_has_its_payload_after_both_holders_time_out_together(interval
     scenario = Scenario(is_audit=False)
     scenario.advance_while_polling(4)
     assert scenario.take_samples(SECOND)
+    scenario.publish(20)
     scenario.advance_while_polling(interval_s, [SECOND])
     scenario.advance_while_polling(6, [])
-    scenario.publish(20)
-    scenario.advance_time()
-    scenario.report_outcome(FIRST, Outcome.SUSPECTED)
-    assert scenario.verification.suspicions
-    scenario.report_outcome(SECOND, Outcome.FAIL)
+    for host in (FIRST, SECOND):
+        scenario.cast_vote(host, Outcome.FAIL)
     check_ban_has_evidence(scenario)
 
 
-def test_second_suspicion_of_a_rescore_is_recorded_after_its_page_is_archived():
+def test_second_vote_on_a_rescore_bans_after_its_page_is_archived():
     scenario = Scenario(is_audit=False)
-    scenario.report_outcome(FIRST, Outcome.SUSPECTED)
-    other = scenario.add_volunteer()
+    scenario.cast_vote(FIRST, Outcome.FAIL)
     while scenario.state.last_sample_id < SAMPLES_PER_ARCHIVE_PAGE:
-        other.request_grant(64)
+        scenario.add_volunteer().request_grant(64)
         scenario.publish(10)
         scenario.advance_while_polling(1)
-        other = scenario.add_volunteer()
     scenario.archive_pages()
-    assert scenario.state.samples.get(scenario.lease.sample_id) is None
+    assert scenario.state.samples.get(scenario.sample.sample_id) is None
 
-    scenario.report_outcome(SECOND, Outcome.SUSPECTED)
-    assert scenario.verification.suspicions
-
-
-def test_suspected_check_stays_while_its_only_verifier_may_not_confirm_it(scenario):
-    scenario.report_outcome(FIRST, Outcome.SUSPECTED)
-    scenario.take_samples(SECOND)
-    scenario.report_outcome(SECOND, Outcome.PASS)
-    scenario.volunteer.submit_samples(1)
-    scenario.advance_while_polling(6, [FIRST])
-    [scenario.sample] = scenario.take_samples(FIRST)
-    scenario.report_outcome(FIRST, Outcome.SUSPECTED)
-    scenario.advance_while_polling(601, [FIRST])
-    scenario.publish(20)
-    scenario.advance_while_polling(10, [FIRST])
-    assert scenario.take_samples(FIRST) and scenario.is_confirmation
+    scenario.take_and_vote(SECOND, Outcome.FAIL)
+    check_ban_has_evidence(scenario)
 
 
+def test_vote_after_a_lift_neither_holds_nor_bans_the_worker():
+    scenario = Scenario(False, "abc")
+    for host in (FIRST, SECOND):
+        scenario.cast_vote(host, Outcome.FAIL)
+    scenario.apply(RemoveBan(0))
+    scenario.cast_vote(THIRD, Outcome.FAIL)
+    assert scenario.worker.ban_index is None and not scenario.verification.suspicions
+
+
+@pytest.mark.parametrize("is_audit", [False, True])
 @pytest.mark.parametrize("is_backup", [False, True])
-def test_end_of_work_does_not_forgive_a_suspected_check(scenario, is_backup):
-    scenario.report_outcome(FIRST, Outcome.SUSPECTED)
+def test_end_of_work_does_not_forgive_a_suspected_check(is_audit, is_backup):
+    scenario = Scenario(is_audit)
+    scenario.state.settings = replace(scenario.settings, verification=VerificationSettings())
+    scenario.cast_vote(FIRST, Outcome.FAIL)
     if is_backup:
         reduce_to_backup(scenario.exchange.state, deleted_digests={*scenario.state.blobs.pinned})
-        assert not (scenario.verification.audits or scenario.state.suspected_rescores)
     else:
         scenario.apply(EndRun(bytes(16), None))
-    assert scenario.worker.trust == Trust()
+    assert not (scenario.verification.audits or scenario.verification.rescores)
+    assert scenario.worker.trust == Trust() != scenario.trust
+    assert scenario.verification.undecided_checks[0].suspected_count == 1
 
 
-@pytest.mark.parametrize("is_forged", [False, True])
-def test_restored_run_decides_a_suspected_check(scenario, is_forged):
-    scenario.report_outcome(FIRST, Outcome.SUSPECTED)
+@pytest.mark.parametrize("is_audit", [False, True])
+@pytest.mark.parametrize("outcome", [Outcome.PASS, Outcome.FAIL])
+def test_restored_run_decides_a_suspected_check(is_audit, outcome):
+    scenario = Scenario(is_audit, "abc")
+    scenario.cast_vote(FIRST, Outcome.FAIL)
     publish_snapshots(scenario, 20)
     run_id = scenario.state.run_id
     reduce_to_backup(scenario.exchange.state)
@@ -246,14 +246,13 @@ def test_restored_run_decides_a_suspected_check(scenario, is_forged):
     scenario.advance_time(6)
     scenario.publish(2)
 
-    assert scenario.take_samples(FIRST) and not scenario.take_samples(SECOND)
-    scenario.report_outcome(FIRST, Outcome.SUSPECTED if is_forged else Outcome.PASS)
-    if not is_forged:
+    assert not scenario.take_samples(FIRST)
+    scenario.take_and_vote(SECOND, outcome)
+    if outcome is Outcome.PASS:
+        scenario.take_and_vote(THIRD, outcome)
         assert not scenario.verification.suspicions and scenario.worker.trust == scenario.trust
         return
-    assert scenario.take_samples(SECOND) and scenario.is_confirmation
-    scenario.report_outcome(SECOND, Outcome.FAIL)
     [ban] = scenario.state.bans
     assert ban.evidence.earlier_run_id == run_id
-    assert ban.evidence.route or not scenario.is_audit
+    assert ban.evidence.route or not is_audit
     check_ban_has_evidence(scenario)

@@ -40,9 +40,9 @@ def test_samples_of_a_suspected_worker_do_not_fill_the_task_limit():
     suspected, other = harness.add_volunteer(), harness.add_volunteer()
     for lease in suspected.request_grant(64).leases:
         suspected.submit(lease)
-    first, *later = harness.take_checks().rescores
+    first, *later = harness.take_checks(peers=["other"]).rescores
     harness.report_verdicts(later, False)
-    harness.report_verdicts([first], False, Outcome.SUSPECTED)
+    harness.report_verdicts([first], False, Outcome.FAIL)
     assert not other.request_grant(1).leases
 
     for _ in range(40):

@@ -251,3 +251,28 @@ def test_fixtures_cover_every_released_format():
 def test_malformed_snapshot_is_refused(format_version):
     with pytest.raises(CorruptDataError, match="snapshot"):
         Exchange.decode_snapshot(msgpack.encode((format_version, {"cell": {"workers": 1}})))
+
+
+def test_pending_checks_and_suspicions_continue_and_need_two_hosts():
+    suspected_count = 0
+    for snapshot in itertools.chain(*CLUSTERS):
+        old = decode_as_format_5(*split_snapshot(snapshot)).cell
+        cell = MigratedCell(snapshot, itertools.count(10**6))
+        assert [*cell.verification.audits] == [*old.audits]
+        assert {*old.rescore_queue, *old.suspected_rescores} <= {*cell.verification.rescores}
+        assert cell.verification.suspicions.keys() == old.suspicions.keys()
+        ban_count = len(cell.state.bans)
+
+        checks = cell.take_checks(peers=["other"])
+        for is_audit, samples in enumerate((checks.rescores, checks.audits)):
+            cell.report_verdicts(samples, bool(is_audit))
+        assert cell.verification.suspicions.keys() == old.suspicions.keys()
+        held = [s for s in list_acknowledged_samples(old) if s.worker_id in old.suspicions]
+        assert all(cell.get_sample_state(sample) == sample.state for sample in held)
+        checks = cell.take_checks(verifier_id=2, host="other")
+        for is_audit, samples in enumerate((checks.rescores, checks.audits)):
+            cell.report_verdicts(samples, bool(is_audit), verifier_id=2, host="other")
+        assert not cell.verification.suspicions and len(cell.state.bans) == ban_count
+        check_invariants(cell.state)
+        suspected_count += len(old.suspicions)
+    assert suspected_count

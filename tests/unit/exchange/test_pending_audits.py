@@ -5,13 +5,12 @@ from msgspec.structs import replace
 
 from rollex.exchange.backups import begin_restored_run, reduce_to_backup
 from rollex.exchange.cell.verification.audits import start_audit
-from rollex.exchange.cell.state import AuditKind
+from rollex.exchange.cell.verification.state import AuditKind
 from rollex.protocol import commands
-from rollex.protocol.queries import GetCellUpdate
+from rollex.protocol.queries import GetCellUpdate, ListUndecidedChecks
 from rollex.protocol.samples import SampleState
 from rollex.protocol.settings import VerificationSettings
 from tests.support.exchange import Harness, check_invariants
-from tests.support.known_issues import mark_known_issue
 from tests.unit.exchange.test_cells import TwoCells
 from tests.unit.exchange.test_lost_cell_data import CellsWithRemoteWorker
 from tests.unit.exchange.test_verification import CHECKERS_ONLY, get_ids, start_volunteer_check
@@ -25,10 +24,6 @@ def withhold_sample(harness, account="open"):
     harness.seal_samples(harness.claim_samples()[0], [lease.sample_id])
     assert list(harness.verification.audits) == [lease.sample_id]
     return volunteer
-
-
-def back_up_without_payloads(harness):
-    reduce_to_backup(harness.exchange.state, deleted_digests={*harness.state.blobs.pinned})
 
 
 @pytest.mark.parametrize("is_assigned", [False, True])
@@ -64,39 +59,6 @@ def test_backup_during_a_drain_acknowledges_samples():
     assert harness.add_volunteer().submit_samples(1)
 
 
-def test_audit_that_a_backup_ends_is_replaced_by_one_of_the_next_sample():
-    harness = Harness(verification=VerificationSettings(0, 0))
-    harness.import_account("veteran", 1, 10**9)
-    volunteer = withhold_sample(harness, "veteran")
-    back_up_without_payloads(harness)
-    worker = harness.state.workers[volunteer.worker_id]
-    assert (worker.probation_remaining, worker.trust.reputation) == (1, 10**9)
-
-    [first] = harness.add_volunteer(worker.name, "veteran").submit_samples(1)
-    audits = harness.take_checks().audits
-    assert get_ids(audits) == [first.sample_id]
-    harness.report_verdicts(audits, True)
-    assert (worker.probation_remaining, worker.trust.owed_audit_count) == (0, 0)
-
-
-def test_worker_cannot_predict_all_audits_that_replace_a_lost_one():
-    audited_indexes = set()
-    for secret in "abcd":
-        harness = Harness(secret, verification=VerificationSettings(0, 0))
-        harness.import_account("veteran", 1, 10**9)
-        name = withhold_sample(harness, "veteran").name
-        back_up_without_payloads(harness)
-        volunteer, indexes = harness.add_volunteer(name, "veteran"), []
-        for index in range(400):
-            volunteer.submit_samples(1)
-            indexes += [index] * len(harness.verification.audits)
-            harness.verify_all()
-            harness.consume()
-        assert indexes[-1] < 350
-        audited_indexes.add(tuple(indexes))
-    assert len(audited_indexes) == 4
-
-
 @pytest.mark.parametrize("is_backup", [False, True])
 @pytest.mark.parametrize(("reputation", "expected_reputation"), [(228, 0), (1000, 772)])
 def test_drawn_audit_that_never_runs_costs_the_credit_at_stake(
@@ -108,37 +70,28 @@ def test_drawn_audit_that_never_runs_costs_the_credit_at_stake(
     assert len(harness.verification.audits) > 1
     honest_count = min(harness.verification.audits) - 1
     if is_backup:
-        back_up_without_payloads(harness)
+        reduce_to_backup(harness.exchange.state, deleted_digests={*harness.state.blobs.pinned})
     else:
         harness.apply(commands.EndRun(bytes(16), None))
     trust = harness.state.workers[0].trust
     assert trust.reputation + trust.sample_count == expected_reputation + honest_count
 
 
-@mark_known_issue("the end of a run deletes the payloads and weights of pending audits")
-def test_audit_outlives_the_end_of_its_run():
-    harness = Harness()
-    withhold_sample(harness)
-    harness.apply(commands.EndRun(bytes(16), None))
-    assert harness.verification.audits
-
-
-@mark_known_issue("cell 0 has deleted the run's weights and problems when the cell returns")
-@pytest.mark.parametrize("is_mismatch", [False, True])
-def test_check_of_a_cell_that_misses_the_end_of_its_run_outlives_it(is_mismatch):
+@pytest.mark.parametrize("is_suspected", [False, True])
+def test_check_of_a_cell_that_misses_the_end_of_its_run_ends_undecided(is_suspected):
     cells = CellsWithRemoteWorker()
-    [lease] = cells.volunteer.submit_samples(1)
-    sample = cells.remote_harness.state.samples[lease.sample_id]
-    if is_mismatch:
-        cells.remote_harness.report_verdicts([sample], False, commands.Outcome.SUSPECTED)
+    remote = cells.remote_harness
+    cells.volunteer.submit_samples(1)
+    [sample] = remote.take_checks(peers=["other"]).rescores
+    if is_suspected:
+        remote.report_verdicts([sample], False, commands.Outcome.FAIL)
     else:
-        start_audit(cells.remote_harness.state, sample, AuditKind.FLOOR)
+        start_audit(remote.state, remote.state.samples[sample.sample_id], AuditKind.FLOOR)
     cells.apply(commands.EndRun(bytes(16), None))
     cells.reconcile_cell()
-    assert (
-        cells.remote_harness.state.verification.audits
-        or cells.remote_harness.state.verification.suspicions
-    )
+    [record] = cells.remote.query(ListUndecidedChecks(worker_id=sample.worker_id))
+    assert (record.count, record.suspected_count) == (1, is_suspected)
+    assert remote.state.workers[sample.worker_id].probation_remaining == 1
 
 
 def test_move_waits_for_the_audit_of_an_expired_sample():
@@ -159,7 +112,7 @@ def test_move_waits_for_the_audit_of_an_expired_sample():
 
 
 @pytest.mark.parametrize("is_outage", [False, True])
-def test_audit_that_expires_in_an_outage_of_its_cell_keeps_the_trust(is_outage):
+def test_audit_outlives_an_outage_of_its_cell_and_keeps_the_trust(is_outage):
     cells = TwoCells()
     root_exchange = cells.exchange
     cells.import_account("lab", 1)
@@ -169,11 +122,8 @@ def test_audit_that_expires_in_an_outage_of_its_cell_keeps_the_trust(is_outage):
     cells.exchange = cells.remote
     for node_index in range(3):
         cells.apply(commands.RegisterStore(node_index, 1))
-    # Without an online verifier, the audit would stay.
-    cells.take_checks()
     [lease] = cells.add_volunteer("machine", "lab").submit_samples(1)
-    verdict = commands.Verdict(lease.sample_id, False, commands.Outcome.PASS)
-    cells.apply(commands.ReportVerdicts(1, [verdict]))
+    cells.rescore_all()
     request = cells.create_seal_request(cells.claim_samples()[0])
     request.withheld_sample_ids.append(lease.sample_id)
     cells.apply(commands.PrepareBatch(request))
@@ -184,8 +134,8 @@ def test_audit_that_expires_in_an_outage_of_its_cell_keeps_the_trust(is_outage):
         cells.publish(20 if is_outage else 1)
         cells.remote.apply(commands.FollowRoot(root_exchange.query(GetCellUpdate(1))), 0)
     [worker] = cells.remote.state.cell.workers.values()
-    assert not cells.remote.state.cell.verification.audits
-    assert (worker.trust.reputation, worker.probation_remaining) == (1000 * is_outage, 1)
+    assert cells.remote.state.cell.verification.audits
+    assert (worker.trust.reputation, worker.probation_remaining) == (1000, 0)
 
 
 def test_volunteer_check_that_is_held_stops_blocking_without_a_new_version():

@@ -2,7 +2,7 @@ from statistics import correlation
 
 from rollex.protocol.commands import Outcome, ReportVerdicts, Verdict
 from rollex.protocol.settings import VerificationSettings
-from tests.support.exchange import Harness
+from tests.support.exchange import HOST, Harness
 
 
 def test_longer_problems_go_to_faster_machines():
@@ -65,5 +65,5 @@ def test_long_sample_near_its_expiry_is_held_for_spare_audits():
     for lease in (old, fresh):
         volunteer.submit(lease)
     verdicts = [Verdict(s.sample_id, False, Outcome.PASS) for s in harness.take_checks().rescores]
-    harness.exchange.apply(ReportVerdicts(1, verdicts), harness.time_ms)
+    harness.exchange.apply(ReportVerdicts(HOST, 1, verdicts), harness.time_ms)
     assert [*harness.verification.hold_deadlines] == [old.sample_id, fresh.sample_id]

@@ -107,7 +107,7 @@ class RandomHistory(Harness):
         self.checks += [(s, True, verifier_id) for s in checks.audits]
         for _ in range(min(len(self.checks), rng.randrange(6))):
             sample, is_audit, verifier_id = self.pick_recent(self.checks)
-            [outcome] = rng.choices(list(Outcome), [80, 1, 3, 12, 2])
+            [outcome] = rng.choices(list(Outcome), [80, 2, 3, 12])
             self.report_verdicts([sample], is_audit, outcome, rng.randrange(2), verifier_id)
 
     def act_as_learner(self):

@@ -6,7 +6,7 @@ from rollex.protocol.commands import AddBan, Outcome, RemoveBan, TakeChecks
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.samples import SampleState
 from rollex.protocol.settings import VerificationSettings
-from tests.support.exchange import Harness, check_invariants
+from tests.support.exchange import HOST, Harness, check_invariants
 
 FLOOR_ONLY = VerificationSettings(max_audit_rate=0.05, probation_count=0)
 PROBATION_ONLY = VerificationSettings(min_audit_rate=0, max_audit_rate=0, probation_count=3)
@@ -145,7 +145,7 @@ def test_doubtful_audit_drops_the_sample_and_draws_the_next_one():
 def test_verifiers_share_the_queue_and_take_over_from_a_silent_one():
     harness = Harness()
     harness.add_volunteer().submit_samples(4)
-    command = TakeChecks(7, 0, 1, rescore_count=3, audit_count=0)
+    command = TakeChecks(HOST, 7, 0, 1, rescore_count=3, audit_count=0)
     assert get_ids(harness.apply(command).rescores) == [1, 2, 3]
     assert get_ids(harness.apply(command).rescores) == [1, 2, 3]
     harness.rescore_all()
@@ -155,7 +155,7 @@ def test_verifiers_share_the_queue_and_take_over_from_a_silent_one():
 
 def test_delayed_duplicate_from_a_timed_out_verifier_assigns_nothing():
     harness = Harness()
-    command = TakeChecks(7, 0, 1, rescore_count=3, audit_count=0)
+    command = TakeChecks(HOST, 7, 0, 1, rescore_count=3, audit_count=0)
     harness.apply(command)
     harness.add_volunteer().submit_samples(1)
     harness.advance_time(6)
