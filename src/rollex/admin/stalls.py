@@ -1,5 +1,6 @@
 """Says in words why training has stopped."""
 
+from rollex.admin.voters import describe_blocked_checks
 from rollex.protocol.messages import WaitReason
 from rollex.protocol.queries import Status
 from rollex.protocol.records import WorkerError
@@ -8,10 +9,6 @@ from rollex.protocol.records import WorkerError
 _OVERDUE_FACTOR = 3
 _MIN_OVERDUE_MS = 10_000
 _LISTED_ERROR_COUNT = 3
-REQUEUED_UNDERCLAIMS_WARNING = (
-    "samples that score above their claims are queued again; repair the verifier that exited "
-    'with "this verifier is faulty"'
-)
 
 
 def explain_stall(status: Status) -> str | None:
@@ -47,7 +44,7 @@ def _find_cause(status: Status) -> str:
             "the ledger has reached run.retention.disk_limit_mb",
         ),
         (status.verifier_count == 0, "no verifier is online"),
-        (status.are_underclaims_requeued, REQUEUED_UNDERCLAIMS_WARNING),
+        (status.blocked_check_count > 0, describe_blocked_checks(status)),
         (
             is_backlogged or step.admission_block is WaitReason.VERIFIERS_BUSY,
             f"the verifiers are behind, with {counts['acknowledged']} samples to check",

@@ -10,6 +10,7 @@ from msgspec import Struct, structs
 from rollex.admin.cells import OTHER_RUN_PROBLEM
 from rollex.admin.reward_signal import explain_missing_signal
 from rollex.admin.stalls import explain_stall
+from rollex.admin.voters import describe_tolerance, list_voter_problems
 from rollex.cluster.clients import Clients
 from rollex.ledger.client.replica_protocol import NodeStatus
 from rollex.ledger.client.replicas import LedgerClient
@@ -121,6 +122,19 @@ class ClusterStatus(Struct):
             return None
         return explain_missing_signal(self._merge_supplying_cells())
 
+    @property
+    def fault_tolerance(self) -> str | None:
+        """Which faults of verifiers the cells mask. None until one has polled."""
+        runs = self.runs_by_cell.items()
+        return (
+            "; ".join(self._name_cell(i, describe_tolerance(r)) for i, r in runs if r.voters)
+            or None
+        )
+
+    def list_voter_problems(self) -> list[str]:
+        runs = self.runs_by_cell.items()
+        return [self._name_cell(i, text) for i, run in runs for text in list_voter_problems(run)]
+
     def find_cell_problems(self) -> dict[int, str]:
         """Return, by index, why a cell supplies no samples. Empty for a cluster of one cell."""
         if len(self.cells) == 1:
@@ -135,6 +149,8 @@ class ClusterStatus(Struct):
             "has_quorum": self.has_quorum,
             "stall_cause": self.stall_cause,
             "no_signal_cause": self.no_signal_cause,
+            "fault_tolerance": self.fault_tolerance,
+            "voter_problems": self.list_voter_problems(),
             **({} if (run := self.run) is None else structs.asdict(run) | shortfall),
             "nodes": self.nodes,
         }
@@ -152,6 +168,9 @@ class ClusterStatus(Struct):
         problems = self.find_cell_problems()
         cells = [self.cells[0], *(c for i, c in enumerate(self.cells) if i and i not in problems)]
         return merge_statuses([cell.run for cell in cells if cell.run is not None])
+
+    def _name_cell(self, index: int, text: str) -> str:
+        return text if len(self.cells) == 1 else f"cell {index}: {text}"
 
     def _find_cell_problem(self, index: int) -> str | None:
         cell, root = self.cells[index], self.cells[0].run

@@ -29,6 +29,7 @@ from rollex.cli import (
     status,
     task_changes,
     up,
+    voters,
     worker,
 )
 from rollex.cli.output import configure_stdout
@@ -56,6 +57,8 @@ _COMMANDS: dict[str, dict[str, Callable[..., None]]] = {
         "gateway": roles.run_gateway,
         "relay": relay.run_relay,
         "verifier": roles.run_verifier,
+        "verifier clear": voters.clear_voter,
+        "verifier retire": voters.retire_voter,
         "learner": roles.run_learner,
         "dashboard": roles.run_dashboard,
     },
@@ -106,6 +109,7 @@ _GROUP_DESCRIPTIONS = {
     "worker": "Volunteer this machine: rollex worker --invite CODE.",
     "identity": "Back up and restore this machine's key.",
     "ledger": "Run a ledger node, or repair one.",
+    "verifier": "Run a verifier, which rescores every sample and re-executes a secret selection.",
     "cell": "Add a cell: three ledger nodes with their own gateways and verifiers.",
     "host": "Provision machines.",
     "credentials": "Replace secrets, keys and certificates while the cluster runs.",

@@ -21,11 +21,7 @@ def run_ledger(
     assignments: SetOption = None,
 ) -> None:
     """Run a ledger node: a replica and its blob store, as two supervised processes."""
-    if context.invoked_subcommand is not None:
-        # Ignoring `--config` here would aim `recover` or `replace` at another cluster.
-        sources = map(context.get_parameter_source, context.params)
-        if any(source and source.name == "COMMANDLINE" for source in sources):
-            raise typer.BadParameter(f"flags must follow `ledger {context.invoked_subcommand}`")
+    if _has_subcommand(context):
         return
     config = load_command_config(config_path, assignments, {"ledger.node_index": index})
     index_flag = f"--index={config.get_node_index()}"
@@ -81,6 +77,7 @@ def run_gateway(
 
 
 def run_verifier(
+    context: typer.Context,
     config_path: ConfigOption = None,
     processes: Annotated[
         int | None, typer.Option(help="Checking processes. Default: verifier.process_count.")
@@ -88,6 +85,8 @@ def run_verifier(
     assignments: SetOption = None,
 ) -> None:
     """Run a verifier, which rescores every sample and re-executes a secret selection."""
+    if _has_subcommand(context):
+        return
     from rollex.cluster.roles import run_verifier_process
 
     flags = {"verifier.process_count": processes}
@@ -110,6 +109,18 @@ def run_dashboard(config_path: ConfigOption = None, assignments: SetOption = Non
     from rollex.dashboard.server import run_dashboard_process
 
     run_dashboard_process(load_command_config(config_path, assignments))
+
+
+def _has_subcommand(context: typer.Context) -> bool:
+    """Ignoring a `--config` before the subcommand would aim that at another cluster."""
+    if context.invoked_subcommand is None:
+        return False
+    sources = map(context.get_parameter_source, context.params)
+    if any(source and source.name == "COMMANDLINE" for source in sources):
+        raise typer.BadParameter(
+            f"flags must follow `{context.info_name} {context.invoked_subcommand}`"
+        )
+    return True
 
 
 def _supervise_role(

@@ -55,6 +55,7 @@ def show_status(config_path: ConfigOption = None, is_json: JsonOption = False) -
                 "quorum": status.has_quorum,
                 "training": _describe_training(status),
                 "weight shortfall": f"{status.weight_shortfall_mbit_s:,.0f} Mbit/s",
+                **_describe_voting(status),
                 **_describe_run(status.run),
                 "on disk": _describe_disk_use(status),
             }
@@ -71,8 +72,8 @@ def check_health(
     """Ask each process of a role whether it can do its job, and say why training has stopped.
 
     Exits with 1 if a process is unhealthy or, for the learner or no role, if training has stopped.
-    With no role, it also exits with 1 if the rewards carry no signal, or if one of several cells
-    supplies no samples.
+    With no role, it also exits with 1 if the rewards carry no signal, if one of several cells
+    supplies no samples, or if verifier hosts disagree or checks wait for one that is offline.
     """
     from rollex.admin.health import find_health_problem, list_admin_ports
     from rollex.admin.status import get_cluster_status
@@ -92,6 +93,9 @@ def check_health(
             problems["signal"] = status.no_signal_cause
             for index, problem in status.find_cell_problems().items():
                 fields[f"cell {index}"] = problems[f"cell {index}"] = problem
+            voting = _describe_voting(status)
+            fields |= {name: text for name, text in voting.items() if text}
+            problems["voters"] = voting["voter problems"]
     print_fields(fields)
     if any(problems.values()):
         raise typer.Exit(1)
@@ -149,19 +153,23 @@ def _summarize_cell(status: "Status | None") -> str:
 
 
 def _describe_training(status: "ClusterStatus") -> str:
-    from rollex.admin.stalls import REQUEUED_UNDERCLAIMS_WARNING
-
     if cause := status.stall_cause:
         return f"stopped: {cause}"
     if cause := status.no_signal_cause:
         return f"degraded: {cause}"
-    if any(run.are_underclaims_requeued for run in status.runs_by_cell.values()):
-        return f"degraded: {REQUEUED_UNDERCLAIMS_WARNING}"
     return "ok"
+
+
+def _describe_voting(status: "ClusterStatus") -> dict[str, str | None]:
+    return {
+        "fault tolerance": status.fault_tolerance,
+        "voter problems": "; ".join(status.list_voter_problems()) or None,
+    }
 
 
 def _describe_run(status: "Status | None") -> dict[str, object]:
     from rollex.admin.stalls import format_worker_errors
+    from rollex.admin.voters import describe_voters
 
     if status is None:
         return {}
@@ -177,6 +185,13 @@ def _describe_run(status: "Status | None") -> dict[str, object]:
         f"enrolled, {status.banned_worker_count} banned",
         "verifiers": f"{status.verifier_count} online; backlog of {status.rescore_backlog} "
         f"rescores and {status.audit_backlog} re-executions",
+        "voters": describe_voters(status),
+        "undecided checks": _format_counts(
+            {
+                "re-executions": totals.undecided_audit_count,
+                "rescores": totals.undecided_rescore_count,
+            }
+        ),
         "samples": _format_counts(status.sample_counts),
         "trained by length": _format_length_yields(totals),
         "scores": _format_counts(totals.score_status_counts),

@@ -7,6 +7,7 @@ import asyncio
 import logging
 from collections.abc import Awaitable, Callable
 from functools import partial
+from pathlib import Path
 from typing import TYPE_CHECKING
 
 from prometheus_client import REGISTRY
@@ -19,6 +20,7 @@ from rollex.cluster.config.credentials import (
     load_public_context,
     load_secret,
     load_security,
+    load_voter,
 )
 from rollex.cluster.config.schema import Config, is_loopback
 from rollex.cluster.garbage_collection import GarbageCollector, reduce_garbage_collection
@@ -41,6 +43,7 @@ from rollex.transport.addresses import format_address, parse_address
 if TYPE_CHECKING:
     from rollex.execution.interface import Runner
     from rollex.ledger.replica.server import ReplicaOptions
+    from rollex.verifier.service import VerifierOptions
 
 logger = logging.getLogger(__name__)
 
@@ -50,6 +53,8 @@ REPLICA_DIRECTORY_NAME = "replica"
 STORE_DIRECTORY_NAME = "store"
 # In a gateway: 190 for a plain session, and 270 with TLS and a connection for weights.
 HEAP_BLOCKS_PER_WORKER = 250
+# A standby verifier shares its host with a ledger node or the learner.
+_CORES_PER_STANDBY_SLOT = 4
 
 
 async def check_quorum(clients: CellClients) -> None:
@@ -222,9 +227,23 @@ def run_gateway_process(config: Config, process_index: int = 0) -> None:
     run_role(config, Role.GATEWAY, admin_port, serve, check_health, collector=collector)
 
 
+def build_verifier_options(config: Config, cache_directory: Path | None) -> "VerifierOptions":
+    from rollex.verifier.service import VerifierOptions
+
+    voter = load_voter(config)
+    return VerifierOptions(
+        cache_directory,
+        create_store_probe(config, Role.VERIFIER),
+        voter.host,
+        voter.required_hosts,
+        voter.is_standby,
+        config.verifier.tests_scoring_cases,
+    )
+
+
 def run_verifier_process(config: Config, create_runner: RunnerFactory | None = None) -> None:
     from rollex.execution.pool import PoolOptions, ProcessRunner
-    from rollex.verifier.service import VerifierOptions, run_verifier
+    from rollex.verifier.service import run_verifier
 
     directory = config.data_directory / "verifier"
     # Its own cell's stores have the payloads, and those of cell 0 the weights.
@@ -232,8 +251,9 @@ def run_verifier_process(config: Config, create_runner: RunnerFactory | None = N
         index: create_store_probe(config.select_cell(index), Role.VERIFIER)
         for index in {0, config.cell_index}
     }
-    options = VerifierOptions(directory / "weights", probes[config.cell_index])
-    pool_options = PoolOptions(slot_count=config.verifier.process_count or count_usable_cores())
+    options = build_verifier_options(config, directory / "weights")
+    core_count = count_usable_cores() // (_CORES_PER_STANDBY_SLOT if options.is_standby else 1)
+    pool_options = PoolOptions(slot_count=config.verifier.process_count or max(1, core_count))
 
     async def start_processes(run: RunDescription) -> "Runner":
         return await ProcessRunner.start(

@@ -6,6 +6,8 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from rollex.admin.status import ClusterStatus
+from rollex.admin.voters import count_usable_voters
+from rollex.protocol.queries import Status
 
 
 class ClusterCollector(Collector):
@@ -46,6 +48,7 @@ class ClusterCollector(Collector):
         yield _build_gauge("online_workers", "Workers with a session.", run.online_worker_count)
         yield _build_gauge("banned_workers", "Bans in force.", run.banned_worker_count)
         yield _build_gauge("verifiers", "Verifiers that take checks.", run.verifier_count)
+        yield from _collect_voting_metrics(status, run)
         yield _build_gauge("rescore_backlog", "Samples that await a rescore.", run.rescore_backlog)
         yield _build_gauge("audit_backlog", "Pending re-executions.", run.audit_backlog)
         yield _build_gauge("pinned_bytes", "Blobs that cannot be deleted.", run.pinned_bytes)
@@ -69,6 +72,37 @@ class ClusterCollector(Collector):
         yield _build_family(
             CounterMetricFamily, "slot_seconds", "Workers' slot time.", "kind", slot_seconds
         )
+
+
+def _collect_voting_metrics(status: ClusterStatus, run: Status) -> Iterator[Metric]:
+    yield _build_gauge(
+        "usable_voters",
+        "Verifier hosts that are online and not outvoted, in the cell that has the fewest.",
+        min(map(count_usable_voters, status.runs_by_cell.values())),
+    )
+    yield _build_gauge(
+        "blocked_checks", "Checks that no online host can vote on.", run.blocked_check_count
+    )
+    for name, description, values in (
+        ("voter_online", "1 while it polls.", [voter.is_online for voter in run.voters]),
+        ("voter_outvoted_checks", "Since it was cleared.", [v.outvoted_count for v in run.voters]),
+        (
+            "voter_unresolved_checks",
+            "Since it was cleared.",
+            [v.unresolved_count for v in run.voters],
+        ),
+    ):
+        family = GaugeMetricFamily(f"rollex_cluster_{name}", description, labels=["cell", "host"])
+        for voter, value in zip(run.voters, values, strict=True):
+            family.add_metric([str(voter.cell_index), voter.host], value)
+        yield family
+    counts = {
+        "audit": run.totals.undecided_audit_count,
+        "rescore": run.totals.undecided_rescore_count,
+    }
+    yield _build_family(
+        CounterMetricFamily, "undecided_checks", "Checks that ended undecided.", "check", counts
+    )
 
 
 def _build_gauge(name: str, description: str, value: float) -> Metric:

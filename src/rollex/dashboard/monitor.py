@@ -182,6 +182,8 @@ class Monitor:
             "stall_cause": self.status.stall_cause if self.status.nodes else None,
             "no_signal_cause": self.status.no_signal_cause,
             "cell_problems": self.status.find_cell_problems(),
+            "fault_tolerance": self.status.fault_tolerance,
+            "voter_problems": self.status.list_voter_problems(),
             "nodes": self.status.nodes,
             "data_age_s": time.monotonic() - self._refreshed_at_s,
             **self._sections,

@@ -1,32 +1,27 @@
-"""Tests of the verifier's own machine, whose faults would ban honest workers or reject samples."""
+"""Tests of the verifier's own machine. One that fails ends the process before its next vote."""
 
 import asyncio
+import math
 import time
-from contextlib import nullcontext
+from collections.abc import Awaitable, Callable, Hashable
 from functools import partial
 
-from msgspec.structs import replace
+from msgspec import msgpack
 
-from rollex.execution.interface import Runner, UseVersion
+from rollex.execution.interface import Failure, Job, Runner
 from rollex.plugins import PluginError
 from rollex.protocol.commands import Outcome, Verdict
 from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.limits import SCORE_TOLERANCE
 from rollex.protocol.manifests import Weights
-from rollex.protocol.payloads import decode_accepted_payload, encode_payload
-from rollex.protocol.run import Problem
+from rollex.protocol.records import Run
+from rollex.protocol.run import Problem, ScoringCase, get_release
 from rollex.protocol.samples import Sample
-from rollex.verifier.verdicts import (
-    MachineFaultError,
-    create_verdict,
-    reexecute_samples,
-    rescore_samples,
-)
+from rollex.verifier.verdicts import MachineFaultError, RunChecks, WrongResultError
 from rollex.weights.parallel import compute_weights_hash, run_by_size
 
-# Several, so that one payload whose scoring fails at random cannot stop the verifier.
+# Several, so that one payload that fails at random cannot stop the verifier.
 REFERENCE_PAYLOAD_COUNT = 4
-# Above any `mismatch_margin`, also once a low temperature has scaled it down.
-_FORGED_LOG_PROBABILITY_ERROR = 1e9
 # How long a scorer without a reference may report only errors.
 _INITIAL_ERROR_TIMEOUT_S = 10.0
 # A slower error may be the runner's timeout, which adapts to a slow scorer until a restart.
@@ -34,137 +29,172 @@ _MAX_FAST_ERROR_S = 1.0
 
 
 class SelfTest:
+    """Compares this machine's results with those that the learner stored.
+
+    `problems` grows in place, and `run` must follow it.
+    """
+
     def __init__(
-        self, runner: Runner, problems: list[Problem], expected_fingerprint: bytes
+        self, runner: Runner, problems: list[Problem], run: Run, *, tests_cases: bool = True
     ) -> None:
-        self.has_only_scoring_errors = False
-        self._errors_started_at: float | None = None
+        self.run = run
         self._runner = runner
         self._problems = problems
-        self._expected_fingerprint = expected_fingerprint
-        # The first payload that was scored for each of the first workers.
-        self._references: dict[int, tuple[Sample, bytes]] = {}
-        # Likewise for passed audits of samples that have one version.
-        self._audit_references: dict[int, tuple[Sample, bytes]] = {}
-        self._hash_lock = asyncio.Lock()
-        # The `Weights` object that was last found intact, and when that test began. A reference
-        # would keep an evicted version in memory.
-        self._intact_id: int | None = None
-        self._hashed_at = 0.0
+        self._tests_cases = tests_cases
+        self._lock = asyncio.Lock()
+        # By test: the subject that last passed it, and when that test began.
+        self._passes: dict[str, tuple[Hashable, float]] = {}
 
-    async def check_fingerprint(self) -> None:
-        fingerprint = await self._runner.compute_fingerprint()
-        if fingerprint != self._expected_fingerprint:
-            raise RefusedError(
-                Reason.SELF_TEST_FAILED,
-                f"this machine computes fingerprint {fingerprint.hex()}, not "
-                f"{self._expected_fingerprint.hex()}; as a verifier it would ban honest workers",
-            )
+    async def check_at_start(self) -> None:
+        """`WeightStore` checks the hash of each version that it loads or downloads."""
+        try:
+            await self._check_fingerprint()
+            await self._check_cases()
+        except WrongResultError as error:
+            raise RefusedError(Reason.SELF_TEST_FAILED, str(error)) from error
 
-    async def check_audits(
-        self,
-        weights: Weights,
-        samples: list[Sample],
-        payloads: list[bytes],
-        verdicts: list[Verdict],
-    ) -> None:
-        """Raise `MachineFaultError` unless `verdicts`, just computed on `weights`, are reliable."""
-        references = self._audit_references
-        for sample, payload, verdict in zip(samples, payloads, verdicts, strict=True):
-            is_reference = verdict.outcome is Outcome.PASS and not sample.segments
-            if is_reference and len(references) < REFERENCE_PAYLOAD_COUNT:
-                references.setdefault(sample.worker_id, (sample, payload))
-        if any(verdict.outcome is not Outcome.PASS for verdict in verdicts):
-            await self.check_policy(weights)
-        if not references or all(verdict.outcome is not Outcome.ERROR for verdict in verdicts):
-            return
-        # A reference may be of another version, so a mismatch also shows that the policy runs.
-        for sample, payload in list(references.values()):
-            [verdict] = await reexecute_samples(
-                self._runner, lambda _: nullcontext(weights), self._problems, [sample], [payload]
-            )
-            if verdict.outcome is not Outcome.ERROR:
-                return
-        raise MachineFaultError(f"the policy fails on payloads that it verified: {verdict.detail}")
-
-    async def check_refutation(
-        self, use_version: UseVersion, sample: Sample, payload: bytes, verdict: Verdict
-    ) -> Verdict:
-        """Return `verdict`, which contradicts a mismatch, or an error if a forgery gets it too."""
-        [control] = await reexecute_samples(
-            self._runner, use_version, self._problems, [sample], [_forge_first_token(payload)]
-        )
-        if control.outcome is not verdict.outcome:
-            return verdict
-        detail = f"this verifier is faulty: its outcome for a known forgery is {control.outcome}"
-        return replace(create_verdict(sample, True, Outcome.ERROR, detail), is_too_lenient=True)
+    async def check_scorer(self, max_age_s: float = 0.0) -> None:
+        """Raise `MachineFaultError` unless a test that began at most `max_age_s` ago passes."""
+        await self._run_test("fingerprint", None, self._check_fingerprint, max_age_s)
+        await self._run_test("cases", None, self._check_cases, max_age_s)
 
     async def check_policy(self, weights: Weights) -> None:
         """Raise `MachineFaultError` unless an audit that has just used `weights` is reliable."""
-        try:
-            # The runner gives this to the process that it used last, which ran the audit.
-            await self.check_fingerprint()
-            await self._check_hash(weights)
-        except (RefusedError, PluginError) as error:
-            raise MachineFaultError(f"the verifier's self-test failed: {error}") from error
+        await self._run_test("fingerprint", None, self._check_fingerprint)
+        # A reference to `weights` would keep an evicted version in memory.
+        await self._run_test("hash", id(weights), partial(_check_hash, weights))
 
-    async def check_scorer(
+    async def _run_test(
+        self,
+        name: str,
+        subject: Hashable,
+        test: Callable[[], Awaitable[None]],
+        max_age_s: float = 0.0,
+    ) -> None:
+        """Callers that wait together share one run of the test."""
+        min_started_at = time.monotonic() - max_age_s
+
+        def has_passed() -> bool:
+            passed_subject, started_at = self._passes.get(name, (None, -math.inf))
+            return passed_subject == subject and started_at > min_started_at
+
+        if has_passed():
+            return
+        async with self._lock:
+            if not has_passed():
+                started_at = time.monotonic()
+                try:
+                    await test()
+                except PluginError as error:
+                    raise MachineFaultError(f"the verifier's self-test failed: {error}") from error
+                self._passes[name] = subject, started_at
+
+    async def _check_fingerprint(self) -> None:
+        # The runner gives this to the process that it used last, which ran the check.
+        actual, expected = (
+            await self._runner.compute_fingerprint(),
+            self.run.description.fingerprint,
+        )
+        if actual != expected:
+            raise WrongResultError(
+                f"this machine computes fingerprint {actual.hex()}, not {expected.hex()}; "
+                "as a verifier it would vote against honest workers"
+            )
+
+    async def _check_cases(self) -> None:
+        if not (self._tests_cases and (pairs := self._list_cases())):
+            return
+        scores = await self._runner.score_cases(
+            [job for job, _ in pairs], [case.completion for _, case in pairs]
+        )
+        for (job, case), score in zip(pairs, scores, strict=True):
+            subject = (
+                f"the completion {case.completion!r} of the prompt {job.problem.prompt[:80]!r}"
+            )
+            if isinstance(score, Failure):
+                raise MachineFaultError(f"the scorer fails on {subject}: {score.detail}")
+            # A timeout shows only that this machine is busy.
+            if score.is_exact and not abs(score.value - case.score) <= SCORE_TOLERANCE:
+                raise WrongResultError(
+                    f"this machine scores {subject} {score.value}, but the learner stored "
+                    f"{case.score}; install the learner's versions of the environment and its "
+                    "libraries"
+                )
+
+    def _list_cases(self) -> list[tuple[Job, ScoringCase]]:
+        run = self.run
+        files = [(0, b"", run.scoring_cases)] + [
+            (indexes.start, msgpack.encode(each.added.environment), each.added.scoring_cases)
+            for each, indexes in zip(run.problem_sets, run.list_set_ranges(), strict=False)
+            if each.added is not None and indexes.stop <= len(self._problems)
+        ]
+        return [
+            (
+                Job(0, 0, self._problems[start + case.problem_index], 0, encoded_environment=spec),
+                case,
+            )
+            for start, spec, stored in files
+            if stored.release == get_release()
+            for case in stored.cases
+        ]
+
+
+class ErrorTest:
+    """Tells a payload on which a plug-in fails from a plug-in that fails on every payload."""
+
+    def __init__(self, plugin_name: str) -> None:
+        self.has_only_errors = False
+        self._plugin_name = plugin_name
+        self._errors_started_at: float | None = None
+        # The first payload that had a result, for each of the first workers.
+        self._references: dict[int, tuple[Sample, bytes]] = {}
+
+    async def check_errors(
         self,
         samples: list[Sample],
         payloads: list[bytes],
         verdicts: list[Verdict],
-        duration_s: float,
+        run_checks: RunChecks,
     ) -> None:
         """Raise `MachineFaultError` if `verdicts` has an error that every reference now has too."""
         references = self._references
-        for sample, payload, verdict in zip(samples, payloads, verdicts, strict=True):
-            is_scored = verdict.outcome in (Outcome.PASS, Outcome.FAIL) or verdict.is_underclaim
-            if is_scored and len(references) < REFERENCE_PAYLOAD_COUNT:
-                references.setdefault(sample.worker_id, (sample, payload))
-        self.has_only_scoring_errors = not references
-        if not (errors := [verdict for verdict in verdicts if verdict.outcome is Outcome.ERROR]):
-            return
-        if not references:
-            self._check_initial_error(errors[-1], duration_s)
+        if len(references) < REFERENCE_PAYLOAD_COUNT:
+            for sample, payload, verdict in zip(samples, payloads, verdicts, strict=True):
+                is_reference = verdict.outcome in (Outcome.PASS, Outcome.FAIL) and not (
+                    verdict.is_audit and sample.segments
+                )
+                if is_reference and len(references) < REFERENCE_PAYLOAD_COUNT:
+                    references.setdefault(sample.worker_id, (sample, payload))
+            self.has_only_errors = not references
+        error = next((verdict for verdict in verdicts if verdict.outcome is Outcome.ERROR), None)
+        if error is None or not references:
             return
         for sample, payload in list(references.values()):
-            [verdict] = await rescore_samples(self._runner, self._problems, [sample], [payload])
+            [verdict] = await run_checks([sample], [payload])
             if verdict.outcome is not Outcome.ERROR:
                 return
         raise MachineFaultError(
-            f"since sample {errors[0].sample_id}, the scorer fails on payloads that it scored: "
-            f"{verdict.detail}"
+            f"since sample {error.sample_id}, the {self._plugin_name} fails on payloads that it "
+            f"has checked before: {verdict.detail}"
         )
 
-    def _check_initial_error(self, error: Verdict, duration_s: float) -> None:
-        """The first payload may have broken the scorer until its process restarts."""
+    def check_initial_error(self, error: Verdict, duration_s: float) -> None:
+        """The first payload may have broken the plug-in until its process restarts."""
         if self._errors_started_at is None or duration_s > _MAX_FAST_ERROR_S:
             self._errors_started_at = time.monotonic()
         elif time.monotonic() - self._errors_started_at > _INITIAL_ERROR_TIMEOUT_S:
             raise MachineFaultError(
-                f"the scorer has failed on every payload for {_INITIAL_ERROR_TIMEOUT_S:g} s: "
-                f"{error.detail}"
+                f"the {self._plugin_name} has failed on every payload for "
+                f"{_INITIAL_ERROR_TIMEOUT_S:g} s: {error.detail}"
             )
 
-    async def _check_hash(self, weights: Weights) -> None:
-        called_at = time.monotonic()
-        async with self._hash_lock:
-            if self._intact_id == id(weights) and self._hashed_at > called_at:
-                return
-            started_at, buffer = time.monotonic(), weights.buffer
-            actual_hash = await run_by_size(len(buffer), partial(compute_weights_hash, buffer))
-            if actual_hash != weights.weights_hash:
-                raise MachineFaultError(
-                    f"the weights of version {weights.version} no longer match their hash"
-                )
-            self._intact_id, self._hashed_at = id(weights), started_at
 
-
-def _forge_first_token(payload: bytes) -> bytes:
-    decoded = decode_accepted_payload(payload)
-    token_ids = decoded.generation.token_ids.copy()
-    log_probabilities = decoded.generation.log_probabilities.copy()
-    token_ids[0] = abs(token_ids.item(0) - 1)
-    log_probabilities[0] -= _FORGED_LOG_PROBABILITY_ERROR
-    forged = replace(decoded.generation, token_ids=token_ids, log_probabilities=log_probabilities)
-    return encode_payload(replace(decoded, generation=forged))
+async def _check_hash(weights: Weights) -> None:
+    buffer = weights.buffer
+    if (
+        await run_by_size(len(buffer), partial(compute_weights_hash, buffer))
+        != weights.weights_hash
+    ):
+        raise WrongResultError(
+            f"the weights of version {weights.version} no longer match their hash"
+        )

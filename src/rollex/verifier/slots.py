@@ -48,7 +48,8 @@ class VerifierSlots:
 
     def reserve_for_scoring(
         self, samples: list[Sample]
-    ) -> contextlib.AbstractAsyncContextManager[None]:
+    ) -> contextlib.AbstractAsyncContextManager[asyncio.Timeout | None]:
+        """A batch gets the timeout of its scoring."""
         if len(samples) == 1:
             return self._reserve_for_worker(samples[0].worker_id)
         return self._reserve_for_batch()
@@ -62,13 +63,13 @@ class VerifierSlots:
             yield
 
     @contextlib.asynccontextmanager
-    async def _reserve_for_batch(self) -> AsyncIterator[None]:
+    async def _reserve_for_batch(self) -> AsyncIterator[asyncio.Timeout]:
         async with self.semaphore:
             if time.monotonic() < self._unbatched_until:
                 raise SplitBatchError
             try:
-                async with asyncio.timeout(BATCH_TIMEOUT_S):
-                    yield
+                async with asyncio.timeout(BATCH_TIMEOUT_S) as timeout:
+                    yield timeout
             except TimeoutError:
                 self._unbatched_until = time.monotonic() + _UNBATCHED_S
                 raise SplitBatchError from None

@@ -1,25 +1,21 @@
-"""Turns a runner's results into verdicts. The caller decides whether a FAIL is confirmed."""
+"""Turns a runner's results into votes."""
 
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Awaitable, Callable, Sequence
 
-from msgspec.structs import replace
-
-from rollex.environments.interface import Score, ScoreStatus
+from rollex.environments.interface import Score
 from rollex.execution.interface import Failure, Job, Runner, UseVersion
-from rollex.execution.process import FingerprintChangedError
 from rollex.policies.interface import Agreement, Comparison
-from rollex.protocol.commands import Outcome, Verdict
+from rollex.protocol.commands import Certainty, Outcome, Verdict
 from rollex.protocol.errors import RollexError
-from rollex.protocol.limits import MAX_ABSOLUTE_SCORE
+from rollex.protocol.limits import MAX_ABSOLUTE_SCORE, SCORE_TOLERANCE
 from rollex.protocol.payloads import decode_accepted_payload
 from rollex.protocol.run import Problem
 from rollex.protocol.samples import Sample
 from rollex.protocol.segments import Segment
 
-_SCORE_TOLERANCE = 1e-6
+RunChecks = Callable[[list[Sample], list[bytes]], Awaitable[list[Verdict]]]
+
 _MAX_DETAIL_LENGTH = 500
-_CONFIRMED_CLAIM_DETAIL = "a repeat gave the claimed score"
 _OUTCOMES = {
     Agreement.MATCH: Outcome.PASS,
     Agreement.DOUBTFUL: Outcome.DOUBTFUL,
@@ -31,46 +27,18 @@ class MachineFaultError(RollexError):
     """The verifier exits, so that others get its checks. A restart tests its cache again."""
 
 
+class WrongResultError(MachineFaultError):
+    """A self-test gave a wrong value. Unlike an error, no payload can have caused that."""
+
+
 async def rescore_samples(
     runner: Runner, problems: Sequence[Problem], samples: list[Sample], payloads: list[bytes]
 ) -> list[Verdict]:
-    jobs = _create_jobs(problems, samples)
-    scores = await runner.score_payloads(jobs, payloads)
-    verdicts = []
-    for sample, job, payload, score in zip(samples, jobs, payloads, scores, strict=True):
-        decoded = decode_accepted_payload(payload)
-        claimed = decoded.score if decoded.is_score_reproducible else None
-        if isinstance(score, Failure):
-            outcome = Outcome.DOUBTFUL if score.is_impossible else Outcome.ERROR
-            verdict = create_verdict(sample, False, outcome, score.detail)
-        elif not abs(score.value) <= MAX_ABSOLUTE_SCORE:
-            verdict = create_verdict(sample, False, Outcome.ERROR, f"the score is {score.value}")
-        else:
-            reward = float(score.value)
-            verdict = Verdict(sample.sample_id, False, Outcome.PASS, reward, score.status.value)
-            if (
-                claimed is not None
-                and runner.is_scoring_deterministic
-                and _contradicts_claim(claimed, score)
-            ):
-                [repeat] = await runner.score_payloads([job], [payload])
-                if isinstance(repeat, Score) and abs(claimed - repeat.value) <= _SCORE_TOLERANCE:
-                    detail = f"{_CONFIRMED_CLAIM_DETAIL} after the scorer gave {score}"
-                    verdict = create_verdict(sample, False, Outcome.ERROR, detail)
-                elif repeat != score:
-                    detail = f"the scorer gave {score}, and then {repeat}"
-                    verdict = create_verdict(sample, False, Outcome.ERROR, detail)
-                elif claimed > reward:
-                    detail = f"the claimed score is {claimed}; the true score is {score.value}"
-                    verdict = create_verdict(sample, False, Outcome.FAIL, detail)
-                    verdict.reward = reward
-                else:
-                    # This scorer may be too high, so the ledger asks another verifier.
-                    detail = f"the claimed score is {claimed}; this scorer gives {score.value}"
-                    verdict = create_verdict(sample, False, Outcome.DOUBTFUL, detail)
-                    verdict.reward, verdict.is_underclaim = reward, True
-        verdicts.append(verdict)
-    return verdicts
+    scores = await runner.score_payloads(_create_jobs(problems, samples), payloads)
+    return [
+        _create_score_verdict(sample, payload, score, runner.is_scoring_deterministic)
+        for sample, payload, score in zip(samples, payloads, scores, strict=True)
+    ]
 
 
 async def reexecute_samples(
@@ -121,34 +89,46 @@ def create_verdict(sample: Sample, is_audit: bool, outcome: Outcome, detail: str
     return Verdict(sample.sample_id, is_audit, outcome, 0.0, detail[:_MAX_DETAIL_LENGTH], evidence)
 
 
-def create_suspicion(failure: Verdict) -> Verdict:
-    return replace(failure, outcome=Outcome.SUSPECTED, evidence=None)
+async def repeat_checks(
+    samples: list[Sample],
+    payloads: list[bytes],
+    verdicts: list[Verdict],
+    indexes: list[int],
+    run_checks: RunChecks,
+) -> list[Verdict]:
+    """Return `verdicts`, with an error at each of `indexes` whose result does not repeat."""
+    if not indexes:
+        return verdicts
+    results = [*verdicts]
+    repeats = await run_checks([samples[i] for i in indexes], [payloads[i] for i in indexes])
+    for index, repeat in zip(indexes, repeats, strict=True):
+        first = verdicts[index]
+        if (first.outcome, first.reward) != (repeat.outcome, repeat.reward):
+            results_text = (f"{v.outcome} ({v.detail}, reward {v.reward})" for v in (first, repeat))
+            detail = f"the check gave {', and then '.join(results_text)}"
+            results[index] = create_verdict(samples[index], first.is_audit, Outcome.ERROR, detail)
+    return results
 
 
-def has_agreed_with_worker(verdict: Verdict) -> bool:
-    """Return whether any run of the check gave the worker's result."""
-    return verdict.outcome is Outcome.PASS or verdict.detail.startswith(_CONFIRMED_CLAIM_DETAIL)
-
-
-@contextmanager
-def suppress_check_errors() -> Iterator[None]:
-    """Suppress the errors of a check, except those that show a fault of this verifier."""
-    try:
-        yield
-    except MachineFaultError:
-        raise
-    except FingerprintChangedError as error:
-        raise MachineFaultError(f"the verifier's self-test failed: {error}") from error
-    except RollexError:
-        pass
-
-
-def _contradicts_claim(claimed: float, score: Score) -> bool:
-    return (
-        score.is_reproducible
-        and score.status is not ScoreStatus.TIMEOUT
-        and abs(claimed - score.value) > _SCORE_TOLERANCE
-    )
+def _create_score_verdict(
+    sample: Sample, payload: bytes, score: Score | Failure, is_deterministic: bool
+) -> Verdict:
+    if isinstance(score, Failure):
+        outcome = Outcome.DOUBTFUL if score.is_impossible else Outcome.ERROR
+        return create_verdict(sample, False, outcome, score.detail)
+    if not abs(score.value) <= MAX_ABSOLUTE_SCORE:
+        return create_verdict(sample, False, Outcome.ERROR, f"the score is {score.value}")
+    verdict = Verdict(sample.sample_id, False, Outcome.PASS, float(score.value), score.status.value)
+    if not score.has_true_value:
+        verdict.certainty = Certainty.SUBJECTIVE
+    elif not (is_deterministic and score.is_exact):
+        verdict.certainty = Certainty.VARIABLE
+    elif (claim := decode_accepted_payload(payload)).score is not None and (
+        claim.is_score_reproducible and claim.score - score.value > SCORE_TOLERANCE
+    ):
+        verdict.outcome, verdict.evidence = Outcome.FAIL, sample
+        verdict.detail = f"the claimed score is {claim.score}; the true score is {score.value}"
+    return verdict
 
 
 def _create_jobs(problems: Sequence[Problem], samples: list[Sample]) -> list[Job]:

@@ -1,6 +1,7 @@
 """The verifier's access to the versions that the latest manifest lists."""
 
 import asyncio
+import time
 from collections.abc import AsyncIterator, Coroutine
 from contextlib import asynccontextmanager, suppress
 from functools import partial
@@ -22,8 +23,12 @@ T = TypeVar("T")
 
 # Of the machine's memory, for copies of the model. Deltas move them to the versions in use.
 MAX_MEMORY_SHARE = 0.25
-# A read of any duration can overlap one publication.
-_STALLED_PUBLICATION_COUNT = 2
+# A read that lasts this long counts as stalled.
+STALL_TIMEOUT_S = 5.0
+
+
+class StalledReadError(RollexError):
+    pass
 
 
 class VerifierWeights:
@@ -37,7 +42,7 @@ class VerifierWeights:
         *,
         updates_in_place: bool = False,
     ) -> None:
-        self.is_download_stalled = False
+        self._interruptible_waits: set[asyncio.Timeout] = set()
         self._source = BlobSource(partial(blobs.get_blobs, is_bulk=True))
         self._manifest = view.manifest
         self._manifest_changed = asyncio.Condition()
@@ -83,6 +88,19 @@ class VerifierWeights:
         async with self._store.use_version(self._manifest, version) as weights:
             yield weights
 
+    @asynccontextmanager
+    async def interrupt_on_stall(self) -> AsyncIterator[None]:
+        """Raise `StalledReadError` if any read stalls: every other version then waits for it."""
+        try:
+            async with asyncio.timeout(None) as timeout:
+                self._interruptible_waits.add(timeout)
+                try:
+                    yield
+                finally:
+                    self._interruptible_waits.discard(timeout)
+        except TimeoutError:
+            raise StalledReadError(f"a read of weights has taken {STALL_TIMEOUT_S:g} s") from None
+
     async def fetch_index(self, index_digest: bytes) -> FileIndex:
         return await self._read_while_listed(index_digest, self._source.fetch_index(index_digest))
 
@@ -94,15 +112,15 @@ class VerifierWeights:
     async def _read_while_listed(self, index_digest: bytes, read: Coroutine[Any, Any, T]) -> T:
         """The stores delete a file once the manifest no longer lists it."""
         reading = asyncio.create_task(read)
-        stalled_version = self._manifest.version + _STALLED_PUBLICATION_COUNT
+        stalled_at = time.monotonic() + STALL_TIMEOUT_S
         try:
             while any(
                 artifact.file.index_digest == index_digest for artifact in self._manifest.artifacts
             ):
                 if (await asyncio.wait([reading], timeout=STALLED_READ_INTERVAL_S))[0]:
-                    result, self.is_download_stalled = reading.result(), False
-                    return result
-                self.is_download_stalled |= self._manifest.version >= stalled_version
+                    return reading.result()
+                while self._interruptible_waits and time.monotonic() >= stalled_at:
+                    self._interruptible_waits.pop().reschedule(0)
         finally:
             reading.cancel()
         raise RefusedError(Reason.NOT_FOUND, f"file {index_digest.hex()} is no longer kept")

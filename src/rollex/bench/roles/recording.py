@@ -30,8 +30,6 @@ _JUDGEMENTS = {
     Outcome.FAIL: Judgement.FAIL,
     Outcome.DOUBTFUL: Judgement.INCONCLUSIVE,
     Outcome.ERROR: Judgement.ERROR,
-    # It justifies neither a ban nor a rejection.
-    Outcome.SUSPECTED: Judgement.ERROR,
 }
 
 

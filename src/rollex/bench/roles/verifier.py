@@ -13,9 +13,9 @@ from rollex.bench.workload.adversaries import SLEEPING_PAYLOAD, SLEEPING_SCORE_S
 from rollex.bench.workload.sample_model import SAMPLING, SampleModel
 from rollex.bench.workload.schema import Workload
 from rollex.bench.workload.values import REFERENCE_TOKEN_COUNT
-from rollex.cluster.clients import Clients, create_store_probe
+from rollex.cluster.clients import Clients
 from rollex.cluster.config.schema import Config
-from rollex.cluster.roles import run_role
+from rollex.cluster.roles import build_verifier_options, run_role
 from rollex.environments.interface import Score, ScoreStatus
 from rollex.environments.synthetic import SyntheticEnvironment
 from rollex.execution.inline import InlineRunner
@@ -29,7 +29,7 @@ from rollex.protocol.queries import GetStatus
 from rollex.protocol.records import RunDescription
 from rollex.protocol.roles import Role
 from rollex.protocol.segments import Segment
-from rollex.verifier.service import VerifierOptions, run_verifier
+from rollex.verifier.service import run_verifier
 
 # For a workload that does not set `prompt_tokens`.
 _DEFAULT_PROMPT_TOKEN_COUNT = 200
@@ -122,7 +122,7 @@ def run_verifier_process(
             return runner
 
         blobs = clients.cells[config.cell_index].blobs
-        options = VerifierOptions(store_probe=create_store_probe(config, Role.VERIFIER))
+        options = build_verifier_options(config, None)
         await run_verifier(options, ledger, blobs, create_runner, clients.blobs)
 
     run_role(config, Role.VERIFIER, config.admin.verifier_port, serve)

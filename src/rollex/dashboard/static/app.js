@@ -71,7 +71,7 @@ function showBadge(state) {
   Object.assign(getElement("connection"), { className: `badge ${STATE_CLASSES[state] ?? "bad"}`, textContent: state });
 }
 
-function showState(state, cause, cellProblems = {}, dataAge = null) {
+function showState(state, cause, cellProblems = {}, dataAge = null, voterProblems = []) {
   showBadge(state);
   const ageNotice = dataAge === null ? "The figures below may be out of date." : `The figures below are ${formatDuration(dataAge)} old.`;
   const notices = {
@@ -83,18 +83,18 @@ function showState(state, cause, cellProblems = {}, dataAge = null) {
     "no reward signal": "Steps continue, but the model does not learn.",
   };
   const problems = Object.entries(cellProblems).map(([index, problem]) => `Cell ${index}: ${problem}.`);
-  const text = [notices[state], cause && `Cause: ${cause}.`, ...problems].filter(Boolean).join(" ");
+  const text = [notices[state], cause && `Cause: ${cause}.`, ...problems, ...voterProblems.map((problem) => `Verifiers: ${problem}.`)].filter(Boolean).join(" ");
   if (getElement("notice").textContent !== text) Object.assign(getElement("notice"), { textContent: text, hidden: !text });
 }
 
-function renderOverview({ state, stall_cause, no_signal_cause, cell_problems, data_age_s, nodes, run, supply, learning, held_out, fleet, samples }) {
-  showState(state, stall_cause ?? no_signal_cause, cell_problems, supply === undefined ? null : data_age_s);
+function renderOverview({ state, stall_cause, no_signal_cause, cell_problems, fault_tolerance, voter_problems, data_age_s, nodes, run, supply, learning, held_out, fleet, samples }) {
+  showState(state, stall_cause ?? no_signal_cause, cell_problems, supply === undefined ? null : data_age_s, voter_problems);
   renderNodes(nodes);
   renderSamples(samples, run);
   document.body.classList.toggle("has-run", supply !== undefined);
   if (supply === undefined) return;
   renderSupply(run, supply, data_age_s);
-  renderFigures(run, held_out, fleet.at(-1).shares);
+  renderFigures(run, held_out, fleet.at(-1).shares, fault_tolerance);
   renderLearning(learning, held_out);
   renderFleet(fleet);
   renderLag(supply.lag_counts);
@@ -121,7 +121,7 @@ function renderSupply(run, supply, dataAge) {
   ]);
 }
 
-function renderFigures(run, heldOutSets, shares) {
+function renderFigures(run, heldOutSets, shares, faultTolerance) {
   const { totals } = run;
   const auditShare = totals.acknowledged_count ? totals.reexecuted_count / totals.acknowledged_count : null;
   renderCards("figures", [
@@ -132,6 +132,7 @@ function renderFigures(run, heldOutSets, shares) {
     ["Token efficiency", formatPercent(shares?.trained), `${formatPercent(shares?.idle)} not generating`],
     ["Samples trained on", formatCount(run.sample_counts.consumed), `${formatCompact(totals.consumed_token_count)} tokens`],
     ["Re-executed", formatPercent(auditShare), `verifiers online: ${run.verifier_count}`],
+    ["Undecided checks", formatCount(totals.undecided_audit_count + totals.undecided_rescore_count), faultTolerance ?? "no verifier has started"],
     ["Workers online", formatCount(run.online_worker_count), `${formatCount(run.banned_worker_count)} banned`],
   ]);
 }

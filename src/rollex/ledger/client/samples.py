@@ -86,26 +86,7 @@ async def read_check_payloads(
     ledger: LedgerClient, blobs: BlobClient, samples: Sequence[Sample]
 ) -> list[bytes | None]:
     """Like `read_live_payloads`, but a check may keep the payload of a sample that has ended."""
-    found = await _read_kept_blobs(ledger, blobs, [sample.payload_digest for sample in samples])
-    return [found.get(sample.payload_digest) for sample in samples]
-
-
-async def read_bundled_payloads(
-    ledger: LedgerClient, blobs: BlobClient, samples: Sequence[Sample]
-) -> list[bytes | None]:
-    """Return each payload, or None if no bundle has it. There is no timeout."""
-    payloads: dict[int, bytes] = {}
-    for page_index in {get_page_index(sample.sample_id) for sample in samples}:
-        for digest in await ledger.query(ListBundles(page_index)):
-            found = await _read_kept_blobs(ledger, blobs, [digest], is_bulk=True)
-            payloads |= decode_bundle(data) if (data := found.get(digest)) else {}
-    return [payloads.get(sample.sample_id) for sample in samples]
-
-
-async def _read_kept_blobs(
-    ledger: LedgerClient, blobs: BlobClient, digests: list[bytes], *, is_bulk: bool = False
-) -> dict[bytes, bytes | None]:
-    get_blobs = partial(blobs.get_blobs, is_bulk=is_bulk)
+    digests = [sample.payload_digest for sample in samples]
 
     async def are_all_kept() -> bool:
         nonlocal digests
@@ -113,9 +94,10 @@ async def _read_kept_blobs(
         digests = [digest for digest in digests if digest not in deleted_digests]
         return not deleted_digests
 
-    while (found := await read_while_needed(get_blobs(digests), are_all_kept)) is None:
+    while (found := await read_while_needed(blobs.get_blobs(digests), are_all_kept)) is None:
         pass
-    return dict(zip(digests, found, strict=True))
+    payloads = dict(zip(digests, found, strict=True))
+    return [payloads.get(sample.payload_digest) for sample in samples]
 
 
 async def read_retained_payloads(

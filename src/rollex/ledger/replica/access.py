@@ -11,8 +11,8 @@ from rollex.ledger.client.replica_protocol import DONE, Method
 from rollex.ledger.replica.calls import Responder
 from rollex.protocol import queries
 from rollex.protocol.blobs import DIGEST_BYTES
-from rollex.protocol.commands import Command
-from rollex.protocol.errors import RefusedError
+from rollex.protocol.commands import Command, ReportVerdicts, TakeChecks
+from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import Query, RunView
 from rollex.protocol.records import Run
 from rollex.protocol.roles import LIMITED_ROLES, Role, check_role
@@ -50,7 +50,7 @@ _ROLES_BY_QUERY: dict[type, tuple[Role, ...]] = {
     queries.GetLeaderboard: (Role.DASHBOARD,),
     queries.ListAccounts: (Role.DASHBOARD,),
     queries.ListBans: (Role.DASHBOARD,),
-    queries.ListBundles: (Role.DASHBOARD, Role.VERIFIER),
+    queries.ListBundles: (Role.DASHBOARD,),
     queries.ListSteps: (Role.DASHBOARD,),
     queries.ListWorkers: (Role.DASHBOARD,),
 }
@@ -58,12 +58,21 @@ _ROLES_BY_QUERY: dict[type, tuple[Role, ...]] = {
 _view_decoder: "msgspec.msgpack.Decoder[RunView | None]" = msgspec.msgpack.Decoder(RunView | None)
 
 
-def check_access(role: Role, message: Command[Any] | Query[Any]) -> None:
+def check_access(role: Role, message: Command[Any] | Query[Any], host: str = "") -> None:
+    """`role` and `host` are those that the connection has authenticated."""
     message_type = type(message)
     roles = (
         (message.role,) if isinstance(message, Command) else _ROLES_BY_QUERY.get(message_type, ())
     )
     check_role(role, roles, message_type.__name__)
+    if (
+        role is Role.VERIFIER
+        and isinstance(message, TakeChecks | ReportVerdicts)
+        and message.host != host
+    ):
+        raise RefusedError(
+            Reason.FORBIDDEN, f"the secret of host {host!r} cannot vote as {message.host!r}"
+        )
 
 
 def create_gateway_view(view: RunView, signer: Signer) -> RunView:

@@ -254,7 +254,7 @@ class _Replica:
         body = bytes(request.body[offset:])
         message = (decode_query if is_query else decode_submitted_command)(body)
         role, load_signer = request.connection.role, self._options.load_signer
-        check_access(role, message)
+        check_access(role, message, request.connection.host)
         responder: Responder = request
         if role in LIMITED_ROLES and isinstance(message, GetRun):
             responder = RoleViewResponder(request, role, load_signer)

@@ -1,0 +1,171 @@
+"""Runs re-executions. A mismatch must repeat after a self-test."""
+
+import asyncio
+import secrets
+import time
+from collections.abc import AsyncIterator
+from contextlib import AsyncExitStack, asynccontextmanager, nullcontext, suppress
+from functools import partial
+
+from prometheus_client import Counter
+
+from rollex.execution.interface import Runner
+from rollex.protocol.commands import Checks, Outcome, Verdict
+from rollex.protocol.errors import RollexError
+from rollex.protocol.manifests import Weights
+from rollex.protocol.run import Problem
+from rollex.protocol.samples import Sample
+from rollex.verifier.leases import Leases
+from rollex.verifier.prefixes import PrefixBudget
+from rollex.verifier.self_test import ErrorTest, SelfTest
+from rollex.verifier.slots import VerifierSlots
+from rollex.verifier.verdicts import (
+    WrongResultError,
+    has_wrong_prefix,
+    reexecute_samples,
+    repeat_checks,
+)
+from rollex.verifier.weights import StalledReadError, VerifierWeights
+
+_PREFIX_AUDITS = Counter("rollex_prefix_audits", "Re-executions of the first tokens of a sample")
+
+
+class _Pin:
+    """Keeps the version that a call used last, which is the one that its self-test needs."""
+
+    def __init__(
+        self,
+        weights: VerifierWeights,
+        checks: Checks,
+        stack: AsyncExitStack,
+        *,
+        is_interruptible: bool,
+    ) -> None:
+        self.weights: Weights | None = None
+        self._guard_wait = weights.interrupt_on_stall if is_interruptible else nullcontext
+        self._source = weights
+        self._expected_hashes = checks.weights_hashes
+        self._stack = stack
+
+    async def pin_version(self, version: int) -> Weights:
+        if self.weights is None or self.weights.version != version:
+            self.weights = None
+            await self._stack.aclose()
+            async with self._guard_wait():
+                self.weights = await self._stack.enter_async_context(
+                    self._source.use_version(version)
+                )
+            actual = self.weights.weights_hash
+            # A ledger that has lost entries in a recovery publishes the same version numbers again.
+            if actual != (expected := self._expected_hashes.get(version, actual)):
+                raise WrongResultError(
+                    f"version {version} has the hash {actual.hex()} here, but {expected.hex()} in "
+                    "the ledger; a restart reads the ledger's versions"
+                )
+        return self.weights
+
+    @asynccontextmanager
+    async def use_version(self, version: int) -> AsyncIterator[Weights]:
+        yield await self.pin_version(version)
+
+
+class Auditor:
+    def __init__(
+        self,
+        runner: Runner,
+        problems: list[Problem],
+        weights: VerifierWeights,
+        slots: VerifierSlots,
+        leases: Leases,
+        self_test: SelfTest,
+    ) -> None:
+        self.prefix_budget = PrefixBudget(problems, secrets.SystemRandom())
+        self._runner = runner
+        self._problems = problems
+        self._weights = weights
+        self._slots = slots
+        self._leases = leases
+        self._self_test = self_test
+        self._error_test = ErrorTest("policy")
+        # With more calls than slots, one could pin the memory that a running call waits for, and
+        # itself wait for that call's slot.
+        self._pinning_calls = asyncio.Semaphore(runner.slot_count)
+
+    async def run_audits(
+        self, checks: Checks, samples: list[Sample], payloads: list[bytes]
+    ) -> list[Verdict]:
+        """`samples` is one sample that has segments, or any number on one version."""
+        # A later segment's version may be evicted before its turn, and a slot must not wait for a
+        # store. Only one attempt gives up, since on a slow link each one could.
+        with suppress(StalledReadError):
+            return await self._run_attempt(checks, samples, payloads, is_interruptible=True)
+        return await self._run_attempt(checks, samples, payloads, is_interruptible=False)
+
+    async def audit_prefix(
+        self, checks: Checks, sample: Sample, payload: bytes, token_count: int
+    ) -> bool:
+        """Return whether the prefix differs. Its rescore waits, so a stalled download ends it."""
+        duration_s, is_wrong = 0.0, False
+        with suppress(RollexError), self._leases.hold_lease([sample], is_audit=False):
+            async with self._weights.interrupt_on_stall():
+                await self._weights.fetch_version(sample.version)
+            async with self._pinning_calls, AsyncExitStack() as stack:
+                pin = _Pin(self._weights, checks, stack, is_interruptible=True)
+                await pin.pin_version(sample.version)
+                async with self._slots.semaphore:
+                    started_at = time.monotonic()
+                    is_wrong = await has_wrong_prefix(
+                        self._runner, pin.use_version, self._problems, sample, payload, token_count
+                    )
+                    duration_s = time.monotonic() - started_at
+            _PREFIX_AUDITS.inc()
+        self.prefix_budget.end_audit(duration_s)
+        return is_wrong
+
+    async def _run_attempt(
+        self,
+        checks: Checks,
+        samples: list[Sample],
+        payloads: list[bytes],
+        *,
+        is_interruptible: bool,
+    ) -> list[Verdict]:
+        for version in [s.version for s in samples[0].segments] or [samples[0].version]:
+            await self._weights.fetch_version(version)
+        with self._leases.hold_lease(samples, is_audit=True) as lease:
+            async with self._pinning_calls, AsyncExitStack() as stack:
+                pin = _Pin(self._weights, checks, stack, is_interruptible=is_interruptible)
+                await pin.pin_version(samples[0].version)
+                async with self._slots.semaphore:
+                    lease.started_at = time.monotonic()
+                    reexecute = partial(
+                        reexecute_samples, self._runner, pin.use_version, self._problems
+                    )
+                    verdicts = await reexecute(samples, payloads)
+                    duration_s = time.monotonic() - lease.started_at
+                    self._record_spare_time(checks, samples, duration_s)
+                    if all(verdict.outcome is Outcome.PASS for verdict in verdicts):
+                        self._leases.record_success(lease, duration_s)
+                    await self._test_machine(pin, samples, payloads, verdicts)
+                    lease.started_at = time.monotonic()
+                    indexes = [i for i, v in enumerate(verdicts) if v.outcome is Outcome.FAIL]
+                    return await repeat_checks(samples, payloads, verdicts, indexes, reexecute)
+
+    async def _test_machine(
+        self, pin: _Pin, samples: list[Sample], payloads: list[bytes], verdicts: list[Verdict]
+    ) -> None:
+        if (weights := pin.weights) is None:
+            return
+        if any(verdict.outcome is not Outcome.PASS for verdict in verdicts):
+            await self._self_test.check_policy(weights)
+        # A reference may be of another version, so a mismatch also shows that the policy runs.
+        reexecute = partial(
+            reexecute_samples, self._runner, lambda _: nullcontext(weights), self._problems
+        )
+        await self._error_test.check_errors(samples, payloads, verdicts, reexecute)
+
+    def _record_spare_time(self, checks: Checks, samples: list[Sample], duration_s: float) -> None:
+        if checks.spare_count and self._runner.is_stepwise:
+            spare_ids = {sample.sample_id for sample in checks.audits[-checks.spare_count :]}
+            spare_count = sum(sample.sample_id in spare_ids for sample in samples)
+            self.prefix_budget.record_spare_time(duration_s * spare_count / len(samples))

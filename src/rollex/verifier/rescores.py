@@ -1,0 +1,92 @@
+"""Runs rescores. A score that contradicts its claim must repeat after a self-test."""
+
+import time
+from functools import partial
+
+from rollex.execution.interface import Runner
+from rollex.ledger.client.blobs import BlobClient
+from rollex.ledger.client.replicas import LedgerClient
+from rollex.ledger.client.samples import read_samples
+from rollex.protocol.commands import Certainty, Checks, Outcome, Verdict
+from rollex.protocol.limits import SCORE_TOLERANCE
+from rollex.protocol.payloads import decode_accepted_payload
+from rollex.protocol.run import Problem
+from rollex.protocol.samples import Sample
+from rollex.verifier.leases import Leases
+from rollex.verifier.self_test import ErrorTest, SelfTest
+from rollex.verifier.slots import VerifierSlots
+from rollex.verifier.verdicts import create_verdict, repeat_checks, rescore_samples
+
+# A score without a claim has only a self-test of this age behind it, if its host is the only one.
+_UNCLAIMED_TEST_AGE_S = 10.0
+
+
+class Rescorer:
+    def __init__(
+        self,
+        ledger: LedgerClient,
+        blobs: BlobClient,
+        runner: Runner,
+        problems: list[Problem],
+        slots: VerifierSlots,
+        leases: Leases,
+        self_test: SelfTest,
+    ) -> None:
+        self.error_test = ErrorTest("scorer")
+        self._read_samples = partial(read_samples, ledger, blobs, is_local=True)
+        self._rescore = partial(rescore_samples, runner, problems)
+        self._slots = slots
+        self._leases = leases
+        self._self_test = self_test
+
+    async def run_rescores(
+        self, checks: Checks, samples: list[Sample], payloads: list[bytes]
+    ) -> list[Verdict]:
+        """Raise `SplitBatchError` if the samples must be scored one by one."""
+        with self._leases.hold_lease(samples, is_audit=False) as lease:
+            async with self._slots.reserve_for_scoring(samples) as batch_timeout:
+                if len(samples) == 1 and await self._is_obsolete(checks, samples[0]):
+                    detail = "the sample has ended"
+                    return [create_verdict(samples[0], False, Outcome.ERROR, detail)]
+                lease.started_at = time.monotonic()
+                verdicts = await self._rescore(samples, payloads)
+                duration_s = time.monotonic() - lease.started_at
+                if batch_timeout is not None:
+                    batch_timeout.reschedule(None)
+                errors = [verdict for verdict in verdicts if verdict.outcome is Outcome.ERROR]
+                await self.error_test.check_errors(samples, payloads, verdicts, self._rescore)
+                if not errors:
+                    self._leases.record_success(lease, duration_s)
+                elif self.error_test.has_only_errors:
+                    self.error_test.check_initial_error(errors[-1], duration_s)
+                verdicts = await self._confirm_scores(samples, payloads, verdicts)
+        if len(samples) == 1:
+            is_slow = self._slots.record_scoring_time(samples[0].worker_id, duration_s)
+            verdicts[0].needs_audit = is_slow
+        return verdicts
+
+    async def _confirm_scores(
+        self, samples: list[Sample], payloads: list[bytes], verdicts: list[Verdict]
+    ) -> list[Verdict]:
+        disputed_indexes, has_unclaimed_score = [], False
+        for index, verdict in enumerate(verdicts):
+            is_scored = verdict.outcome in (Outcome.PASS, Outcome.FAIL)
+            if not is_scored or verdict.certainty is Certainty.SUBJECTIVE:
+                continue
+            if (claim := decode_accepted_payload(payloads[index]).score) is None:
+                has_unclaimed_score = True
+            elif abs(claim - verdict.reward) > SCORE_TOLERANCE:
+                disputed_indexes.append(index)
+        if disputed_indexes or has_unclaimed_score:
+            await self._self_test.check_scorer(0.0 if disputed_indexes else _UNCLAIMED_TEST_AGE_S)
+        indexes = [i for i in disputed_indexes if verdicts[i].certainty is Certainty.REPRODUCIBLE]
+        return await repeat_checks(samples, payloads, verdicts, indexes, self._rescore)
+
+    async def _is_obsolete(self, checks: Checks, sample: Sample) -> bool:
+        """Before scoring that is likely to be slow, ask whether a ban has ended `sample`."""
+        if sample.worker_id not in self._slots.slow_worker_ids:
+            return False
+        if sample.sample_id in checks.suspected_rescore_ids:
+            return False
+        [record] = await self._read_samples([sample.sample_id])
+        return record is None or record.state.is_terminal
