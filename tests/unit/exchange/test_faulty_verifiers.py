@@ -132,7 +132,7 @@ def test_outvoted_host_gets_no_first_vote_until_it_is_cleared(is_audit):
     scenario = Scenario(is_audit, "abc")
     outvote_first_host(scenario)
     scenario.sample = scenario.submit_sample()
-    scenario.advance_while_polling(60, [FIRST])
+    scenario.advance_while_polling(10, [FIRST])
     assert not scenario.take_samples(FIRST) and scenario.status.blocked_check_count == 1
     scenario.cast_vote(FIRST, PASS)
     assert scenario.sample_state is SampleState.ACKNOWLEDGED

@@ -17,7 +17,7 @@ SETTINGS, STAKE = VerificationSettings(0.25, 0.25), 36
 
 def report_errors(harness, audit):
     for _ in range(3):
-        harness.take_checks(0, 1)
+        harness.take_checks()
         harness.report_verdicts([audit], True, Outcome.ERROR)
 
 
