@@ -162,7 +162,7 @@ def _print_undecided_checks(records: "list[UndecidedChecks]", is_json: bool) -> 
         print("No audit has ended undecided.")
     else:
         headers = ["WORKER", "UNDECIDED", "WITH A VOTE TO BAN", "LAST SAMPLE", "CAUSE", "RUN"]
-        print_table(headers, (row.values() for row in rows))
+        print_table(headers, ([*row.values()] for row in rows))
 
 
 def _choose_target(worker_id: int | None, account: str | None) -> int | str:

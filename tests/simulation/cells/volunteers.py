@@ -112,12 +112,12 @@ async def run_verifier(system, log):
 
 async def _check_samples(history, ledger):
     for sequence in itertools.count():
-        checks = await ledger.submit(TakeChecks("host", 1, sequence, 16, 64, 64), wait_s=2)
+        checks = await ledger.submit(TakeChecks("", 1, sequence, 16, 64, 64), wait_s=2)
         history.passed_ids.update(sample.sample_id for sample in checks.rescores)
         verdicts = [
             Verdict(sample.sample_id, is_audit, Outcome.PASS, sample.sample_id % 2, "scored")
             for is_audit, samples in ((False, checks.rescores), (True, checks.audits))
             for sample in samples
         ]
-        await ledger.submit(ReportVerdicts("host", 1, verdicts))
+        await ledger.submit(ReportVerdicts("", 1, verdicts))
         await asyncio.sleep(0.2)

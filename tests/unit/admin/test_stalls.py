@@ -59,17 +59,17 @@ def test_cell_whose_verifiers_finish_no_audit_is_named():
     assert find_problems() == {}
 
 
-def test_slow_audits_are_a_stall_only_until_the_first_ends():
+def test_slow_audit_is_a_stall_only_without_progress():
     harness = Harness(verification=VerificationSettings(min_audit_rate=1, max_audit_rate=1))
     harness.add_volunteer().submit_samples(4)
     are_stalled = []
-    for audit, duration_s in zip(harness.take_checks().audits, (80, 0, 80, 200), strict=True):
-        for _ in range(duration_s // 4):
-            harness.advance_time(4)
-            harness.take_checks()
+    for index, audit in enumerate(harness.take_checks().audits):
+        for _ in range(40):
+            harness.advance_time(2)
+            harness.take_checks(renewed_audit_ids=[audit.sample_id] * (index % 2))
         are_stalled.append(harness.exchange.query(GetStatus()).are_audits_stalled)
         harness.report_verdicts([audit], True, Outcome.PASS)
-    assert are_stalled == [True, False, False, True]
+    assert are_stalled == [True, False, True, False]
 
 
 def test_idle_time_ends_the_allowance_for_an_earlier_stall():
