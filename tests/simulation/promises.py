@@ -42,7 +42,7 @@ class PromiseChecker:
         self._count_copies = count_copies
         self._max_lag = 0
         self._hosts = world.hosts
-        # By sample ID and `is_audit`: each verdict with its host, and the checks that hold a worker.
+        # By sample ID and `is_audit`: the verdicts and their hosts; the checks that hold a worker.
         self._verdicts: dict[tuple[int, bool], list[tuple[str, Outcome]]] = {}
         self._holding_checks: set[tuple[int, bool]] = set()
         self._ban_count = 0

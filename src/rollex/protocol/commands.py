@@ -191,7 +191,7 @@ class TakeChecks(Command[Checks]):
     renewed_rescore_ids: list[int] = []
     renewed_audit_ids: list[int] = []
     peers: list[str] = []
-    # The host takes the first vote of a check only while no other host that may is online.
+    # The host takes the first vote of a check only while the others are offline or stalled.
     is_standby: bool = False
 
 

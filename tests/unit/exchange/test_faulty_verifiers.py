@@ -176,6 +176,14 @@ def test_standby_takes_disputes_and_first_votes_only_without_another_host(is_aud
 
 
 @each_kind
+def test_standby_replaces_a_host_that_polls_and_makes_no_progress(is_audit):
+    scenario = Scenario(is_audit, "ab", standby_hosts="b")
+    other = scenario.submit_sample(scenario.add_volunteer())
+    scenario.advance_while_polling(4)
+    assert scenario.take_samples(SECOND) == [other, scenario.sample]
+
+
+@each_kind
 @pytest.mark.parametrize("retired_host", "ab")
 def test_retired_host_loses_its_vote_and_is_not_awaited(is_audit, retired_host):
     scenario = Scenario(is_audit)

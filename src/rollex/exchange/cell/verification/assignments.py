@@ -152,20 +152,24 @@ def _find_cutoff_ms(state: CellState, verifier_id: int, is_audit: bool, key: Que
     }
     if (verifier := candidates.get(verifier_id)) is None:
         return -math.inf
-    is_reserved = voters[verifier.host].is_standby and key == FIRST_VOTE_KEYS[key.kind]
-    if is_reserved and not all(voters[each.host].is_standby for each in candidates.values()):
-        return -math.inf
+
+    def is_stalled(each: Verifier) -> bool:
+        assignments = each.assignments[is_audit]
+        has_expired_lease = len(assignments.renewed_at_ms) < len(assignments.assigned_at_ms)
+        return has_expired_lease and state.time_ms - assignments.last_progress_ms > CHECK_LEASE_MS
 
     def rank_verifier(each: Verifier) -> tuple[bool, int, bool, bool]:
-        assignments = each.assignments[is_audit]
-        is_stalled = len(assignments.renewed_at_ms) < len(assignments.assigned_at_ms)
         return (
-            is_stalled and state.time_ms - assignments.last_progress_ms > CHECK_LEASE_MS,
+            is_stalled(each),
             key.failed_hosts.count(each.host),
             each.host == state.verification.excluded_host,
             voters[each.host].is_standby and not key.is_disputed,
         )
 
+    if voters[verifier.host].is_standby and key == FIRST_VOTE_KEYS[key.kind]:
+        regular = (each for each in candidates.values() if not voters[each.host].is_standby)
+        if not all(map(is_stalled, regular)):
+            return -math.inf
     rank = rank_verifier(verifier)
     is_best = not any(rank) or rank == min(map(rank_verifier, candidates.values()))
     return math.inf if is_best else state.time_ms - CHECK_LEASE_MS
