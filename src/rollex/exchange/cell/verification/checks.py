@@ -53,17 +53,15 @@ def update_queue(state: CellState, is_audit: bool, sample_id: int, check: Check)
         if sample_id in assignments.assigned_at_ms and verifier.host not in voted_hosts:
             holder_ids.append(verifier_id)
             is_leased |= sample_id in assignments.renewed_at_ms
-    failed_hosts = [vote.host for vote in check.votes if vote.outcome is _ERROR]
-    failed_hosts += [each.host for each in check.exits]
-    key = QueueKey(
-        check.kind,
-        check.is_suspected or _is_claim_contradicted(check),
-        tuple(sorted(voted_hosts)),
-        tuple(sorted(failed_hosts)),
-        len(check.exits),
-        tuple(holder_ids),
-    )
-    if key.is_disputed or failed_hosts or (holder_ids and not is_leased):
+    failed_hosts, is_disputed = [each.host for each in check.exits], check.is_suspected
+    for vote in check.votes:
+        if vote.outcome is _ERROR:
+            failed_hosts.append(vote.host)
+        elif check.claim is not None and not is_claim_confirmed(check.claim, vote):
+            is_disputed = True
+    hosts = tuple(sorted(voted_hosts)), tuple(sorted(failed_hosts))
+    key = QueueKey(check.kind, is_disputed, *hosts, len(check.exits), tuple(holder_ids))
+    if is_disputed or failed_hosts or (holder_ids and not is_leased):
         state.verification.delayed_checks.setdefault(CheckId(is_audit, sample_id), state.time_ms)
     if is_leased or key != check.queue_key:
         _dequeue_check(state, is_audit, sample_id, check)
@@ -143,13 +141,6 @@ def list_suspected_batch_ids(state: CellState) -> list[BatchId]:
         for batch_id, batch in (state.prepared_batches.items() if suspicions else ())
         if any(s.worker_id in suspicions for s in state.samples.find_all(batch.sample_ids))
     ]
-
-
-def _is_claim_contradicted(check: Check) -> bool:
-    return check.claim is not None and any(
-        vote.outcome is not _ERROR and not is_claim_confirmed(check.claim, vote)
-        for vote in check.votes
-    )
 
 
 def _dequeue_check(state: CellState, is_audit: bool, sample_id: int, check: Check) -> None:

@@ -10,10 +10,10 @@ from rollex.exchange.cell.verification.state import Vote
 from rollex.protocol.commands import Certainty, Outcome
 from rollex.protocol.limits import SCORE_TOLERANCE
 
-QUORUM = 2
 # A host abstains with this many errors.
 MAX_ERROR_COUNT = 3
 _PASS, _FAIL, _ERROR = Outcome.PASS, Outcome.FAIL, Outcome.ERROR
+_SUBJECTIVE = Certainty.SUBJECTIVE
 
 
 class NoDecision(Enum):
@@ -29,23 +29,23 @@ def decide_check(
     `votes` are in log order, and have none of a host after it is in `list_voted_hosts`.
     `host_count` counts the cell's voters, online or not.
     """
-    results = [vote for vote in votes if vote.outcome is _PASS or vote.outcome is _FAIL]
-    opinions = (vote for vote in votes if vote.outcome is not _ERROR and vote.host != excluded_host)
-    first = next(opinions, None)
-    if (
-        first is not None
-        and first.outcome is _PASS
-        and all(vote.outcome is _PASS for vote in results)
-        and (is_claim_confirmed(claim, first) or first.certainty is Certainty.SUBJECTIVE)
-    ):
-        return first
-    quorum = min(QUORUM, host_count)
-    for vote in results:
-        if sum(are_equal_results(vote, other) for other in results) >= quorum:
-            return vote
+    results: list[Vote] = []
+    is_contested = False
+    for vote in votes:
+        if vote.outcome is _PASS or vote.outcome is _FAIL:
+            is_subjective = vote.outcome is _PASS and vote.certainty is _SUBJECTIVE
+            is_first = not is_contested and vote.host != excluded_host
+            if host_count == 1 or (is_first and (is_subjective or is_claim_confirmed(claim, vote))):
+                return vote
+            for earlier in results:
+                if are_equal_results(earlier, vote):
+                    return earlier
+            results.append(vote)
+        if vote.outcome is _FAIL or (vote.outcome is not _ERROR and vote.host != excluded_host):
+            is_contested = True
     voted_count = len(list_voted_hosts(votes))
     # One of two hosts that abstain is sound, so the payload is the cause.
-    if voted_count >= host_count or voted_count - len(results) >= QUORUM:
+    if voted_count >= host_count or voted_count - len(results) >= 2:
         return NoDecision.UNDECIDED
     return NoDecision.PENDING
 

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 from rollex.exchange.cell.state import CellState
-from rollex.exchange.cell.verification.decisions import QUORUM, are_equal_results
+from rollex.exchange.cell.verification.decisions import are_equal_results
 from rollex.exchange.cell.verification.state import Vote, Voter
 from rollex.protocol.commands import Certainty, ClearVoter, Outcome, TakeChecks
 from rollex.protocol.errors import Reason, RefusedError
@@ -43,6 +43,8 @@ def clear_voter(state: CellState, command: ClearVoter) -> None:
 
 def record_disagreements(state: CellState, votes: Sequence[Vote], decision: Vote | None) -> None:
     """Only reproducible results count, so that no payload can have a sound host excluded."""
+    if decision is not None and len(votes) <= 2:
+        return
     verification = state.verification
     results = [
         vote
@@ -56,7 +58,7 @@ def record_disagreements(state: CellState, votes: Sequence[Vote], decision: Vote
             verification.voters[vote.host].unresolved_count += 1
         return
     outvoted_hosts = [vote.host for vote in results if not are_equal_results(vote, decision)]
-    if len(results) - len(outvoted_hosts) >= QUORUM:
+    if len(results) - len(outvoted_hosts) >= 2:
         for host in outvoted_hosts:
             verification.voters[host].outvoted_count += 1
             if verification.excluded_host is None:

@@ -105,7 +105,7 @@ def _add_vote(state: CellState, command: ReportVerdicts, verdict: Verdict, check
         suspect_worker(state, is_audit, get_check_sample(state, sample_id, check), check)
     elif verdict.outcome is _ERROR and not is_audit:
         increment_count(state.totals.score_status_counts, "error")
-    if command.host not in list_voted_hosts(check.votes):
+    if not check.votes or command.host not in list_voted_hosts(check.votes):
         reward = 0.0 if is_audit else verdict.reward
         vote = Vote(command.host, verdict.outcome, reward, verdict.certainty, verdict.detail)
         check.votes += (vote,)
@@ -117,7 +117,7 @@ def _apply_votes(
 ) -> None:
     verification = state.verification
     claim = None if check.is_suspected else check.claim
-    host_count = max(1, len(verification.voters))
+    host_count = len(verification.voters) or 1
     decision = decide_check(claim, check.votes, host_count, verification.excluded_host)
     if decision is NoDecision.UNDECIDED:
         outcomes.end_undecided_check(state, is_audit, sample_id, UndecidedCause.NO_AGREEMENT)
