@@ -4,7 +4,6 @@ import pytest
 
 from rollex.environments.interface import Score
 from rollex.environments.sandbox import Sandbox, SandboxLimits
-from rollex.protocol.commands import Outcome
 from tests.support.known_issues import mark_known_issue
 from tests.support.problems import requires_sandbox
 
