@@ -42,7 +42,7 @@ pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="needs all of 12
 # A harmless request of each role.
 REQUESTS = {
     Role.GATEWAY: commands.Intake([]),
-    Role.VERIFIER: commands.ReportVerdicts(1, []),
+    Role.VERIFIER: commands.ReportVerdicts(FRONT_HOST, 1, []),
     Role.LEARNER: commands.ClaimSamples(1, 0, -1, 0, 0),
     Role.DASHBOARD: queries.ListBans(),
     Role.LEDGER: commands.RegisterStore(0, 0),
@@ -86,6 +86,17 @@ async def test_a_role_secret_allows_only_the_calls_of_its_role(tmp_path):
             [secret] = security.list_secrets(role)
             renamed = dataclasses.replace(security, secret=secret, role=Role.OPERATOR)
             assert await call_server(replica, renamed, Method.QUERY) is Reason.UNAUTHENTICATED
+
+        voter = load_security(config, Role.VERIFIER)
+        [secret] = voter.list_secrets(Role.VERIFIER)
+        renamed = dataclasses.replace(voter, secret=secret, host=LEDGER_HOSTS[0])
+        assert await call_server(replica, renamed, Method.QUERY) is Reason.UNAUTHENTICATED
+        async with open_clients(config, Role.VERIFIER) as clients:
+            for command in (
+                commands.ReportVerdicts(LEDGER_HOSTS[0], 1, []),
+                commands.TakeChecks(LEDGER_HOSTS[0], 1, 0, 1, 0, 0),
+            ):
+                assert await find_refusal(clients.ledger.submit(command)) is Reason.FORBIDDEN
 
         stored_digest = view.run.problems.index_digest
         for role, digest, flags, expected in (

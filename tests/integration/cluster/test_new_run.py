@@ -189,11 +189,11 @@ async def test_run_ends_only_after_a_pending_mismatch_or_a_timeout(
     ledger, sequences = cluster.ledger, itertools.count()
 
     async def take_audits():
-        return (await ledger.submit(TakeChecks(1, next(sequences), 1, 0, 1))).audits
+        return (await ledger.submit(TakeChecks("localhost", 1, next(sequences), 1, 0, 1))).audits
 
     async def report_outcome(outcome):
         verdict = Verdict(sample.sample_id, True, outcome, evidence=sample)
-        await ledger.submit(ReportVerdicts(1, [verdict]))
+        await ledger.submit(ReportVerdicts("localhost", 1, [verdict]))
 
     await cluster.stop_process("verifier-0")
     await create_empty_run(cluster)
@@ -218,7 +218,7 @@ async def test_late_attempt_of_a_backup_keeps_a_pending_mismatch(cluster, monkey
     copy_replica = backup.copy_replica
 
     async def take_audits():
-        return (await ledger.submit(TakeChecks(1, next(sequences), 1, 0, 1))).audits
+        return (await ledger.submit(TakeChecks("localhost", 1, next(sequences), 1, 0, 1))).audits
 
     async def copy_in_late_attempt(*arguments):
         if next(attempt_numbers) < backup.MAX_ATTEMPTS - 1:
@@ -230,7 +230,7 @@ async def test_late_attempt_of_a_backup_keeps_a_pending_mismatch(cluster, monkey
     await start_worker(cluster, "forger", "mallory")
     [sample] = await poll_until(take_audits)
     verdict = Verdict(sample.sample_id, True, Outcome.SUSPECTED, evidence=sample)
-    await ledger.submit(ReportVerdicts(1, [verdict]))
+    await ledger.submit(ReportVerdicts("localhost", 1, [verdict]))
     monkeypatch.setattr(backup, "copy_replica", copy_in_late_attempt)
     await backup.write_backup(cluster.config, cluster.clients, tmp_path / "backup.tar", None)
     with read_backup(tmp_path / "backup.tar") as ([snapshot], blobs):

@@ -38,10 +38,10 @@ async def test_worker_with_seven_bit_weights_is_banned_before_training(monkeypat
         for volunteer in volunteers:
             await volunteer.submit_samples(SLOT_COUNT)
         cluster.start_verifier()
-        await wait_until(lambda: len(cluster.state.hold_deadlines) == GROUP_SIZE)
+        await wait_until(lambda: len(cluster.state.verification.hold_deadlines) == GROUP_SIZE)
         await cluster.ledger.advance_time(0.1)
         batch = await cluster.learner.seal_batch(await cluster.learner.claim_samples(GROUP_SIZE))
         assert len(batch.samples) == (0 if has_forger else GROUP_SIZE)
-        await wait_until(lambda: not cluster.state.audits)
+        await wait_until(lambda: not cluster.state.verification.audits)
         forger_id = cluster.state.samples[volunteers[0].acknowledged_ids[0]].worker_id
         assert [ban.worker_id for ban in cluster.state.bans] == ([forger_id] if has_forger else [])

@@ -85,12 +85,16 @@ async def test_contradicted_majority_that_cannot_wait_is_reexecuted(cause):
         await harness.publish_version()
     else:
         assert (await harness.learner.seal_batch(claim)).samples == []
-        assert len(harness.state.audits) == 1
+        assert len(harness.state.verification.audits) == 1
         await harness.publish_version()
         claim = await harness.learner.claim_samples(3)
         assert len(claim.samples) == 2
     assert (await harness.learner.seal_batch(claim)).samples == []
-    assert len(harness.state.audits) == harness.state.state_counts[SampleState.ACKNOWLEDGED] == 3
+    assert (
+        len(harness.state.verification.audits)
+        == harness.state.state_counts[SampleState.ACKNOWLEDGED]
+        == 3
+    )
     check_invariants(harness.state)
     harness.verify_all()
     assert len((await seal_samples(harness, 3)).samples) == 3

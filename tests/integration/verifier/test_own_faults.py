@@ -146,7 +146,7 @@ async def test_deleted_payload_does_not_block_other_checks_while_a_store_is_down
         stop_one_store(cluster.stores)
         del cluster.stores.blobs[excluded.payload_digest]
         cluster.start_verifier()
-        await wait_until(lambda: not cluster.state.rescore_queue)
+        await wait_until(lambda: not cluster.state.verification.queues[False])
 
         await cluster.ledger.submit(AddBan(excluded.worker_id, "test"))
         await wait_until(lambda: other.reward is not None)

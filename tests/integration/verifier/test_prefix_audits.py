@@ -35,7 +35,7 @@ async def test_wrong_prefix_leads_to_a_ban_and_a_pass_counts_as_no_audit(monkeyp
         await wait_until(lambda: state.totals.reexecuted_count == 1)
         expected_count = count_prefix_audits() + 1
         await honest.submit_samples()
-        await wait_until(lambda: len(state.hold_deadlines) == 8)
+        await wait_until(lambda: len(state.verification.hold_deadlines) == 8)
         assert count_prefix_audits() == expected_count
 
         await forger.wait_for_running()

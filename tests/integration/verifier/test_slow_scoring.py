@@ -50,8 +50,8 @@ async def test_slow_samples_delay_no_other_worker_and_end_with_a_ban(batch_size,
             await cluster.ledger.submit(AddBan(0, ""))
             await asyncio.sleep(2 * slots.MIN_SLOW_SCORING_S)
             permits.release()
-            [assignment] = cluster.state.verifiers.values()
-            await wait_until(lambda: not assignment.rescore_ids)
+            [process] = cluster.state.verification.verifiers.values()
+            await wait_until(lambda: not process.assignments[False].assigned_at_ms)
         finally:
             await cancel_task(verifier)
 

@@ -13,7 +13,7 @@ from rollex.execution.interface import Failure, Job
 from rollex.policies.interface import Agreement, Comparison
 from rollex.policies.transformer import TransformerPolicy
 from rollex.policies.transformer.vocabulary import END_TOKEN, VOCABULARY_SIZE
-from rollex.protocol.commands import Outcome
+from rollex.protocol.commands import Certainty, Outcome
 from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import (
     FinishReason,
@@ -48,38 +48,40 @@ def create_payload(score):
     return encode_payload(Payload(generation, score))
 
 
-@pytest.mark.parametrize(
-    ("claimed", "runner", "outcome", "reward"),
-    [
-        (1.0, ScriptedRunner([Score(1.0)]), Outcome.PASS, 1.0),
-        (0.0, ScriptedRunner([Score(1.0), Score(1.0)]), Outcome.DOUBTFUL, 1.0),
-        (0.0, ScriptedRunner([Score(1.0), Score(0.0)]), Outcome.ERROR, 0.0),
-        (None, ScriptedRunner([Score(0.5)]), Outcome.PASS, 0.5),
-        (1.0, ScriptedRunner([Score(0.0), Score(0.0)]), Outcome.FAIL, 0.0),
-        (1.0, ScriptedRunner([Score(0.0), Score(1.0)]), Outcome.ERROR, 0.0),
-        (1.0, ScriptedRunner([Score(0.0)], is_scoring_deterministic=False), Outcome.PASS, 0.0),
-        (1.0, ScriptedRunner([Score(0.0, ScoreStatus.TIMEOUT)]), Outcome.PASS, 0.0),
-        (1.0, ScriptedRunner([Failure("crashed")]), Outcome.ERROR, 0.0),
-        (1.0, ScriptedRunner([Score(float("nan"))]), Outcome.ERROR, 0.0),
-    ],
-    ids=[
-        "true claim",
-        "underclaim",
-        "underclaim that does not reproduce",
-        "no claim",
-        "overclaim",
-        "overclaim that does not reproduce",
-        "overclaim under a nondeterministic scorer",
-        "timeout",
-        "scorer error",
-        "NaN score",
-    ],
-)
-async def test_rescore(claimed, runner, outcome, reward):
+REPRODUCIBLE, VARIABLE, SUBJECTIVE = Certainty
+RESCORES = {
+    "true claim": (1.0, Score(1.0), Outcome.PASS, 1.0, REPRODUCIBLE),
+    "underclaim": (0.0, Score(1.0), Outcome.PASS, 1.0, REPRODUCIBLE),
+    "no claim": (None, Score(0.5), Outcome.PASS, 0.5, REPRODUCIBLE),
+    "overclaim": (1.0, Score(0.5), Outcome.FAIL, 0.5, REPRODUCIBLE),
+    "timeout": (1.0, Score(0.0, ScoreStatus.TIMEOUT), Outcome.PASS, 0.0, VARIABLE),
+    "other release": (1.0, Score(0.0, is_reproducible=False), Outcome.PASS, 0.0, VARIABLE),
+    "judge": (1.0, Score(0.0, has_true_value=False), Outcome.PASS, 0.0, SUBJECTIVE),
+    "scorer error": (1.0, Failure("crashed"), Outcome.ERROR, 0.0, REPRODUCIBLE),
+    "NaN score": (1.0, Score(float("nan")), Outcome.ERROR, 0.0, REPRODUCIBLE),
+}
+
+
+@pytest.mark.parametrize("name", RESCORES)
+@pytest.mark.parametrize("is_deterministic", [True, False])
+async def test_rescore(name, is_deterministic):
+    claimed, score, outcome, reward, certainty = RESCORES[name]
+    runner = ScriptedRunner([score], is_deterministic)
     [verdict] = await rescore_samples(runner, PROBLEMS, [SAMPLE], [create_payload(claimed)])
-    assert (verdict.outcome, verdict.reward) == (outcome, reward)
+    if not is_deterministic and outcome is not Outcome.ERROR:
+        outcome, certainty = Outcome.PASS, max(certainty, VARIABLE)
+    assert (verdict.outcome, verdict.reward, verdict.certainty) == (outcome, reward, certainty)
     assert (verdict.evidence == SAMPLE) == (outcome is Outcome.FAIL)
-    assert verdict.is_underclaim == (outcome is Outcome.DOUBTFUL)
+
+
+async def test_claim_of_a_worker_whose_scorer_timed_out_never_fails(monkeypatch):
+    worker = InlineRunner(ScriptedPolicy(["1"]), ArithmeticEnvironment(), SamplingParameters())
+    monkeypatch.setattr(worker._engine, "_scorer", lambda *_: Score(0.0, ScoreStatus.TIMEOUT))
+    generation = decode_payload(create_payload(None)).generation
+    payload = worker._engine.build_payload(Job(0, 0, Problem("", "1"), 0), generation)
+    assert decode_payload(payload).score == 0
+    [verdict] = await rescore_samples(ScriptedRunner([Score(-1.0)]), PROBLEMS, [SAMPLE], [payload])
+    assert (verdict.outcome, verdict.reward) == (Outcome.PASS, -1)
 
 
 @pytest.mark.parametrize(
