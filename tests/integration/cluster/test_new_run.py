@@ -189,21 +189,22 @@ async def test_run_ends_only_after_a_pending_mismatch_or_a_timeout(
     ledger, sequences = cluster.ledger, itertools.count()
 
     async def take_audits():
-        return (await ledger.submit(TakeChecks("localhost", 1, next(sequences), 1, 0, 1))).audits
+        command = TakeChecks("first", 1, next(sequences), 1, 0, 1, peers=["second"])
+        return (await ledger.submit(command)).audits
 
-    async def report_outcome(outcome):
-        verdict = Verdict(sample.sample_id, True, outcome, evidence=sample)
-        await ledger.submit(ReportVerdicts("localhost", 1, [verdict]))
+    async def report_mismatch(host, verifier_id):
+        verdict = Verdict(sample.sample_id, True, Outcome.FAIL, evidence=sample)
+        await ledger.submit(ReportVerdicts(host, verifier_id, [verdict]))
 
     await cluster.stop_process("verifier-0")
     await create_empty_run(cluster)
     await start_worker(cluster, "forger", "mallory")
     [sample] = await poll_until(take_audits)
-    await report_outcome(Outcome.SUSPECTED)
+    await report_mismatch("first", 1)
     if is_confirmed:
         ending = asyncio.create_task(end_run(cluster.clients, None))
         await wait_until(lambda: ending.done() or "waiting for verifiers" in caplog.text)
-        await report_outcome(Outcome.FAIL)
+        await report_mismatch("second", 2)
         await ending
     else:
         monkeypatch.setattr("rollex.admin.suspicions.CONFIRMATION_TIMEOUT_S", 0.5)
@@ -218,7 +219,8 @@ async def test_late_attempt_of_a_backup_keeps_a_pending_mismatch(cluster, monkey
     copy_replica = backup.copy_replica
 
     async def take_audits():
-        return (await ledger.submit(TakeChecks("localhost", 1, next(sequences), 1, 0, 1))).audits
+        command = TakeChecks("first", 1, next(sequences), 1, 0, 1, peers=["second"])
+        return (await ledger.submit(command)).audits
 
     async def copy_in_late_attempt(*arguments):
         if next(attempt_numbers) < backup.MAX_ATTEMPTS - 1:
@@ -229,12 +231,12 @@ async def test_late_attempt_of_a_backup_keeps_a_pending_mismatch(cluster, monkey
     await create_empty_run(cluster)
     await start_worker(cluster, "forger", "mallory")
     [sample] = await poll_until(take_audits)
-    verdict = Verdict(sample.sample_id, True, Outcome.SUSPECTED, evidence=sample)
-    await ledger.submit(ReportVerdicts("localhost", 1, [verdict]))
+    verdict = Verdict(sample.sample_id, True, Outcome.FAIL, evidence=sample)
+    await ledger.submit(ReportVerdicts("first", 1, [verdict]))
     monkeypatch.setattr(backup, "copy_replica", copy_in_late_attempt)
     await backup.write_backup(cluster.config, cluster.clients, tmp_path / "backup.tar", None)
     with read_backup(tmp_path / "backup.tar") as ([snapshot], blobs):
-        audits = Exchange.decode_snapshot(snapshot).state.cell.audits
+        audits = Exchange.decode_snapshot(snapshot).state.cell.verification.audits
         assert sample.sample_id in audits
         digests = {audit.sample.payload_digest for audit in audits.values()}
         assert digests <= {blob.digest for blob in blobs}

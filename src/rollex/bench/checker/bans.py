@@ -17,27 +17,40 @@ from rollex.bench.history.records import (
 )
 
 
-def find_catches(index: HistoryIndex, *, include_timeouts: bool) -> dict[int, list[Record]]:
-    """Map each caught worker to the calls that show or cause its ban."""
+def find_catches(
+    index: HistoryIndex, *, include_timeouts: bool, needs_quorum: bool = False
+) -> dict[int, list[Record]]:
+    """Map each caught worker to the calls that show or cause its ban.
+
+    No verifier of a workload is faulty, so the first failure must already keep the worker's samples
+    from training. With `needs_quorum`, only a report that completes a quorum counts.
+    """
     history = index.history
     catches: list[tuple[int, Record]] = []
     catches += ((ban.worker, ban) for ban in history.get_records(Ban) if ban.is_banned)
     catches += ((ban.worker, ban) for ban in history.get_records(OperatorBan) if not ban.is_lifted)
-    for report in history.get_records(Report):
+    hosts_by_check: dict[tuple[int, Method], set[str]] = defaultdict(set)
+    for report in sorted(history.get_records(Report), key=lambda report: report.returned_at):
         if report.result is Result.OK or (include_timeouts and report.result is Result.TIMEOUT):
             for verdict in report.verdicts:
                 if verdict.judgement is Judgement.FAIL and verdict.sample_id in index.leases:
-                    catches.append((index.leases[verdict.sample_id].worker, report))
+                    hosts = hosts_by_check[verdict.sample_id, verdict.method]
+                    hosts.add(report.host)
+                    if not needs_quorum or len(hosts) >= report.quorum:
+                        catches.append((index.leases[verdict.sample_id].worker, report))
     return _group_by_machine(index, catches)
 
 
 def check_bans(index: HistoryIndex) -> Iterator[Violation]:
     catches = find_catches(index, include_timeouts=False)
+    bans = find_catches(index, include_timeouts=False, needs_quorum=True)
     calls = index.history.get_records(OperatorBan)
     lifts = _group_by_machine(index, ((call.worker, call) for call in calls if call.is_lifted))
 
-    def find_catch_in_force(worker: int, call: Record) -> Record | None:
-        for catch in catches.get(worker, ()):
+    def find_catch_in_force(
+        causes: dict[int, list[Record]], worker: int, call: Record
+    ) -> Record | None:
+        for catch in causes.get(worker, ()):
             if index.is_before(catch, call) and all(
                 index.is_before(lift, catch) or index.is_before(call, lift)
                 for lift in lifts.get(worker, ())
@@ -47,7 +60,7 @@ def check_bans(index: HistoryIndex) -> Iterator[Violation]:
 
     for sample_id, seal in index.seals.items():
         lease = index.leases.get(sample_id)
-        if lease is not None and (catch := find_catch_in_force(lease.worker, seal)):
+        if lease is not None and (catch := find_catch_in_force(catches, lease.worker, seal)):
             yield Violation(
                 "P4c" if isinstance(catch, Report) else "P4a",
                 f"sample {sample_id} was sealed in step {seal.step} "
@@ -56,7 +69,7 @@ def check_bans(index: HistoryIndex) -> Iterator[Violation]:
     for shown in index.history.get_records(Ban):
         # A moved machine's ban is listed under its new ID.
         is_allowed = not shown.is_banned and shown.worker not in index.moves
-        if is_allowed and find_catch_in_force(shown.worker, shown):
+        if is_allowed and find_catch_in_force(bans, shown.worker, shown):
             yield Violation("P4b", f"worker {shown.worker} was caught and later is not banned")
     yield from _check_honest_workers(index, catches)
 

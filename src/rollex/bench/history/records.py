@@ -125,10 +125,12 @@ class Assignment(Record, tag=7):
 
 
 class Report(Record, tag=8):
-    """A trusted verifier's call that reports `verdicts`."""
+    """A trusted verifier's call that reports `verdicts`. A ban needs a failure from `quorum` hosts."""
 
     verdicts: list[Verdict]
     result: Result
+    host: str = ""
+    quorum: int = 1
 
 
 # The learner. `incarnation` is unique to one launch, and shared by its ranks.

@@ -8,7 +8,7 @@ from rollex.bench.history import records
 from rollex.bench.history.files import Recorder
 from rollex.bench.history.records import Judgement, Method, Result
 from rollex.bench.roles.seals import SealRecorder
-from rollex.cluster.config.credentials import load_security
+from rollex.cluster.config.credentials import load_security, load_voter
 from rollex.cluster.config.schema import Config
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.protocol.commands import (
@@ -45,6 +45,8 @@ class RecordingLedgerClient(LedgerClient):
         self._recorder = recorder
         self._seals = seals or SealRecorder(recorder, 0)
         self._cell_index = config.cell_index
+        has_peers = role is Role.VERIFIER and len(load_voter(config).required_hosts) > 1
+        self._quorum = 2 if has_peers else 1
 
     async def submit(
         self, command: Command[R], *, wait_s: float = 0, timeout_s: float | None = None
@@ -99,7 +101,9 @@ class RecordingLedgerClient(LedgerClient):
                     )
                     for verdict in command.verdicts
                 ]
-                return records.Report(now, now, verdicts, Result.TIMEOUT)
+                return records.Report(
+                    now, now, verdicts, Result.TIMEOUT, command.host, self._quorum
+                )
         return None
 
     def _append_call(self, record: records.Publish | records.Report | None, result: Result) -> None:
