@@ -1,4 +1,4 @@
-"""Tests `lost_trust` on outages that end queued audits, which random faults rarely do."""
+"""Tests `lost_trust` on long outages of a cell with queued audits, which are rare at random."""
 
 import asyncio
 import signal
@@ -39,7 +39,7 @@ async def check_scenario(scenario, _is_control):
     scenario.event_file.flush()
     events = load_history(scenario.directory)
     builder = MutationBuilder(events)
-    plants = builder.plant_lost_trust_after_outage, builder.plant_endless_raised_rate_after_outage
+    plants = [builder.plant_lost_trust]
     missed = [p.__name__ for p in plants if "lost_trust" not in check_history(events + p()[2])[0]]
     got = {"violations": [*check_history(events)[0]], "missed": missed}
     return {"violations": [], "missed": []}, got

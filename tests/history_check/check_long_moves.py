@@ -26,7 +26,8 @@ async def delay_checks(scenario, fault_name):
                 stack.enter_context(cluster.inject_verifier_fault(name, audit_delay_s=15))
         elif fault_name == "false_overclaims":
             stack.enter_context(cluster.inject_verifier_fault(names[0], zero_score_rate=0.5))
-            stack.enter_context(cluster.inject_verifier_fault(names[1], score_delay_s=3))
+            for name in names[1:]:
+                stack.enter_context(cluster.inject_verifier_fault(name, score_delay_s=3))
         elif fault_name == "delayed_verdicts":
             links = cluster.list_links(names, cluster.list_names("replica", 0))
             stack.callback(DelayRule(links, "ReportVerdicts", count=1000).release_traffic)

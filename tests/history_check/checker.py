@@ -11,9 +11,8 @@ import re
 import struct
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
-from functools import cache, cached_property
+from functools import cached_property
 from itertools import accumulate, pairwise
-from typing import NamedTuple
 
 import msgspec
 from blake3 import blake3
@@ -21,12 +20,12 @@ from blake3 import blake3
 SAMPLE_IDS_PER_CELL, WORKER_IDS_PER_CELL = 10**13, 10**8
 LIVE_STATES = {"acknowledged", "verified", "claimed"}
 AUDIT_GRACE_VERSIONS = 4
-# An audit with more assignments does not outlast its grace period.
-MAX_RETAINED_ASSIGNMENTS = 8
+# Two hosts decide a disputed check, and a host abstains with its third error.
+QUORUM, MAX_ERROR_COUNT = 2, 3
 # After a change of run, processes of the earlier run may exit within this time.
 RUN_CHANGE_EXIT_S = 60.0
 FAULT_DIAGNOSIS = re.compile(
-    "error: .*(?:is faulty|would ban honest|self-test failed|fails on payloads|failed on every)"
+    "error: .*(?:the learner stored|self-test failed|fails on|failed on every)"
 )
 # A move is suspended after this long without a report of its destination, or without a version.
 CELL_TIMEOUT_S, MIN_STALLED_STEP_S = 4.0, 30.0
@@ -37,8 +36,6 @@ MAX_SUSPENSION_COUNT = 3
 MOVE_DELAY_VERSIONS = 2
 # A forfeit of credit shows as this many audits above the floor among so many consecutive samples.
 FORFEIT_AUDIT_COUNT, FORFEIT_SAMPLE_COUNT = 16, 60
-# After an audit that never ran, its worker has this audit rate for a secret number of samples.
-RAISED_AUDIT_RATE, MEAN_RAISED_RATE_SAMPLES = 0.25, 48
 
 
 def encode_weights(chain):
@@ -108,16 +105,6 @@ def find_audit_burst(indexes, audit_count):
     return next((first for first, last in pairs if last - first < FORFEIT_SAMPLE_COUNT), None)
 
 
-class AuditDebt(NamedTuple):
-    """At most `audit_count` audits of a worker ended without a result at a time between bounds."""
-
-    min_time: float
-    max_time: float
-    audit_count: int
-    paid_at: float
-    lowered_at: float
-
-
 class VersionWindow:
     """The running maximum of (minimum last version, minimum first version, version) over time."""
 
@@ -144,6 +131,7 @@ class History:
         events = sorted(events, key=lambda event: event["time"])
         self.events = by_kind = group_events(events, "kind")
         self.settings = by_kind["settings"][0]
+        self.has_disk_limit = "retention.disk_limit_mb" in self.settings
         self.names_by_key = {e["public_key"]: e["name"] for e in by_kind["worker"]}
         self.trainers = {event["token"]: event for event in by_kind["trainer"]}
         self.reputations = {k: v for e in by_kind["import"] for k, v in e["reputations"].items()}
@@ -442,7 +430,8 @@ class History:
             )
             # A verifier with wrong results must exit with a diagnosis. A slow one must not exit.
             has_diagnosis = FAULT_DIAGNOSIS.match(event["log"].rstrip().rpartition("\n")[2])
-            is_faulty = event["code"] == 1 and any(
+            # The self-test at its start exits with 3.
+            is_faulty = event["code"] in ((1, 3) if has_diagnosis else (1,)) and any(
                 fault["description"].startswith(f"verifier_fault {event['name']} ")
                 and ("_rate=" if has_diagnosis else "error_rate=") in fault["description"]
                 and fault["started_at"] < event["time"] < fault["time"] + 10
@@ -483,8 +472,6 @@ class Run:
         self.commits = group_events(self.events["commit_returned"], "step", "index")
         secrets = [bytes.fromhex(event["secret"]) for event in self.events["run_secret"]]
         self.secret = next(iter(secrets), None)
-        self.count_owed_audits = cache(self.count_owed_audits)
-        self.list_audit_debts = cache(self.list_audit_debts)
         self.certain_window = self.build_window("publish_returned", "time")
         self.possible_window = self.build_window("publish_invoked", "invoked_at")
 
@@ -668,9 +655,8 @@ class Run:
                     self.report_violation("R19", f"group {group_id}: {dict(group)}")
                 if count < size and group_id not in inherited_ids:
                     self.counts["split_groups"] += 1
-                    has_disk_limit = "retention.disk_limit_mb" in history.settings
                     same_step = [m for key, each in group.items() if key[0] == step for m in each]
-                    if all(can_wait for _, can_wait in same_step) and not has_disk_limit:
+                    if all(can_wait for _, can_wait in same_step) and not history.has_disk_limit:
                         self.report_violation("R20", f"group {group_id}: {dict(group)}")
 
     def check_advantage(self, sample, first_count):
@@ -766,10 +752,10 @@ class Run:
     def check_intervals(self):
         """By account, the intervals in which cell 0 had a pending audit or suspected rescore.
 
-        One ends at the reply to its first pass or failure, or else at its last assignment or
-        verdict, but not after its deadline. A drawn audit without any ends with its grace period.
+        One ends at the reply that decides it or leaves it undecided, or else at its last assignment
+        or verdict. A drawn audit without any ends with its grace period.
         """
-        last_times, end_times, suspicion_times = defaultdict(float), {}, {}
+        last_times, end_times, suspicion_times = defaultdict(float), self.check_ends, {}
         for event in self.events["audits_assigned"]:
             last_times.update(((key, True), event["time"]) for key in event["sample_ids"])
         for event in self.events["report_invoked"] + self.events["report_returned"]:
@@ -778,18 +764,15 @@ class Run:
                 last_times[key] = max(last_times[key], event["time"])
                 if outcome == "suspected":
                     suspicion_times.setdefault(key, event["time"])
-                elif outcome in ("pass", "fail") and event["kind"] == "report_returned":
-                    end_times.setdefault(key, event["time"])
         for sample_id in self.drawn_ids:
             last_times.setdefault((sample_id, True), self.find_grace_end_time(sample_id))
-        intervals, deadlines = defaultdict(list), self.find_audit_deadlines(suspicion_times)
+        intervals = defaultdict(list)
         for key, last_time in last_times.items():
             (sample_id, is_audit), reveal = key, self.find_reveal(key[0], "")[1]
             if reveal and sample_id < SAMPLE_IDS_PER_CELL and (is_audit or key in suspicion_times):
                 start = reveal["time"] if is_audit else suspicion_times[key]
                 start = max(start, self.restore["invoked_at"]) if self.restore else start
-                end = min(end_times.get(key, last_time), deadlines.get(key, math.inf))
-                intervals[reveal["account"]].append((start, end))
+                intervals[reveal["account"]].append((start, end_times.get(key, last_time)))
         return intervals
 
     def find_grace_end_time(self, sample_id):
@@ -798,29 +781,25 @@ class Run:
         count = min(bisect_right(window.min_first_versions, last_version), len(window.times))
         return window.times[count - 1]
 
-    def find_audit_deadlines(self, suspected_keys):
-        """By (sample_id, True), the time by which errors or two doubts have ended the audit."""
-        deadlines, doubting_ids = {}, defaultdict(set)
-        # A report of failed controls has no verdicts, and resets the counts of assignments.
-        reset_times = [e["time"] for e in self.events["report_invoked"] if not e["verdicts"]]
-        publications = [e for e in self.events["publish_returned"] if not e["is_replay"]]
-        for sample_id, verdicts in self.verdicts.items():
-            error_times = [v[0] for v in verdicts if v[1] and v[2] == "error"]
-            key, reveal = (sample_id, True), self.reveals.get(sample_id)
-            if len(error_times) > MAX_RETAINED_ASSIGNMENTS and reveal and key not in suspected_keys:
-                due = max(
-                    error_times[MAX_RETAINED_ASSIGNMENTS], self.find_grace_end_time(sample_id)
-                )
-                end = next((e["time"] for e in publications if e["invoked_at"] > due), math.inf)
-                if not any(reveal["time"] < reset_at < end for reset_at in reset_times):
-                    deadlines[key] = end
+    @cached_property
+    def check_ends(self):
+        """By (sample_id, is_audit), the time at which the returned votes have ended the check."""
+        end_times, votes_by_key = {}, defaultdict(list)
         for event in self.events["report_returned"]:
             for sample_id, is_audit, outcome, *_ in event["verdicts"]:
-                if is_audit and outcome == "doubtful":
-                    doubting_ids[key := (sample_id, True)].add(event.get("verifier_id"))
-                    if len(doubting_ids[key]) > 1:
-                        deadlines[key] = min(event["time"], deadlines.get(key, math.inf))
-        return deadlines
+                votes = votes_by_key[sample_id, is_audit]
+                votes.append((event["host"], outcome))
+                counts = Counter(votes)
+                passing = {host for host, each in counts if each == "pass"}
+                abstaining = {
+                    host
+                    for (host, each), count in counts.items()
+                    if each == "doubtful" or (each == "error" and count >= MAX_ERROR_COUNT)
+                }
+                is_undisputed = passing and all(each in ("pass", "error") for _, each in counts)
+                if outcome == "fail" or is_undisputed or QUORUM in (len(passing), len(abstaining)):
+                    end_times.setdefault((sample_id, is_audit), event["time"])
+        return end_times
 
     def check_audits_before_moves(self):
         """A machine enters another cell only after its audits and mismatches have verdicts."""
@@ -844,7 +823,7 @@ class Run:
                     self.report_violation("C7", f"a move ends before the confirmation of {event}")
 
     def is_awaiting_confirmation(self, suspicion, at_time):
-        """Return False if another verdict, a ban or an expiry may have ended the check."""
+        """Return False if other votes, a ban or the disk limit may have ended the check."""
         sample_id, is_audit = suspicion["sample_id"], suspicion["is_audit"]
         history, reveal = self.history, self.reveals[sample_id]
         outcomes = [v[2] for v in self.verdicts[sample_id] if v[1] == is_audit and v[0] < at_time]
@@ -853,14 +832,12 @@ class Run:
             for name in history.names_by_account[reveal["account"]]
             for caused_at in history.ban_causes[name]
         )
-        if is_audit:
-            events = self.events["audits_assigned"]
-            can_expire = (
-                sum(sample_id in e["sample_ids"] for e in events) > MAX_RETAINED_ASSIGNMENTS
-            )
-        else:
-            can_expire = self.possible_window.is_stale(reveal, suspicion["time"])
-        return set(outcomes) == {"suspected"} and not has_ban and not can_expire
+        is_open = "suspected" in outcomes and "fail" not in outcomes
+        other_vote_count = sum(
+            1 / MAX_ERROR_COUNT if each == "error" else each != "suspected" for each in outcomes
+        )
+        can_end = history.has_disk_limit and self.possible_window.is_stale(reveal, at_time)
+        return is_open and other_vote_count < QUORUM and not has_ban and not can_end
 
     def list_seals_by_name(self):
         seals = defaultdict(list)
@@ -915,29 +892,26 @@ class Run:
                     if self.find_verdict_time(key, True) > returned_at:
                         self.report_violation("V10", f"no audit of {later} after {sample_id}")
 
-    def count_owed_audits(self):
-        """By worker name, the most audits that it can owe when this run starts.
+    @cached_property
+    def previous_run(self):
+        return self.parent or (self.creation and self.history.runs[self.creation["ended_id"]])
 
-        A worker with a count of 0 may still have the raised rate.
-        """
-        if not (self.restore or self.creation):
-            return {}
-        run = self.parent or self.history.runs[self.creation["ended_id"]]
+    @cached_property
+    def probation_names(self):
+        """The workers that may start this run on probation, after a check that ended undecided."""
+        if not (run := self.previous_run):
+            return set()
         event = self.restore["backup"] if self.restore else self.creation
-        counts, end = {}, event["invoked_at"]
-        for name in {*run.count_owed_audits(), *run.reveals_by_name}:
-            debts = [d for d in run.list_audit_debts(name) if d.min_time < event["returned_at"]]
-            count = sum(
-                not run.certain_window.is_stale(reveal, end, AUDIT_GRACE_VERSIONS)
-                for reveal in run.list_pending_audits(name, debts, end, event["returned_at"])
-            )
-            count += run.count_unpaid_audits(name, debts, end)
-            if count or any(debt.lowered_at > end for debt in debts):
-                counts[name] = count
-        return counts
+        start, end = event["invoked_at"], event["returned_at"]
+        return {
+            name
+            for name in {*run.probation_names, *run.reveals_by_name}
+            if run.find_probation_end(name) > start or run.list_pending_checks(name, start, end)
+        }
 
-    def list_pending_audits(self, name, debts, start, end):
-        """Return the worker's reveals that may have had an undecided audit between the times."""
+    def list_pending_checks(self, name, start, end):
+        """Return the worker's reveals whose audit or suspicion may be open between the times."""
+        floor = self.history.settings.get("verification.min_audit_rate", 0.05)
         return [
             reveal
             for reveal in self.reveals_by_name[name]
@@ -945,59 +919,27 @@ class Run:
             and (key := reveal["sample_id"]) not in self.unaudited_ids
             # A report takes effect some time after its invocation.
             and self.find_verdict_time(key, True) > start - 1
-            and (self.may_pay_debt(reveal, debts) or self.may_be_drawn(reveal, debts))
+            and self.draw_uniform(key) < floor
+        ] + [
+            self.reveals[key]
+            for key, is_audit in self.suspected_checks
+            if key in self.reveals and self.reveals[key]["name"] == name
+            if self.reveals[key]["time"] < end
+            and self.check_ends.get((key, is_audit), math.inf) > start
         ]
-
-    def count_unpaid_audits(self, name, debts, at_time):
-        """Each debt's `audit_count` includes what was unpaid of the previous one."""
-        if not debts or debts[-1].paid_at <= at_time:
-            return 0
-        draws = self.list_audit_draws(name, debts[-1].max_time)
-        return debts[-1].audit_count - sum(time < at_time for time, _ in draws)
 
     @cached_property
-    def version_skips(self):
-        """The pairs of status reads between which a fault may have made a cell skip versions."""
-        times = [event["time"] for event in self.events["reveal"]]
-        pairs = [
-            (before, after)
-            for cell, reads in group_events(self.history.events["status"], "cell").items()
-            for before, after in pairwise(reads)
-            if cell and times and times[0] < after["time"] and before["invoked_at"] < times[-1]
-            if (after["version"] or 0) > (before["version"] or 0) + 1
-            if any(
-                fault["started_at"] < after["time"] and before["invoked_at"] < fault["time"] + 30
-                for fault in self.history.events["fault"]
-            )
-        ]
-        return sorted(pairs, key=lambda pair: pair[1]["time"])
+    def suspected_checks(self):
+        return {
+            (key, v[1]) for key, each in self.verdicts.items() for v in each if v[2] == "suspected"
+        }
 
-    def list_audit_debts(self, name):
-        """Return the worker's debts from the previous run and from outages of its cell."""
-        debts, window = [], self.possible_window
-        if (count := self.count_owed_audits().get(name)) is not None:
-            deadlines = self.find_rate_deadlines(name, count)
-            debts.append(AuditDebt(-math.inf, -math.inf, count, *deadlines))
-        for before, after in self.version_skips:
-            start, end = before["invoked_at"], after["time"]
-            count = sum(
-                reveal["sample_id"] // SAMPLE_IDS_PER_CELL == after["cell"]
-                and window.is_stale(reveal, end, AUDIT_GRACE_VERSIONS)
-                and not self.certain_window.is_stale(
-                    reveal, self.find_publication_time(before["version"]), AUDIT_GRACE_VERSIONS
-                )
-                for reveal in self.list_pending_audits(name, debts, start, end)
-            )
-            if count:
-                count += self.count_unpaid_audits(name, debts, start)
-                deadlines = self.find_rate_deadlines(name, count, end)
-                debts.append(AuditDebt(start, end, count, *deadlines))
-        return debts
-
-    def find_publication_time(self, version):
-        window = self.certain_window
-        index = bisect_left(window.versions, version or 0, lo=1) - 1
-        return window.times[index] if index < len(window.times) else math.inf
+    def find_probation_end(self, name):
+        """Return the time of the first pass, up to which all of its samples may be audited."""
+        if name not in self.probation_names:
+            return -math.inf
+        keys = ((reveal["sample_id"], True) for reveal in self.reveals_by_name[name])
+        return min((self.check_ends.get(key, math.inf) for key in keys), default=math.inf)
 
     @cached_property
     def reveals_by_name(self):
@@ -1010,52 +952,16 @@ class Run:
         samples = (sample for batch in self.events["batch"] for sample in batch["samples"])
         return {each["sample_id"] for each in samples if not each["is_reexecuted"]} - assigned_ids
 
-    def list_audit_draws(self, name, start):
-        """Return (acknowledgement time, ID) of the worker's samples that certainly had a draw."""
-        sample_ids = (e["sample_id"] for e in self.reveals_by_name[name] if e["time"] > start)
-        return sorted(
-            (self.acknowledged_at[key], key)
-            for key in sample_ids
-            if key in self.acknowledged_at and self.verdicts.get(key)
-        )
-
-    def find_rate_deadlines(self, name, owed_count, start=-math.inf):
-        """Return the times by which the worker owed no audit, and had no raised rate."""
-        paid_at = math.inf if owed_count else -math.inf
-        for count, (time, key) in enumerate(self.list_audit_draws(name, start), start=1):
-            is_unaudited = key in self.unaudited_ids
-            if count == owed_count or is_unaudited:
-                paid_at = min(paid_at, time)
-            if (is_unaudited and self.draw_uniform(key) < RAISED_AUDIT_RATE) or (
-                self.reveals[key]["time"] > paid_at
-                and self.draw_uniform(key, b"raised rate") < 1 / MEAN_RAISED_RATE_SAMPLES
-            ):
-                return paid_at, time
-        return paid_at, math.inf
-
-    def may_pay_debt(self, reveal, debts):
-        end = self.acknowledged_at.get(reveal["sample_id"], math.inf)
-        return any(debt.min_time < end and reveal["time"] < debt.paid_at for debt in debts)
-
-    def may_be_drawn(self, reveal, debts):
-        """Whether the floor, or the raised rate of one of `debts`, explains an audit."""
-        rate = self.history.settings.get("verification.min_audit_rate", 0.05)
-        end = self.acknowledged_at.get(reveal["sample_id"], math.inf)
-        if any(debt.min_time < end and reveal["time"] < debt.lowered_at for debt in debts):
-            rate = max(rate, RAISED_AUDIT_RATE)
-        return self.draw_uniform(reveal["sample_id"]) < rate
-
     def list_trusted_reveals(self):
         """By name, the reveals of honest workers with a high reputation and no account ban."""
         history, run, reveals_by_name = self.history, self, {}
         floor = history.settings.get("verification.min_audit_rate", 0.05)
         min_reputation = history.settings["verification.probation_count"] / floor
-        # Each end of a run or outage with a pending audit deducts less than `min_reputation`.
+        # Each end of a run with a pending audit deducts less than `min_reputation`.
         deduction_counts = Counter()
         while run:
-            for name in {*run.count_owed_audits(), *run.reveals_by_name}:
-                deduction_counts[name] += sum(d.audit_count > 0 for d in run.list_audit_debts(name))
-            run = run.parent or (run.creation and history.runs[run.creation["ended_id"]])
+            deduction_counts.update(run.probation_names)
+            run = run.previous_run
         forger_names = {e["name"] for e in history.events["reveal"] if e["forgery_kind"]}
         for (name, account), reveals in group_events(
             self.events["reveal"], "name", "account"
@@ -1064,6 +970,9 @@ class Run:
             if name in forger_names or reputation <= min_reputation * (1 + deduction_counts[name]):
                 continue
             causes = [t for n in history.names_by_account[account] for t in history.ban_causes[n]]
+            if history.has_disk_limit:
+                # The limit may have ended an audit that has no verdict.
+                causes += [e["time"] for e in self.list_pending_checks(name, 1e98, math.inf)]
             end = min(causes, default=math.inf) - 30
             if reveals[0]["time"] < end:
                 reveals_by_name[name] = [reveal for reveal in reveals if reveal["time"] < end]
@@ -1072,25 +981,25 @@ class Run:
     def check_kept_trust(self):
         """An honest worker with a high reputation stays at the floor, if its account has no ban."""
         extra_ids = set()
+        floor = self.history.settings.get("verification.min_audit_rate", 0.05)
         for event in self.events["audits_assigned"]:
             sample_ids = event["sample_ids"]
             extra_ids.update(sample_ids[: len(sample_ids) - event.get("spare_count", 0)])
         extra_ids -= {key for event in self.events["seal_invoked"] for key in event["withheld_ids"]}
         for name, reveals in self.list_trusted_reveals().items():
             self.counts["trusted_workers"] += 1
-            debts = self.list_audit_debts(name)
-            self.counts["possible_outage_debts"] += sum(d.min_time > -math.inf for d in debts)
-            unused_counts, indexes = {debt: debt.audit_count for debt in debts}, []
-            for index, reveal in enumerate(reveals):
-                if reveal["sample_id"] not in extra_ids or self.may_be_drawn(reveal, debts):
-                    continue
-                if due := [d for d in debts if unused_counts[d] and self.may_pay_debt(reveal, [d])]:
-                    unused_counts[due[0]] -= 1
-                else:
-                    indexes.append(index)
+            probation_end = self.find_probation_end(name)
+            indexes = [
+                index
+                for index, reveal in enumerate(reveals)
+                if reveal["sample_id"] in extra_ids
+                and reveal["time"] > probation_end
+                and self.draw_uniform(reveal["sample_id"]) >= floor
+            ]
             self.counts["unexplained_audits"] += len(indexes)
-            # After a forfeit, only about eight audits have a draw above the raised rate.
-            first_index = find_audit_burst(indexes, FORFEIT_AUDIT_COUNT // (4 if debts else 1))
+            # The probation explains the first audits that a forfeit would cause.
+            divisor = 4 if name in self.probation_names else 1
+            first_index = find_audit_burst(indexes, FORFEIT_AUDIT_COUNT // divisor)
             if first_index is not None:
                 detail = f"{name} is audited above its rate from {reveals[first_index]}"
                 self.report_violation("lost_trust", detail)

@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 import time
+from collections import defaultdict
 from pathlib import Path
 
 from proxy import HOST, Link, ProxyEndpoint
@@ -60,6 +61,7 @@ class Cluster:
         self.sources = self.roles + CLIENT_SOURCES
         self.admin_ports = {name: next(ports) for name in [*self.sources, OBSERVER]}
         self.proxy_ports, self.links, call_times = {}, {}, {}
+        failing_hosts = defaultdict(set)
         for source in self.sources:
             role, cell_index, _ = parse_name(source)
             for target in self.servers:
@@ -71,7 +73,7 @@ class Cluster:
                     is_recorded = is_client and target_role == "replica"
                     self.proxy_ports[source, target] = next(ports)
                     self.links[source, target] = Link(
-                        self.ports[target], is_recorded, record_event, call_times
+                        self.ports[target], is_recorded, record_event, call_times, failing_hosts
                     )
         self.processes, self.listeners = {}, []
         # Later processes use this environment's release.
@@ -105,7 +107,7 @@ class Cluster:
 
     def list_names(self, role, cell_index=None):
         cell_indexes = range(self.cell_count) if cell_index is None else [cell_index]
-        count = 3 if role in ("replica", "store") else 2
+        count = 2 if role == "gateway" else 3
         return [f"{role}-{cell}-{index}" for cell in cell_indexes for index in range(count)]
 
     def list_gateway_urls(self, cell_index):
@@ -146,6 +148,9 @@ class Cluster:
             "gateway.port": self.ports[source if role == "gateway" else "gateway-0-0"],
             "verifier.process_count": int(os.environ.get("VERIFIER_PROCESS_COUNT", 1)),
         }
+        if role == "verifier":
+            hosts = self.list_names("verifier", cell_index)
+            values["verifier.voter"] = {"host": source, "required_hosts": hosts}
         for admin_role in ("replica", "store", "verifier", "learner", "dashboard", "gateway"):
             values[f"admin.{admin_role}_port"] = self.admin_ports[source]
         values |= {f"run.{key}": value for key, value in self.run_settings.items()}

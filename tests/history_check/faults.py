@@ -139,7 +139,7 @@ class FaultInjector:
         await self.disable_temporarily(mode, random.sample(names, random.randint(1, 2)), 8)
 
     async def corrupt_verifier(self):
-        """One verifier is wrong, failing or slow. No other fault kills or pauses its peer."""
+        """One verifier is wrong, failing or slow. No other fault kills or pauses its peers."""
         names = self.cluster.list_names("verifier", random.randrange(self.cluster.cell_count))
         if not self.are_available(names):
             return

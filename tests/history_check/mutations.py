@@ -1,10 +1,8 @@
 """Plants one violation at a time in a recorded history, and requires the checker to report it."""
 
-import copy
 import math
 
 from checker import (
-    RAISED_AUDIT_RATE,
     SAMPLE_IDS_PER_CELL,
     WORKER_IDS_PER_CELL,
     History,
@@ -330,52 +328,24 @@ class MutationBuilder:
         added = [event | {"run_id": key, "sample_ids": [*run.reveals]} for key, run in runs]
         return "lost_trust", [], added
 
-    def add_audits_after_owed_audit(self, select_ids, is_outage):
-        """`select_ids(run, reveals, debt)` chooses among the samples after a worker's last debt."""
+    def plant_lost_trust_after_probation(self):
+        """Audit the workers that start a run on probation at a newcomer's rate of 12/(12+n)."""
         event, added = self.create_event("audits_assigned", self.end_time, spare_count=0), []
         for run_id, run in self.history.runs.items():
             for name, reveals in run.list_trusted_reveals().items():
-                for debt in run.list_audit_debts(name)[-1:]:
-                    later = [each for each in reveals if each["time"] > debt.max_time]
-                    is_selected = later and is_outage == (debt.min_time > -math.inf)
-                    if is_selected and (keys := select_ids(run, later, debt)):
-                        added.append(event | {"run_id": run_id, "sample_ids": keys})
+                end = run.find_probation_end(name)
+                keys = [
+                    each["sample_id"]
+                    for count, each in enumerate(reveals[:60])
+                    if each["time"] > end > -math.inf
+                    and 0.05 <= run.draw_uniform(each["sample_id"]) < 12 / (12 + count)
+                ]
+                # With fewer than four such audits, the history does not show the forfeit.
+                if len(keys) >= 4:
+                    added.append(event | {"run_id": run_id, "sample_ids": keys})
         if not added:
             raise StopIteration
         return "lost_trust", [], added
-
-    def plant_lost_trust_after_owed_audit(self, is_outage=False):
-        """Audit the workers that owe an audit at a newcomer's rate, which falls as 12/(12+n)."""
-
-        def select_ids(run, reveals, debt):
-            draws = [(each["sample_id"], run.draw_uniform(each["sample_id"])) for each in reveals]
-            drawn = [(key, draw) for n, (key, draw) in enumerate(draws) if draw < 12 / (12 + n)]
-            # With fewer than four such audits, the history does not show the forfeit.
-            count = sum(draw >= RAISED_AUDIT_RATE for _, draw in drawn) - debt.audit_count
-            return [key for key, _ in drawn] if count >= 4 else []
-
-        return self.add_audits_after_owed_audit(select_ids, is_outage)
-
-    def plant_lost_trust_after_outage(self):
-        return self.plant_lost_trust_after_owed_audit(is_outage=True)
-
-    def plant_endless_raised_rate(self, is_outage=False):
-        """It needs a worker with 60 samples after the draw that ends the raised rate."""
-
-        def select_ids(run, reveals, debt):
-            run = copy.copy(run)
-            run.unaudited_ids = set()
-            name = reveals[0]["name"]
-            _, lowered_at = run.find_rate_deadlines(name, debt.audit_count, debt.max_time)
-            if sum(each["time"] > lowered_at for each in reveals) < 60:
-                return []
-            keys = [each["sample_id"] for each in reveals]
-            return [key for key in keys if run.draw_uniform(key) < RAISED_AUDIT_RATE]
-
-        return self.add_audits_after_owed_audit(select_ids, is_outage)
-
-    def plant_endless_raised_rate_after_outage(self):
-        return self.plant_endless_raised_rate(is_outage=True)
 
     def plant_false_move(self):
         welcome = self.events["welcome"][-1]
@@ -428,7 +398,7 @@ class MutationBuilder:
                 self.create_event("audits_assigned", start + offset, sample_ids=[sample_id])
             )
         for index, (offset, is_audit, outcome) in enumerate(verdicts):
-            fields = {"verdicts": [[sample_id, is_audit, outcome, 0.0, ""]], "verifier_id": index}
+            fields = {"verdicts": [[sample_id, is_audit, outcome, 0.0, ""]], "host": index % 3}
             for kind in ("report_invoked", "report_returned"):
                 added.append(self.create_event(kind, start + offset, **fields))
         return "C7", [], added
@@ -438,18 +408,15 @@ class MutationBuilder:
         return self.add_move_with_check([0, 3], [(96.5, True, "pass"), (101, True, "pass")])
 
     def plant_move_after_refuted_suspicion(self):
-        return self.add_move_with_check([], [(0, False, "suspected"), (96.5, False, "pass")])
+        verdicts = [(0, False, "suspected"), (1, False, "pass"), (96.5, False, "pass")]
+        return self.add_move_with_check([], verdicts)
 
     def plant_move_during_abandoned_audit(self):
         return self.add_move_with_check([0], [])
 
     def plant_move_during_endless_audit_errors(self):
-        """The audit's grace period has ended before the move."""
         offsets = range(0, 102, 2)
-        added = self.add_move_with_check(offsets, [(t + 1, True, "error") for t in offsets])[2]
-        reveal = next(event for event in added if event["kind"] == "reveal")
-        reveal["segments"] = [[0, *rest] for _, *rest in reveal["segments"]]
-        return "C7", [], added
+        return self.add_move_with_check(offsets, [(t + 1, True, "error") for t in offsets])
 
     def plant_move_after_two_doubts(self):
         verdicts = [(1, True, "doubtful"), (2, True, "doubtful"), (101, True, "pass")]

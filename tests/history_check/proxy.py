@@ -5,13 +5,14 @@ import struct
 import time
 from collections import deque
 
-from msgspec.msgpack import decode
+from msgspec.msgpack import decode, encode
 
 HOST = "127.0.0.1"
 FRAME_HEADER = struct.Struct("<IBBQ")
 REQUEST_KIND, REPLY_KIND, REFUSAL_KIND, SUBMIT_METHOD = 3, 5, 6, 1
 RECORDED_COMMANDS = {"TakeChecks", "ReportVerdicts", "OpenSession", "CreateRun"}
 RECORDED_COMMANDS |= {"CommitBatch", "ReportCell"}
+QUORUM = 2
 SHAPER_INTERVAL_S, MAX_SHAPED_BYTES = 0.01, 256 * 1024
 
 
@@ -51,11 +52,27 @@ class CommandRecorder:
         call_times[key] = time.monotonic()
         record_event, run_id = self.link.record_event, origin[0].hex()
         if command[0] == "ReportVerdicts":
-            verdicts = [verdict[:5] for verdict in command[2]]
-            record_event("report_invoked", run_id=run_id, verdicts=verdicts, verifier_id=command[1])
+            verdicts = [verdict[:5] for verdict in self.count_votes(command)]
+            record_event("report_invoked", run_id=run_id, verdicts=verdicts, host=command[1])
         elif command[0] == "CreateRun":
             created_id = command[1]["description"]["run_id"].hex()
             record_event("run_secret", run_id=created_id, secret=command[4].hex())
+
+    def count_votes(self, command, run_id=None):
+        """Return the verdicts, with "suspected" for a failure that no other host shares so far.
+
+        A restore may keep a vote, so invocations count across runs, and replies within `run_id`.
+        """
+        _, host, _, verdicts, *_ = command
+        results = []
+        for sample_id, is_audit, outcome, *rest in verdicts:
+            if outcome == "fail":
+                evidence = encode(rest[2][:6])
+                hosts = self.link.failing_hosts[run_id, evidence, is_audit, rest[0]]
+                hosts.add(host)
+                outcome = "fail" if len(hosts) >= QUORUM else "suspected"
+            results.append([sample_id, is_audit, outcome, *rest])
+        return results
 
     def record_reply(self, command, origin, result):
         record_event, run_id = self.link.record_event, origin[0].hex()
@@ -71,9 +88,10 @@ class CommandRecorder:
             fields = {"sample_ids": sample_ids, "spare_count": result.get("spare_count", 0)}
             record_event("audits_assigned", run_id=run_id, **fields)
         elif command[0] == "ReportVerdicts":
-            fields = {"verdicts": [each[:3] for each in command[2]], "verifier_id": command[1]}
+            verdicts = self.count_votes(command, run_id)
+            fields = {"verdicts": [each[:3] for each in verdicts], "host": command[1]}
             record_event("report_returned", run_id=run_id, **fields)
-            for verdict in command[2]:
+            for verdict in verdicts:
                 if verdict[2] == "suspected":
                     fields = {"sample_id": verdict[0], "is_audit": verdict[1]}
                     record_event("suspicion_returned", run_id=run_id, **fields)
@@ -239,9 +257,10 @@ class Shaper:
 class Link:
     """All connections from one process to one server. Each partition adds 1 to `block_count`."""
 
-    def __init__(self, target_port, is_recorded, record_event, call_times):
+    def __init__(self, target_port, is_recorded, record_event, call_times, failing_hosts):
         self.target_port, self.is_recorded = target_port, is_recorded
         self.record_event, self.call_times = record_event, call_times
+        self.failing_hosts = failing_hosts
         self.block_count, self.delay_rules, self.endpoints = 0, [], set()
         self.shaper = None
 

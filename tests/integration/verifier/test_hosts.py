@@ -5,11 +5,15 @@ import contextlib
 import os
 import random
 import signal
+import sys
 import time
 from pathlib import Path
 
 import pytest
+import typer
+from msgspec.structs import replace
 
+from rollex.bench import cheats
 from rollex.cluster.local.processes import LocalCluster
 from rollex.cluster.trainer import connect_learner
 from rollex.environments.interface import Score
@@ -17,6 +21,7 @@ from rollex.environments.synthetic import SyntheticEnvironment
 from rollex.policies.interface import Agreement, Comparison
 from rollex.policies.synthetic import SyntheticPolicy
 from rollex.protocol.queries import GetStatus, ListBans
+from rollex.protocol.run import PluginSpec
 from tests.support.cluster import (
     SYNTHETIC_RUN,
     build_trainer_state,
@@ -108,7 +113,12 @@ class Cell:
 
     async def check_only_cheats_get_banned(self):
         for cheat in ("fake-score", "forge-tokens"):
-            await start_worker(self.cluster, cheat, cheat, cheat)
+            invite, command = (
+                await self.cluster.create_invite(cheat),
+                [sys.executable, "-m", __name__],
+            )
+            self.cluster.add_worker(cheat, invite, [cheat], command)
+            self.cluster.start_process(cheat)
         await self.wait_for_status(lambda status: status.ban_count >= 2)
         await self.wait_for_training()
         bans = await self.cluster.ledger.query(ListBans())
@@ -249,3 +259,12 @@ async def test_one_host_bans_cheats_and_stops_when_its_scorer_breaks(tmp_path, m
         await cell.wait_for_training()
         status = await cell.wait_for_status(bool)
         assert (status.ban_count, status.sample_counts["rejected"]) == (2, 0)
+
+
+def create_synthetic_forger(kind, run, create_forger=cheats.create_forger):
+    return create_forger(kind, replace(run, policy=PluginSpec("synthetic")))
+
+
+if __name__ == "__main__":
+    cheats.create_forger = create_synthetic_forger
+    typer.run(cheats.run_cheat)

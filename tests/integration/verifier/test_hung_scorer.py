@@ -87,7 +87,9 @@ async def test_a_verifier_whose_scorer_always_hangs_leaves_its_checks_to_another
 
     async with open_memory_cluster() as cluster:
         counts = cluster.state.state_counts
-        verifier = run_verifier(VerifierOptions(), cluster.ledger, cluster.stores, get_runner)
+        # The runner has another environment than the run.
+        options = VerifierOptions(tests_scoring_cases=False)
+        verifier = run_verifier(options, cluster.ledger, cluster.stores, get_runner)
         task, volunteer = asyncio.create_task(verifier), cluster.add_volunteer(slot_count=20)
         await volunteer.submit_samples()
         await wait_until(lambda: counts[SampleState.VERIFIED] == 1)
