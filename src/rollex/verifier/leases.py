@@ -19,7 +19,7 @@ _RENEWAL_INTERVAL_S = _LEASE_S / 3
 _HANG_FACTOR = 8
 _MIN_HANG_S = 2.0
 # Until a call of the kind has succeeded.
-INITIAL_HANG_S = 60.0
+INITIAL_HANG_S = 15.0
 _DECAY_PER_CALL = 0.99
 
 
