@@ -125,7 +125,7 @@ class Assignment(Record, tag=7):
 
 
 class Report(Record, tag=8):
-    """A trusted verifier's call that reports `verdicts`. A ban needs a failure from `quorum` hosts."""
+    """A trusted verifier's call that reports `verdicts`. A ban needs `quorum` hosts."""
 
     verdicts: list[Verdict]
     result: Result
