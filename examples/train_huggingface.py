@@ -138,7 +138,6 @@ async def train_model(arguments):
         trainer = Trainer(client.settings, arguments.learning_rate, arguments.checkpoint_dir)
         checkpoint = (await client.open_session(lambda: trainer.export_state({}))).checkpoint
         await asyncio.to_thread(trainer.load_checkpoint, checkpoint)
-        needed_uris = await client.list_needed_checkpoints()
         screen = create_screen(client, trainer.compute_screen_logits)
         while client.step < arguments.until_version:
             samples, loss = [], 0.0
@@ -148,14 +147,12 @@ async def train_model(arguments):
                 loss += await asyncio.to_thread(trainer.accumulate_gradients, batch.samples)
             state = await asyncio.to_thread(trainer.finish_step, samples, loss)
             print("version", await client.publish_version(state), state.metrics, flush=True)
-            needed_uris = await delete_unneeded_checkpoints(client, needed_uris)
+            await delete_released_checkpoints(client)
 
 
-async def delete_unneeded_checkpoints(client, previous_uris):
-    needed_uris = await client.list_needed_checkpoints()
-    for uri in previous_uris - needed_uris:
+async def delete_released_checkpoints(client):
+    for uri in await client.list_released_checkpoints():
         Path(uri).unlink(missing_ok=True)
-    return needed_uris
 
 
 def parse_arguments(description):

@@ -17,7 +17,7 @@ from torch.distributed.tensor import DTensor, distribute_tensor
 from train_huggingface import (
     Trainer,
     count_trained_tokens,
-    delete_unneeded_checkpoints,
+    delete_released_checkpoints,
     parse_arguments,
 )
 
@@ -92,7 +92,6 @@ async def train_model(arguments):
         resume = await client.open_session(lambda: initial_state, rank)
         if resume.checkpoint != PRETRAINED:
             trainer.load_checkpoint(resume.checkpoint)
-        needed_uris = await client.list_needed_checkpoints()
         screen = create_screen(client, trainer.compute_screen_logits)
         while client.step < arguments.until_version:
             await asyncio.to_thread(trainer.gather_parameters)
@@ -103,7 +102,7 @@ async def train_model(arguments):
             version = await client.publish_version(state)
             print(f"rank {rank.index}: version {version} from {len(samples)} samples", flush=True)
             if rank.index == 0:
-                needed_uris = await delete_unneeded_checkpoints(client, needed_uris)
+                await delete_released_checkpoints(client)
 
 
 if __name__ == "__main__":

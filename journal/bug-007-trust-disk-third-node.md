@@ -29,7 +29,7 @@ the minority stops with the error, and the operator chooses which directories to
 other two thus crashed their leader with an `IndexError`, or counted toward a commit of entries that it lacked. It now confirms no more than the leader sent.
 Random histories of up to four recoveries and restores showed the crash in 72 of 1,000 cases, and no fault in 3,600 after the fix.
 
-**Left.** The node rejoins although an entry beyond its recorded commit index may have been acknowledged; `test_third_node_stops_if_any_committed_entry_was_lost` is expected to fail.
+**Left.** Until 0.7.0 the node rejoined although an entry beyond its recorded commit index may have been acknowledged. It [now stops](survivor-recovery.md).
 Two recoveries from copies of one disk share a term with a probability of about one in a million per election. A disk last written by 0.5.0 has no commit index, so its entries after its snapshot are saved in the file instead.
 
 **Cost.** A few bytes in each log record. Terms have 7 digits after `--trust-disk`.

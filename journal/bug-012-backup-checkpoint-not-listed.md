@@ -24,7 +24,7 @@ supersedes u. Then cell 0's machines are lost, and A is restored on new ones. Th
 after A was written, so no finite list has it for every choice.
 
 The omission deletes nothing by the rule of docs/training.md, which the examples follow: u never enters the restored list, so it never leaves it.
-tests/reproductions/operator/restore_on_new_machines.py restores A, trains on, and then restores B and resumes from u. Only a trainer that deletes every unlisted file, or that
+A script restored A, trained on, and then restored B and resumed from u. Only a trainer that deletes every unlisted file, or that
 remembers the list across the restore, loses u.
 
 If only the restoring machine is new, the other two nodes still have their lists, and the operator can restore there or copy one. Merging them after the nodes have started was rejected. As part of the
@@ -37,5 +37,6 @@ node directory: the operator may move it anywhere, and it is usually restored ov
 
 **Tests.** The three tests with `list_needed_uris` in tests/unit/exchange/test_restart_points.py,
 `test_backup_that_a_new_run_overtakes_is_recorded_as_complete` in tests/integration/cluster/test_weights_export.py, and
-`test_a_restore_keeps_the_checkpoints_of_later_backups_elsewhere` in test_backup.py beside it. The open case is expected to fail in
-tests/integration/known_issues/test_restores.py.
+`test_a_restore_keeps_the_checkpoints_of_later_backups_elsewhere` in test_backup.py beside it. 
+**Since 0.7.0** the ledger lists the checkpoints that it has known and released, and trainers delete only those. That also survives a trainer's restart,
+and a trainer of the lost run cannot delete by comparing its list with the restored one. Test: tests/unit/exchange/test_released_checkpoints.py.

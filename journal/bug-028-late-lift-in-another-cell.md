@@ -24,4 +24,4 @@ withdrawn, and it commits when the quorum returns. The next command therefore st
 
 **Tests.** `test_command_in_one_cell_cancels_a_late_one_in_another` and `test_command_that_arrives_after_its_timeout_has_no_effect` in
  tests/integration/promises/test_late_commands.py;
-tests/unit/exchange/test_late_lift_in_cell.py. The open case is expected to fail in tests/integration/known_issues/test_late_commands.py.
+tests/unit/exchange/test_late_lift_in_cell.py. tests/integration/cluster/test_unknown_outcome.py tests the report of the case that cannot be fixed.

@@ -28,4 +28,4 @@ raise the level. A one-slot withholder dropped 26 samples in 100 steps instead o
 
 **Rejected.** Keeping the leases through a short pause. A pause is promised to return them, and their tasks would wait for a machine that may not resume.
 
-**Test.** `tests/integration/worker/test_owner_warnings.py`. `tests/unit/exchange/test_pauses_and_clones.py` tests the recovery, and its test of the doubling is expected to fail.
+**Test.** `tests/integration/worker/test_owner_warnings.py`. `tests/unit/exchange/test_pauses_and_clones.py` tests the recovery, and the doubling.

@@ -11,4 +11,4 @@ Connections do not share reads, and the overload of bug 97 has another cause.
 
 **Cost.** None measured.
 
-**Tests.** `test_waiting_retries_share_the_read_of_their_archive_page`, and tests/reproductions/storage/archived_retries_overload_gateway.py.
+**Tests.** `test_waiting_retries_share_the_read_of_their_archive_page` and `test_each_archive_page_takes_one_interval`.

@@ -22,4 +22,4 @@ nginx does not check an open stream. Without any delay, every chunk would need t
 Probably a loaded relay serves a reader's requests over a second apart, so that each needs a check again. Workers leave a relay that takes over 5 s, which is worse than the bug.
 Not tried: a long poll with which `rollex relay` learns of bans. nginx could not use it.
 
-**Tests.** `test_ban_ends_a_stream_in_progress` in `tests/integration/weights/test_relay.py`, and the two expected failures after it.
+**Tests.** `test_ban_ends_a_stream_in_progress` in `tests/integration/weights/test_relay.py`, and `test_relay_refuses_a_banned_worker_once_its_last_answer_expires`.

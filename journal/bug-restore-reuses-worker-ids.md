@@ -16,4 +16,7 @@ state machine, with chosen run IDs. Verifiers' bans and `ban report` use only th
 No complete fix exists without a clock: two restores of copies of one backup, on two new machines, have equal inputs. A file beside the node's directory would cover only restores on the
 same machine, and a wider range would leave fewer restores. Neither was built.
 
-**Tests.** tests/unit/exchange/test_restored_worker_ids.py, the expected failure for a second restore in tests/integration/known_issues/test_restores.py, and tests/reproductions/operator/repeated_ban_names_another_machine.py.
+**Since 0.7.0** that ban cannot happen. "No complete fix" assumed that a ban names a number. It now names the start of the public key, and `ban add` and `ban remove`
+refuse an ID in the ranges that restores use.
+
+**Tests.** tests/unit/exchange/test_restored_worker_ids.py, and the last test of tests/integration/cluster/test_restored_nodes.py.

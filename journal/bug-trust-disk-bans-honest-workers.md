@@ -18,7 +18,6 @@ on the lost version 5. A restore avoids this by changing the run ID.
 
 **Fix.** `watch_run` raises when the revision decreases, so that the verifier or gateway exits, as after a restore.
 
-**Left.** A process that is cut off until the run has passed its lost revision again sees no decrease; docs/operations.md says to restart them all.
-Removing that step needs a new run ID after a recovery that lost data. Workers that stay connected were not checked.
+**Second fix.** A process that is cut off until the run has passed its lost revision again sees no decrease. It now checks the [recovery epoch](survivor-recovery.md).
 
 **Test.** tests/integration/replica/test_run_watcher.py.

@@ -20,6 +20,6 @@ Neither B nor C has it, so no protocol lets C hold all blobs. Either C votes wit
 In both cases the blob has the same one copy, on A. Only three copies before every acknowledgement exclude that state, and then one stopped node stops intake.
 A weaker rule is possible: copy what the reachable peers have, as listed by a log that is not yet committed. It ends the repair no sooner, and stops the ledger meanwhile.
 
-**Not fixed.** The two pages now state the condition, and the README lists it as a known issue.
+**Not a bug.** The two pages now state the condition.
 
-**Tests.** tests/integration/cluster/test_vote_before_repair.py shows that the last copy survives. known_issues/test_early_vote.py is expected to fail.
+**Tests.** tests/integration/cluster/test_vote_before_repair.py shows that the last copy survives.

@@ -438,6 +438,12 @@ class History:
                 for fault in self.events["fault"]
             )
             is_expected = is_faulty or (role in ("gateway", "verifier") and follows_change)
+            remedy = "--discard-entries" if role == "replica" else "resumed with `--trust-disk`"
+            is_expected |= remedy in event["log"] and any(
+                fault["description"] == "trust_disk"
+                and fault["started_at"] < event["time"] < fault["time"] + RUN_CHANGE_EXIT_S
+                for fault in self.events["fault"]
+            )
             if role != "trainer" and not is_expected:
                 self.report_violation("crash", str(event))
         for event in self.events["trainer_error"]:

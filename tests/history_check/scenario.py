@@ -87,6 +87,12 @@ def summarize_export_row(row):
     }
 
 
+def name_worker(worker, worker_id):
+    """An ID that was given out after a restore bans nobody."""
+    worker_id = worker_id or worker.worker_id
+    return worker.public_key.hex() if worker_id % 10**8 >= 10**5 else worker_id
+
+
 class Scenario:
     def __init__(self, directory, base_port, cell_count, run_settings=(), trainer_options=()):
         self.directory, self.started_at = directory, time.monotonic()
@@ -209,6 +215,9 @@ class Scenario:
                     log_tail = (self.directory / f"{name}.log").read_text()[-600:]
                     self.record_event("exit", name=name, code=process.returncode, log=log_tail)
                     self.print_progress(f"{name} exited with {process.returncode}")
+                    if "--discard-entries" in log_tail:
+                        arguments = "ledger", "recover", "--discard-entries", "--index", name[-1]
+                        await cluster.run_command(*arguments, source=name, is_checked=False)
                     if name in cluster.roles:
                         cluster.start_roles(name)
             if self.restarts_trainer and not self.list_trainers():
@@ -343,11 +352,11 @@ class Scenario:
         return event
 
     async def add_ban(self, worker, worker_id=None, **options):
-        arguments = "ban", "add", worker_id or worker.worker_id, "--reason", "test", "--json"
+        arguments = "ban", "add", name_worker(worker, worker_id), "--reason", "test", "--json"
         return await self.run_operator_command("ban", *arguments, name=worker.name, **options)
 
     async def remove_ban(self, worker, worker_id=None, **options):
-        arguments = "ban", "remove", worker_id or worker.worker_id, "--json"
+        arguments = "ban", "remove", name_worker(worker, worker_id), "--json"
         return await self.run_operator_command("lift", *arguments, name=worker.name, **options)
 
     async def add_account_ban(self, account):

@@ -617,6 +617,7 @@ class History:
             q.IsCheckpointDue(),
             q.ListRestartPoints(),
             q.ListNeededCheckpoints(),
+            q.ListReleasedCheckpoints(),
             q.ListBans(),
             q.ListUndecidedChecks(),
             q.ListWorkers(),

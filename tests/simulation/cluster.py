@@ -1,18 +1,21 @@
 """The three simulated machines, each with a disk, a replica process and a store process."""
 
+from collections.abc import Callable
 from typing import Any
 
 from rollex.consensus.messages import Message
+from rollex.consensus.state import InconsistentLogError
 from tests.simulation.disk import SimulatedDisk
 from tests.simulation.oracle import Oracle
 from tests.simulation.replica import SimulatedReplica
 from tests.simulation.store import SimulatedStore
-from tests.simulation.world import NODE_INDEXES, World
+from tests.simulation.world import NODE_INDEXES, ViolationError, World
 
 
 class Cluster:
     def __init__(self, world: World) -> None:
         self.world = world
+        self.handle_inconsistent_log: Callable[[int], None] | None = None
         self.disks = [SimulatedDisk() for _ in NODE_INDEXES]
         self.replicas: list[SimulatedReplica] = []
         self.oracle = Oracle(world, self.disks, self.replicas)
@@ -42,7 +45,15 @@ class Cluster:
 
     def _deliver_message(self, node_index: int, message: Message) -> None:
         replica = self.replicas[node_index]
-        replica.run_event(replica.node.receive, message)
+        replica.run_event(self._receive_message, replica, message)
+
+    def _receive_message(self, replica: SimulatedReplica, message: Message) -> None:
+        try:
+            replica.node.receive(message)
+        except InconsistentLogError:
+            if self.handle_inconsistent_log is None or not self.world.counters["disk trusted"]:
+                raise ViolationError("a leader lacks a committed entry") from None
+            self.handle_inconsistent_log(replica.node_index)
 
     def _call_store(self, node_index: int, method: str, arguments: tuple[Any, ...]) -> None:
         if self.stores[node_index].is_alive:

@@ -39,7 +39,7 @@ class SimulatedDisk:
         state = replay.build_state()
         if state.snapshot.index and state.snapshot.index not in self.image.snapshots:
             state = DurableState(state.term, state.voted_for)
-        if not state.is_current:
+        if replay.has_marked_record and not state.is_current:
             self.marker = None
         return state, self.image.snapshots.get(state.snapshot.index, [])
 

@@ -1,4 +1,7 @@
-"""Injects faults at random. Any may overlap, except that one disk at a time loses synced data."""
+"""Injects faults at random. Any may overlap, except that one disk at a time loses synced data.
+
+Two logs may also be absent at once. The ledger must then wait until they are put back.
+"""
 
 from collections.abc import Callable
 
@@ -22,6 +25,7 @@ class FaultInjector:
             self.restore_old_disk,
             self.erase_disk,
             self.corrupt_disk,
+            self.remove_two_logs,
             self.partition_node,
             self.cut_link,
             self.pause_replica,
@@ -31,6 +35,7 @@ class FaultInjector:
             self.reset_connections,
             self.disrupt_elections,
         ]
+        cluster.handle_inconsistent_log = self._discard_entries
         # Each run stresses a few kinds, which finds more than a uniform mix does.
         self._faults = world.random.sample(faults, world.random.choice([3, 6, len(faults)]))
         self._max_gap = world.random.choice([300, 1000, 2500])
@@ -86,6 +91,34 @@ class FaultInjector:
             image.snapshots.clear()
         image.blobs = {digest: None for digest in image.blobs if world.draw_chance(0.8)}
         self._replace_image(node_index, image)
+
+    def remove_two_logs(self, survivor_index: int) -> None:
+        world, cluster, oracle = self._world, self._cluster, self._cluster.oracle
+        # Three empty logs are a new cluster.
+        is_new = not cluster.replicas[survivor_index].node.state.durable_index
+        if is_new or self._list_lost_nodes():
+            return
+        saved = {}
+        for node_index in set(NODE_INDEXES) - {survivor_index}:
+            self.kill_replica(node_index)
+            disk = cluster.disks[node_index]
+            disk.sync_cache()
+            saved[node_index] = image = disk.image
+            disk.image = Image(blobs=image.blobs)
+            if image.records[-1][1].snapshot.index and world.draw_chance(0.5):
+                disk.image.records = image.records.copy()
+        oracle.nodes_with_removed_logs.update(saved)
+        if fault := world.random.choice([None, self.kill_replica, self.partition_node]):
+            fault(survivor_index)
+        self._schedule_undo(self._trust_disks)
+        world.schedule(world.draw_duration(2 * _MAX_FAULT_DURATION), self._put_logs_back, saved)
+
+    def _put_logs_back(self, saved: dict[int, Image]) -> None:
+        for node_index, image in saved.items():
+            self.kill_replica(node_index)
+            disk = self._cluster.disks[node_index]
+            disk.image, disk.cached_record = image, None
+        self._cluster.oracle.nodes_with_removed_logs.clear()
 
     def partition_node(self, node_index: int) -> None:
         directions = self._world.random.choice([[1], [-1], [1, -1]])
@@ -164,8 +197,7 @@ class FaultInjector:
 
     def _replace_image(self, node_index: int, image: Image) -> None:
         cluster, oracle = self._cluster, self._cluster.oracle
-        self._forget_repaired_blobs()
-        if {oracle.node_with_lost_log, oracle.node_with_lost_blobs} - {None, node_index}:
+        if self._list_lost_nodes() - {node_index}:
             # The worst that may still happen: the only intact copies are out of reach.
             self.kill_replica(node_index)
             return
@@ -177,6 +209,27 @@ class FaultInjector:
         disk.image, disk.cached_record = image.clone(), None
         if self._world.draw_chance(0.3):
             disk.marker = None
+
+    def _list_lost_nodes(self) -> set[int]:
+        """A node that has not yet joined a new cluster has an empty disk too."""
+        self._forget_repaired_blobs()
+        oracle = self._cluster.oracle
+        indexes = {oracle.node_with_lost_log, oracle.node_with_lost_blobs}
+        for node_index, disk in enumerate(self._cluster.disks):
+            if not disk.image.records or disk.image.records[-1][1].has_lost_data:
+                indexes.add(node_index)
+        return {index for index in indexes if index is not None} | oracle.nodes_with_removed_logs
+
+    def _discard_entries(self, node_index: int) -> None:
+        """The node has stopped. Act as an operator, unless a peer is out of service."""
+        self.kill_replica(node_index)
+        peers = [r for r in self._cluster.replicas if r.node_index != node_index]
+        are_serving = all(r.is_alive and not r.node.recovery for r in peers)
+        if are_serving and not self._list_lost_nodes() - {node_index}:
+            self._world.counters["entries discarded"] += 1
+            self._cluster.oracle.node_with_lost_log = node_index
+            disk = self._cluster.disks[node_index]
+            disk.image, disk.cached_record = Image(blobs=disk.image.blobs), None
 
     def _forget_repaired_blobs(self) -> None:
         """A store also repairs itself in the background, after its node has rejoined."""

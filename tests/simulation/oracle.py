@@ -61,6 +61,8 @@ class Oracle:
         # The nodes whose log, and whose blobs, are not yet restored after losing durable data.
         self.node_with_lost_log: int | None = None
         self.node_with_lost_blobs: int | None = None
+        # The two nodes that run without their logs, until the operator puts those back.
+        self.nodes_with_removed_logs: set[int] = set()
         self._counters = world.counters
         self._disks = disks
         self._replicas = replicas
@@ -114,6 +116,8 @@ class Oracle:
             self._check_commits(replica)
             self._committed_at_ms[replica.node_index] = state.now_ms
         self._record_commit_stall(replica)
+        if node.lacks_intact_quorum and self.nodes_with_removed_logs:
+            self._counters["wait after two lost logs"] += 1
         if node.leader is not None and self._leaders.get(state.term) != state.incarnation:
             require(state.term not in self._leaders, f"term {state.term} has two leaders")
             self._leaders[state.term] = state.incarnation
@@ -189,6 +193,10 @@ class Oracle:
 
     def _check_recovery(self, replica: SimulatedReplica, recovery: Recovery) -> None:
         self._check_electability()
+        require(
+            replica.node_index not in self.nodes_with_removed_logs,
+            f"node {replica.node_index} votes although two nodes have lost their logs",
+        )
         if not recovery.is_store_current:
             self._counters["recovery ended without the store"] += 1
             require(

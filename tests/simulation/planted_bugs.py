@@ -72,11 +72,18 @@ PLANTED_BUGS = {
     "vote_without_comparing_logs": PlantedBug(
         Node._handle_vote_request, "request.last_position >= state.log.last_position", "True"
     ),
-    "vote_on_an_old_disk": PlantedBug(Replay.build_state, "self._has_marked_record", "True"),
+    "vote_on_an_old_disk": PlantedBug(
+        Replay.build_state, "is_current = self.has_marked_record", "is_current = True"
+    ),
     "recover_from_one_peer": PlantedBug(
         Recovery._update_target, "else config.node_count", "else config.quorum_size"
     ),
-    "recover_from_the_older_log": PlantedBug(Recovery._update_target, "max(", "min("),
+    "recover_from_the_older_log": PlantedBug(
+        Recovery._update_target, "max(positions)", "min(positions)"
+    ),
+    "recover_from_two_lost_disks": PlantedBug(
+        Recovery._update_target, "intact_count >= config.quorum_size", "True"
+    ),
     "read_without_a_quorum": PlantedBug(
         LeaderRequests.release_reads, " <= self.leader.confirmed_read_round", " >= 0"
     ),

@@ -103,7 +103,7 @@ class SimulatedReplica:
             world.schedule(delay, self.run_event, action, *arguments)
             return
         action(*arguments)
-        if self._is_processing_scheduled:
+        if self._is_processing_scheduled or not self.is_alive:
             return
         if world.random.random() < 0.1:
             self._schedule_processing()

@@ -44,6 +44,7 @@ RARE_PATHS = {
     "start from a snapshot",
     "transfer from a slow disk",
     "transfer from a stalled applier",
+    "wait after two lost logs",
     "write retried on a full disk",
     *(f"late copy of {command.__name__}" for command in CLIENT_COMMANDS),
     *(f"another run's {command.__name__}" for command in CLIENT_COMMANDS),

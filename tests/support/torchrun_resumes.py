@@ -33,8 +33,8 @@ class FixedBatchClient:
     async def open_session(self, create_initial_state, _rank):
         return SimpleNamespace(checkpoint=self._checkpoint or create_initial_state().checkpoint)
 
-    async def list_needed_checkpoints(self):
-        return {self._checkpoint.uri} if self._checkpoint else set()
+    async def list_released_checkpoints(self):
+        return set()
 
     async def stream_batches(self, _screen):
         random = np.random.default_rng([self.step, distributed.get_rank()])

@@ -104,7 +104,7 @@ async def _complete_backup(
         reconcile_cell(state, remote, index, cells[index].gateway_urls)
     # Its restore would continue the run with samples of the lost steps recorded as consumed.
     check_no_cell_is_ahead(state.root)
-    payloads, deleted_digests = await _read_check_payloads(clients, [state, *remote_states])
+    payloads, deleted_digests = await read_check_payloads(clients, [state, *remote_states])
     checks = (entry for each in (state, *remote_states) for entry in list_lasting_checks(each.cell))
     suspected = (sample for _, check, sample in checks if check.is_suspected)
     if keeps_suspicions and any(sample.payload_digest in deleted_digests for sample in suspected):
@@ -128,7 +128,7 @@ async def _complete_backup(
     return [state, *remote_states]
 
 
-async def _read_check_payloads(
+async def read_check_payloads(
     clients: Clients, states: list[State]
 ) -> tuple[dict[bytes, bytes], set[bytes]]:
     """Return them by digest, and the deleted ones. Nothing pins one once its check has a result."""
@@ -136,7 +136,7 @@ async def _read_check_payloads(
     for cell, state in zip(clients.cells, states, strict=True):
         samples = (sample for _, _, sample in list_lasting_checks(state.cell))
         sizes = {sample.payload_digest: sample.payload_size for sample in samples}
-        for digests in filter(None, _group_digests(sizes)):
+        for digests in filter(None, group_digests(sizes)):
             found = await read_deletable_blobs(
                 cell.ledger, cell.blobs, digests, timeout_s=READ_TIMEOUT_S
             )
@@ -175,9 +175,7 @@ async def copy_to_backup(
     """
     public_digests = await _list_public_digests(clients, states[0])
     listed_digests: set[bytes] = set()
-    needed_digests = set[bytes]().union(
-        *map(_list_pinned_blobs, states), *map(_list_permanent_blobs, states)
-    )
+    needed_digests = set[bytes]().union(*map(list_needed_blobs, states))
     snapshots = (Exchange(state).encode_snapshot() for state in states)
     with open_backup_writer(path, *snapshots, needed_digests=needed_digests) as writer:
         for digest, data in (payloads or {}).items():
@@ -197,7 +195,7 @@ async def copy_to_backup(
                     )
                 }
                 listed_digests.update(sizes)
-                for digests in _group_digests(absent_sizes):
+                for digests in group_digests(absent_sizes):
                     await _copy_blobs(cell, digests, public_digests, writer)
         if record_copy is not None:
             await record_copy()
@@ -239,6 +237,10 @@ def _replay_remote_cell(copy: ReplicaCopy, backup_count: int) -> State:
     return state
 
 
+def list_needed_blobs(state: State) -> dict[bytes, int]:
+    return _list_pinned_blobs(state) | _list_permanent_blobs(state)
+
+
 def _list_pinned_blobs(state: State) -> dict[bytes, int]:
     return dict(state.root.checkpoint_blobs) | dict(state.cell.blobs.pinned.items())
 
@@ -247,7 +249,7 @@ def _list_permanent_blobs(state: State) -> dict[bytes, int]:
     return state.cell.blobs.permanent
 
 
-def _group_digests(sizes: dict[bytes, int]) -> Iterator[list[bytes]]:
+def group_digests(sizes: dict[bytes, int]) -> Iterator[list[bytes]]:
     digests: list[bytes] = []
     byte_count = 0
     for digest, size in sizes.items():

@@ -13,8 +13,8 @@ from rollex.admin.cells import call_cells, find_account_cell, find_cell, find_wo
 from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
 from rollex.ledger.client.cells import CellClients
 from rollex.ledger.client.replicas import LedgerClient
-from rollex.protocol.cells import get_worker_cell_index
-from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.cells import MIN_SKIPPED_WORKER_IDS, WORKER_IDS_PER_CELL, get_worker_cell_index
+from rollex.protocol.errors import Reason, RefusedError, RollexError
 from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
 from rollex.protocol.merging import merge_accounts
 from rollex.protocol.queries import (
@@ -27,7 +27,7 @@ from rollex.protocol.queries import (
     RunView,
     WorkerSummary,
 )
-from rollex.protocol.records import Account, Ban
+from rollex.protocol.records import Account, Ban, format_fingerprint
 
 T = TypeVar("T")
 
@@ -93,6 +93,23 @@ async def get_worker(ledger: LedgerClient, worker_id: int) -> WorkerSummary:
     if not workers or workers[0].worker_id != worker_id:
         raise RefusedError(Reason.NOT_FOUND, f"there is no worker {worker_id}")
     return workers[0]
+
+
+async def resolve_worker(clients: Clients, worker: int | bytes, *, is_ban_changed: bool) -> int:
+    """Return the current ID of the machine with an ID or with the start of a public key."""
+    if isinstance(worker, bytes):
+        matches = [w for w in await list_workers(clients, None) if w.public_key.startswith(worker)]
+        if (key_count := len({match.public_key for match in matches})) != 1:
+            raise RollexError(f"{key_count} machines have the fingerprint {worker.hex()}")
+        return matches[-1].worker_id
+    if is_ban_changed and worker % WORKER_IDS_PER_CELL >= MIN_SKIPPED_WORKER_IDS:
+        found = await get_worker((await find_worker_cell(clients, worker)).ledger, worker)
+        raise RollexError(
+            f"a restore can give ID {worker} to another machine, so pass a fingerprint. The ID now "
+            f"names {found.name!r} of account {found.account!r}: "
+            f"{format_fingerprint(found.public_key)}"
+        )
+    return worker
 
 
 async def list_machine_records(clients: Clients, worker_id: int) -> list[WorkerSummary]:

@@ -7,7 +7,8 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from rollex.consensus.log import Entry
+from rollex.consensus.durability import DurableState
+from rollex.consensus.log import Entry, Log
 from rollex.exchange.machine import Exchange
 from rollex.ledger.client.replica_protocol import NodeStatus
 from rollex.ledger.client.replicas import LedgerClient
@@ -48,26 +49,51 @@ class ReplicaCopy:
 async def copy_replica(ledger: LedgerClient, cell_id: bytes, node_index: int | None) -> ReplicaCopy:
     """The copy has every entry that was committed before the call. None chooses any node."""
     node = await _wait_for_durable_commits(ledger, node_index)
+    durable, chunks = await _load_replica(ledger, cell_id, node.node_index)
+    entry_count = max(0, _get_durable_commit_index(node) - durable.snapshot.index)
+    if len(durable.entries) < entry_count:
+        raise SourceChangedError("the copied log lacks committed entries")
+    return ReplicaCopy(_decode_snapshot(chunks), durable.entries[:entry_count])
+
+
+async def copy_newest_replica(
+    ledger: LedgerClient, cell_id: bytes, node_indexes: list[int]
+) -> tuple[int, ReplicaCopy] | None:
+    """Return the node with the newest log, unless all are empty. It needs no quorum.
+
+    The copy includes the entries after the node's commit index, which may have been acknowledged.
+    """
+    loaded = {index: await _load_replica(ledger, cell_id, index) for index in node_indexes}
+    positions = {
+        i: Log(each.snapshot, each.entries).last_position for i, (each, _) in loaded.items()
+    }
+    if not any(position.log_index for position in positions.values()):
+        return None
+    node_index = max(positions, key=positions.__getitem__)
+    durable, chunks = loaded[node_index]
+    return node_index, ReplicaCopy(_decode_snapshot(chunks), durable.entries)
+
+
+def _decode_snapshot(chunks: list[bytes]) -> Exchange:
+    return Exchange.decode_snapshot(b"".join(chunks)) if chunks else Exchange()
+
+
+async def _load_replica(
+    ledger: LedgerClient, cell_id: bytes, node_index: int
+) -> tuple[DurableState, list[bytes]]:
     with _create_temporary_directory() as name:
         directory, unused_marker = Path(name, "replica").resolve(), Path(name, "marker")
         try:
-            await _download_files(ledger, node.node_index, directory)
+            await _download_files(ledger, node_index, directory)
         except UnavailableError as error:
-            raise SourceChangedError(
-                f"node {node.node_index} stopped answering: {error}"
-            ) from error
+            raise SourceChangedError(f"node {node_index} stopped answering: {error}") from error
         # The copy is like the directory after a power loss.
         storage = ReplicaStorage(directory, unused_marker, cell_id, Disk())
         try:
             with contextlib.closing(storage):
-                durable, chunks = await asyncio.to_thread(storage.load_state)
+                return await asyncio.to_thread(storage.load_state)
         except CorruptDataError as error:
             raise SourceChangedError(f"the copied files do not load: {error}") from error
-    entry_count = max(0, _get_durable_commit_index(node) - durable.snapshot.index)
-    if len(durable.entries) < entry_count:
-        raise SourceChangedError("the copied log lacks committed entries")
-    exchange = Exchange.decode_snapshot(b"".join(chunks)) if chunks else Exchange()
-    return ReplicaCopy(exchange, durable.entries[:entry_count])
 
 
 @contextlib.contextmanager

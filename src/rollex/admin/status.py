@@ -12,7 +12,7 @@ from rollex.admin.reward_signal import explain_missing_signal
 from rollex.admin.stalls import explain_stall
 from rollex.admin.voters import describe_tolerance, list_voter_problems
 from rollex.cluster.clients import Clients
-from rollex.ledger.client.replica_protocol import NodeStatus
+from rollex.ledger.client.replica_protocol import LOST_DISKS_REASON, NodeStatus
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.protocol.cells import LOST_VERSIONS_PROBLEM
 from rollex.protocol.errors import RefusedError, UnavailableError
@@ -50,6 +50,8 @@ class CellStatus(Struct):
         if not self.nodes:
             return "this rollex.toml does not list it; use the one that `rollex cell add` wrote"
         if self.run is None:
+            if any(node and node.waiting_reason == LOST_DISKS_REASON for node in self.nodes):
+                return LOST_DISKS_REASON
             return "fewer than two ledger replicas form a quorum"
         if _lacks_majority(self.nodes):
             return "fewer than two ledger replicas answer"

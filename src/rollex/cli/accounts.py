@@ -82,10 +82,11 @@ def list_machines(
     config_path: ConfigOption = None,
     is_json: JsonOption = False,
 ) -> None:
-    """List enrolled machines with their worker IDs."""
+    """List enrolled machines with their worker IDs and fingerprints."""
     from msgspec.structs import asdict
 
     from rollex.admin.listing import list_workers
+    from rollex.protocol.records import format_fingerprint
 
     config = load_command_config(config_path)
     workers = call_cluster(config, lambda clients: list_workers(clients, account))
@@ -97,10 +98,21 @@ def list_machines(
         print_json([asdict(w) | {"public_key": w.public_key.hex()} for w in workers])
         return
     print_table(
-        ["WORKER", "NAME", "ACCOUNT", "ONLINE", "BANNED", "PROBATION", "SAMPLES", "RELEASE"],
+        [
+            "WORKER",
+            "FINGERPRINT",
+            "NAME",
+            "ACCOUNT",
+            "ONLINE",
+            "BANNED",
+            "PROBATION",
+            "SAMPLES",
+            "RELEASE",
+        ],
         (
             (
                 w.worker_id,
+                format_fingerprint(w.public_key),
                 w.name,
                 w.account,
                 w.is_online,

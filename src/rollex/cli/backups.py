@@ -44,8 +44,8 @@ def create_backup(
         config, lambda clients: write_backup(config, clients, file, keep_checkpoints)
     )
     size = "" if file.is_dir() else f" ({file.stat().st_size / 1e6:.1f} MB)"
-    print(f"Wrote {file}{size}: {_describe_states(states)}.")
-    _print_external_checkpoints(states[0])
+    print(f"Wrote {file}{size}: {describe_states(states)}.")
+    print_external_checkpoints(states[0])
 
 
 def restore_backup(
@@ -75,23 +75,24 @@ def restore_backup(
             f"restore the same backup with --run-id={states[0].cell.run_series.first_run_id.hex()}"
         )
     print(
-        f"Restored {_describe_states(states)}. Start all three ledger nodes, then the other roles."
+        f"Restored {describe_states(states)}. Start all three ledger nodes, then the other roles."
     )
-    _print_external_checkpoints(states[0])
+    print_external_checkpoints(states[0])
     print(
         "No new machine can enroll yet. Repeat the imports, and then the bans and revocations, "
-        "that followed the backup. Then run `rollex invite resume --all`."
+        "that followed the backup. Ban machines by fingerprint, not by worker ID. Then run "
+        "`rollex invite resume --all`."
     )
 
 
-def _describe_states(states: "list[State]") -> str:
+def describe_states(states: "list[State]") -> str:
     account_count = len({name for state in states for name in state.cell.accounts})
     ban_count = sum(len(state.cell.bans) for state in states)
     position = f"version {states[0].cell.version}" if states[0].cell.run else "no run"
     return f"{position}, {account_count} accounts, {ban_count} bans"
 
 
-def _print_external_checkpoints(state: "State") -> None:
+def print_external_checkpoints(state: "State") -> None:
     kept_checkpoints = [kept.point.checkpoint for kept in state.root.kept_checkpoints]
     for checkpoint in dict.fromkeys((state.root.checkpoint, *reversed(kept_checkpoints))):
         if checkpoint is not None and isinstance(uri := checkpoint.location, str):

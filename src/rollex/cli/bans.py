@@ -1,5 +1,6 @@
 """`rollex ban`."""
 
+import re
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -16,13 +17,14 @@ from rollex.protocol.limits import MAX_BAN_DETAIL_LENGTH
 
 if TYPE_CHECKING:
     from rollex.cluster.clients import Clients
+    from rollex.cluster.config.schema import Config
     from rollex.protocol.records import Ban, UndecidedChecks
 
 _WORKER_ARGUMENT = typer.Argument(
-    min=0, max=2**63 - 1, help="A worker ID from `rollex account machines`."
+    help="A fingerprint or a worker ID from `rollex account machines`, or a whole public key."
 )
-WorkerArgument = Annotated[int, _WORKER_ARGUMENT]
-OptionalWorkerArgument = Annotated[int | None, _WORKER_ARGUMENT]
+WorkerArgument = Annotated[str, _WORKER_ARGUMENT]
+OptionalWorkerArgument = Annotated[str | None, _WORKER_ARGUMENT]
 AccountOption = Annotated[str | None, typer.Option(help="A whole account, in place of a worker.")]
 
 
@@ -41,7 +43,7 @@ def add_ban(
             callback=limit_text(MAX_BAN_DETAIL_LENGTH), help="Recorded, and shown to the volunteer."
         ),
     ],
-    worker_id: OptionalWorkerArgument = None,
+    worker: OptionalWorkerArgument = None,
     account: AccountOption = None,
     config_path: ConfigOption = None,
     is_json: JsonOption = False,
@@ -51,42 +53,46 @@ def add_ban(
     With --account, ban all of the account's machines and let it enroll no more.
     """
     from rollex.admin.bans import ban_account, ban_worker
+    from rollex.admin.listing import resolve_worker
 
-    target = _choose_target(worker_id, account)
+    target = _choose_target(worker, account)
 
     async def submit_bans(clients: "Clients") -> "list[Ban]":
         if isinstance(target, str):
             return await ban_account(clients, target, reason)
-        return [await ban_worker(clients, target, reason)]
+        worker_id = await resolve_worker(clients, target, is_ban_changed=True)
+        return [await ban_worker(clients, worker_id, reason)]
 
     _print_bans(call_cluster(load_command_config(config_path), submit_bans), is_json)
 
 
 def remove_ban(
-    worker_id: OptionalWorkerArgument = None,
+    worker: OptionalWorkerArgument = None,
     account: AccountOption = None,
     config_path: ConfigOption = None,
     is_json: JsonOption = False,
 ) -> None:
     """Let a banned worker or account return, on probation. Excluded samples stay excluded."""
     from rollex.admin.bans import lift_account_ban, lift_ban
+    from rollex.admin.listing import resolve_worker
 
-    target = _choose_target(worker_id, account)
+    target = _choose_target(worker, account)
 
     async def lift_bans(clients: "Clients") -> "list[Ban]":
         if isinstance(target, str):
             return await lift_account_ban(clients, target)
-        return [await lift_ban(clients, target)]
+        return [await lift_ban(clients, await resolve_worker(clients, target, is_ban_changed=True))]
 
     _print_bans(call_cluster(load_command_config(config_path), lift_bans), is_json)
 
 
-def verify_ban(worker_id: WorkerArgument, config_path: ConfigOption = None) -> None:
+def verify_ban(worker: WorkerArgument, config_path: ConfigOption = None) -> None:
     """Reproduce a ban on this machine from its evidence. Exits with 1 if it does not reproduce."""
     from rollex.admin.evidence import reproduce_ban
     from rollex.protocol.commands import Outcome
 
     config = load_command_config(config_path)
+    worker_id = _find_worker_id(config, worker)
     verdict = call_cluster(config, lambda clients: reproduce_ban(clients, worker_id))
     print(f"Worker {worker_id} signed sample {verdict.sample_id}.")
     if verdict.outcome is not Outcome.FAIL:
@@ -96,7 +102,7 @@ def verify_ban(worker_id: WorkerArgument, config_path: ConfigOption = None) -> N
 
 
 def report_ban(
-    worker_id: OptionalWorkerArgument = None,
+    worker: OptionalWorkerArgument = None,
     steps: Annotated[
         int, typer.Option(min=0, max=10**9, help="Steps before the ban to list.")
     ] = 1000,
@@ -111,12 +117,14 @@ def report_ban(
 
     from rollex.admin.bans import fetch_ban_report, list_undecided_checks, summarize_ban
 
-    if worker_id is None:
+    if worker is None:
         records = call_cluster(load_command_config(config_path), list_undecided_checks)
         _print_undecided_checks(records, is_json)
         return
+    config = load_command_config(config_path)
+    worker_id = _find_worker_id(config, worker)
     ban, impact, kept_versions = call_cluster(
-        load_command_config(config_path),
+        config,
         lambda clients: fetch_ban_report(clients, worker_id, steps),
     )
     fields = asdict(summarize_ban(ban))
@@ -165,25 +173,54 @@ def _print_undecided_checks(records: "list[UndecidedChecks]", is_json: bool) -> 
         print_table(headers, ([*row.values()] for row in rows))
 
 
-def _choose_target(worker_id: int | None, account: str | None) -> int | str:
-    targets = [target for target in (worker_id, account) if target is not None]
-    if len(targets) != 1:
-        raise typer.BadParameter("pass either a worker ID or --account")
-    return targets[0]
+def _parse_worker(text: str) -> int | bytes:
+    """Return a worker ID, or the start of a public key."""
+    if re.fullmatch("[0-9]{1,18}", text):
+        return int(text)
+    if re.fullmatch("key:[0-9a-f]{16}|(key:)?[0-9a-f]{64}", text.lower()):
+        return bytes.fromhex(text.rpartition(":")[2])
+    raise typer.BadParameter(f"{text!r} is no worker ID, and no fingerprint such as key:{'0' * 16}")
+
+
+def _find_worker_id(config: "Config", text: str) -> int:
+    from rollex.admin.listing import resolve_worker
+
+    worker = _parse_worker(text)
+    return call_cluster(config, lambda each: resolve_worker(each, worker, is_ban_changed=False))
+
+
+def _choose_target(worker: str | None, account: str | None) -> int | bytes | str:
+    if worker is not None and account is None:
+        return _parse_worker(worker)
+    if worker is None and account is not None:
+        return account
+    raise typer.BadParameter("pass either a worker ID, a fingerprint or --account")
 
 
 def _print_bans(bans: "list[Ban]", is_json: bool) -> None:
     from rollex.admin.bans import summarize_ban
+    from rollex.protocol.records import format_fingerprint
 
     summaries = [summarize_ban(ban) for ban in bans]
     if is_json:
         print_json(summaries)
         return
     print_table(
-        ["WORKER", "ACCOUNT", "VERSION", "CAUSE", "EVIDENCE", "EXCLUDED", "LIFTED", "DETAIL"],
+        [
+            "WORKER",
+            "FINGERPRINT",
+            "ACCOUNT",
+            "VERSION",
+            "CAUSE",
+            "EVIDENCE",
+            "EXCLUDED",
+            "LIFTED",
+            "DETAIL",
+        ],
         (
             (
                 s.worker_id,
+                format_fingerprint(bytes.fromhex(s.public_key)),
                 s.account,
                 f"{s.version} (earlier run)" if s.is_from_earlier_run else s.version,
                 s.cause,

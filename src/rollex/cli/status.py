@@ -1,4 +1,4 @@
-"""The commands that report on a running cluster, and the override for a stuck recovery."""
+"""The commands that report on a running cluster."""
 
 from enum import StrEnum
 from typing import TYPE_CHECKING, Annotated
@@ -6,11 +6,9 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from rollex.cli.options import (
-    CellOption,
     ConfigOption,
     JsonOption,
     call_cluster,
-    choose_cell,
     load_command_config,
     locate_config,
 )
@@ -48,7 +46,7 @@ def show_status(config_path: ConfigOption = None, is_json: JsonOption = False) -
             if len(status.cells) > 1:
                 print(f"Cell {index}: {problems.get(index, 'ok')}{_summarize_cell(cell.run)}")
             if cell.nodes:
-                _print_nodes(config.select_cell(index), cell)
+                print_nodes(config.select_cell(index), cell)
             print()
         print_fields(
             {
@@ -101,34 +99,7 @@ def check_health(
         raise typer.Exit(1)
 
 
-def recover_ledger(
-    trust_disk: Annotated[
-        bool, typer.Option("--trust-disk", help="Accept that their disks may be out of date.")
-    ] = False,
-    cell_index: CellOption = None,
-    config_path: ConfigOption = None,
-) -> None:
-    """Let two restarted nodes resume without the third.
-
-    If one of their disks is old, this loses what only the third node still holds.
-    """
-    from rollex.admin.status import trust_disks
-
-    if not trust_disk:
-        raise typer.BadParameter(
-            "recovery without the third node can lose acknowledged samples if one of the two "
-            "disks is out of date; pass --trust-disk to accept that"
-        )
-    config = load_command_config(config_path)
-    index = choose_cell(config, cell_index)
-    status = call_cluster(config, lambda clients: trust_disks(clients.cells[index].ledger))
-    _print_nodes(config.select_cell(index), status)
-    if sum(node is not None for node in status.nodes) < 2:
-        print("Fewer than two nodes answered. Start `rollex ledger` on two, then repeat this.")
-        raise typer.Exit(1)
-
-
-def _print_nodes(config: "Config", cell: "CellStatus") -> None:
+def print_nodes(config: "Config", cell: "CellStatus") -> None:
     rows: list[tuple[object, ...]] = []
     addresses, refusals = config.get_own_cell().replica_addresses, cell.refusals
     for index, (address, node) in enumerate(zip(addresses, cell.nodes, strict=True)):

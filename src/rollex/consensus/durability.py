@@ -14,6 +14,7 @@ class Record(Struct, frozen=True, array_like=True):
     first_index: int
     entries: list[Entry]
     commit_index: int = 0
+    has_lost_data: bool = False
 
 
 class Write(Struct, frozen=True):
@@ -24,8 +25,6 @@ class Write(Struct, frozen=True):
     snapshot_chunks: list[bytes] | None
     # False during recovery. If True, the marker is updated after the fsync.
     is_disk_current: bool
-    # Replaced entries that may have been committed. A copy must be durable before `record`.
-    discarded_records: tuple[Record, ...] = ()
 
 
 class Marker(Struct, frozen=True, array_like=True):
@@ -36,7 +35,11 @@ class Marker(Struct, frozen=True, array_like=True):
 
 
 class DurableState(Struct):
-    """`entries` follow `snapshot`. `is_current` means that no confirmed write is missing."""
+    """`entries` follow `snapshot`. `is_current` means that no confirmed write is missing.
+
+    `has_lost_data` means that the disk was found empty, damaged or older than its marker, and
+    that the node has not recovered since. After a reboot, normally neither is set.
+    """
 
     term: int = 0
     voted_for: int | None = None
@@ -44,6 +47,7 @@ class DurableState(Struct):
     entries: list[Entry] = field(default_factory=list)
     is_current: bool = False
     commit_index: int = 0
+    has_lost_data: bool = True
 
 
 class Replay:
@@ -52,8 +56,8 @@ class Replay:
     def __init__(self, marker: Marker | None) -> None:
         self.write_count = 0
         self._marker = marker
-        self._has_marked_record = False
-        self._last_record = Record(0, None, Snapshot(), 1, [])
+        self.has_marked_record = False
+        self._last_record = Record(0, None, Snapshot(), 1, [], has_lost_data=True)
         self._first_index = 1
         self._entries: list[Entry] = []
 
@@ -65,7 +69,7 @@ class Replay:
         self._entries[kept_count:] = record.entries
         self._last_record = record
         self.write_count = name.write_count
-        self._has_marked_record |= name == self._marker
+        self.has_marked_record |= name == self._marker
 
     def build_state(self) -> DurableState:
         record = self._last_record
@@ -73,6 +77,8 @@ class Replay:
         covered_count = record.snapshot.index + 1 - self._first_index
         if covered_count >= 0:
             state.entries = self._entries[covered_count:]
-            state.is_current = self._has_marked_record
+            state.is_current = self.has_marked_record
+            is_rolled_back = self._marker is not None and not self.has_marked_record
+            state.has_lost_data = record.has_lost_data or is_rolled_back
             state.commit_index = record.commit_index
         return state

@@ -21,7 +21,7 @@ class Follower:
         self.heard_at_ms = state.now_ms
         self._check_position(append.previous)
         if (index := state.find_contradicted_index(append)) is not None:
-            raise InconsistentLogError(index, state.known_commit_index)
+            raise InconsistentLogError(index)
         match_index = state.accept_append(append)
         # The reply to new entries can wait for their fsync. Any other reply is needed now.
         if match_index is None or not append.entries or append.read_round > self._read_round:
@@ -66,7 +66,7 @@ class Follower:
 
     def _check_position(self, position: Position) -> None:
         if self._state.contradicts_commit(position):
-            raise InconsistentLogError(position.log_index, self._state.known_commit_index)
+            raise InconsistentLogError(position.log_index)
 
     def _record_match(self, match_index: int, leader_commit_index: int) -> None:
         state = self._state

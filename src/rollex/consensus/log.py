@@ -13,6 +13,9 @@ MIN_TERM_GAP = 1024
 # A node that recovers without a peer's reply skips one to two times this many terms, since that
 # peer may have used terms that no other disk records.
 MIN_SKIPPED_TERMS = 2**20
+# Each restore begins a generation. Of two snapshots, the one with the higher term must also have
+# the higher index, so a generation has this many terms and this many indexes.
+GENERATION_SIZE = 2**32
 
 
 class Entry(Struct, frozen=True, array_like=True, gc=False):
@@ -28,6 +31,11 @@ class Position(NamedTuple):
 
     term: int
     log_index: int
+
+    @property
+    def is_restored_snapshot(self) -> bool:
+        """No entry has the first term of a generation."""
+        return self.term > 0 and self.term % GENERATION_SIZE == 0
 
 
 class TermGap(NamedTuple):
@@ -74,6 +82,11 @@ class Log:
 
     def list_term_gaps(self) -> tuple[TermGap, ...]:
         return self.describe_snapshot(self.last_index).term_gaps
+
+    def find_recovery_epoch(self) -> int:
+        """Return the first term after the latest restore or forced recovery, or 0."""
+        gaps = self.list_term_gaps()
+        return gaps[-1].next_term if gaps else 0
 
     def get_entry(self, index: int) -> Entry:
         if index < self.base_index:

@@ -76,6 +76,8 @@ class Probe(_Message, frozen=True):
     """Asks for a peer's term and last position. Recovering nodes answer it too."""
 
     incarnation: int
+    # The sender's `Recovery.lacks_intact_quorum`, which the receiver reports to the operator.
+    lacks_intact_quorum: bool = False
 
 
 class ProbeReply(_Message, frozen=True):
@@ -85,6 +87,7 @@ class ProbeReply(_Message, frozen=True):
     # The time since the sender's commit index last advanced, or since its start.
     commit_age_ms: int
     term_gaps: tuple[TermGap, ...] = ()
+    has_lost_data: bool = False
 
 
 class Fetch(_Message, frozen=True):

@@ -55,6 +55,7 @@ class Node:
         self._observed_commit_index = self.state.commit_index
         self._committed_at_ms = 0
         self._campaign_at_ms = 0
+        self._peer_lacks_quorum_until_ms = 0
         self._schedule_early_campaign()
 
     @property
@@ -62,6 +63,13 @@ class Node:
         if self.leader is not None:
             return self.state.node_index
         return None if self.follower is None else self.follower.leader_index
+
+    @property
+    def lacks_intact_quorum(self) -> bool:
+        """Whether this node or a peer cannot recover, because two disks have lost data."""
+        if self.recovery is not None and self.recovery.lacks_intact_quorum:
+            return True
+        return self.leader_index is None and self.state.now_ms < self._peer_lacks_quorum_until_ms
 
     def advance_time(self, now_ms: int) -> None:
         """Run the timers. `now_ms` is monotonic, with any origin."""
@@ -107,6 +115,8 @@ class Node:
     def receive(self, message: Message) -> None:
         state = self.state
         if isinstance(message, Probe):
+            if message.lacks_intact_quorum:
+                self._peer_lacks_quorum_until_ms = state.now_ms + state.config.election_timeout_ms
             answer_probe(state, message, commit_age_ms=state.now_ms - self._committed_at_ms)
         elif isinstance(message, Fetch):
             answer_fetch(state, message)

@@ -5,6 +5,9 @@ helped to commit is in the newest log among its peers and itself. So it may vote
 heard from all peers, has adopted their highest term as already voted in, and has a log at least as
 new as any of theirs was. It takes that log from a leader if there is one, or else fetches it.
 
+That holds only if at most one disk has lost data. So it waits while fewer than two of those nodes
+have a disk without a known loss, unless all three are new or the newest log is a restored one.
+
 It then waits for its blob store, unless a peer reports that nothing commits without it. Its own
 commit index is no evidence of that: it also stops while this node is slow or cut off.
 """
@@ -28,6 +31,7 @@ def answer_probe(state: State, probe: Probe, commit_age_ms: int) -> None:
         state.is_voter,
         commit_age_ms,
         state.log.list_term_gaps(),
+        state.has_lost_data,
     )
     state.send(probe.sender, reply)
 
@@ -51,7 +55,10 @@ class Recovery:
         self.target: Position | None = None
         # Set by the host when the node's blob store holds what the committed log refers to.
         self.is_store_current = False
+        # Set while the nodes that have answered may all lack a committed entry.
+        self.lacks_intact_quorum = False
         self._state = state
+        self._has_lost_data = {state.node_index: state.has_lost_data}
         self._peer_positions: dict[int, Position] = {}
         self._heard_at_ms: dict[int, int] = {}
         self._is_disk_trusted = False
@@ -67,6 +74,10 @@ class Recovery:
     @property
     def silent_peer_indexes(self) -> list[int]:
         return [i for i in self._state.config.peer_indexes if i not in self._peer_positions]
+
+    @property
+    def lost_node_indexes(self) -> list[int]:
+        return sorted(index for index, is_lost in self._has_lost_data.items() if is_lost)
 
     @property
     def is_log_current(self) -> bool:
@@ -103,8 +114,9 @@ class Recovery:
         if state.now_ms >= self._next_probe_at_ms:
             self._next_probe_at_ms = state.now_ms + state.config.retry_interval_ms
             self._last_fetch = None
+            probe = Probe(state.node_index, state.term, state.incarnation, self.lacks_intact_quorum)
             for peer_index in state.config.peer_indexes:
-                state.send(peer_index, Probe(state.node_index, state.term, state.incarnation))
+                state.send(peer_index, probe)
 
     def handle_probe_reply(self, reply: ProbeReply, *, may_fetch: bool) -> None:
         state = self._state
@@ -145,9 +157,10 @@ class Recovery:
         if state.has_other_committed_gap(reply.term_gaps):
             position = min(position, state.log.last_position)
         self._peer_positions[reply.sender] = position
+        self._has_lost_data[reply.sender] = reply.has_lost_data
         source_index = self._select_source()
         if source_index in self._optional_peer_indexes and not self._is_reachable(source_index):
-            del self._peer_positions[source_index]
+            del self._peer_positions[source_index], self._has_lost_data[source_index]
 
     def _select_source(self) -> int:
         """Return the peer with the newest log, and of two equal ones a reachable one."""
@@ -171,7 +184,17 @@ class Recovery:
             state.send(self._select_source(), fetch)
 
     def _update_target(self) -> None:
-        config = self._state.config
+        config, positions = self._state.config, self._peer_positions.values()
         required_count = config.quorum_size if self._is_disk_trusted else config.node_count
-        if len(self._peer_positions) + 1 >= required_count:
-            self.target = max(self._peer_positions.values())
+        if self.is_log_current or len(positions) + 1 < required_count:
+            return
+        newest = max(self._state.log.last_position, *positions)
+        intact_count = len(positions) + 1 - len(self.lost_node_indexes)
+        # Three damaged disks are no new cluster, and usually still have their terms.
+        is_unused = newest.log_index == 0 and (self._state.term == 0 or intact_count > 0)
+        self.lacks_intact_quorum = not (
+            intact_count >= config.quorum_size
+            or (is_unused and not self.silent_peer_indexes)
+            or newest.is_restored_snapshot
+        )
+        self.target = None if self.lacks_intact_quorum else max(positions)

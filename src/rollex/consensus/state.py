@@ -8,14 +8,15 @@ from rollex.protocol.errors import RollexError
 
 
 class InconsistentLogError(RollexError):
-    """The leader's log contradicts an entry that this node knows to be committed."""
+    """The leader's log lacks an entry of this node that is, or may be, committed."""
 
-    def __init__(self, index: int, commit_index: int) -> None:
+    def __init__(self, index: int) -> None:
         super().__init__(
-            f"the leader's log differs from this node's at index {index}, although commit_index "
-            f"is {commit_index}. The other nodes have lost data, as after `--trust-disk` with an "
-            "old disk, and this disk may hold its only copy. Move this node's data directory away "
-            "and start it again. If this node was just restored, move the other nodes' instead"
+            f"the other nodes resumed without this node's log entries from index {index} or "
+            "earlier. If one of them had an old disk, this disk may hold the only copy of "
+            "acknowledged data. To rejoin without those entries, run `rollex ledger recover "
+            "--discard-entries` on this machine. If this node was just restored, move the other "
+            "nodes' directories away instead"
         )
 
 
@@ -28,6 +29,7 @@ class State:
         self.term = durable.term
         self.voted_for = durable.voted_for
         self.is_voter = durable.is_current
+        self.has_lost_data = durable.has_lost_data and not durable.is_current
         self.log = Log(durable.snapshot, durable.entries)
         self.commit_index = durable.snapshot.index
         self._loaded_commit_index = durable.commit_index
@@ -49,7 +51,6 @@ class State:
         self._unwritten_chunks: list[bytes] | None = None
         self._partial_snapshot: tuple[int, Snapshot] | None = None
         self._partial_chunks: list[bytes] = []
-        self._discarded_records: tuple[Record, ...] = ()
 
     @property
     def known_commit_index(self) -> int:
@@ -63,7 +64,7 @@ class State:
         self._messages_after_next_write.clear()
 
     def become_voter(self) -> None:
-        self.is_voter = True
+        self.is_voter, self.has_lost_data = True, False
         self._needs_write = True
 
     def send(self, peer_index: int, message: Message) -> None:
@@ -81,10 +82,15 @@ class State:
         first_index = max(self._written_index, log.snapshot.index) + 1
         entries = log.get_entries(first_index)
         record = Record(
-            self.term, self.voted_for, log.snapshot, first_index, entries, self.known_commit_index
+            self.term,
+            self.voted_for,
+            log.snapshot,
+            first_index,
+            entries,
+            self.known_commit_index,
+            self.has_lost_data,
         )
-        write = Write(record, self._unwritten_chunks, self.is_voter, self._discarded_records)
-        self._discarded_records = ()
+        write = Write(record, self._unwritten_chunks, self.is_voter)
         self._written_index = self._pending_durable_index = log.last_index
         self._messages_after_current_write = self._messages_after_next_write
         self._messages_after_next_write = []
@@ -161,7 +167,7 @@ class State:
         for offset, entry in enumerate(entries):
             if not log.has_position(Position(entry.term, index + offset + 1)):
                 is_term_skipped = entry.term - log.last_position.term >= MIN_TERM_GAP
-                self._truncate_after(index + offset, keeps_copy=is_term_skipped)
+                self._truncate_after(index + offset, is_term_skipped=is_term_skipped)
                 log.append_entries(entries[offset:])
                 break
         return match_index
@@ -175,7 +181,7 @@ class State:
         commit_index = self.known_commit_index
         is_commit_excluded = snapshot.excludes_position(self.log.get_position(commit_index))
         if is_commit_excluded or self.has_other_committed_gap(snapshot.term_gaps):
-            raise InconsistentLogError(commit_index, commit_index)
+            raise InconsistentLogError(commit_index)
         # Two nodes may encode equal states differently, so their chunks must not be mixed.
         if self._partial_snapshot != (chunk.sender, snapshot):
             self._partial_snapshot, self._partial_chunks = (chunk.sender, snapshot), []
@@ -184,7 +190,7 @@ class State:
         if len(self._partial_chunks) < snapshot.chunk_count:
             return None
         is_term_skipped = snapshot.excludes_position(self.log.last_position)
-        self._truncate_after(min(commit_index, snapshot.index - 1), keeps_copy=is_term_skipped)
+        self._truncate_after(min(commit_index, snapshot.index - 1), is_term_skipped=is_term_skipped)
         self.log.reset_to_snapshot(snapshot)
         self.commit_index = snapshot.index
         self._unwritten_chunks = self._partial_chunks
@@ -201,12 +207,11 @@ class State:
     def discard_partial_snapshot(self) -> None:
         self._partial_snapshot, self._partial_chunks = None, []
 
-    def _truncate_after(self, index: int, *, keeps_copy: bool) -> None:
-        if index < self.known_commit_index:
-            raise InconsistentLogError(index + 1, self.known_commit_index)
-        if keeps_copy and (entries := self.log.get_entries(index + 1)):
-            record = Record(self.term, None, self.log.snapshot, index + 1, entries)
-            self._discarded_records += (record,)
+    def _truncate_after(self, index: int, *, is_term_skipped: bool) -> None:
+        # Only the next write records a commit, so any entry that a forced recovery lacks may have
+        # been acknowledged.
+        if index < (self.log.last_index if is_term_skipped else self.known_commit_index):
+            raise InconsistentLogError(index + 1)
         self.log.truncate_after(index)
         self._written_index = min(self._written_index, index)
         self._pending_durable_index = min(self._pending_durable_index, index)

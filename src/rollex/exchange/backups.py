@@ -16,12 +16,12 @@ from rollex.exchange.root.artifacts import find_checkpoint_route, find_route, re
 from rollex.exchange.root.state import RootState
 from rollex.exchange.runs import follow_series
 from rollex.exchange.state import State
-from rollex.protocol.cells import WORKER_IDS_PER_CELL, CellReport, RunSeries
+from rollex.protocol.cells import MIN_SKIPPED_WORKER_IDS, WORKER_IDS_PER_CELL, CellReport, RunSeries
 from rollex.protocol.commands import ReportCell
 from rollex.protocol.queries import GetCellUpdate
 from rollex.protocol.records import UndecidedCause
 
-_SKIPPED_WORKER_IDS = range(100_000, 1_000_000)
+_SKIPPED_WORKER_IDS = range(MIN_SKIPPED_WORKER_IDS, 1_000_000)
 _MAX_SKIPPED_WORKER_IDS = WORKER_IDS_PER_CELL * 9 // 10
 
 
@@ -85,7 +85,7 @@ def begin_restored_run(
 
 
 def _count_skipped_worker_ids(cell: CellState, run_id: bytes) -> int:
-    """The operator repeats lost bans by worker ID, so a lost ID must not name another machine.
+    """A lost ID, which logs and exports still have, should not name another machine.
 
     The count depends on `run_id`, since the lost cluster may be a restore of the same backup.
     """

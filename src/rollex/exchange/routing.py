@@ -207,6 +207,7 @@ _HOST_HANDLERS: _Handlers[State] = {
     queries.IsCheckpointDue: disk_limit.is_checkpoint_due,
     queries.ListRestartPoints: runs.list_restart_points,
     queries.ListNeededCheckpoints: runs.list_needed_checkpoints,
+    queries.ListReleasedCheckpoints: runs.list_released_checkpoints,
     commands.DrainChecks: runs.drain_checks,
     queries.ListSuspectedWorkers: runs.list_suspected_workers,
     queries.ListWorkers: moves.list_workers,

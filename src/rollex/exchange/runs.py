@@ -17,6 +17,7 @@ from rollex.protocol.commands import DrainChecks, EndRun, PendingChecks, StageUp
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import (
     ListNeededCheckpoints,
+    ListReleasedCheckpoints,
     ListRestartPoints,
     ListSuspectedWorkers,
     RestartPoints,
@@ -66,6 +67,15 @@ def list_needed_checkpoints(state: State, query: ListNeededCheckpoints) -> list[
     return list(dict.fromkeys((*backups.list_needed_checkpoints(state.root, query), *staged)))
 
 
+def list_released_checkpoints(state: State, _query: ListReleasedCheckpoints) -> list[str]:
+    needed = {
+        each.location
+        for each in list_needed_checkpoints(state, ListNeededCheckpoints())
+        if isinstance(each.location, str)
+    }
+    return [uri for uri in state.root.known_checkpoint_uris if uri not in needed]
+
+
 def list_suspected_workers(state: State, _query: ListSuspectedWorkers) -> list[int]:
     worker_ids = list(state.cell.verification.suspicions)
     for remote in state.root.remote_cells.values():
@@ -104,6 +114,7 @@ def end_run(state: State, command: EndRun) -> None:
     if start is not None and start not in points and staged is None:
         raise RefusedError(Reason.NOT_FOUND, "that checkpoint is no longer kept")
     if root.run is not None:
+        backups.record_checkpoint_uris(root)
         checkpoints.keep_checkpoint(root, cell)
         if not unattributed_points:
             checkpoints.release_earlier_runs(root, cell)
@@ -139,6 +150,7 @@ def end_run(state: State, command: EndRun) -> None:
             complete_backups=root.complete_backups,
             backup_checkpoints=root.backup_checkpoints,
             kept_backup_count=root.kept_backup_count,
+            known_checkpoint_uris=root.known_checkpoint_uris,
             ended_run_id=command.run_id,
             ended_fingerprint=root.run.description.fingerprint,
             ended_learner_tokens=list_ended_tokens(root),

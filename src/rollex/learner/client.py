@@ -69,6 +69,7 @@ from rollex.protocol.queries import (
     GetStepPhase,
     IsCheckpointDue,
     ListNeededCheckpoints,
+    ListReleasedCheckpoints,
     RunView,
 )
 from rollex.protocol.rewards import BaselineKind
@@ -110,6 +111,7 @@ class LearnerClient(LoopOwner):
         # The base version of the step in progress.
         self.step = 0
         self.epoch = 0
+        self._released_uris: set[str] = set()
         self._ledger = ledger
         self._cells = [CellClients(ledger, blobs), *remote_cells]
         self._source = BlobSource(partial(blobs.get_blobs, is_bulk=True))
@@ -391,6 +393,16 @@ class LearnerClient(LoopOwner):
         Ask once the step's batches are sealed.
         """
         return await self._ledger.query(IsCheckpointDue(), wait_s=CELL_TIMEOUT_MS / 1000)
+
+    @run_on_own_loop
+    async def list_released_checkpoints(self) -> set[str]:
+        """Return the URIs of the external checkpoints to delete, except those of the last call.
+
+        Call it after `publish_version`. An earlier session may already have deleted some.
+        """
+        uris = set(await self._ledger.query(ListReleasedCheckpoints()))
+        new_uris, self._released_uris = uris - self._released_uris, uris
+        return new_uris
 
     @run_on_own_loop
     async def list_needed_checkpoints(self) -> set[str]:

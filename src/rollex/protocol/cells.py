@@ -16,6 +16,8 @@ from rollex.protocol.task_changes import TaskSchedule, WeightUpdates
 
 # With these ranges, every ID is exact as a JSON number.
 MAX_CELL_COUNT = 256
+# A restore skips at least this many, so a higher ID may have named another machine before it.
+MIN_SKIPPED_WORKER_IDS = 100_000
 WORKER_IDS_PER_CELL = 10**8
 # Also the size of a cell's range of task IDs. It is a multiple of the size of an archive page.
 SAMPLE_IDS_PER_CELL = 10**13

@@ -281,6 +281,12 @@ class ListNeededCheckpoints(Query[list[Checkpoint]]):
     result_type = list[Checkpoint]
 
 
+class ListReleasedCheckpoints(Query[list[str]]):
+    """The URIs of the external checkpoints that were needed recently, and no longer are."""
+
+    result_type = list[str]
+
+
 class Compaction(Struct):
     """An archived page that is due for `ReducePage`, or else for `BundlePayloads`."""
 

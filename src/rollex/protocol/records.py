@@ -253,3 +253,8 @@ class Totals(Struct):
     # Evaluated samples and the sums of their rewards, by held-out set.
     held_out_counts: dict[str, int] = {}
     held_out_reward_sums: dict[str, float] = {}
+
+
+def format_fingerprint(public_key: bytes) -> str:
+    """Unlike a worker ID, it names the same machine in every cell and after every restore."""
+    return f"key:{public_key[:8].hex()}"

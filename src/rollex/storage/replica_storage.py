@@ -5,9 +5,7 @@ import logging
 import time
 from pathlib import Path
 
-import msgspec
-
-from rollex.consensus.durability import DurableState, Record, Replay, Write
+from rollex.consensus.durability import DurableState, Replay, Write
 from rollex.consensus.log import Snapshot
 from rollex.protocol.errors import CorruptDataError, RollexError
 from rollex.storage.disk import Disk
@@ -38,7 +36,7 @@ class ReplicaStorage:
 
     def load_state(self, *, is_store_lost: bool = False) -> tuple[DurableState, list[bytes]]:
         """Return the state and its snapshot's chunks. Damage gives a state that is not current."""
-        replay = Replay(None if is_store_lost else self._marker.read_marker())
+        replay = Replay(self._marker.read_marker())
         self._log.replay_records(replay)
         state = replay.build_state()
         try:
@@ -46,7 +44,8 @@ class ReplicaStorage:
         except CorruptDataError as error:
             _logger.error("starting with an empty log: %s", error)
             state, chunks = DurableState(state.term, state.voted_for), []
-        if not state.is_current:
+        state.is_current &= not is_store_lost
+        if replay.has_marked_record and not state.is_current:
             # Otherwise a half-recovered disk could pass for a current one at the next start.
             self._marker.delete_marker()
         return state, chunks
@@ -55,8 +54,6 @@ class ReplicaStorage:
         """Make `write` durable; repeat it after an `OSError`. Return the files to delete."""
         if time.monotonic() >= self._next_check_at:
             self._check_files()
-        for record in write.discarded_records:
-            self._save_discarded_entries(record)
         snapshot = write.record.snapshot
         if write.snapshot_chunks is not None:
             self.snapshots.write_snapshot(snapshot.index, write.snapshot_chunks)
@@ -81,16 +78,6 @@ class ReplicaStorage:
         self._log.close()
         self._marker.close()
         self._lock.close()
-
-    def _save_discarded_entries(self, record: Record) -> None:
-        path = self._directory / f"discarded-{record.term}-{record.first_index}.msgpack"
-        self._disk.replace_file(path, msgspec.msgpack.encode(record))
-        _logger.warning(
-            "the other nodes resumed without this node's last %d log entries, which are saved in "
-            "%s. They were not acknowledged, unless one of those nodes had an old or empty disk",
-            len(record.entries),
-            path,
-        )
 
     def _check_files(self) -> None:
         """Raise unless every file that the last record depends on still exists."""

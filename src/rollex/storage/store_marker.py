@@ -49,6 +49,21 @@ class StoreMarker:
             return DirectoryCondition(found.disk_id, False, is_repaired=found.write_count > 0)
         return DirectoryCondition(expected.disk_id + 1, is_lost=True, is_repaired=False)
 
+    def is_replaced(self, record_path: Path) -> bool:
+        """Whether the directory was lost since `record_generation`, even before a reboot."""
+        recorded = MarkerFile(record_path).read_marker()
+        found, condition = MarkerFile(self._counter_path).read_marker(), self.read_condition()
+        is_lost = condition is not None and condition.is_lost
+        return recorded is not None and (is_lost or not found or found.disk_id != recorded.disk_id)
+
+    def record_generation(self, record_path: Path, disk: Disk) -> None:
+        """Name the directory, once it is repaired, in a file outside it."""
+        condition = self.read_condition()
+        if condition and condition.is_repaired:
+            marker = Marker(condition.generation, 0)
+            if MarkerFile(record_path).read_marker() != marker:
+                disk.replace_file(record_path, encode_marker(marker))
+
     def record_loss(self, disk: Disk) -> None:
         """Make `read_condition` report the directory as lost. This object then writes no more."""
         with self._lock:

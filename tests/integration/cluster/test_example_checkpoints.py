@@ -22,10 +22,9 @@ async def test_only_checkpoints_that_no_run_or_backup_names_are_deleted(cluster,
     create = ["backup", "create", tmp_path / "backup", "--index=0", "--config", cluster.directory]
     async with connect_learner(cluster.config_path) as client:
         await client.open_session(lambda: save_state(0))
-        needed_uris = await client.list_needed_checkpoints()
         for version in range(1, 5):
             await client.publish_version(save_state(version))
-            needed_uris = await example["delete_unneeded_checkpoints"](client, needed_uris)
+            await example["delete_released_checkpoints"](client)
             if version == 1:
                 await run_rollex(*create)
     assert {path.stem for path in tmp_path.glob("*.checkpoint")} == {"1", "4"}

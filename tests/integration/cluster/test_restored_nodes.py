@@ -10,7 +10,7 @@ from rollex.cluster.clients import open_clients
 from rollex.protocol.commands import CreateInvite
 from rollex.protocol.queries import GetRun, ListInvites
 from tests.integration.cluster.test_backup import load_node_config
-from tests.support.cluster import run_rollex, train_steps
+from tests.support.cluster import run_rollex, run_rollex_json, start_worker, train_steps
 from tests.support.scenario import poll_until
 
 NODE_NAMES = ["ledger-0", "ledger-1", "ledger-2"]
@@ -85,8 +85,51 @@ async def test_an_old_disk_that_was_absent_at_the_restore_replaces_nothing(clust
 
     async def has_last_node_stopped():
         names = [process.name for process in cluster.get_processes("ledger-2")]
-        return any("Move this node's data directory away" in cluster.read_log(n) for n in names)
+        return any("--discard-entries" in cluster.read_log(n) for n in names)
 
     await poll_until(has_last_node_stopped)
     assert await get_run_id(cluster) == expected
     assert "later" in [invite.label for invite in await cluster.ledger.query(ListInvites())]
+
+    await cluster.stop_process("ledger-2")
+    discard = ["ledger", "recover", "--discard-entries", "--config", cluster.directory]
+    assert "must be in service" in (await run_rollex(*discard, "--index=0", exit_code=1)).stderr
+
+    async def has_discarded():
+        return (await run_rollex(*discard, "--index=2", exit_code=None)).returncode == 0
+
+    await poll_until(has_discarded)
+    assert list(cluster.get_data_directory("ledger-2").glob("discarded-*/log-*.bin"))
+    cluster.start_process("ledger-2")
+
+    async def has_last_node_rejoined():
+        return all(n and n.has_current_data for n in await cluster.ledger.get_node_statuses())
+
+    await poll_until(has_last_node_rejoined)
+    assert "in use" in (await run_rollex(*discard, "--index=2", exit_code=1)).stderr
+
+
+async def test_machine_that_enrolled_after_a_restore_is_banned_only_by_its_key(
+    cluster, backup_path
+):
+    """A second restore of the backup could give its worker ID to another machine."""
+    flags = ["--config", cluster.directory]
+    await restore_first_node(cluster, backup_path, emptied_count=3)
+    await cluster.wait_for_quorum()
+    cluster.start_process("gateway-0")
+    await run_rollex("invite", "resume", "--all", *flags)
+    cluster.ledger.leave_run()
+    await start_worker(cluster, "laptop", "ana")
+    [machine] = await poll_until(lambda: run_rollex_json("account", "machines", *flags))
+    fingerprint = f"key:{machine['public_key'][:16]}"
+    assert fingerprint in (await run_rollex("account", "machines", *flags)).stdout
+
+    add = ["ban", "add", "--reason=abuse", *flags]
+    assert fingerprint in (await run_rollex(*add, machine["worker_id"], exit_code=1)).stderr
+    assert "0 machines" in (await run_rollex(*add, f"key:{'0' * 16}", exit_code=1)).stderr
+    await run_rollex(*add, fingerprint[:-1], exit_code=2)
+    assert await run_rollex_json("ban", "list", *flags) == []
+    assert fingerprint in (await run_rollex(*add, fingerprint)).stdout
+    await run_rollex("ban", "report", fingerprint, *flags)
+    [ban] = await run_rollex_json("ban", "remove", machine["public_key"], *flags)
+    assert (ban["worker_id"], ban["is_lifted"]) == (machine["worker_id"], True)

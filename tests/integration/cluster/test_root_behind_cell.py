@@ -6,6 +6,7 @@ import shutil
 from rollex import connect_learner
 from rollex.cluster.config.schema import LEDGER_NODE_COUNT
 from rollex.cluster.local.processes import LocalCluster
+from rollex.cluster.roles import build_store_marker
 from rollex.protocol.cells import get_sample_cell_index
 from rollex.protocol.queries import GetCellUpdate, ListCellsAhead
 from tests.integration.cluster.test_cell_operations import wait_for_cell
@@ -23,7 +24,10 @@ async def copy_root_disks(cluster, directory, *, is_rollback):
     names = [f"ledger-{index}" for index in range(LEDGER_NODE_COUNT)]
     for name in names:
         await cluster.stop_process(name)
-    for name in names:
+    for index, name in enumerate(names):
+        # After a reboot, no node can tell that all three disks are old.
+        cluster.get_marker_path(index).unlink(missing_ok=True)
+        build_store_marker(cluster.config, index).path.unlink(missing_ok=True)
         paths = [cluster.get_data_directory(name), directory / name]
         if is_rollback:
             shutil.rmtree(paths[0])

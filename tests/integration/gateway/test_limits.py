@@ -34,7 +34,6 @@ from rollex.protocol.operations import AttachSession
 from rollex.protocol.queries import GetPosition, LedgerPosition
 from rollex.protocol.samples import SampleState, get_page_index
 from rollex.protocol.signing import sign_challenge, sign_commitment
-from tests.support.known_issues import mark_known_issue
 from tests.support.volunteers import INVITE_TOKEN, cancel_task, open_memory_cluster
 from tests.support.waiting import wait_until
 
@@ -189,8 +188,7 @@ async def test_waiting_retries_share_the_read_of_their_archive_page(cluster, soc
     assert read_pages == [{0}, {0}, {1}]
 
 
-@mark_known_issue("one interval covers all waiting requests for an archive page")
-async def test_each_request_for_an_archived_sample_takes_one_interval(cluster, socket, monkeypatch):
+async def test_each_archive_page_takes_one_interval(cluster, socket, monkeypatch):
     interval_count, are_retries_waiting, sleep = 0, asyncio.Event(), asyncio.sleep
 
     async def count_intervals(delay, *arguments):
@@ -206,9 +204,10 @@ async def test_each_request_for_an_archived_sample_takes_one_interval(cluster, s
     monkeypatch.setattr(asyncio, "sleep", count_intervals)
     monkeypatch.setattr(submissions, "_ARCHIVE_READ_INTERVAL_S", object())
     monkeypatch.setattr(submissions, "read_samples", read_no_samples)
-    cluster.state.archived_pages[0] = digest = bytes(32)
+    digest = bytes(32)
+    cluster.state.archived_pages.update(dict.fromkeys(range(20), digest))
     signature = sign_commitment(await attach_worker(cluster, socket), digest)
-    pending_ids = set(range(1, 21))
+    pending_ids = {1 + index * SAMPLES_PER_ARCHIVE_PAGE for index in range(20)}
     for sample_id in pending_ids:
         commit = Commit(sample_id, 0, 0, 0, digest, digest, signature)
         await socket.send_bytes(msgspec.msgpack.encode(commit))

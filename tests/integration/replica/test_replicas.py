@@ -13,11 +13,10 @@ import pytest
 
 from rollex.admin.status import get_cluster_status
 from rollex.cluster.clients import Clients
-from rollex.consensus.state import InconsistentLogError, State
+from rollex.consensus.state import State
 from rollex.ledger.client.replica_protocol import DONE, REQUEST_HEADER, Method, NodeStatus
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.ledger.replica import persistence
-from rollex.ledger.replica.server import run_replica
 from rollex.ledger.replica.snapshots import Snapshots
 from rollex.protocol.commands import RevokeInvite, Tick
 from rollex.protocol.errors import Reason, RefusedError, RollexError, UnavailableError
@@ -131,28 +130,6 @@ async def test_two_nodes_resume_with_markers_or_once_trusted(ledger):
         await ledger.wait_for_status(index, lambda status: status.role == "recovering")
     await ledger.client.trust_disks()
     await ledger.check_invites()
-
-
-async def test_node_stops_if_trusted_empty_disks_have_replaced_its_commits(ledger):
-    await ledger.write_invites(200)
-    a, b, c = await ledger.list_nodes()
-    last_term = (await ledger.wait_for_status(a, lambda status: status.snapshot_index > 0)).term
-    await ledger.stop(a, b, c)
-    for index in (b, c):
-        shutil.rmtree(ledger.options[index].directory)
-    ledger.start(b, c)
-    for index in (b, c):
-        await ledger.wait_for_status(index, lambda status: status.role == "recovering")
-    await ledger.client.trust_disks()
-    await ledger.write_invites(1)
-    # An election takes the two nodes past every term that the third has seen.
-    while (await ledger.wait_for_status(b, lambda status: status.term)).term <= last_term:
-        await ledger.stop(b, c)
-        ledger.start(b, c)
-        await ledger.write_invites(1)
-
-    with pytest.raises(InconsistentLogError, match="Move this node's data directory away"):
-        await asyncio.wait_for(run_replica(ledger.options[a]), TIMEOUT_S)
 
 
 async def test_replacement_gets_a_snapshot_even_if_the_leaders_file_is_corrupt(ledger):

@@ -51,6 +51,9 @@ def test_old_disk_rejoins_or_stops_and_replaces_nothing(seed):
             create_restored_disk(random) if is_restore else create_old_disk(random, images)
         )
         nodes.disks[second] = SimulatedDisk()
+        if not is_restore:
+            # With an empty disk, `--trust-disk` would have no effect.
+            nodes.disks[second].image = nodes.disks[first].image.clone()
         resume_with_trusted_disks(nodes, first, second)
     commit_and_copy_disks(nodes, random)
     leader_state = nodes.running[nodes.get_leader_index()].state

@@ -107,8 +107,8 @@ def test_old_copy_is_not_current_even_after_it_has_grown(tmp_path):
     shutil.move(tmp_path / "copy", tmp_path / "data")
 
     perform_writes(tmp_path, *[create_write(2, create_entries(1, 1), is_disk_current=False)] * 5)
-    assert not (tmp_path / "marker").exists()
-    assert not load_state(tmp_path).is_current
+    state = load_state(tmp_path)
+    assert (state.is_current, state.has_lost_data) == (False, True)
 
 
 @pytest.mark.parametrize("synced_count", [0, 2])

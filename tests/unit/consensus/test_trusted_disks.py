@@ -1,8 +1,5 @@
 """The return of the third node, after the other two have resumed with `--trust-disk`."""
 
-import contextlib
-
-import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -11,9 +8,7 @@ from rollex.consensus.log import Position, Snapshot
 from rollex.consensus.messages import ProbeReply
 from rollex.consensus.state import InconsistentLogError
 from tests.simulation.disk import SimulatedDisk
-from tests.support.known_issues import mark_known_issue
 from tests.unit.consensus.test_scenarios import STEP_MS, Nodes
-from tests.unit.consensus.test_storage import open_storage
 
 
 def resume_with_trusted_disks(nodes, *indexes):
@@ -89,13 +84,36 @@ def test_third_node_stops_and_keeps_its_log(election_count, later_count, is_comp
 
 
 @pytest.mark.parametrize("is_compacted", [False, True])
-def test_third_node_rejoins_if_it_alone_held_only_uncommitted_entries(is_compacted):
+@pytest.mark.parametrize("lost_count", [1, 2])
+def test_third_node_stops_if_any_committed_entry_was_lost(lost_count, is_compacted):
     nodes = Nodes()
     assert nodes.commit(b"first")
-    nodes.kill(nodes.b, nodes.c)
-    for _ in range(2):
-        assert not nodes.commit(b"uncommitted")
-    nodes.kill(nodes.a, loses_power=True)
+    old_image = nodes.disks[nodes.b].image.clone()
+    nodes.kill(nodes.c)
+    assert all(nodes.commit(b"lost") for _ in range(lost_count))
+    nodes.kill(nodes.a, nodes.b)
+    nodes.disks[nodes.b].image = old_image
+    resume_with_trusted_disks(nodes, nodes.b, nodes.c)
+    if is_compacted:
+        compact_logs(nodes, nodes.b, nodes.c)
+
+    nodes.start(nodes.a)
+    with pytest.raises(InconsistentLogError, match="--discard-entries"):
+        nodes.run_for(5000)
+    assert nodes.running[nodes.a].state.log.get_entries(1)[-1].command == b"lost"
+
+    nodes.kill(nodes.a)
+    nodes.disks[nodes.a] = SimulatedDisk()
+    nodes.start(nodes.a)
+    nodes.run_for(3000)
+    assert len({node.state.log.last_position for node in nodes.running.values()}) == 1
+
+
+@pytest.mark.parametrize("is_compacted", [False, True])
+def test_third_node_rejoins_if_the_others_have_all_of_its_entries(is_compacted):
+    nodes = Nodes()
+    assert nodes.commit(b"first")
+    nodes.kill(0, 1, 2, loses_power=True)
     resume_with_trusted_disks(nodes, nodes.b, nodes.c)
     assert nodes.commit(b"later")
     if is_compacted:
@@ -105,52 +123,6 @@ def test_third_node_rejoins_if_it_alone_held_only_uncommitted_entries(is_compact
     nodes.run_for(3000)
 
     assert len({node.state.log.last_position for node in nodes.running.values()}) == 1
-
-
-@pytest.mark.parametrize("is_compacted", [False, True])
-def test_third_node_saves_an_entry_whose_commit_it_had_not_recorded(
-    is_compacted, tmp_path, monkeypatch, caplog
-):
-    nodes = Nodes()
-    assert nodes.commit(b"first")
-    old_image = nodes.disks[nodes.b].image.clone()
-    nodes.kill(nodes.c)
-    assert nodes.commit(b"lost")
-    nodes.kill(nodes.a, nodes.b)
-    nodes.disks[nodes.b].image = old_image
-    resume_with_trusted_disks(nodes, nodes.b, nodes.c)
-    if is_compacted:
-        compact_logs(nodes, nodes.b, nodes.c)
-
-    with open_storage(tmp_path) as storage:
-        storage.load_state()
-        monkeypatch.setattr(nodes.disks[nodes.a], "begin_write", storage.perform_write)
-        nodes.start(nodes.a)
-        nodes.run_for(3000)
-
-    (path,) = tmp_path.rglob("discarded-*")
-    record = msgspec.msgpack.decode(path.read_bytes(), type=Record)
-    assert record.entries[-1].command == b"lost"
-    assert str(path) in caplog.text
-
-
-@pytest.mark.parametrize(
-    "lost_count", [2, pytest.param(1, marks=mark_known_issue("the next write records a commit"))]
-)
-def test_third_node_stops_if_any_committed_entry_was_lost(lost_count):
-    nodes = Nodes()
-    nodes.commit(b"first")
-    old_image = nodes.disks[nodes.b].image.clone()
-    nodes.kill(nodes.c)
-    if not all(nodes.commit(b"lost") for _ in range(lost_count)):
-        pytest.fail("two nodes did not commit")
-    nodes.kill(nodes.a, nodes.b)
-    nodes.disks[nodes.b].image = old_image
-    resume_with_trusted_disks(nodes, nodes.b, nodes.c)
-    nodes.start(nodes.a)
-    with contextlib.suppress(InconsistentLogError):
-        nodes.run_for(5000)
-        raise AssertionError("the third node has rejoined")
 
 
 def test_trusted_nodes_resume_although_the_lost_node_had_answered():

@@ -23,6 +23,7 @@ from rollex.bench.workload.faults import FaultKind
 from rollex.bench.workload.schema import Workload
 from rollex.cluster import roles
 from rollex.cluster.config.schema import Config, load_config
+from rollex.protocol.errors import Reason, RefusedError
 from rollex.runtime import run_event_loop
 from rollex.transport.addresses import parse_address
 
@@ -137,9 +138,19 @@ def _create_file_system(
     return FaultyFileSystem(directory, conditions, fsync_ms, capacity_bytes)
 
 
+def _belongs_to_other_run(error: BaseException) -> bool:
+    return isinstance(error, RefusedError) and error.reason is Reason.OTHER_RUN
+
+
 if __name__ == "__main__":
     _spec = msgspec.json.decode(Path(sys.argv[1]).read_bytes(), type=RoleSpec | ProxySpec)
     if isinstance(_spec, RoleSpec):
-        run_role(_spec)
+        try:
+            run_role(_spec)
+        except* RefusedError as _errors:
+            # Like the shipped roles, it exits after a forced recovery and is restarted.
+            if _errors.split(_belongs_to_other_run)[1] is not None:
+                raise
+            sys.exit("error: the ledger holds another run, or has had a forced recovery")
     else:
         run_proxy_process(_spec)

@@ -12,6 +12,7 @@ from rollex.protocol.records import Checkpoint
 # A backup that failed is never reported as complete. One that is running outlasts this limit.
 _MAX_STARTED_BACKUP_COUNT = 8
 _MAX_COPIED_BACKUP_COUNT = 24
+_MAX_RELEASED_CHECKPOINT_COUNT = 256
 
 
 def record_backup(
@@ -66,6 +67,14 @@ def list_needed_checkpoints(state: RootState, _query: ListNeededCheckpoints) -> 
     named = (*state.complete_backups.values(), *state.started_backups.values(), state.checkpoint)
     others = chain.from_iterable(state.backup_checkpoints.values())
     return list(dict.fromkeys(filter(None, (*others, *_list_kept_checkpoints(state), *named))))
+
+
+def record_checkpoint_uris(state: RootState) -> None:
+    """Call before the checkpoint is replaced. Only a recorded URI is ever listed as released."""
+    checkpoints = list_needed_checkpoints(state, ListNeededCheckpoints())
+    needed = dict.fromkeys(c.location for c in checkpoints if isinstance(c.location, str))
+    released = [uri for uri in state.known_checkpoint_uris if uri not in needed]
+    state.known_checkpoint_uris = [*released[-_MAX_RELEASED_CHECKPOINT_COUNT:], *needed]
 
 
 def _merge_failed_backups(state: RootState, backup_id: int, running_ids: Container[int]) -> None:

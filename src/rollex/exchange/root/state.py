@@ -155,6 +155,8 @@ class RootState(Struct):
     evidence_routes: list[EvidenceRoute] = []
     # By backup ID, the other external checkpoints that stay needed as long as that backup's does.
     backup_checkpoints: dict[int, list[Checkpoint]] = {}
+    # The external checkpoints that are needed, or were needed recently, oldest first.
+    known_checkpoint_uris: list[str] = []
     # The last `learner_tokens` of the runs that have ended.
     ended_learner_tokens: list[int] = []
     # By rank of the current session, the next step that it replays.

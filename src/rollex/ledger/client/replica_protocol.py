@@ -48,6 +48,11 @@ NEEDS_ROOT = b"\4"
 
 # A `waiting_reason`, given only if no other applies.
 STORE_FULL_REASON = "its blob store's disk is full; free space, or lower what the run retains"
+# A `waiting_reason` that only the operator can end.
+LOST_DISKS_REASON = (
+    "fewer than two ledger nodes have intact data, so continuing could roll the run back; put the "
+    "lost disks back, or run `rollex ledger recover --from-survivor`"
+)
 
 
 class FileRead(Struct, array_like=True):
@@ -92,6 +97,8 @@ class NodeStatus(Struct, frozen=True):
     is_store_writable: bool = True
     # The latest round trip to the nearest peer. None if neither has answered in time.
     peer_round_trip_s: float | None = None
+    # It changes with each restore and each `--trust-disk`, after which data may be missing.
+    recovery_epoch: int = 0
 
     @property
     def has_current_data(self) -> bool:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import math
 import secrets
 import time
 from collections.abc import AsyncIterator, Callable, Sequence
@@ -10,6 +11,7 @@ from typing import Any, TypeVar, cast
 
 import msgspec
 
+from rollex.consensus.log import GENERATION_SIZE
 from rollex.ledger.client.origins import CallSequencer
 from rollex.ledger.client.replica_protocol import (
     DEADLINE_FLAG,
@@ -26,7 +28,7 @@ from rollex.ledger.client.replica_protocol import (
 )
 from rollex.protocol.commands import Command, DrainChecks
 from rollex.protocol.decoding import decode_message
-from rollex.protocol.errors import RefusedError, UnavailableError
+from rollex.protocol.errors import Reason, RefusedError, UnavailableError
 from rollex.protocol.queries import GetPosition, Query
 from rollex.transport.backoff import Backoff
 from rollex.transport.client import RpcClient
@@ -78,8 +80,12 @@ class LedgerClient:
         self._search: asyncio.Task[RefusedError | None] | None = None
         self._latencies_s: dict[type, float] = {}
         self._node_conditions = dict.fromkeys(addresses, "no reply")
-        # By node, its term, and a lower bound of its `uptime_s` minus `time.monotonic()`.
-        self._node_clocks: dict[RpcClient, tuple[int, float]] = {}
+        # By node, its last status as a leader, and when that arrived by `time.monotonic()`.
+        self._leader_statuses: dict[RpcClient, tuple[NodeStatus, float]] = {}
+        self._first_recovery_epoch: int | None = None
+        # Set by a process that keeps data of the run, which a forced recovery may have lost.
+        # Every call after such a recovery then raises `RefusedError`.
+        self.checks_recovery_epoch = False
 
     async def submit(
         self, command: Command[R], *, wait_s: float = 0, timeout_s: float | None = None
@@ -167,9 +173,12 @@ class LedgerClient:
                 yield
         except TimeoutError:
             conditions = "; ".join(map(": ".join, self._node_conditions.items()))
+            outcome = ""
+            if isinstance(request, Command):
+                outcome = "; outcome unknown: the command may have taken effect, or may yet"
             raise UnavailableError(
                 f"the ledger did not answer {type(request).__name__} within {timeout_s:g} s "
-                f"({conditions})"
+                f"({conditions}){outcome}"
             ) from None
 
     async def _call(
@@ -187,12 +196,7 @@ class LedgerClient:
             remaining_ms = max(0.0, (wait_until - time.monotonic()) * 1000)
             wait_ms = int(min(remaining_ms, MAX_WAIT_MS))
             flags = FINAL_FLAG if remaining_ms <= MAX_WAIT_MS else 0
-            if deadline is None:
-                header = REQUEST_HEADER.pack(wait_ms, flags)
-            else:
-                term, clock_offset_s = self._node_clocks[leader]
-                header = REQUEST_HEADER.pack(wait_ms, flags | DEADLINE_FLAG)
-                header += REQUEST_DEADLINE.pack(term, deadline + clock_offset_s)
+            header = self._build_header(leader, wait_ms, flags, deadline)
             send = functools.partial(leader.start_call, method, header, body)
             try:
                 reply = await self._resend_until_reply(leader, send, type(request), wait_ms / 1000)
@@ -210,6 +214,26 @@ class LedgerClient:
                 self._leader = None
             if outcome != NOT_READY:
                 await backoff.sleep()
+
+    def _build_header(
+        self, leader: RpcClient, wait_ms: int, flags: int, deadline: float | None
+    ) -> bytes:
+        if deadline is None and not self.checks_recovery_epoch:
+            return REQUEST_HEADER.pack(wait_ms, flags)
+        status, received_at = self._leader_statuses[leader]
+        epochs = status.recovery_epoch, self._first_recovery_epoch or 0
+        # Another generation is a restore, which the run ID fences with a more precise error.
+        is_same_generation = epochs[0] // GENERATION_SIZE == epochs[1] // GENERATION_SIZE
+        if self.checks_recovery_epoch and epochs[0] != epochs[1] and is_same_generation:
+            raise RefusedError(
+                Reason.OTHER_RUN,
+                "the ledger has resumed with `--trust-disk` or from a backup, and may lack "
+                "versions that this process has seen; start this process again",
+            )
+        # The leader accepts the request only in this term, and therefore in this epoch.
+        deadline_s = (deadline or math.inf) - received_at + status.uptime_s
+        header = REQUEST_HEADER.pack(wait_ms, flags | DEADLINE_FLAG)
+        return header + REQUEST_DEADLINE.pack(status.term, deadline_s)
 
     async def _resend_until_reply(
         self,
@@ -326,5 +350,8 @@ class LedgerClient:
             return None
         status: NodeStatus = decode_message(_get_decoder(NodeStatus), reply)
         self._node_conditions[node.address] = status.waiting_reason or status.role
-        self._node_clocks[node] = status.term, status.uptime_s - time.monotonic()
+        if status.role == "leader":
+            self._leader_statuses[node] = status, time.monotonic()
+            if self._first_recovery_epoch is None:
+                self._first_recovery_epoch = status.recovery_epoch
         return status

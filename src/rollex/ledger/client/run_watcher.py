@@ -24,6 +24,7 @@ async def check_run_id(ledger: LedgerClient, run_id: bytes, timeout_s: float | N
 async def watch_run(ledger: LedgerClient) -> AsyncGenerator[RunView, None]:
     """Yield the run once it exists, and again after each change. Raise if it is replaced."""
     revision, own_run_id, signed_documents = 0, b"", None
+    ledger.checks_recovery_epoch = True
     while True:
         view = await ledger.query(GetRun(revision), wait_s=_POLL_S)
         run_id = b"" if view is None else view.manifest.run_id
@@ -33,7 +34,7 @@ async def watch_run(ledger: LedgerClient) -> AsyncGenerator[RunView, None]:
             raise RefusedError(
                 Reason.OTHER_RUN,
                 f"the run went back from revision {revision} to {view.revision}, as after "
-                "`--trust-disk` with an old disk; start this process again",
+                "a start from old disks; start this process again",
             )
         if view is not None and (
             view.revision > revision or view.signed_documents != signed_documents

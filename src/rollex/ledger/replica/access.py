@@ -41,6 +41,7 @@ _ROLES_BY_QUERY: dict[type, tuple[Role, ...]] = {
     queries.IsCheckpointDue: (Role.LEARNER,),
     queries.ListRestartPoints: (Role.LEARNER,),
     queries.ListNeededCheckpoints: (Role.LEARNER,),
+    queries.ListReleasedCheckpoints: (Role.LEARNER,),
     queries.CountReadySamples: (Role.LEARNER,),
     queries.GetStepPhase: (Role.LEARNER,),
     queries.ListBatches: (Role.LEARNER,),

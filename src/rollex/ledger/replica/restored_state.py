@@ -15,7 +15,7 @@ import msgspec
 
 from rollex.consensus.config import Config
 from rollex.consensus.durability import Record, Write
-from rollex.consensus.log import MIN_SKIPPED_TERMS, Snapshot
+from rollex.consensus.log import GENERATION_SIZE, MIN_SKIPPED_TERMS, Snapshot
 from rollex.ledger.client.replica_protocol import Method, NodeStatus
 from rollex.ledger.replica import metrics
 from rollex.ledger.replica.access import ROLES_BY_METHOD
@@ -30,9 +30,6 @@ from rollex.transport.server import Request, RpcServer
 POLL_INTERVAL_S = 0.1
 
 _PENDING_FILE_NAME = "restore-pending"
-# Each restore begins a generation. Of two snapshots, the one with the higher term must also have
-# the higher index, so a generation has this many terms and this many indexes.
-_GENERATION_SIZE = 2**32
 
 _logger = logging.getLogger(__name__)
 
@@ -64,7 +61,7 @@ async def complete_pending_restore(
     with contextlib.closing(Peers(config, replica_addresses, security, lambda _: None)) as peers:
         statuses = await _wait_for_peers(peers, config, listen_address, security)
     numbers = [number for status in statuses for number in (status.term, status.last_index)]
-    last_generation = max(durable.snapshot.index, *numbers) // _GENERATION_SIZE
+    last_generation = max(durable.snapshot.index, *numbers) // GENERATION_SIZE
     try:
         _write_snapshot(storage, chunks, durable.snapshot.time_ms, last_generation + 1)
         (directory / _PENDING_FILE_NAME).unlink()
@@ -134,11 +131,11 @@ def _has_used_log(status: NodeStatus) -> bool:
 def _write_snapshot(
     storage: ReplicaStorage, chunks: list[bytes], time_ms: int, generation: int
 ) -> None:
-    start = generation * _GENERATION_SIZE
+    start = generation * GENERATION_SIZE
     # Raft takes equal positions for equal states. Of several concurrent restores, one must win.
-    index = start + secrets.randbelow(_GENERATION_SIZE // 2)
+    index = start + secrets.randbelow(GENERATION_SIZE // 2)
     # The first entry commits a term gap, after which no earlier disk's log is accepted. Its size is
     # random, so that a disk of an earlier restore with this generation shares no entry's term.
-    term = start + MIN_SKIPPED_TERMS + secrets.randbelow(_GENERATION_SIZE // 2)
+    term = start + MIN_SKIPPED_TERMS + secrets.randbelow(GENERATION_SIZE // 2)
     record = Record(term, None, Snapshot(index, start, time_ms, len(chunks)), index + 1, [])
     storage.delete_files(storage.perform_write(Write(record, chunks, is_disk_current=False)))

@@ -47,6 +47,7 @@ from rollex.ledger.replica.transfers import (
     SPEED_SAMPLE_INTERVAL_S,
     has_slow_links,
 )
+from rollex.protocol.blobs import compute_digest
 from rollex.protocol.envelopes import decode_submitted_command
 from rollex.protocol.errors import Reason, RefusedError, RollexError
 from rollex.protocol.queries import GetRun, decode_query
@@ -101,7 +102,13 @@ class ReplicaOptions:
 
     @property
     def marker_path(self) -> Path:
-        return self.marker_directory / f"{self.security.cluster_id.hex()}-{self.node_index}.marker"
+        # A copy of a local cluster may run beside the original, with the same cluster ID.
+        key = self.security.cluster_id + bytes(self.directory.absolute())
+        return self.marker_directory / f"{compute_digest(key).hex()}-{self.node_index}.marker"
+
+    @property
+    def store_generation_path(self) -> Path:
+        return self.directory / "store-generation"
 
 
 async def run_replica(
@@ -112,6 +119,10 @@ async def run_replica(
 ) -> None:
     """Serve until cancelled. `leader_task` runs whenever, and only while, this node leads."""
     disk, directory, security = disk or Disk(), options.directory, options.security
+    # The marker's name before 0.7.0. With it, two upgraded nodes resume without the third.
+    with contextlib.suppress(OSError):
+        name = f"{security.cluster_id.hex()}-{options.node_index}.marker"
+        (options.marker_directory / name).rename(options.marker_path)
     open_storage = partial(
         ReplicaStorage, directory, options.marker_path, security.cluster_id, disk
     )
@@ -163,6 +174,8 @@ class _Replica:
         store = options.store_marker.read_condition() if options.store_marker else None
         self._store_generation = store.generation if store else None
         durable, chunks = storage.load_state(is_store_lost=bool(store and not store.is_repaired))
+        if options.store_marker and options.store_marker.is_replaced(options.store_generation_path):
+            durable.is_current, durable.has_lost_data = False, True
         self._core = ReplicaCore(config, durable, chunks, random.SystemRandom(), _get_time_ms())
         self._node = self._core.node
         self._applier = applier
@@ -336,6 +349,10 @@ class _Replica:
                     self._store_generation = store.generation
                 if store.generation != self._store_generation:
                     raise RollexError("the store's directory is empty or old; restart to recover")
+            if self._node.recovery is None:
+                path = self._options.store_generation_path
+                with contextlib.suppress(OSError):
+                    await asyncio.to_thread(marker.record_generation, path, Disk())
             await asyncio.sleep(STORE_CHECK_INTERVAL_S)
 
     async def _receive_reports(self) -> None:
@@ -426,6 +443,7 @@ class _Replica:
             is_log_writable=self._persistence.write_error is None,
             is_store_writable=not (self._core.is_store_full or self._core.store_disk_fault),
             peer_round_trip_s=self._peers.round_trip_s,
+            recovery_epoch=log.find_recovery_epoch(),
         )
 
     def _publish_status(self) -> None:

@@ -4,7 +4,7 @@ from collections.abc import Collection
 
 from rollex.consensus.node import Node
 from rollex.consensus.recovery import Recovery
-from rollex.ledger.client.replica_protocol import STORE_FULL_REASON
+from rollex.ledger.client.replica_protocol import LOST_DISKS_REASON, STORE_FULL_REASON
 from rollex.ledger.replica.core import ReplicaCore
 from rollex.protocol.errors import RefusedError
 
@@ -41,6 +41,8 @@ def describe_waiting_reason(
         )
     if peer_refusal is not None and node.leader_index is None:
         return f"cannot join a peer ({peer_refusal.detail})"
+    if node.lacks_intact_quorum:
+        return LOST_DISKS_REASON
     if node.recovery is not None:
         return _describe_recovery(node.recovery, connected_peer_indexes)
     if core.is_applier_stalled:
@@ -67,14 +69,15 @@ def _describe_recovery(recovery: Recovery, connected_peer_indexes: Collection[in
         indexes = recovery.silent_peer_indexes
         return (
             f"its disk may be old, so it needs a reply from node {_join_indexes(indexes)}; "
-            + _describe_remedy(indexes, connected_peer_indexes)
+            + _describe_remedy(recovery, connected_peer_indexes)
         )
     if not recovery.is_log_current:
         return f"copying the log from its peers, up to index {recovery.target.log_index}"
     return _STORE_REASON
 
 
-def _describe_remedy(silent_indexes: list[int], connected_indexes: Collection[int]) -> str:
+def _describe_remedy(recovery: Recovery, connected_indexes: Collection[int]) -> str:
+    silent_indexes, lost_count = recovery.silent_peer_indexes, len(recovery.lost_node_indexes)
     # A peer replies over a connection of its own, to the address that it read at its start.
     if running_indexes := [index for index in silent_indexes if index in connected_indexes]:
         return (
@@ -84,10 +87,13 @@ def _describe_remedy(silent_indexes: list[int], connected_indexes: Collection[in
     remedy = "start or restart the ledger there"
     if len(silent_indexes) > 1:
         return remedy
-    return (
-        f"{remedy}; only if that machine is lost permanently, start a replacement or run "
-        "`rollex ledger recover --trust-disk`"
-    )
+    # By the count of the two answering nodes that have lost data.
+    last_resort = (
+        "start a replacement or run `rollex ledger recover --trust-disk`",
+        "run `rollex ledger recover --from-survivor`",
+        "restore a backup",
+    )[lost_count]
+    return f"{remedy}; only if that machine is lost permanently, {last_resort}"
 
 
 def _join_indexes(indexes: list[int]) -> str:

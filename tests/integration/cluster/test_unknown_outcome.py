@@ -1,23 +1,22 @@
 """An admin command whose entry is in a log when it times out."""
 
-import contextlib
 import signal
 from unittest import mock
+
+import pytest
 
 from rollex.cluster.config.schema import LEDGER_NODE_COUNT
 from rollex.cluster.local.processes import LocalCluster
 from rollex.ledger.client.replica_protocol import Method
 from rollex.protocol.commands import ImportAccounts, ImportedAccount
 from rollex.protocol.errors import UnavailableError
-from rollex.protocol.queries import GetPosition, ListAccounts
+from rollex.protocol.queries import GetPosition
 from rollex.transport.client import RpcClient
 from tests.support.cluster import SYNTHETIC_RUN, run_rollex, train_steps
-from tests.support.known_issues import mark_known_issue
 from tests.support.scenario import poll_until
 
 
-@mark_known_issue("an entry that a leader has appended cannot be withdrawn", is_deterministic=False)
-async def test_timed_out_command_has_no_effect_after_a_command_in_another_cell(tmp_path):
+async def test_timed_out_command_reports_an_unknown_outcome_and_the_next_names_its_cell(tmp_path):
     async with LocalCluster(tmp_path / "cluster", cell_count=2, overrides=SYNTHETIC_RUN) as cluster:
         await train_steps(cluster.config_path, 0)
         ledger = cluster.clients.cells[1].ledger
@@ -43,10 +42,10 @@ async def test_timed_out_command_has_no_effect_after_a_command_in_another_cell(t
         command = ImportAccounts([ImportedAccount("late", 1, 0, bytes(32))])
         with (
             mock.patch.object(RpcClient, "start_call", pause_followers_at_submit),
-            contextlib.suppress(UnavailableError),
+            pytest.raises(UnavailableError, match="outcome unknown"),
         ):
             await ledger.submit(command, timeout_s=2)
-        await run_rollex("invite", "create", "--config", cluster.directory)
+        result = await run_rollex("invite", "create", "--config", cluster.directory)
         for name in follower_names:
             cluster.signal_process(name, signal.SIGCONT)
-        assert await ledger.query(ListAccounts()) == []
+        assert "timed out in cell 1 may still take effect" in result.stderr
