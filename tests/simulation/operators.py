@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from rollex.protocol import commands
 from rollex.protocol.blobs import compute_digest
 from rollex.protocol.queries import ListBans, ListFinishedPages
+from rollex.protocol.records import DiskReservation
 from rollex.protocol.settings import RetentionSettings, RunSettings, VerificationSettings
 from rollex.protocol.task_changes import TaskChange
 from tests.simulation.cluster import Cluster
@@ -63,8 +64,14 @@ def run_uploader(cluster: Cluster) -> Process:
     while not world.is_healed:
         yield world.draw_duration(5000)
         staging_id = world.random.getrandbits(62)
-        upload = yield from ledger.put_blobs([world.random.randbytes(32)], is_bulk=True)
-        yield from ledger.call(commands.StageUploads(staging_id, [upload]))
+        digests = [world.random.randbytes(32)]
+        if is_announced := world.draw_chance(0.5):
+            epoch = cluster.oracle.reference.state.root.epoch
+            yield from ledger.call(commands.ReserveSpace(DiskReservation(1000), epoch))
+            yield from ledger.call(commands.StageUploads(staging_id, [], announced_digests=digests))
+        upload = yield from ledger.put_blobs(digests, is_bulk=True)
+        if not is_announced:
+            yield from ledger.call(commands.StageUploads(staging_id, [upload]))
         if world.draw_chance(0.8):
             yield from ledger.call(commands.EndStaging(staging_id))
 

@@ -12,6 +12,7 @@ class RevocationChecker:
         self._reference = reference
         self._bulk_digests: set[bytes] = set()
         self._pinned_digests: set[bytes] = set()
+        self._announcements: set[tuple[int, bytes]] = set()
         self._release_times_ms: dict[bytes, int] = {}
 
     def observe_bulk_put(self, digests: list[bytes]) -> None:
@@ -19,9 +20,14 @@ class RevocationChecker:
 
     def observe_entry(self) -> None:
         pinned_digests = self._bulk_digests.intersection(self._reference.blobs.pinned)
-        for digest in self._pinned_digests - pinned_digests:
+        stagings = self._reference.state.cell.stagings.items()
+        announcements = {
+            (key, each) for key, staging in stagings for each in staging.announced_digests
+        }
+        abandoned_digests = {digest for _, digest in self._announcements - announcements}
+        for digest in (self._pinned_digests | abandoned_digests) - pinned_digests:
             self._release_times_ms[digest] = self._reference.time_ms
-        self._pinned_digests = pinned_digests
+        self._pinned_digests, self._announcements = pinned_digests, announcements
 
     def check_deletion(self, digest: bytes, receipt: Receipt) -> None:
         """The ledger must have released the blob after `receipt` was issued, and must refuse it."""
