@@ -29,6 +29,7 @@ from rollex.cli import (
     status,
     task_changes,
     up,
+    upgrade,
     worker,
 )
 from rollex.cli.output import configure_stdout
@@ -52,6 +53,7 @@ _COMMANDS: dict[str, dict[str, Callable[..., None]]] = {
         "ledger replica": roles.run_replica,
         "ledger store": roles.run_store,
         "ledger recover": status.recover_ledger,
+        "ledger prepare-upgrade": upgrade.prepare_ledger_upgrade,
         "ledger replace": provisioning.replace_ledger_node,
         "gateway": roles.run_gateway,
         "relay": relay.run_relay,

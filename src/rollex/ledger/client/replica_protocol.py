@@ -1,7 +1,7 @@
 """The RPC methods on a replica's port. The transport's handshake carries the wire version."""
 
 import struct
-from enum import IntEnum
+from enum import IntEnum, StrEnum
 
 from msgspec import Struct
 
@@ -35,6 +35,9 @@ class Method(IntEnum):
     READ_FILE = 10
     # The body replaces the node's file of the checkpoints that backups need.
     WRITE_CHECKPOINT_RECORD = 11
+    # A leader proposes the entry. Every node replies with its status.
+    SET_BARRIER = 12
+    CLEAR_BARRIER = 13
 
 
 # The first byte of the reply to SUBMIT or QUERY. Only DONE is followed by a result.
@@ -46,8 +49,19 @@ OVERLOADED = b"\3"
 # The cell cannot answer until it has heard from the root. A command may have taken effect.
 NEEDS_ROOT = b"\4"
 
+BARRIER_REASON = (
+    "the ledger has stopped at the upgrade barrier; start it with 0.7.0, or run "
+    "`rollex ledger prepare-upgrade --cancel`"
+)
 # A `waiting_reason`, given only if no other applies.
 STORE_FULL_REASON = "its blob store's disk is full; free space, or lower what the run retains"
+
+
+class BarrierState(StrEnum):
+    CLEAR = "clear"
+    APPLIED = "applied"
+    # The node's directory is one that 0.7.0 opens.
+    PREPARED = "prepared"
 
 
 class FileRead(Struct, array_like=True):
@@ -92,6 +106,8 @@ class NodeStatus(Struct, frozen=True):
     is_store_writable: bool = True
     # The latest round trip to the nearest peer. None if neither has answered in time.
     peer_round_trip_s: float | None = None
+    # None for a node of 0.6.0, and for one that answers only status requests.
+    barrier_state: BarrierState | None = None
 
     @property
     def has_current_data(self) -> bool:

@@ -78,6 +78,7 @@ class Report(Struct, array_like=True):
     checksums: Checksums
     # Measured by the host.
     duration_s: float = 0.0
+    is_at_barrier: bool = False
 
 
 class Applier:
@@ -110,6 +111,7 @@ class Applier:
             self._needs_tick,
             apply_time_s,
             checksums,
+            is_at_barrier=self.exchange.is_at_barrier,
         )
 
     def _apply_entries(self, job: Job) -> tuple[list[Result | None], float, Checksums]:
