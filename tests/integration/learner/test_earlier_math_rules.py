@@ -4,7 +4,8 @@ import pytest
 
 from rollex import ConfigError, RefusedError, connect_learner
 from rollex.admin.evidence import reproduce_ban
-from rollex.environments import load_environment, math_problems
+from rollex.environments import load_environment
+from rollex.environments.math_problems import environment as math_environment
 from rollex.protocol.commands import ChangeTask, Outcome
 from rollex.protocol.errors import RollexError
 from rollex.protocol.queries import GetRun, GetStatus
@@ -25,7 +26,7 @@ def math_path(tmp_path, monkeypatch):
     def reward_brevity(completions, **columns):
         return [1.0]
 
-    monkeypatch.setattr(math_problems, "load_entry_point", lambda group, name: reward_brevity)
+    monkeypatch.setattr(math_environment, "load_entry_point", lambda group, name: reward_brevity)
     return write_rows(tmp_path / "train.jsonl", [{"question": "3+4?", "answer": "7"}])
 
 
@@ -57,7 +58,7 @@ async def test_an_upgraded_run_takes_only_changes_that_fit_its_problems(
             await client.change_task(**values)
 
         with monkeypatch.context() as earlier_release:
-            earlier_release.setattr(math_problems, "RULES_VERSION", 3)
+            earlier_release.setattr(math_environment, "RULES_VERSION", 4)
             await client.open_session(lambda: build_trainer_state(0))
             await client.add_problem_set("added", name="math", options={"path": added_path})
         await client.open_session(None)
@@ -108,6 +109,6 @@ async def test_ban_verify_says_that_the_rules_differ(tmp_path, monkeypatch, math
         await wait_for_status(cluster, lambda status: status.ban_count)
         worker_id = await find_worker_id(cluster, "mallory")
         assert (await reproduce_ban(cluster.clients, worker_id)).outcome is Outcome.FAIL
-        monkeypatch.setattr(math_problems, "RULES_VERSION", math_problems.RULES_VERSION + 1)
+        monkeypatch.setattr(math_environment, "RULES_VERSION", math_environment.RULES_VERSION + 1)
         with pytest.raises(RollexError, match="under other rules"):
             await reproduce_ban(cluster.clients, worker_id)

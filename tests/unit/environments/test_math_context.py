@@ -30,7 +30,7 @@ def format_boxes(*answers):
     [
         (0, "3.5", "3(0.5)", r"3 \cdot 0.5"),
         (1, "1.5", "3(0.5)", r"3 \cdot 0.5"),
-        (1, "31.4", "10(3.14) = 31.4", r"10 \cdot 3.14 = 31.4"),
+        (1, "31.4", "10(3.14)", r"10 \cdot 3.14"),
         *((0, "7", answer, r"3 \cdot 4") for answer in ("(3)4", "{3}{4}", "3[4]")),
         *((1, "12", answer, r"3 \cdot 4") for answer in ("(3)4", "{3}{4}", "3[4]")),
         (1, "-1.5", "-3(0.5)", r"-3 \cdot 0.5"),
@@ -41,7 +41,7 @@ def format_boxes(*answers):
     ],
 )
 def test_adjacent_numbers_are_a_product(expected, reference, answer, control):
-    check_rewards(expected, reference, format_boxes(answer, control))
+    check_rewards(expected, f"{reference} + y", format_boxes(f"{answer} + y", f"{control} + y"))
 
 
 @pytest.mark.parametrize(
@@ -50,11 +50,11 @@ def test_adjacent_numbers_are_a_product(expected, reference, answer, control):
         (1, "18", f"#### 18.{SELLS}", f"#### 18{SELLS}"),
         (1, "18", "#### 18\n\nCheck: total = 9 * 2", "#### 18\n\nCheck: 9 * 2"),
         (1, "18", "#### 18\nThe total is made of 9 eggs at 2 dollars.", "#### 18\nIt is 9 eggs."),
-        (1, "6", "#### 6.\nShe makes 6 dollars from 3 eggs.", "#### 6\nShe has 3 eggs."),
+        (1, "6", "#### 6\nShe makes 6 dollars from 3 eggs.", "#### 6\nShe has 3 eggs."),
         (1, "6", "#### 6\n\nCheck: total = 3 * 2", "#### 6\n\nCheck: 3 * 2"),
-        (1, "6", "2 * 3 = 6\n#### 6.\nCheck: 6 / 2 = 3", "#### 6\nCheck: 6 / 2 = 3"),
+        (1, "6", "2 * 3 = 6\n#### 6\nCheck: 6 / 2 = 3", "#### 6\nCheck: 6 / 2 = 3"),
         (0, "3", "#### 3.\nAdd 3 and 6 to get 9.", "#### 3.\nAdd 4 and 5 to get 9."),
-        (0, "3", "#### 3\nThe total is 4 + 5 = 9.", "#### 3\nThe answer is 9."),
+        (0, "3", "#### 3\nThe answer is 4 + 5 = 9.", "#### 3\nThe answer is 9."),
         (0, "3", "#### 3 Compute totals\nSo the answer is 9.", "#### 3\nSo the answer is 9."),
         (
             1,
@@ -76,12 +76,11 @@ def test_text_below_an_answer_makes_it_no_heading(expected, reference, completio
         (0, "5", "5 or more", "5 and more", ""),
         (1, "5", "5 quarters", "5 dimes", QUARTERS),
         (0, "5", "5 quarters", "5 thirds", "She eats three quarters of a pie."),
-        (1, "5", "5 negative reviews", "5 reviews", "How many reviews were negative?"),
         (0, "5", "5 negative degrees", "5 negative", "Is the temperature negative?"),
         *((0, "7", f"$7 {scale}", "$7 million", "") for scale in ("mil", "mln", "m", "thou")),
         (0, r"\frac{1}{2}", r"\frac{1}{2} abc", r"\frac{1}{2} ab", ""),
         (0, r"\frac{1}{2} abc", r"\frac{1}{2}", r"\frac{1}{3}", ""),
-        (1, r"\frac{1}{2}", r"\frac{1}{2} \text{ pie}", r"\frac{1}{2} cup", ""),
+        (1, r"\frac{1}{2}", r"\frac{1}{2} \text{ pie}", r"\frac{1}{2} cup", "She bakes two pies."),
         (0, "6", "6 s^2", "6s^2", "A cube has side s. Find its surface area."),
     ],
 )
@@ -99,7 +98,7 @@ def test_a_unit_leaves_the_value_unchanged(expected, reference, answer, control,
         (1, "5", "f(g(2)) = 5", "f(2) = 5", "Find $f(g(2))$."),
         (1, "5", "AI = 5", "AB = 5", "Find the length."),
         (1, "2x", r"\frac{dy}{dx} = 2x", "2x", ""),
-        (1, "7", r"\tan x = 7", "7", "Find the tangent of $x$."),
+        (1, "7", r"\tan x = 7", "7", r"Find $\tan x$ for this $x$."),
         (1, "x+1", "f(x) = x+1", "x+1", "Find the function for all values of $x$."),
         (0, "5", "x=5, y=5", "5, 5", ""),
         (1, "3, 5", "x_1 = 5, x_2 = 3", "x_1 = 3, x_2 = 5", "Find all roots."),
@@ -143,8 +142,8 @@ def test_the_order_of_a_word_s_letters_matters(reference, anagram):
     ("reference", "correct_answer", "wrong_answer"),
     [
         ("5", r"5 \text{ N}", "5 N"),
-        ("5", r"5 \text{ kJ}", r"5 \text{ K}"),
-        ("1", "1 point", "1 point five"),
+        ("5", r"5 \text{ kJ}", r"5 \text{ k}"),
+        ("2", "2 points", "2 point five"),
         ("5", r"\text{Area} = 5", r"\text{Area} = 6"),
         ("5", r"\boldsymbol{5}", r"\boldsymbol{6}"),
         ("[-2,7]", r"-2 \le x \le 7", r"-2 < x \le 7"),

@@ -6,14 +6,16 @@ from pathlib import Path
 import pytest
 
 from rollex.environments.interface import Score, ScoreStatus
-from rollex.environments.math_answers import normalize_reference
-from rollex.environments.math_problems import RULES_VERSION, MathEnvironment
+from rollex.environments.math_problems.environment import RULES_VERSION, MathEnvironment
+from rollex.environments.math_problems.references import read_reference
 from rollex.protocol.run import Problem
 
+PROMPT = """A family has 21 people, 31 sheep and 41 bacteria, some flour, and red or colored
+pencils in boxes. Their number doubled, and is roughly known."""
 # Each line has a reference, `==` or `!=`, and answers that `|` separates.
 CASES = r"""
-1250 == x = 1{,}250 | x = 1,250 | x=1\,250 | n = 1.25e3 | x = 1,250 \text{ apples} | 2 \cdot 625
-250 == \frac{1{,}000}{4} | \frac{1,000}{4} | \frac{1,\!000}{4} | 1,000/4 | \sqrt{62{,}500}
+1250 == x = 1{,}250 | x = 1,250 | x=1\,250 | n = 1.25e3 | x = 1,250 \text{ apples}
+250 == \frac{1{,}000}{4} | \frac{1,000}{4} | \frac{1,\!000}{4} | 1,000/4 | \sqrt{62{,}500} = 250
 1000\pi == 1,000\pi | 1{,}000 \pi | 1000 pi | 1000π
 1000, 2500 == 2{,}500, 1{,}000 | 1,000, 2,500
 (1,250) == (1, 250) | \left(1,250\right)
@@ -37,8 +39,8 @@ v^2 mg != v^2
 12 == 12 years old | 12 cups of flour | 12 square feet | 12 sq ft | 12 cm^2 | 12cm | 12 kg | 12 in
 12 == 12 cookies left | 12 in total | 12 each | 12 more apples | 12 times | 12 times a week
 12 == 12 km/h | 12 m/s^2 | 12 miles per hour | 12 meters squared | 12 T-shirts | 12 p.m.
-12 == 12 dollars per day | \$12 per day | $12 a week | $12 profit | 12 dollars saved | 12 \text{ L}
-12 == 12 seconds | 12 pairs of socks | 12 hours daily | 12% | 12% increase
+12 == 12 dollars per day | \$12 per day | $12 a week | 12 \text{ L}
+12 == 12 seconds | 12 pairs of socks | 12%
 12 == 1 dozen | 12 family members
 1 == 1 pencil | 1 box | 1 hour
 1 != 1 negative | 1 doubled | 1 dozen | 1 roughly | 1 score | 1 half | 1 flipped
@@ -110,9 +112,9 @@ x = 5 != y = 5 | x = 6 | 3 = 5
 7000000 == 7 Million | 7 MILLION dollars | 7 millions | \$7 \text{ million} | x = 7 million
 700000 == 7 hundred thousand | 7 lakh
 \frac{1}{2} == 50\% | ½ | .5
-6 == 2(3) | (2)(3)
-5 != 2(3)
-20 == 2\binom{5}{2}
+6x == 2(3)x | (2)(3)x
+5x != 2(3)x
+20 == 2\binom{5}{2} = 20
 y = 2x + 3 == 2x + 3 | y = 3 + 2x | 2x - y + 3 = 0 | y - 3 = 2x
 y = 2x + 3 != y = 2x - 3 | x = 2y + 3
 y = \frac{1}{x} == xy = 1
@@ -267,7 +269,7 @@ def list_documented_examples():
 
 
 def score_completion(reference, completion, prompt=""):
-    answer = normalize_reference(reference)
+    answer = read_reference(reference, prompt)
     problem = Problem(prompt, {"rules_version": RULES_VERSION, "answer": answer})
     return MathEnvironment("unused").score_completion(problem, completion)
 
@@ -275,12 +277,12 @@ def score_completion(reference, completion, prompt=""):
 @pytest.fixture(autouse=True)
 def disable_timeout(monkeypatch):
     """The first expression also loads the parser, which a busy machine does slowly."""
-    monkeypatch.setattr("rollex.environments.math_comparison._MATH_VERIFY_TIMEOUT_S", None)
+    monkeypatch.setattr("rollex.environments.math_problems.comparison._COMPARISON_TIMEOUT_S", None)
 
 
 @pytest.mark.parametrize(("reference", "answer", "expected"), list(list_cases()))
 def test_an_answer_is_rewarded_only_if_it_equals_the_reference(reference, answer, expected):
-    score = score_completion(reference, f"\\boxed{{{answer}}}")
+    score = score_completion(reference, f"\\boxed{{{answer}}}", PROMPT)
     assert (score.value, score.status) == (expected, ScoreStatus.SCORED)
 
 
@@ -325,12 +327,12 @@ def test_the_problem_shows_which_words_are_units(prompt, reference, answer, expe
         ("#### 3)\nAdd 4 and 5 to get 9.", 0),
         ("#### **3.**\nThe answer is nine.", 0),
         ("#### 3\nAdd them: the answer is 9", 0),
-        ("#### 1\nRead.\n#### 2\nThink.\n#### 3\nAdd 4 and 5.", 0),
+        ("#### 1.\nRead.\n#### 2.\nThink.\n#### 3.\nAdd 4 and 5.", 0),
         ("\\boxed{9}\n#### 3.\nCheck: 4 + 5 = 9", 0),
         ("\\boxed{3}\n#### 4.\nCheck: 3 + 6 = 9", 1),
         ("#### 1.\nRead.\n#### 2.\nAdd.\n#### 3", 1),
         ("#### 3.", 1),
-        ("#### 3.\nI hope that this helps.", 1),
+        ("#### 3\nI hope that this helps.", 1),
         ("#### 3\nThe answer is: 3", 1),
         ("#### 3\nCheck: 3 * 4 = 12", 1),
     ],

@@ -9,8 +9,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from rollex.environments.interface import Score, ScoreStatus
-from rollex.environments.math_answers import normalize_reference
-from rollex.environments.math_problems import RULES_VERSION, MathEnvironment
+from rollex.environments.math_problems.environment import RULES_VERSION, MathEnvironment
+from rollex.environments.math_problems.references import read_reference
 from rollex.environments.problem_files import ProblemFileError
 from rollex.plugins import PluginError
 from rollex.protocol.prompts import decode_conversation
@@ -31,7 +31,7 @@ def load_bytes(tmp_path, data, **options):
 
 
 def score_text(reference, completion, **options):
-    answer = normalize_reference(reference)
+    answer = read_reference(reference, "")
     problem = Problem("", {"rules_version": RULES_VERSION, "answer": answer})
     return MathEnvironment("unused", **options).score_completion(problem, completion)
 
@@ -52,7 +52,7 @@ def score_text(reference, completion, **options):
 )
 def test_a_file_loads_the_same_however_it_was_saved(tmp_path, data):
     expected = load_bytes(tmp_path, CLEAN.encode())
-    assert [problem.reference["answer"] for problem in expected] == ["1250", "1/2"]
+    assert [problem.reference["answer"] for problem in expected] == ["1250", "0.5"]
     assert expected[1].prompt.startswith(ROWS[1]["question"])
     assert encode_problems(load_bytes(tmp_path, data)) == encode_problems(expected)
 
@@ -91,13 +91,13 @@ def test_a_reference_keeps_its_currency(tmp_path):
         (b'{"question": "caf\xe9", "answer": 1}', "save the file as UTF-8"),
         (b'"text"', "expected an object"),
         (b'{"question": "a", "answer": "1", "answer": "2"}', "'answer' is both '1' and '2'"),
-        (b'{"query": "a", "answer": 1}', "no prompt or question or problem; its fields: query"),
+        (b'{"task": "a", "answer": 1}', "no prompt or question or .*; its fields: task"),
         (b'{"question": " ", "answer": 1}', "expected text"),
         (b'{"question": "a", "answer": null}', r"no ground_truth or answer.*answer \(null\)"),
-        (b'{"question": "a", "answer": true}', "expected text or a number"),
+        (b'{"question": "a", "answer": true}', "expected text, a number or a list"),
         (b'{"question": "a", "answer": NaN}', "JSON is malformed"),
-        (b'{"question": "a", "answer": "####"}', "no final answer"),
-        (b'{"question": "a", "answer": "Add them.\\nSo 5."}', "no final answer"),
+        (b'{"question": "a", "answer": "####"}', "no value after ####"),
+        (b'{"question": "a", "answer": "Add them.\\nSo 5."}', "is prose"),
         (b'{"question": "a", "answer": "1.250,5"}', "ambiguous"),
         (b'{"question": "a", "answer": "1.250.000"}', "ambiguous"),
         (b'{"prompt": [{"role": "user"}], "answer": 1}', "role and content"),
@@ -207,7 +207,7 @@ def test_any_bytes_load_or_are_reported(tmp_path_factory, prefix, data):
         ("4:30", "#### 2:15", 0),
         ("7", "#### 1E999999999", 0),
         ("east", "#### seat", 0),
-        ("72", "#### 72 to be exact", 1),
+        ("72", "#### 72 to be exact", 0),
         ("1/2", "#### 1 / 2", 1),
         ("72", "#### 720", 0),
         ("72", "#### 72 or 73", 0),
@@ -299,7 +299,7 @@ def test_a_float32_answer_is_the_number_that_was_written(tmp_path):
             pyarrow.table({"question": ["a"], **columns}), tmp_path / "rows"
         )
         [problem] = MathEnvironment(str(tmp_path / "rows")).load_problems()
-        assert problem.reference["answer"] == "12/5"
+        assert problem.reference["answer"] == "2.4"
 
 
 def test_a_reward_of_weight_0_is_neither_loaded_nor_called(tmp_path):
@@ -311,12 +311,13 @@ def test_a_reward_of_weight_0_is_neither_loaded_nor_called(tmp_path):
 
 
 def test_only_processor_time_counts_toward_the_timeout(monkeypatch):
-    from rollex.environments import math_expressions
+    from rollex.environments.math_problems import expressions
 
-    monkeypatch.setattr(math_expressions, "_compare_terms", lambda *_: time.sleep(1.5) or True)
-    assert math_expressions.compare_expressions(["x"], ["x"], timeout_s=1).value == 1
+    monkeypatch.setattr(expressions, "_compare_terms", lambda *_: time.sleep(1.5) or True)
+    assert expressions.compare_expressions(["x"], ["x"], timeout_s=1)
     monkeypatch.undo()
-    score = math_expressions.compare_expressions(["1"], ["9^{9^{9^9}}"], timeout_s=1)
+    monkeypatch.setattr("rollex.environments.math_problems.comparison._COMPARISON_TIMEOUT_S", 1)
+    score = score_text("\\sqrt{2}", "\\boxed{9^{9^{9^9}}}")
     assert score == Score(0.0, ScoreStatus.TIMEOUT, is_reproducible=False)
 
 
@@ -329,7 +330,8 @@ def test_reward_functions_are_called_as_in_trl(tmp_path, monkeypatch):
     calls = []
     functions = {"record": lambda **values: calls.append(values) or [2], "skip": lambda **_: [None]}
     monkeypatch.setattr(
-        "rollex.environments.math_problems.load_entry_point", lambda group, name: functions[name]
+        "rollex.environments.math_problems.environment.load_entry_point",
+        lambda group, name: functions[name],
     )
     messages = [{"role": "user", "content": "1+1?"}]
     rows = [{"prompt": "1+1?", "answer": 2, "level": 3}, {"prompt": messages, "answer": 3}]
@@ -372,7 +374,7 @@ def test_a_sentence_in_the_solution_field_is_no_reference(tmp_path, caplog):
     problems = MathEnvironment(path).load_problems()
     answers = [problem.reference["answer"] for problem in problems]
     assert answers == ["8", "9", "no solution", "Red, green, and blue."]
-    assert "is a sentence" in caplog.text
+    assert "is prose" in caplog.text
 
 
 def test_a_column_that_cannot_be_stored_is_refused_with_its_line(tmp_path):

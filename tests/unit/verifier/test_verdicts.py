@@ -7,7 +7,7 @@ import pytest
 
 from rollex.environments.arithmetic import ArithmeticEnvironment
 from rollex.environments.interface import Score, ScoreStatus
-from rollex.environments.math_problems import RULES_VERSION, MathEnvironment
+from rollex.environments.math_problems.environment import RULES_VERSION, MathEnvironment
 from rollex.execution.inline import InlineRunner
 from rollex.execution.interface import Failure, Job
 from rollex.policies.interface import Agreement, Comparison
@@ -143,7 +143,7 @@ async def test_a_truncated_completion_has_no_final_answer(finish_reason, reward)
 
 @pytest.mark.parametrize(
     ("rules_version", "claimed", "outcome"),
-    [(RULES_VERSION, 1.0, Outcome.FAIL), (2, None, Outcome.PASS), (99, None, Outcome.PASS)],
+    [(RULES_VERSION, 1.0, Outcome.FAIL), (4, None, Outcome.PASS), (99, None, Outcome.PASS)],
 )
 async def test_only_the_rules_of_the_problem_claim_and_convict(rules_version, claimed, outcome):
     runner = create_math_runner()

@@ -6,6 +6,7 @@ import unicodedata
 FUNCTION_NAME = "ln|log|exp|(?:arc)?(?:sin|cos|tan|cot|csc)h?|sec"
 _GROUPED_DIGITS = re.compile(r"(?<![\w.^,])[1-9]\d{0,2}(?:,\d{3})+(?!\d|,\d)")
 _TRIGONOMETRIC_FUNCTION = re.compile(r"(?<![a-z])(?:sin|cos|tan|cot|sec|csc)(?![a-z]| ?\^\{-1)")
+_BARE_ANGLE = re.compile(r"((?:sin|cos|tan|cot|sec|csc) *[({]? ?-?\d+)(?= ?[)}]? ?=)")
 _DEGREES = re.compile(r"(?<![\d.^])(\d+(?:\.\d+)?) ?\^\\circ")
 _SUPERSCRIPTS = str.maketrans("⁻⁰¹²³⁴⁵⁶⁷⁸⁹", "-0123456789")
 _TEX_ARGUMENT = r"(?:\{([^{}]*)\}|(\w|\\[a-z]+\b(?!\{)))"
@@ -22,8 +23,7 @@ _REWRITES = [
         ),
         # The parser would extend the argument over the division.
         (rf"(\\(?:{FUNCTION_NAME})) +(\d+|[a-z])(?= / )", r"\1(\2)"),
-        # Before an equals sign, a multiple of 5 from 10 up is in degrees.
-        (r"(\\(?:sin|cos|tan|cot|sec|csc) *[({]?-?[1-9]\d?[05])(?=[)}]? ?=)", r"\1^\\circ"),
+        (r"^\[\[([^\[\]]+(?:\], ?\[[^\[\]]+)+)\]\]$", lambda match: _format_matrix(match[1])),
         # With the space, a factor is outside the denominator.
         (
             rf"(?<![\w.^/])(\d+)/(\d+) (?=[a-zA-Z]\b|[(√]|\\?sqrt|\\pi|\\(?:{FUNCTION_NAME}))",
@@ -87,6 +87,16 @@ def rewrite_as_latex(text: str) -> str:
     if _TRIGONOMETRIC_FUNCTION.search(text):
         text = _DEGREES.sub(r"(\\frac{\1\\pi}{180})", text)
     return text
+
+
+def add_degree_signs(text: str) -> str:
+    """Read each integer angle before an equals sign in degrees."""
+    return _BARE_ANGLE.sub(r"\1^\\circ", text)
+
+
+def _format_matrix(rows: str) -> str:
+    body = r" \\ ".join(row.replace(",", " &") for row in re.split(r"\], ?\[", rows))
+    return rf"\begin{{pmatrix}} {body} \end{{pmatrix}}"
 
 
 def _format_greek_letter(letter: str) -> str:

@@ -1,4 +1,4 @@
-"""Compares two LaTeX expressions, with Math-Verify's parser and SymPy.
+"""Compares two LaTeX expressions with SymPy.
 
 `math_verify.parse` folds the case of variables. `math_verify.verify` has an absolute tolerance,
 drops the repeated items of a list, and reads only the right side of an equation. So it gets only
@@ -14,15 +14,14 @@ from typing import Any
 
 import math_verify
 import sympy
-from latex2sympy2_extended import NormalizationConfig, is_expr_of_only_symbols, normalize_latex
-from latex2sympy2_extended.latex2sympy2 import ConversionConfig, _Latex2Sympy
+from latex2sympy2_extended import is_expr_of_only_symbols
 from math_verify.grader import should_treat_as_complex, sympy_expr_eq, unwrap_fcs
 from sympy.core.evalf import PrecisionExhausted
 from sympy.core.function import AppliedUndef
 from sympy.core.relational import Relational
 
-from rollex.environments.interface import Score, ScoreStatus
-from rollex.environments.math_prompts import is_equation_requested, list_requested_texts
+from rollex.environments.math_problems.parser import DECIMAL, normalize_expression, parse_expression
+from rollex.environments.math_problems.prompts import list_formulas
 
 # Irrational values are equal if their difference vanishes at this precision.
 _PRECISION_DIGITS = 600
@@ -31,61 +30,28 @@ _MIN_ROUNDED_PLACES = 6
 _MAX_ROUNDING_ERROR = sympy.Rational(1, 10**5)
 _FLOAT_ERROR = sympy.Rational(1, 10**15)
 
-# Its removal of units would also turn `2ab` into 2.
-_NORMALIZATION = NormalizationConfig(units=False, malformed_operators=True, boxed="none")
-_CONVERSION = ConversionConfig(lowercase_symbols=False)
-_REWRITES = [
-    (re.compile(pattern), replacement)
-    for pattern, replacement in (
-        (r"\{(\d+) ?\\over ?(\d+)\}", r"{\\frac{\1}{\2}}"),
-        # Only this spelling is a mixed number.
-        (
-            r"(?<![\d^_.])(\d+) ?(\{)?(\\frac ?\{ ?\d+ ?\} ?\{ ?\d+ ?\})(?(2)\})",
-            r"{(\1+\3)}",
-        ),
-        # The parser reads `I` as the imaginary unit, and `\Gamma` as Euler's constant.
-        (r"(?<!\\)I", r"\\iota "),
-        (r"\\varnothing", r"\\emptyset"),
-        (r"\\Gamma(?! ?\()", r"\\omicron "),
-    )
-]
-# The parser reads the product `d h` as a differential, and `i` as a variable.
-_DIFFERENTIAL = re.compile(r"(?<![a-zA-Z\\])([a-zA-Z]?)d ?(?=[a-zA-Z]\b)")
-_IMAGINARY_UNIT = re.compile(
-    r"(?<![a-zA-Z\\_])(?<!_\{)i(?![a-zA-Z_]| ?=)|(?:(?<=[-+\d)}])|(?<=[-+] ))i(?= ?=)"
-)
-_BOUND_VARIABLE = re.compile(r"\\(?:int|sum|prod)|\\frac\{d[^{}]*\}\{d")
 _CONJUNCTION = re.compile(r"(?<![\\a-zA-Z])(?:and|or)(?![a-zA-Z])")
-_INEQUALITY_SIGN = re.compile(r"[<>≤≥≠]|\\(?:[lgn]eq?|[lg]t|[lg]eqslant)(?![a-z])")
-_DECIMAL = re.compile(r"\d*\.\d+")
+_INEQUALITY_SIGN = re.compile(r"[<>≠]|\\(?:[lgn]eq?|[lg]t)(?![a-z])")
+_NAMING_FORMULA = re.compile(r"(?=.*(?<![\\a-zA-Z])[a-zA-Z])(?!.*\\(?:sum|prod|int))[^=<>!]{1,60}")
 _EVALUATION_ERROR = (sympy.nan, sympy.zoo)
+_NAMES = (sympy.Symbol, AppliedUndef)
 _OPERATORS = (sympy.Integral, sympy.Limit, sympy.Sum, sympy.Product, sympy.Derivative)
 
 
-class _Parser(_Latex2Sympy):  # type: ignore[misc]
-    """The base class adds an integer and a rational that are adjacent, also in `2(3)`."""
-
-    def convert_postfix_list(self, arr: Any, i: int = 0) -> Any:
-        factor = super().convert_postfix_list(arr, i)
-        is_rational = i > 0 and isinstance(factor, sympy.Rational)
-        return sympy.Mul(1, factor, evaluate=False) if is_rational else factor
-
-
 def compare_expressions(
-    references: Sequence[str], answers: Sequence[str], timeout_s: int | None, problem_text: str = ""
-) -> Score:
-    """Each sequence has the terms of a ratio, or one expression."""
+    references: Sequence[str], answers: Sequence[str], timeout_s: int | None, prompt: str = ""
+) -> bool:
+    """Each sequence has the terms of a ratio, or one expression. May raise `TimeoutError`."""
     try:
         with _limit_cpu_time(timeout_s) if timeout_s else contextlib.nullcontext():
-            is_equal = _compare_terms(references, answers, problem_text)
-    except math_verify.errors.TimeoutException:
-        return Score(0.0, ScoreStatus.TIMEOUT, is_reproducible=False)
+            return _compare_terms(references, answers, prompt)
+    except math_verify.errors.TimeoutException as error:
+        raise TimeoutError from error
     except MemoryError:
         raise
     except Exception:
         # The parser and SymPy raise errors of many types for input that they cannot handle.
-        is_equal = False
-    return Score(float(is_equal), is_reproducible=False)
+        return False
 
 
 @contextlib.contextmanager
@@ -104,8 +70,8 @@ def _limit_cpu_time(timeout_s: float) -> Iterator[None]:
         signal.signal(signal.SIGVTALRM, previous_handler)
 
 
-def _compare_terms(references: Sequence[str], answers: Sequence[str], problem_text: str) -> bool:
-    texts = [_normalize_expression(text) for text in (*references, *answers)]
+def _compare_terms(references: Sequence[str], answers: Sequence[str], prompt: str) -> bool:
+    texts = [normalize_expression(text) for text in (*references, *answers)]
     # Normalization replaces each conjunction by a comma.
     conjunctions = [set(_CONJUNCTION.findall(text)) for text in (*references, *answers)]
     are_different = conjunctions[0] and conjunctions[-1] and conjunctions[0] != conjunctions[-1]
@@ -113,14 +79,11 @@ def _compare_terms(references: Sequence[str], answers: Sequence[str], problem_te
     if texts[: len(references)] == texts[len(references) :] and all(texts) and not has_other_logic:
         return True
     is_real = not should_treat_as_complex(" ".join(texts))
-    terms = [_parse_expression(_expand_signs(text), is_real) for text in texts]
+    terms = [parse_expression(text, is_real) for text in texts]
     expected, actual = terms[: len(references)], terms[len(references) :]
-    decimals, has_degrees = _DECIMAL.findall(" ".join(texts)), r"\circ" in answers[0]
-    comparison = _Comparison(decimals, problem_text, is_real, has_degrees, "frac" in references[0])
+    comparison = _Comparison(texts, prompt, is_real)
     if len(expected) == 1:
-        is_pair = _is_set_against_pair(texts, terms) or _is_set_against_pair(
-            texts[::-1], terms[::-1]
-        )
+        is_pair = any(_is_set_against_pair(texts[::step], terms[::step]) for step in (1, -1))
         if not (has_other_logic or is_pair) and comparison.is_equal(*terms):
             return True
         joined = list(map(_join_inequalities, terms, conjunctions))
@@ -129,27 +92,6 @@ def _compare_terms(references: Sequence[str], answers: Sequence[str], problem_te
     return comparison.is_same_sequence(
         [term / expected_sum for term in expected], [term / actual_sum for term in actual]
     )
-
-
-def _expand_signs(text: str) -> str:
-    r"""Give each item with one `\pm` twice. The parser does so only outside brackets."""
-    if r"\pm" not in text:
-        return text
-    if text.startswith(r"\{") and text.endswith(r"\}") and text.count(r"\{") == 1:
-        return rf"\{{{_expand_signs(text[2:-2])}\}}"
-    items, depth = [""], 0
-    for character in text:
-        depth += (character in "([{") - (character in ")]}")
-        if character == "," and not depth:
-            items.append("")
-        else:
-            items[-1] += character
-    for index, item in enumerate(items):
-        before, sign, after = item.partition(r"\pm")
-        is_nested = sum(map(before.count, "([{")) > sum(map(before.count, ")]}"))
-        if sign and is_nested and not re.search(r"\\(?:pm|mp)", after):
-            items[index] = f"{before}+{after},{before}-{after}"
-    return ",".join(items)
 
 
 def _join_inequalities(term: Any, conjunctions: set[str]) -> Any:
@@ -186,41 +128,13 @@ def _is_set_against_pair(texts: Sequence[str], terms: Sequence[Any]) -> bool:
     return is_set and isinstance(terms[1], sympy.Interval | sympy.Tuple)
 
 
-def _normalize_expression(text: str) -> str:
-    text = normalize_latex(text, _NORMALIZATION)
-    for pattern, replacement in _REWRITES:
-        text = pattern.sub(replacement, text)
-    if _BOUND_VARIABLE.search(text):
-        return text
-    return _DIFFERENTIAL.sub(r"\1{d}", _IMAGINARY_UNIT.sub("I", text))
-
-
-def _parse_expression(text: str, is_real: bool) -> Any:
-    """Decimals become fractions, so that no arithmetic rounds them."""
-
-    def format_fraction(match: re.Match[str]) -> str:
-        whole, _, places = match[0].partition(".")
-        return rf"{{\frac{{{int(whole + places)}}}{{1{'0' * len(places)}}}}}"
-
-    text = re.sub(r"(\d*\.\d+|\d+) ?\\%", r"{(\1 \\cdot 0.01)}", text)
-    text = re.sub(r"(?<=[\d.])E([-+]?\d+)", r" \\cdot 10^{\1}", text)
-    parser = _Parser(is_real=is_real, config=_CONVERSION)
-    return parser.parse(_DECIMAL.sub(format_fraction, text))
-
-
 class _Comparison:
-    """Compares the parts of two expressions. `decimals` are the decimal literals in their text."""
+    """Compares the parts of two expressions. `texts` has the reference first."""
 
-    def __init__(
-        self,
-        decimals: Sequence[str],
-        problem_text: str,
-        is_real: bool,
-        has_degrees: bool,
-        is_reference_exact: bool,
-    ) -> None:
-        self._is_reference_exact = is_reference_exact
-        self._problem_text, self._is_real, self._has_degrees = problem_text, is_real, has_degrees
+    def __init__(self, texts: Sequence[str], prompt: str, is_real: bool) -> None:
+        self._prompt, self._is_real = prompt, is_real
+        self._is_reference_exact, self._has_degrees = "frac" in texts[0], r"\circ" in texts[-1]
+        decimals = DECIMAL.findall(" ".join(texts))
         self._place_counts = {
             sympy.Rational(text): len(text.rstrip("0").partition(".")[2]) for text in decimals
         }
@@ -255,7 +169,7 @@ class _Comparison:
             return True
         difference = expected - actual
         if not difference.is_number:
-            return bool(sympy.simplify(difference).is_zero)
+            return _may_vanish(difference) and bool(sympy.simplify(difference).is_zero)
         return (
             _is_zero(difference)
             or self._is_rounded_value(actual, expected)
@@ -279,12 +193,12 @@ class _Comparison:
             left = _list_sides(actual)[0]
             return not self._is_unsolved(left) and self._has_result(actual, expected)
         left, *_, right = _list_sides(expected)
-        is_assignment = is_expr_of_only_symbols(left) or _is_function_value(left)
+        is_assignment = is_expr_of_only_symbols(left) or isinstance(left, AppliedUndef)
         if not _is_equation(actual):
             # `x + y = 3` may be a line.
             is_curve = left.is_Add and left.doit() not in self._list_requests()
             return is_assignment and not is_curve and self.is_equal(right, actual)
-        actual_left, *_, actual_right = _list_sides(actual)
+        actual_left, *_, actual_right = _list_sides(actual := _rename_arguments(actual, left))
         if left == actual_left:
             return self._has_result(actual, right)
         equations = [sympy.Eq(left, right), sympy.Eq(actual_left, actual_right)]
@@ -292,8 +206,7 @@ class _Comparison:
             return self.is_same_sequence([left, right], [actual_left, actual_right])
         if equations[0].free_symbols != equations[1].free_symbols:
             return False
-        is_unsolved = _is_solved(equations[0]) and not _is_solved(equations[1])
-        if is_unsolved and not is_equation_requested(self._problem_text):
+        if _is_solved(equations[0]) and not _is_solved(equations[1]):
             return False
         factor = _compute_factor(left - right, actual_left - actual_right)
         if factor.is_number:
@@ -315,16 +228,16 @@ class _Comparison:
         return self.is_equal(expected, sides[-1])
 
     def _list_requests(self) -> list[Any]:
-        return _list_requested_expressions(self._problem_text, self._is_real)
+        return _list_requested_expressions(self._prompt, self._is_real)
 
     def _is_unsolved(self, left_side: Any) -> bool:
         """Whether an equation such as `2x = 14` constrains its one variable without giving it."""
-        if not isinstance(left_side, sympy.Expr) or left_side.is_Symbol:
+        if not isinstance(left_side, sympy.Expr) or isinstance(left_side, _NAMES):
             return False
         requested = self._list_requests()
         if left_side.has(sympy.Derivative) or left_side.doit() in requested:
             return False
-        if any(value in requested for value in left_side.atoms(AppliedUndef)):
+        if len(values := left_side.atoms(AppliedUndef)) == 1 and values.pop() in requested:
             return True
         if len(left_side.free_symbols) != 1:
             return False
@@ -338,7 +251,7 @@ class _Comparison:
         if not all(map(_is_equation, items)):
             return items
         names = [str(_list_sides(item)[0]) for item in items]
-        text = re.sub(r"\\(?:left|right)|[\s\\{}]", "", self._problem_text)
+        text = re.sub(r"\\(?:left|right)|[\s\\{}]", "", self._prompt)
         orders = [each.split(",") for each in re.findall(r"\(([\w,]+)\)", text)]
         for order in [*reversed(orders), ["x", "y"], ["x", "y", "z"]]:
             if sorted(order) == sorted(set(names)) == sorted(names):
@@ -402,8 +315,8 @@ class _Comparison:
         expected_items, actual_items = _list_items(expected), _list_items(actual)
         if expected_items is not None and actual_items is not None:
             is_named = _has_distinct_names(expected_items) != _has_distinct_names(actual_items)
-            is_ordered = isinstance(expected, sympy.Tuple | sympy.Interval) or (
-                isinstance(actual, sympy.Tuple | sympy.Interval) and _is_equation(expected_items[0])
+            is_ordered = any(
+                isinstance(each, sympy.Tuple | sympy.Interval) for each in (expected, actual)
             )
             if is_named or is_ordered:
                 return self.is_same_sequence(
@@ -421,6 +334,14 @@ class _Comparison:
     def _is_same_subset(self, expected: Any, actual: Any) -> bool:
         is_same_kind = expected.is_Interval == actual.is_Interval
         return is_same_kind and self._is_same_collection(expected, actual)
+
+
+def _may_vanish(expression: Any) -> bool:
+    """One nonzero value rejects most wrong answers much faster than `simplify` does."""
+    symbols = sorted(expression.free_symbols, key=str)
+    point = {symbol: sympy.Rational(17 + 2 * index, 13) for index, symbol in enumerate(symbols)}
+    value = sympy.nan if expression.has(*_OPERATORS) else expression.xreplace(point)
+    return not (value.is_number and value.is_finite) or _is_zero(value)
 
 
 def _is_zero(number: Any) -> bool:
@@ -483,10 +404,7 @@ def _is_solved(expression: Any) -> bool:
         return all(map(_is_solved, expression.args))
     if isinstance(expression, Relational):
         pairs = itertools.permutations(expression.args)
-        return any(
-            (side.is_Symbol or _is_function_value(side)) and not other.free_symbols
-            for side, other in pairs
-        )
+        return any(isinstance(side, _NAMES) and not other.free_symbols for side, other in pairs)
     return isinstance(expression, sympy.Set)
 
 
@@ -499,17 +417,26 @@ def _list_sides(equation: Any) -> list[Any]:
     return [relations[0].lhs, *(relation.rhs for relation in relations)]
 
 
-def _is_function_value(expression: Any) -> bool:
-    return isinstance(expression, AppliedUndef)
+def _rename_arguments(equation: Any, function_value: Any) -> Any:
+    """Write `f(n) = 2n` as `f(x) = 2x` if `function_value` is `f(x)`."""
+    left = _list_sides(equation)[0]
+    if not isinstance(left, AppliedUndef) or left.func != function_value.func:
+        return equation
+    names = dict(zip(left.args, function_value.args, strict=False))
+    are_variables = all(each.is_Symbol for each in (*names, *names.values()))
+    is_unambiguous = (equation.free_symbols - set(names)).isdisjoint(names.values())
+    if not (isinstance(equation, sympy.Eq) and are_variables and is_unambiguous):
+        return equation
+    return sympy.Eq(*(side.xreplace(names) for side in equation.args), evaluate=False)
 
 
-def _list_requested_expressions(problem_text: str, is_real: bool) -> list[Any]:
-    """Return the expressions that the problem asks for, such as `x^2` in "Find $x^2$"."""
+def _list_requested_expressions(prompt: str, is_real: bool) -> list[Any]:
+    """Return the formulas with a variable that stand alone in the prompt, as in "Find $x^2$"."""
     expressions = []
-    for text in list_requested_texts(problem_text):
+    for text in filter(_NAMING_FORMULA.fullmatch, list_formulas(prompt)):
         # The parser raises `Exception` for text that is no expression.
         with contextlib.suppress(Exception):
-            expressions.append(_parse_expression(_normalize_expression(text), is_real).doit())
+            expressions.append(parse_expression(normalize_expression(text), is_real).doit())
     return expressions
 
 

@@ -9,13 +9,12 @@ from typing import Any
 import msgspec
 
 from rollex.environments.interface import Score, ScoreStatus
-from rollex.environments.math_answers import extract_answer, normalize_reference
-from rollex.environments.math_boxes import BOX, MAX_ANSWER_LENGTH
-from rollex.environments.math_comparison import compare_answers
-from rollex.environments.math_notation import parse_answer
+from rollex.environments.math_problems.comparison import compare_answer
+from rollex.environments.math_problems.extraction import extract_answer
+from rollex.environments.math_problems.references import read_reference
+from rollex.environments.math_problems.rewards import call_reward
 from rollex.environments.problem_files import (
     Row,
-    UnsolvableRowError,
     find_field,
     get_text,
     normalize_line_breaks,
@@ -23,12 +22,7 @@ from rollex.environments.problem_files import (
 )
 from rollex.plugins import load_entry_point
 from rollex.protocol.errors import ConfigError
-from rollex.protocol.prompts import (
-    Message,
-    decode_conversation,
-    encode_conversation,
-    parse_messages,
-)
+from rollex.protocol.prompts import decode_conversation, encode_conversation, parse_messages
 from rollex.protocol.reasoning import strip_reasoning
 from rollex.protocol.run import Problem
 
@@ -36,11 +30,14 @@ logger = logging.getLogger(__name__)
 
 # Raise it with any change that can alter a reference or a score. Problems carry it, and a score
 # under other rules than its problem's is not reproducible.
-RULES_VERSION = 4
+RULES_VERSION = 5
 CORRECTNESS = "correctness"
 DEFAULT_INSTRUCTION = 'Think step by step, and give the final answer after "####".'
-_PROMPT_FIELDS = ("prompt", "question", "problem")
-_SENTENCE = re.compile(r"[A-Z][a-z]+(?:,(?= [a-z]+ ))?(?: \S+){3}")
+_PROMPT_FIELDS = ("prompt", "question", "problem", "query", "input")
+_ANSWER_FIELDS = (
+    *("ground_truth", "answer", "final_answer", "expected_answer", "gt_answer", "gold"),
+    *("solution", "target", "label"),
+)
 _INTEGER_PAIR = re.compile(r"[-+]?\d+,\d+")
 
 
@@ -109,7 +106,7 @@ class MathEnvironment:
         self, problem: Problem, completion: str, final_text: str | None = None
     ) -> Score:
         values = {
-            name: _call_reward(function, problem, completion)
+            name: call_reward(function, problem, completion)
             for name, function in self._functions.items()
         }
         score = Score(0.0)
@@ -124,25 +121,28 @@ class MathEnvironment:
         return Score(math.fsum(terms), score.status, is_reproducible)
 
     def _check_answer(self, problem: Problem, final_text: str) -> Score:
-        answer = extract_answer(final_text, problem.prompt)
-        if answer is None:
+        if (answer := extract_answer(final_text)) is None:
             return Score(0.0, ScoreStatus.UNPARSED)
-        return compare_answers(
+        return compare_answer(
             problem.reference["answer"],
             answer,
+            _join_messages(problem.prompt),
             use_math_verify=self._use_math_verify,
-            problem_text=problem.prompt,
+            # Earlier releases stored a decimal as a fraction.
+            has_notation=_has_current_rules(problem),
         )
 
     def _parse_row(self, row: Row) -> Problem:
-        field, value = find_field(row, *_PROMPT_FIELDS)
+        fields = _merge_fields(row)
+        field, value = find_field(fields, *_PROMPT_FIELDS)
         if isinstance(value, list):
             prompt = encode_conversation(_parse_messages(value))
         else:
-            prompt = f"{get_text(row, field).strip()}\n{self._instruction}".strip()
+            prompt = f"{get_text(fields, field).strip()}\n{self._instruction}".strip()
         reference: dict[str, Any] = {"rules_version": RULES_VERSION}
         if CORRECTNESS in self._weights:
-            reference["answer"] = normalize_reference(_find_answer(row))
+            _, answer = find_field(fields, *_ANSWER_FIELDS)
+            reference["answer"] = read_reference(answer, _join_messages(prompt))
         if self._stores_columns:
             reference["is_conversation"] = isinstance(value, list)
             reference["columns"] = _select_columns(row)
@@ -161,7 +161,7 @@ def _has_inputs(problem: Problem, reward_name: str) -> bool:
     return _get_input_key(reward_name) in problem.reference
 
 
-def _parse_messages(value: list[object]) -> list[Message]:
+def _parse_messages(value: list[object]) -> list[dict[str, Any]]:
     try:
         messages = parse_messages(value)
     except ValueError as error:
@@ -171,26 +171,23 @@ def _parse_messages(value: list[object]) -> list[Message]:
     return [m | {"content": normalize_line_breaks(m["content"])} for m in messages]
 
 
-def _find_answer(row: Row) -> object:
-    reward_model = row.get("reward_model")
-    if isinstance(reward_model, dict) and reward_model.get("ground_truth") is not None:
-        return reward_model["ground_truth"]
-    # Its other keys, and the nulls with which Parquet pads it, must not hide the row's fields.
-    fields = dict(reward_model) if isinstance(reward_model, dict) else {}
-    fields |= {
-        name: value for name, value in row.items() if value is not None or name not in fields
-    }
-    name, value = find_field(fields, "ground_truth", "answer", "solution")
-    if name == "solution" and isinstance(value, str) and _is_unmarked_sentence(value.strip()):
-        raise UnsolvableRowError("the solution is a sentence with no #### or \\boxed")
-    return value
+def _join_messages(prompt: str) -> str:
+    return "\n".join(message["content"] for message in decode_conversation(prompt))
 
 
-def _is_unmarked_sentence(text: str) -> bool:
-    if len(text) > MAX_ANSWER_LENGTH or "\n" in text or "####" in text or BOX.search(text):
-        return False
-    # Parsing removes a label such as "The answer is", and the full stop.
-    return text.endswith((".", ".$")) and _SENTENCE.match(parse_answer(text).text) is not None
+def _merge_fields(row: Row) -> Row:
+    """Return the fields of `row` and of its `reward_model`, with their names in lower case."""
+    nested = row["reward_model"] if isinstance(row.get("reward_model"), dict) else {}
+    ground_truth = {"ground_truth": nested["ground_truth"]} if "ground_truth" in nested else {}
+    fields: dict[str, Any] = {}
+    # A later table takes precedence, except with the nulls with which Parquet pads it.
+    for table in (nested, {name.lower(): row[name] for name in row}, row, ground_truth):
+        fields |= {
+            name: value
+            for name, value in table.items()
+            if name.islower() and (value is not None or name not in fields)
+        }
+    return fields
 
 
 def _select_columns(row: Row) -> dict[str, Any]:
@@ -200,14 +197,3 @@ def _select_columns(row: Row) -> dict[str, Any]:
     except OverflowError as error:
         raise ValueError("a field has an integer of over 64 bits; write it as text") from error
     return columns
-
-
-def _call_reward(function: Any, problem: Problem, completion: str) -> float | None:
-    """Call `function` as TRL does, on a batch of one. None means that it does not apply."""
-    arguments = {**problem.reference["columns"], "prompts": problem.prompt}
-    arguments["completions"] = completion
-    if problem.reference["is_conversation"]:
-        arguments["prompts"] = decode_conversation(problem.prompt)
-        arguments["completions"] = [Message(role="assistant", content=completion)]
-    (value,) = function(**{name: [value] for name, value in arguments.items()})
-    return None if value is None else float(value)

@@ -1,0 +1,155 @@
+"""Finds the last marked answer: a box, `<answer>` tags, a `####` line or an `Answer:` line."""
+
+import re
+from typing import NamedTuple
+
+from rollex.environments.math_problems.notation import MAX_ANSWER_LENGTH, WORD, remove_formatting
+from rollex.environments.math_problems.values import LABEL, remove_label
+
+# TeX needs no braces around an argument of one character.
+BOX = re.compile(r"\\(?:boxed|fbox|framebox)(?:\s*\{| +(?P<digits>\d+))")
+
+_TAGS = re.compile(r"(?s)<answer>(?P<content>(?:(?!</?answer>).)*)(?:</answer>|\Z)")
+_QUOTED_MARKER = re.compile(r"""["'`\u2018\u201c]#### ?[.,]?["'`\u2019\u201d](?! *\$?-?\d)""")
+# An `Answer:` label starts a line or a sentence.
+_LINE = re.compile(
+    rf"(?m)(?:(?<!#)(?P<hashes>####)(?!#)|(?:^|(?<=[.!>] )|(?<=>))(?!#### ){LABEL})(?P<content>.*)"
+)
+_SECTION_NUMBER = re.compile(r"\d(?:\.\d)?[.):]|\d+(?:\.\d+)*[.):]? [A-Z][a-z].*")
+_STATED_NUMBER = re.compile(r"\banswer (?:is|should be)[ :$*]+(\d[\d.,]*)")
+_DENIAL = re.compile(r"\b(?:no|not|or)\b")
+_DIGITS = re.compile(r"\d+(?:[.,]\d+)*")
+_MAX_ASSIGNMENT_LENGTH = 40
+_ASSIGNMENT = re.compile(
+    r"(?<![\w\\])(?P<name>(?:[a-zA-Z]|[A-Z]{2,3}|\\[a-z]+)(?:_\w|_\{\w+\}|\(\w+\))?)"
+    r"[ &$]*=(?:[\s$*]|\\[(\[,;$])*\Z"
+)
+_LAYOUT = re.compile(r"(?m)^ *(?:-|\d+[.)]) |\\\\|\\(?:begin|end)\{\w+\*?\}|[&*~]|</?answer>")
+_NEW_SENTENCE_LINE = re.compile(r"\.? *\n[\s*#]*(?=[A-Z][a-z])")
+# Only punctuation; a conjunction after at most a unit; or an alternative in the same sentence
+# or at the start of the next.
+_LIST_SEPARATOR = re.compile(
+    r"""(?ix) [ ,;/()]* | [^.!?:,]* (?:[,;]|,?\ ?\band(?:\ also)?)
+    | (?:(?:[^.!?]|\.\d)*|[^.!?]*[.!?]\ ) \bor\b (?:[^.!?]|\.\d)*"""
+)
+
+
+class _Mark(NamedTuple):
+    start: int
+    end: int
+    content: str
+
+
+def extract_answer(text: str, *, is_solution: bool = False) -> str | None:
+    """Return the last marked answer, together with those that form one list with it.
+
+    In a row's worked solution, an `Answer:` line does not replace an earlier answer.
+    """
+    text = _TAGS.sub(_convert_tags, _QUOTED_MARKER.sub('""', text))
+    answer, end = _join_marks(text, _list_boxes(text))
+    lines: list[_Mark] = []
+    for match in _LINE.finditer(text, end):
+        line, has_label = _read_line(text, match)
+        previous = lines[-1].content if lines else answer
+        if not line.content or (previous and is_solution and not match["hashes"]):
+            continue
+        if not (has_label and previous and _is_remark(line.content, previous)):
+            is_repeated = lines and _is_remark(previous, line.content)
+            lines = [line] if is_repeated else [*lines[-MAX_ANSWER_LENGTH:], line]
+    if lines:
+        answer, end = _join_marks(text, lines)
+    # A statement in the middle of a sentence marks no answer, but it may withdraw one.
+    stated_numbers = _collect_numbers(" ".join(_STATED_NUMBER.findall(text, end)))
+    if not is_solution and not stated_numbers <= _collect_numbers(answer):
+        return None
+    return answer if 0 < len(answer) <= MAX_ANSWER_LENGTH else None
+
+
+def _convert_tags(match: re.Match[str]) -> str:
+    """Tags are a box, unless they contain another marker."""
+    content = match["content"].strip()
+    has_marker = BOX.search(content) or _LINE.search(content)
+    return f"\n{content}\n" if has_marker else rf"\boxed{{{content} }}"
+
+
+def _list_boxes(text: str) -> list[_Mark]:
+    boxes = []
+    for match in BOX.finditer(text):
+        content, end = match["digits"] or "", match.end()
+        if not content:
+            content, end = _read_group(text, end)
+        boxes.append(_Mark(match.start(), end, content.strip()))
+    return boxes
+
+
+def _read_group(text: str, start: int) -> tuple[str, int]:
+    depth = 1
+    for token in re.finditer(r"(?s)\\.|[{}]", text[start : start + MAX_ANSWER_LENGTH]):
+        depth += (token[0] == "{") - (token[0] == "}")
+        if depth == 0:
+            return text[start : start + token.start()], start + token.end()
+    return "", start
+
+
+def _read_line(text: str, match: re.Match[str]) -> tuple[_Mark, bool]:
+    """Return a line's answer, which is empty for a heading, and whether a label marks it."""
+    line = (
+        match["content"]
+        .rstrip("# \t\r")
+        .rpartition("####")[2]
+        .lstrip('" \t')[: MAX_ANSWER_LENGTH + 1]
+    )
+    following = text[match.end() : match.end() + 2 * MAX_ANSWER_LENGTH].lstrip()
+    if not remove_label(line) or not remove_label(f"{line.rstrip(':* ')}:"):
+        # Below a bare label, the answer is the next paragraph.
+        paragraph = re.split(r"\n\s*\n|(?m:^)#", following)[0]
+        items = [each.strip() for each in paragraph.splitlines() if remove_formatting(each)]
+        return _Mark(match.start(), match.end(), ", ".join(items)), True
+    plain_line = remove_formatting(line)
+    has_words = re.match(r"\W*[A-Z]", plain_line) and WORD.search(plain_line)
+    is_title = has_words and remove_label(line) == plain_line and not _DENIAL.search(line)
+    is_heading = (
+        match["hashes"] and following and (is_title or _SECTION_NUMBER.fullmatch(plain_line))
+    )
+    return _Mark(match.start(), match.end(), "" if is_heading else line), not match["hashes"]
+
+
+def _is_remark(line: str, previous_answer: str) -> bool:
+    """Whether `line` is prose that has no other number than those of `previous_answer`."""
+    word_count = len(WORD.findall(remove_formatting(line)))
+    previous_numbers = _collect_numbers(previous_answer)
+    is_prose = word_count > 1 or bool(word_count and previous_numbers and line.endswith("."))
+    return is_prose and not _DENIAL.search(line) and _collect_numbers(line) <= previous_numbers
+
+
+def _collect_numbers(text: str) -> set[str]:
+    return {re.sub(r",|\.0+$", "", digits) for digits in _DIGITS.findall(remove_formatting(text))}
+
+
+def _join_marks(text: str, marks: list[_Mark]) -> tuple[str, int]:
+    """Return the content of the last mark or list of marks, and its end offset."""
+    items: list[tuple[str, str]] = []
+    next_start = 0
+    for start, end, content in reversed(marks):
+        if items and (end > next_start or not _is_list_separator(text[end:next_start])):
+            break
+        assignment = _ASSIGNMENT.search(text, max(0, start - _MAX_ASSIGNMENT_LENGTH), start)
+        next_start = assignment.start() if assignment else start
+        if remove_label(f"{content.rstrip(':* ')}:").rstrip(":"):
+            items.append((assignment["name"] if assignment else "", content))
+        elif not items:
+            break
+    # Different names determine the order, as in `y = 2, x = 1`.
+    names = {name for name, _ in items}
+    has_names = len(names) > 1 and all(names)
+    contents = [f"{name} = {value}" if has_names else value for name, value in reversed(items)]
+    # A mark that is only repeated is no list, but a list may have an item twice.
+    answer = ", ".join(contents if len({c.rstrip(".") for c in contents}) > 1 else contents[:1])
+    return answer, marks[-1].end if marks else 0
+
+
+def _is_list_separator(text: str) -> bool:
+    if len(text) > MAX_ANSWER_LENGTH or "####" in text:
+        return False
+    plain_text = remove_formatting(_LAYOUT.sub(" ", _NEW_SENTENCE_LINE.sub(". ", text)))
+    return _LIST_SEPARATOR.fullmatch(plain_text) is not None
