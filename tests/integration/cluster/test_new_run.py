@@ -209,7 +209,7 @@ async def test_run_ends_only_after_a_pending_mismatch_or_a_timeout(
     else:
         monkeypatch.setattr("rollex.admin.suspicions.CONFIRMATION_TIMEOUT_S", 0.5)
         await end_run(cluster.clients, None)
-        assert f"workers: [{sample.worker_id}]). Their workers start the next run" in caplog.text
+        assert f"workers: [{sample.worker_id}]). They end undecided" in caplog.text
     assert await ledger.query(GetRun()) is None
     assert len(await ledger.query(ListBans())) == is_confirmed
 
