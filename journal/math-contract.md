@@ -14,11 +14,11 @@ Some held-out references were not new, though: an earlier study of 0.6.0 had quo
 |---|---|---|---|---|---|
 | Development | 5,572 | 183, 0 | 140, 18 | | 15, 0 |
 | Held out | 1,716 | 48, 0 | 39, 10 | **11, 1** | 8, 0 |
-| MR-MATH | 159 | 31, 0 | 7, 0 | **8, 0** | 3, 0 |
+| MR-MATH | 159 | 31, 0 | 7, 0 | **8, 0** | 4, 0 |
 | MR-GSM8K | 1,418 | 4, 2 | 4, 2 | **4, 2** | 4, 2 |
 
 Only the first runs estimate the accuracy on new data. The wrong reward in the held-out part was a proof's own equation, which differed from the
-prompt's in its spaces. The 9 remaining errors on ReasonEval are errors of its labels. All 1,319 GSM8K test solutions score 1.
+prompt's in its spaces. Of the 10 remaining errors on ReasonEval, 9 are errors of its labels. All 1,319 GSM8K test solutions score 1.
 
 145 of the correct answers in the first two rows were refused by both other scorers. Without them, 0.6.0 makes 86 errors and Math-Verify 62.
 The rows of 98 outputs are skipped. 0.6.0 rewarded none of those, and a skipped output that is labelled correct counts as refused.
@@ -58,7 +58,7 @@ Three alternating runs on one core of a busy Intel Xeon:
 | Loading the 40,260 rows of DeepScaleR that 0.6.0 accepts | 5.5 to 5.7 s | 5.1 to 5.2 s |
 | One GSM8K solution | 0.48 to 0.50 ms | 0.22 to 0.24 ms |
 | 800 MATH outputs | 1.9 to 2.0 s | 0.40 to 0.46 s |
-| All 9,036 outputs, one run | 122 s | 115 s |
+| All 9,036 outputs, one run | 122 s | 116 s |
 
 `\frac{a}{b}` is now a literal and needs no SymPy. The last row is mostly SymPy's time on wrong Omni-MATH answers. One numeric evaluation now precedes
 `simplify`; I did not measure its gain alone. Loading took 17 s before integers bypassed the parser and formatting was cached.
@@ -66,6 +66,7 @@ Three alternating runs on one core of a busy Intel Xeon:
 ## Stored runs
 
 `RULES_VERSION` is 5, so a run of 0.6.0 keeps its problems and no claim in it convicts ([final-answers.md](final-answers.md)). 0.6.0 stored 0.5 as `1/2`,
-so the rule on a number's notation is off for its problems.
+so the rule on a number's notation is off for its problems. A run that 0.6.0 had created was stopped under load, prepared by 0.6.1 and continued:
+it trained on old and new rewards, and its worker was not banned.
 
 The journals `bug-math-*.md` describe the rules that this replaced. The scripts that they name are in release 0.6.0.
