@@ -42,7 +42,8 @@ class CommandRecorder:
                     self.record_reply(*pending, decode(body[1:]))
 
     def record_request(self, request_id, body):
-        _, command, origin, *_ = decode(body[3:])
+        # With this flag, a term and a deadline follow the header.
+        _, command, origin, *_ = decode(body[19 if body[2] & 2 else 3 :])
         if command[0] not in RECORDED_COMMANDS:
             return
         self.pending_commands[request_id] = command, origin
