@@ -1,0 +1,52 @@
+"""What status, the dashboard and the metrics say about a cell's verifier hosts."""
+
+import pytest
+from msgspec.structs import replace
+
+from rollex.admin.status import CellStatus, ClusterStatus
+from rollex.dashboard.metrics import ClusterCollector
+from rollex.protocol.queries import GetStatus, VoterStatus
+from tests.support.exchange import Harness
+from tests.unit.admin.test_stalls import create_node_status
+
+SOUND = VoterStatus(0, "a", False, True, False, 0, 0)
+OFFLINE = replace(SOUND, host="down", is_online=False)
+OUTVOTED = replace(SOUND, host="wrong", is_excluded=True, outvoted_count=2)
+
+
+def create_status(*voters_by_cell):
+    run = Harness().exchange.query(GetStatus())
+    nodes = [create_node_status()] * 3
+    return ClusterStatus([CellStatus(replace(run, voters=each), nodes) for each in voters_by_cell])
+
+
+@pytest.mark.parametrize(
+    ("voters", "expected"),
+    [
+        ([SOUND], "no verifier fault is tolerated"),
+        ([SOUND] * 2, "2 verifier hosts, so a faulty host is detected"),
+        ([SOUND] * 3, "one faulty host is outvoted"),
+        ([SOUND, SOUND, OFFLINE], "2 of 3 verifier hosts are online"),
+        ([SOUND, OFFLINE], "bans and scores without a claim may wait"),
+    ],
+)
+def test_status_names_the_tolerated_faults(voters, expected):
+    fields = create_status(voters).to_fields()
+    assert expected in fields["fault_tolerance"]
+    assert fields["voter_problems"] == []
+
+
+def test_outvoted_host_is_named_with_its_cell_in_status_and_metrics():
+    voters = [replace(voter, cell_index=1) for voter in (SOUND, OFFLINE, OUTVOTED)]
+    status = create_status([SOUND, replace(SOUND, host="b")], voters)
+    [problem] = status.list_voter_problems()
+    assert problem.startswith("cell 1: verifier host wrong was outvoted in 2 checks")
+    values = {
+        (sample.name, *sample.labels.values()): sample.value
+        for family in ClusterCollector(lambda: status).collect()
+        for sample in family.samples
+    }
+    assert values["rollex_cluster_voter_outvoted_checks", "1", "wrong"] == 2
+    assert values["rollex_cluster_voter_online", "1", "down"] == 0
+    assert values["rollex_cluster_usable_voters",] == 1
+    assert values["rollex_cluster_undecided_checks_total", "audit"] == 0
