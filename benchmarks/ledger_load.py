@@ -44,16 +44,17 @@ from rollex.policies.synthetic import SyntheticSequence
 from rollex.protocol.blobs import compute_digest
 from rollex.protocol.invites import decode_invite
 from rollex.protocol.limits import HEARTBEAT_INTERVAL_S
-from rollex.protocol.messages import Commit, Demand, Grant
+from rollex.protocol.messages import Commit, Demand, Grant, Reservation
 from rollex.protocol.operations import AttachSession, CommitSample, RequestLeases, RevealSample
 from rollex.protocol.payloads import Payload, encode_payload
 from rollex.protocol.queries import GetCredit, GetStatus
 from rollex.protocol.roles import Role
-from rollex.protocol.segments import Segment
+from rollex.protocol.segments import Segment, extend_segments, truncate_segments
 from rollex.runtime import run_event_loop
 
 START_DELAY_S = 10
 MAX_WEIGHTS_DELAY_S = 10
+RESERVED_S = 12
 
 
 class Gateway:
@@ -95,6 +96,8 @@ class Worker:
         # Each with the time from which its weights are used.
         self.manifests = [(0.0, manifest)]
         self.session_id = machine.index + 1
+        # By sample ID: when the lease started, and its reserved segments.
+        self.reservations = {}
         self.free_slot_count, self.last_sample_id, self.demanded_at = self.hardware.slot_count, 0, 0
         invite_id = compute_digest(decode_invite(invite).token)
         operation = AttachSession(
@@ -123,36 +126,46 @@ class Worker:
         self.gateway.call_later(delay_s, self.send_heartbeat)
 
     def send_demand(self):
+        """Each demand reserves the next `RESERVED_S` of tokens on the newest version."""
         self.demanded_at, count = time.monotonic(), max(0, self.free_slot_count)
-        demand = Demand(self.manifests[-1][1].version, count, self.last_sample_id)
+        version, reservations = self.manifests[-1][1].version, []
+        tokens_per_s = self.gateway.mean_token_count / self.hardware.seconds_per_sample
+        for sample_id, (started_at, segments) in self.reservations.items():
+            token_count = math.ceil(tokens_per_s * (self.demanded_at - started_at + RESERVED_S))
+            segments = extend_segments(segments, version, token_count)
+            self.reservations[sample_id] = started_at, segments
+            reservations.append(Reservation(sample_id, segments))
+        first_count = math.ceil(tokens_per_s * RESERVED_S)
+        demand = Demand(version, count, self.last_sample_id, first_count, reservations)
         operation = RequestLeases(self.worker_id, self.session_id, demand)
         self.gateway.intake.submit_operation(operation, self.handle_grant)
 
     def handle_grant(self, grant):
-        gateway, first_index = self.gateway, len(self.manifests) - 1
+        gateway = self.gateway
         for lease in grant.leases if isinstance(grant, Grant) else ():
             if lease.sample_id > self.last_sample_id:
                 self.last_sample_id = lease.sample_id
                 self.free_slot_count -= 1
+                segments = (Segment(lease.version, lease.token_count),)
+                self.reservations[lease.sample_id] = time.monotonic(), segments
                 prompt = gateway.problems[lease.problem_index].prompt
                 request = GenerationRequest(prompt, lease.seed, SAMPLING)
-                plan = gateway.policy.plan_sample(request, self.manifests[-1][1].version)
+                plan = gateway.policy.plan_sample(request, lease.version)
                 length_factor = plan.token_count / gateway.mean_token_count
                 gateway.call_later(
                     length_factor * self.hardware.seconds_per_sample,
                     partial(self.commit_sample, lease, SyntheticSequence(request, plan)),
-                    time.monotonic(),
-                    first_index,
                 )
 
-    def commit_sample(self, lease, sequence, started_at, first_index):
-        manifests = self.manifests[first_index:]
-        generation = finish_generation(sequence, started_at, manifests)
-        payload, first = encode_payload(Payload(generation, None)), manifests[0][1]
+    def commit_sample(self, lease, sequence):
+        _, reserved = self.reservations.pop(lease.sample_id)
+        hashes = {manifest.version: manifest.weights_hash for _, manifest in self.manifests}
+        generation = finish_generation(sequence, reserved, hashes)
+        payload = encode_payload(Payload(generation, None))
         digest, intake = compute_digest(payload), self.gateway.intake
         commit = Commit(
-            lease.sample_id, lease.task_id, lease.seed, first.version, first.weights_hash, digest,
-            bytes(64),
+            lease.sample_id, lease.task_id, lease.seed, lease.version, hashes[lease.version],
+            digest, bytes(64),
         )  # fmt: skip
         reveal = RevealSample(
             self.worker_id, lease.sample_id, digest, bytes(16), digest, len(payload),
@@ -166,17 +179,11 @@ class Worker:
         self.send_demand()
 
 
-def finish_generation(sequence, started_at, manifests):
-    """Divide the tokens among `manifests` by the time for which each was used."""
-    now, segments = time.monotonic(), []
-    for (_, manifest), (ended_at, _) in pairwise([*manifests, (now, None)]):
-        end_count = math.ceil(
-            sequence.plan.token_count * ((ended_at - started_at) / (now - started_at))
-        )
-        if token_count := end_count - sequence.token_count:
-            sequence.append_tokens(manifest.weights_hash, token_count)
-            segments.append(Segment(manifest.version, token_count))
-    return replace(sequence.build_generation(), segments=(*segments,) if segments[1:] else ())
+def finish_generation(sequence, reserved, weights_hashes):
+    segments = truncate_segments(reserved, sequence.plan.token_count) or reserved
+    for segment in segments:
+        sequence.append_tokens(weights_hashes[segment.version], segment.token_count)
+    return replace(sequence.build_generation(), segments=segments if segments[1:] else ())
 
 
 def run_gateway_process(workload, config, machines, invites):

@@ -29,7 +29,7 @@ These are their shares in 39 simulated claims of 256, after the first claim, wit
 | Normal, rounded to 1/32 | 0.1% | 8.2% | 16.9% |
 
 **Left.** Where no two workers agree, the tolerance can still reach 2.5 times what re-execution accepts: 0.005 nats with the default `match_margin`.
-Such a pair cannot be told from two honest machines with opposite errors. tests/integration/known_issues/test_forgery_detection.py shows it.
+Such a pair cannot be told from two honest machines with opposite errors.
 
 **Cost.** The middle column above; nothing for a policy whose noise is below 0.001 nats. With a policy that is noisier than 0.001 nats, almost all of each rank's first claim is re-executed: 249 of 256 samples in the unit test,
 where it was 32. Keeping that bound would need a seal that defers suspects without auditing them. Noise that fewer than an eighth of the samples have is always re-executed.

@@ -21,4 +21,4 @@ no longer tell such an audit from one that was pending at the seal.
 - Choosing the switch position gives samples that re-execute correctly. [Two designs have failed](switch-grinding.md), and no third was found.
 
 **Tests.** `test_long_sample_near_its_expiry_evades_spare_audits_only_under_rules_4` in tests/unit/exchange/test_placement.py, and
-`test_later_segments_are_compared_while_their_versions_are_equal` in tests/unit/learner/test_group_comparison.py. tests/integration/known_issues/test_forgery_detection.py shows what is left.
+`test_later_segments_are_compared_while_their_versions_are_equal` in tests/unit/learner/test_group_comparison.py.

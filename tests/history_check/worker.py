@@ -1,4 +1,7 @@
-"""A worker that follows docs/protocol.md, version 2. It imports nothing from rollex."""
+"""A worker that follows docs/protocol.md, version 3. It imports nothing from rollex.
+
+Before an upgrade, it falls back to version 2, which has no reservations.
+"""
 
 import asyncio
 import base64
@@ -50,12 +53,18 @@ FINGERPRINT = blake3(
 class Submission:
     """`stage` is "generating", "commit", "committed" or "reveal"."""
 
-    def __init__(self, lease, start_version, duration_s):
-        self.lease, self.start_version, self.stage = lease, start_version, "generating"
+    def __init__(self, lease, duration_s):
+        self.lease, self.stage = lease, "generating"
+        # The versions of all its tokens once they are requested, and how many are reserved.
+        self.segments, self.reserved_count = None, (*lease, TOKEN_COUNT)[7]
         self.leased_at = self.sent_at = time.monotonic()
         self.due_at, self.is_recorded = self.leased_at + duration_s, False
         # If False, the next `hello` omits the lease, and the sample is submitted nevertheless.
         self.is_held, self.is_failing = True, False
+
+    @property
+    def lacks_seeds(self):
+        return self.reserved_count < sum(count for _, count in self.segments or ())
 
 
 class Worker:
@@ -80,7 +89,7 @@ class Worker:
         self.run_id = self.worker_id = self.account = self.socket = self.wait_reason = None
         self.is_banned = self.is_withholding_reveals = False
         self.acknowledged_count, self.version, self.connection_index = 0, -1, 0
-        self.submissions = {}
+        self.submissions, self.protocol_version = {}, 3
         record_event("worker", name=name, public_key=self.public_key.hex())
 
     def open_document(self, type_name, document):
@@ -107,7 +116,7 @@ class Worker:
                 self.connected_at = time.monotonic()
                 async with asyncio.timeout(3):
                     self.socket = await self.http_session.ws_connect(
-                        f"{random.choice(self.urls)}/v2/session",
+                        f"{random.choice(self.urls)}/v{self.protocol_version}/session",
                         timeout=aiohttp.ClientWSTimeout(ws_close=0.2),
                     )
                 try:
@@ -118,6 +127,8 @@ class Worker:
                         await self.run_session()
                 finally:
                     await self.socket.close()
+            except aiohttp.WSServerHandshakeError as error:
+                self.protocol_version = 2 if error.status == 426 else self.protocol_version
             except (aiohttp.ClientError, OSError, TimeoutError):
                 pass
             await asyncio.sleep(random.uniform(0.02, min(2.0, 0.2 + 0.3 * failure_count)))
@@ -131,6 +142,8 @@ class Worker:
 
     async def perform_handshake(self):
         message = await self.receive_message()
+        if message[:2] == ["refusal", "unsupported_format"]:
+            self.protocol_version = 3
         if message[0] != "challenge":
             return False
         nonce, run = message[1], self.open_document(b"RunDescription", message[2])
@@ -190,22 +203,25 @@ class Worker:
             elif kind == "refusal" and not self.handle_refusal(*fields):
                 return
 
-    def handle_grant(self, leases, cancelled_ids, wait_reason):
+    def handle_grant(self, leases, cancelled_ids, wait_reason, _version=None, reserved=()):
         self.wait_reason = wait_reason
+        for sample_id, _, token_count, _ in reserved:
+            if sample_id in self.submissions:
+                self.submissions[sample_id].reserved_count = token_count
         for lease in leases:
             if lease[0] > self.last_sample_id:
                 self.last_sample_id = lease[0]
                 duration_s = self.generation_s * random.lognormvariate(0, 0.5)
-                version = random.choice([lease[4], max(lease[4], self.version)])
-                submission = self.submissions[lease[0]] = Submission(lease, version, duration_s)
+                submission = self.submissions[lease[0]] = Submission(lease, duration_s)
                 if self.faulty_problem_interval and lease[2] % self.faulty_problem_interval == 0:
                     self.plan_faulty_lease(submission)
         if leases:
             self.record_worker_event("grant", leases=[lease[:3] for lease in leases])
         # Some cancelled leases are still submitted, which races them against their reissue.
         for sample_id in cancelled_ids:
-            if random.random() < 0.5:
-                self.submissions.pop(sample_id, None)
+            submission = self.submissions.get(sample_id)
+            if submission is not None and (submission.lacks_seeds or random.random() < 0.5):
+                del self.submissions[sample_id]
 
     def plan_faulty_lease(self, submission):
         """Fail it, or generate slowly. Half of the slow leases are lost by a reconnection."""
@@ -255,14 +271,21 @@ class Worker:
             self.submissions.pop(sample_id, None)
         return sample_id is not None and reason not in ("banned", "unknown_session")
 
-    def finish_generation(self, submission):
-        sample_id, task_id, problem_index, seed, _, sampling, has_changed_rewards = submission.lease
-        version, prompt = submission.start_version, f"problem {problem_index}"
+    def plan_segments(self, submission):
+        version, sampling, _, first_count, *_ = (*submission.lease[4:], 1)
         token_count = min(TOKEN_COUNT, (sampling or {}).get("max_tokens", TOKEN_COUNT))
         versions = [v for v in range(version, self.version + 1) if v in self.weights_hashes]
-        versions = versions[: random.choice([1, 8, 8])]
-        offsets = [0, *sorted(random.sample(range(1, token_count), len(versions) - 1)), token_count]
-        segments = [[v, offsets[i + 1] - offsets[i]] for i, v in enumerate(versions)]
+        positions = range(first_count, token_count)
+        versions = versions[: min(random.choice([1, 8, 8]), 1 + len(positions))]
+        offsets = [0, *sorted(random.sample(positions, len(versions) - 1)), token_count]
+        submission.segments = [[v, offsets[i + 1] - offsets[i]] for i, v in enumerate(versions)]
+
+    def finish_generation(self, submission):
+        sample_id, task_id, problem_index, seed, version, _, has_changed_rewards, *_ = (
+            submission.lease
+        )
+        segments, prompt = submission.segments, f"problem {problem_index}"
+        versions = [v for v, _ in segments]
         tokens, values, reward = generate_sample(segments, self.weights_hashes, prompt, seed)
         score, forgery_kind = reward, None
         may_forge = self.forgery_kind and self.acknowledged_count >= self.honest_sample_count
@@ -279,7 +302,9 @@ class Worker:
             else:
                 tokens = struct.pack("<I", 7) + tokens[4:]
         content = [None if has_changed_rewards else score, "stop", tokens, values]
-        payload = encode([1, *content] if len(segments) == 1 else [2, *content, segments])
+        payload = encode([3, *content, segments if len(segments) > 1 else []])
+        if len(submission.lease) == 7:
+            payload = encode([1, *content] if len(segments) == 1 else [2, *content, segments])
         digest, salt = blake3(payload).digest(), os.urandom(16)
         weights_hash = self.weights_hashes[version]
         numbers = struct.pack("<4Q", sample_id, task_id, seed, version)
@@ -324,7 +349,15 @@ class Worker:
         running_count = sum(each.stage == "generating" for each in self.submissions.values())
         count = min(self.slot_count - running_count, 3 * self.slot_count - len(self.submissions))
         version = None if self.version < 0 else self.version
-        demand, now = ["demand", version, max(0, count), self.last_sample_id], time.monotonic()
+        reservations = [
+            [sample_id, each.segments]
+            for sample_id, each in self.submissions.items()
+            if each.lacks_seeds
+        ]
+        # Some leases reserve all their tokens at once.
+        token_count = 1 if self.last_sample_id % 4 else TOKEN_COUNT
+        demand = ["demand", version, max(0, count), self.last_sample_id, token_count, reservations]
+        demand, now = demand[: 6 if self.protocol_version == 3 else 4], time.monotonic()
         if demand != self.last_demand or now - self.demand_sent_at > 2.0:
             self.last_demand, self.demand_sent_at = demand, now
             await self.socket.send_bytes(encode(demand))
@@ -345,8 +378,11 @@ class Worker:
                     if now >= submission.due_at and submission.is_failing:
                         await self.release_failed_lease(submission)
                     elif now >= submission.due_at:
-                        self.finish_generation(submission)
-                        await self.send_commit(submission)
+                        if submission.segments is None:
+                            self.plan_segments(submission)
+                        if not submission.lacks_seeds:
+                            self.finish_generation(submission)
+                            await self.send_commit(submission)
                 elif submission.stage == "committed":
                     await self.send_reveal_if_due(submission)
                 elif now - submission.sent_at > RESEND_TIMEOUT_S:

@@ -14,7 +14,7 @@ from rollex.protocol.batches import BatchId, CommittedBatch
 from rollex.protocol.blobs import Receipt, Upload
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.manifests import Artifact, StoredFile
-from rollex.protocol.messages import Commit, Demand, Refusal, Release
+from rollex.protocol.messages import Commit, Demand, Refusal, Release, Reservation
 from rollex.protocol.records import Checkpoint, DiskReservation, Run, RunDescription
 from rollex.protocol.run import AddedProblems, PluginSpec, ProblemSet, SamplingParameters
 from rollex.protocol.segments import Segment
@@ -255,6 +255,8 @@ class History:
         session = self.draw_session()
         version = max(0, self.logs[session.cell_index].cell.version - self.draw_bool(0.15))
         demand = Demand(version, self.rng.choice([0, 1, 1, 2, 6]), session.last_sample_id)
+        if self.draw_bool(0.6):
+            demand.token_count = 1
         operation = o.RequestLeases(
             session.worker_id, session.session_id, demand, self.draw_bool(0.05)
         )
@@ -289,8 +291,14 @@ class History:
             return
         latest = max(lease.version, self.logs[session.cell_index].cell.version)
         versions = [lease.version]
-        if self.draw_bool(0.5):
-            versions = sorted({*self.rng.choices(range(lease.version, latest + 1), k=3)})
+        if lease.token_count == 1 or self.draw_bool(0.02):
+            versions = sorted({*versions, *self.rng.choices(range(lease.version, latest + 1), k=2)})
+        length = 1 + lease.task_id % 90
+        reservation = Reservation(lease.sample_id, tuple(Segment(x, length) for x in versions))
+        demand = Demand(versions[-1], 0, 0, reservations=[reservation])
+        self.submit_operation(
+            session, o.RequestLeases(session.worker_id, session.session_id, demand)
+        )
         commitment = hash_text(f"commitment {lease.sample_id}")
         commit = Commit(
             lease.sample_id,
@@ -302,8 +310,7 @@ class History:
             bytes(64),
         )
         self.submit_operation(session, o.CommitSample(session.worker_id, commit))
-        length = 1 + lease.task_id % 90
-        segments = tuple(Segment(x, length) for x in versions) if versions[1:] else ()
+        segments = reservation.segments if versions[1:] else ()
         digest = hash_text(f"payload {lease.task_id % 180} {versions} {self.draw_bool(0.2)}")
         token_count = length * len(versions)
         reveal = o.RevealSample(

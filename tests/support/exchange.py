@@ -18,7 +18,7 @@ from rollex.protocol.commands import ClaimScope, Outcome, Publication, StoredArt
 from rollex.protocol.errors import RefusedError
 from rollex.protocol.limits import SAMPLES_PER_ARCHIVE_PAGE
 from rollex.protocol.manifests import Artifact, StoredFile
-from rollex.protocol.messages import Commit, Demand, Refusal, Release
+from rollex.protocol.messages import Commit, Demand, Refusal, Release, Reservation
 from rollex.protocol.operations import (
     AttachSession,
     CommitSample,
@@ -30,6 +30,7 @@ from rollex.protocol.queries import ListFinishedPages
 from rollex.protocol.records import Checkpoint, Run, RunDescription
 from rollex.protocol.run import AddedProblems, PluginSpec, ProblemSet
 from rollex.protocol.samples import SampleState, get_page_index
+from rollex.protocol.seeds import ALL_POSITIONS
 from rollex.protocol.segments import Segment
 from rollex.protocol.settings import RunSettings, VerificationSettings
 
@@ -107,16 +108,22 @@ class Volunteer:
             )
         )
 
-    def request_grant(self, count, version=None):
+    def request_grant(self, count, version=None, token_count=ALL_POSITIONS, reservations=()):
         version = self.harness.state.version if version is None else version
-        demand = Demand(version, count, self.last_sample_id)
+        demand = Demand(version, count, self.last_sample_id, token_count, [*reservations])
         grant = self.harness.apply_operation(RequestLeases(self.worker_id, self.session_id, demand))
         self.last_sample_id = max([self.last_sample_id, *(x.sample_id for x in grant.leases)])
         return grant
 
-    def take_lease(self):
-        [lease] = self.request_grant(1).leases
+    def take_lease(self, token_count=ALL_POSITIONS):
+        [lease] = self.request_grant(1, token_count=token_count).leases
         return lease
+
+    def reserve_tokens(self, lease, token_counts):
+        """Return whether the ledger accepts `token_counts`, which is keyed by version."""
+        segments = tuple(itertools.starmap(Segment, token_counts.items()))
+        grant = self.request_grant(0, reservations=[Reservation(lease.sample_id, segments)])
+        return bool(grant.reserved)
 
     def commit(self, lease, content="", **changes):
         commit = Commit(
@@ -156,7 +163,7 @@ class Volunteer:
 
     def submit_segments(self, lease, token_counts):
         """`token_counts` is keyed by version."""
-        lease = msgspec.structs.replace(lease, version=min(token_counts))
+        self.reserve_tokens(lease, token_counts)
         segments = tuple(itertools.starmap(Segment, token_counts.items()))
         self.commit(lease)
         self.reveal(lease, "", sum(token_counts.values()), segments=segments[1:] and segments)

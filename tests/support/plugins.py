@@ -1,5 +1,6 @@
 """Plug-ins that misbehave on request, for runners in child processes."""
 
+import itertools
 import os
 import re
 import time
@@ -10,15 +11,20 @@ from threadpoolctl import threadpool_info
 
 from rollex.environments.interface import Score, ScoreStatus
 from rollex.environments.synthetic import SyntheticEnvironment
+from rollex.execution.interface import Job
 from rollex.policies.exact import compare_exactly
 from rollex.policies.synthetic import SyntheticDecoder, SyntheticPolicy
 from rollex.protocol.errors import RollexError
 from rollex.protocol.payloads import FinishReason, Generation
+from rollex.protocol.seeds import ALL_POSITIONS, build_position_seeds
+from rollex.protocol.segments import Segment
 
 _ENTRY_POINTS = f"""
 [rollex.policies]
 faulty = {__name__}:FaultyPolicy
 stepwise = {__name__}:FaultyStepwisePolicy
+paced = {__name__}:PacedPolicy
+one-seed = {__name__}:OneSeedPolicy
 scripted = {__name__}:ScriptedPolicy
 [rollex.environments]
 faulty = {__name__}:FaultyEnvironment
@@ -26,6 +32,13 @@ constant = {__name__}:ConstantEnvironment
 parity = {__name__}:ParityEnvironment
 scaled = {__name__}:ScaledEnvironment
 """
+
+
+def create_job(sample_id, problem, token_counts=None):
+    """Return a job with all its seeds. `token_counts` is keyed by version."""
+    reservations = tuple(itertools.starmap(Segment, (token_counts or {0: ALL_POSITIONS}).items()))
+    seeds = build_position_seeds(sample_id, bytes(8))
+    return Job(sample_id, sample_id, problem, sample_id, None, b"", seeds, reservations)
 
 
 def install_plugins(directory, monkeypatch):
@@ -95,6 +108,34 @@ class _FaultyDecoder(SyntheticDecoder):
         for sequence in started.values():
             _inject_fault("generate", sequence.request.prompt)
         return super().decode_step()
+
+
+class OneSeedPolicy(FaultyPolicy):
+    """Like a `StepwisePolicy` that was written for 0.6.0."""
+
+    uses_position_seeds = False
+
+    def create_decoder(self):
+        return object()
+
+
+class PacedPolicy(FaultyPolicy):
+    """While the gate is closed, a step takes 10 ms and adds one token."""
+
+    def create_decoder(self):
+        return _PacedDecoder(self)
+
+
+class _PacedDecoder(SyntheticDecoder):
+    def decode_step(self):
+        if not self._policy.is_gate_closed():
+            return super().decode_step()
+        time.sleep(0.01)
+        for sequence in self._sequences.values():
+            if sequence.token_count < sequence.plan.token_count - 1:
+                sequence.append_tokens(self._weights.weights_hash, 1)
+        Path(f"{self._policy._gate_path}.ids").write_text(str(sorted(self._sequences)))
+        return {}
 
 
 class ScriptedPolicy:

@@ -30,6 +30,7 @@ from rollex.protocol.manifests import Manifest, Weights
 from rollex.protocol.payloads import Payload, encode_payload
 from rollex.protocol.records import RunDescription
 from rollex.protocol.samples import Lease
+from rollex.protocol.seeds import ALL_POSITIONS
 from rollex.protocol.signing import (
     compute_commitment,
     open_document,
@@ -141,10 +142,10 @@ class RawWorker:
                     raise RefusedError(message.reason, message.detail, message.gateway_urls)
         raise ConnectionError("the gateway closed the connection")
 
-    async def take_leases(self, count: int = 1) -> list[Lease]:
+    async def take_leases(self, count: int = 1, token_count: int = ALL_POSITIONS) -> list[Lease]:
         """Return `count` leases that are not submitted yet."""
         while missing_count := max(0, count - len(self._leases)):
-            demand = messages.Demand(self.version, missing_count, self._last_sample_id)
+            demand = messages.Demand(self.version, missing_count, self._last_sample_id, token_count)
             await self.send_message(demand)
             if not (await self.receive_reply(messages.Grant)).leases:
                 await asyncio.sleep(RETRY_DELAY_S)

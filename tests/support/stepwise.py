@@ -6,8 +6,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from rollex.execution.batch import ContinuousBatch
+from rollex.execution.interface import TokenLimit
 from rollex.policies.interface import Agreement
 from rollex.protocol.payloads import decode_payload
+from rollex.protocol.seeds import PositionSeeds, build_position_seeds, disclose_keys
 from rollex.protocol.segments import Segment
 
 
@@ -19,7 +21,7 @@ def generate_across_versions(policy, versions, requests):
         added = dict(itertools.islice(waiting, 2))
         weights = versions[min(step // 4, 2)]
         assert not batch.update_sequences(weights, running_ids - {2}, added)
-        if batch.is_empty:
+        if not batch.can_decode:
             break
         for index, output in batch.decode_step().items():
             generation = decode_payload(output.payload).generation
@@ -29,7 +31,34 @@ def generate_across_versions(policy, versions, requests):
     return generations
 
 
+def generate_with_suspensions(policy, weights, requests):
+    """Each sequence gets only the seeds up to its limit, which rises by its own amounts."""
+    batch, generations = ContinuousBatch(policy.create_decoder(), weights), {}
+    hidden = [replace(each, position_seeds=PositionSeeds(each.seed, 0, b"")) for each in requests]
+    assert not batch.update_sequences(weights, [], dict(enumerate(hidden)))
+    counts, round_index = [0] * len(requests), 0
+    while len(generations) < len(requests):
+        round_index += 1
+        for index, request in enumerate(requests):
+            counts[index] += (index + round_index) % 3 * round_index
+            keys = disclose_keys(request.seed, request.position_seeds.keys, counts[index])
+            seeds = PositionSeeds(request.seed, counts[index], keys)
+            batch.limit_sequences({index: TokenLimit(counts[index], seeds)})
+        while batch.can_decode:
+            for index, output in batch.decode_step().items():
+                generations[index] = decode_payload(output.payload).generation
+        assert all(count <= counts[index] for index, count in batch.count_tokens().items())
+    return [generations[index] for index in range(len(requests))]
+
+
 def check_stepwise_policy(policy, versions, requests):
+    requests = [
+        replace(r, position_seeds=build_position_seeds(r.seed, b"noisekey")) for r in requests
+    ]
+    suspended = generate_with_suspensions(policy, versions[0], requests)
+    comparisons = policy.verify_tokens(versions[0], requests, suspended)
+    assert {comparison.agreement for comparison in comparisons} == {Agreement.MATCH}
+
     def replay(request, generation, segments):
         check_segment = policy.start_replay(request, generation).check_segment
         return {check_segment(versions[s.version], s.token_count).agreement for s in segments}

@@ -130,7 +130,7 @@ class GatedRunner(InlineRunner):
         self.is_failing = False
 
     async def generate_payloads(self, jobs):
-        weights, sample_ids = self._weights, {job.sample_id for job in jobs}
+        versions, sample_ids = self._weights, {job.sample_id for job in jobs}
         self.running_ids |= sample_ids
         try:
             await self.permits.acquire()
@@ -138,7 +138,7 @@ class GatedRunner(InlineRunner):
             self.running_ids -= sample_ids
         if self.is_failing:
             return [Failure("planted failure")] * len(jobs)
-        return self._generate_outputs(weights, jobs)
+        return self._generate_on_versions(versions, jobs)
 
 
 class Recorder(StatusTracker):

@@ -49,8 +49,9 @@ class SlowRunner:
         return getattr(self._runner, name)
 
     async def generate_payloads(self, jobs):
+        results = await self._runner.generate_payloads(jobs)
         await asyncio.sleep(GENERATION_DURATION_S)
-        return await self._runner.generate_payloads(jobs)
+        return results
 
 
 async def start_slow_runner(settings, description):

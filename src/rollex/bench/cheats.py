@@ -56,6 +56,8 @@ class CheatingRunner:
         self.compute_fingerprint = runner.compute_fingerprint
         self.load_weights = runner.load_weights
         self.unload_weights = runner.unload_weights
+        self.update_job = runner.update_job
+        self.progress = runner.progress
         self.close = runner.close
 
     async def generate_payloads(self, jobs: Sequence[Job]) -> Sequence[Output | Failure]:

@@ -112,7 +112,7 @@ async def measure_delta(
     store.add_version(Weights(0, base.weights_hash, copy_to_shared_buffer(base.buffer)))
     pause_times = []
 
-    async def record_pause() -> None:
+    async def record_pause(_next_version: int | None) -> None:
         pause_times.append(time.monotonic())
 
     store.updates_in_place, store.stop_readers = True, record_pause

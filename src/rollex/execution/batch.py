@@ -4,11 +4,12 @@ from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
 
-from rollex.execution.interface import Failure, Output, build_failure
+from rollex.execution.interface import Failure, Output, TokenLimit, build_failure
 from rollex.policies.interface import Decoder, GenerationRequest, Policy
 from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import Generation, Payload, encode_payload
-from rollex.protocol.segments import Segment
+from rollex.protocol.seeds import ALL_POSITIONS, PositionSeeds
+from rollex.protocol.segments import Segments, extend_segments
 
 
 class ContinuousBatch:
@@ -18,12 +19,21 @@ class ContinuousBatch:
         self._decoder = decoder
         self._version = weights.version
         # Of each running sequence, the segments before the current version.
-        self._segments: dict[int, list[Segment]] = {}
+        self._segments: dict[int, Segments] = {}
+        self._token_limits: dict[int, int] = {}
+        # Of the sequences that have ended since the last update.
+        self._final_token_counts: dict[int, int] = {}
         decoder.load_weights(weights)
 
     @property
-    def is_empty(self) -> bool:
-        return not self._segments
+    def can_decode(self) -> bool:
+        """Whether any sequence is below its limit."""
+        count_tokens = self._decoder.count_tokens
+        return any(count_tokens(key) < limit for key, limit in self._token_limits.items())
+
+    def count_tokens(self) -> dict[int, int]:
+        running = {key: self._decoder.count_tokens(key) for key in self._segments}
+        return running | self._final_token_counts
 
     def update_sequences(
         self, weights: Weights, kept_ids: Collection[int], added: Mapping[int, GenerationRequest]
@@ -33,39 +43,45 @@ class ContinuousBatch:
             raise ValueError(f"samples {sorted(lost_ids)} were lost in a restart of the process")
         for sample_id in self._segments.keys() - kept_ids:
             self._decoder.remove_sequence(sample_id)
-            del self._segments[sample_id]
+            del self._segments[sample_id], self._token_limits[sample_id]
+        self._final_token_counts = {}
         if weights.version != self._version:
-            for sample_id, segments in self._segments.items():
-                self._close_segment(segments, self._decoder.count_tokens(sample_id))
+            self._segments = {
+                key: extend_segments(segments, self._version, self._decoder.count_tokens(key))
+                for key, segments in self._segments.items()
+            }
             self._decoder.load_weights(weights)
             self._version = weights.version
         failures: dict[int, Output | Failure] = {}
         for sample_id, request in added.items():
             try:
                 self._decoder.add_sequence(sample_id, request)
-                self._segments[sample_id] = []
+                self._segments[sample_id], self._token_limits[sample_id] = (), ALL_POSITIONS
             except Exception as error:
                 failures[sample_id] = build_failure(error)
         return failures
+
+    def limit_sequences(self, limits: Mapping[int, TokenLimit]) -> None:
+        for sample_id, limit in limits.items():
+            if sample_id in self._segments:
+                self._token_limits[sample_id] = limit.token_count
+                self._decoder.limit_sequence(sample_id, limit.token_count, limit.position_seeds)
 
     def decode_step(self) -> dict[int, Output]:
         """Return the unscored payloads of the sequences that end in this step."""
         outputs = {}
         for sample_id, generation in self._decoder.decode_step().items():
-            segments = self._segments.pop(sample_id)
-            self._close_segment(segments, len(generation.token_ids))
-            payload = Payload(replace(generation, segments=tuple(segments)), None)
+            del self._token_limits[sample_id]
+            token_count = self._final_token_counts[sample_id] = len(generation.token_ids)
+            segments = extend_segments(self._segments.pop(sample_id), self._version, token_count)
+            payload = Payload(replace(generation, segments=segments), None)
             version = segments[0].version if segments else self._version
             outputs[sample_id] = Output(version, encode_payload(payload))
         return outputs
 
-    def _close_segment(self, segments: list[Segment], total_token_count: int) -> None:
-        if token_count := total_token_count - sum(segment.token_count for segment in segments):
-            segments.append(Segment(self._version, token_count))
-
 
 class SingleStepDecoder:
-    """The `Decoder` of a policy that has none: one step generates every sequence in full."""
+    """For a policy that cannot switch versions: one step generates every sequence in full."""
 
     def __init__(self, policy: Policy) -> None:
         self._policy = policy
@@ -76,6 +92,11 @@ class SingleStepDecoder:
 
     def add_sequence(self, sequence_id: int, request: GenerationRequest) -> None:
         self._requests[sequence_id] = request
+
+    def limit_sequence(
+        self, sequence_id: int, token_count: int, position_seeds: PositionSeeds | None
+    ) -> None:
+        """Its leases reserve all tokens at once, so no limit is ever reached."""
 
     def remove_sequence(self, sequence_id: int) -> None:
         del self._requests[sequence_id]

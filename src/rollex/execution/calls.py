@@ -8,7 +8,7 @@ from typing import Generic, TypeVar
 
 from msgspec import Struct, msgpack
 
-from rollex.execution.interface import Failure, Job
+from rollex.execution.interface import Failure, Job, TokenLimit
 from rollex.protocol.run import PluginSpec, SamplingParameters
 from rollex.weights.cache.memory import BufferHandle
 
@@ -32,6 +32,7 @@ class Capabilities(Struct):
     is_scoring_deterministic: bool
     runs_code: bool
     is_stepwise: bool
+    can_switch_versions: bool
     fingerprint: bytes
 
 
@@ -61,6 +62,7 @@ class DecodeSteps(Request):
     weights: WeightsReference
     kept_ids: list[int]
     added: list[Job]
+    limits: dict[int, TokenLimit]
 
 
 class ClaimScores(Request):

@@ -16,7 +16,7 @@ from rollex.execution import calls
 from rollex.execution.engine import Engine, load_job_environment
 from rollex.execution.interface import Failure, build_failure
 from rollex.policies import load_policy
-from rollex.policies.interface import StepwisePolicy
+from rollex.policies.interface import StepwisePolicy, can_switch_versions
 from rollex.protocol.errors import RollexError, UnavailableError
 from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import decode_payload
@@ -69,7 +69,8 @@ class _Server:
         if isinstance(request, calls.VerifyPayloads):
             return self._engine.verify_payloads(weights, request.jobs, request.payloads)
         if isinstance(request, calls.DecodeSteps):
-            return [self._engine.decode_steps(weights, request.kept_ids, request.added)]
+            changes = request.kept_ids, request.added, request.limits
+            return [self._engine.decode_steps(weights, *changes)]
         if request.sample is not None:
             self._check_segment = self._engine.start_replay(*request.sample)
         if self._check_segment is None:
@@ -134,6 +135,7 @@ def serve_requests(frames: Iterator[bytes], replies: BinaryIO) -> None:
         is_scoring_deterministic=environment is not None and environment.is_deterministic,
         runs_code=environment is not None and environment.runs_code,
         is_stepwise=isinstance(policy, StepwisePolicy),
+        can_switch_versions=can_switch_versions(policy),
         fingerprint=fingerprint,
     )
     _write_replies(replies, [capabilities])

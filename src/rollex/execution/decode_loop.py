@@ -1,22 +1,32 @@
 """Drives one engine: between two calls, jobs join and leave its batch and its weights change."""
 
 import asyncio
+import math
 import sys
+import time
 from collections.abc import Coroutine, Sequence
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
-from rollex.execution.interface import Failure, Job, Output
+from rollex.execution.interface import (
+    DecodedSteps,
+    Failure,
+    Job,
+    Output,
+    TokenLimit,
+    build_weights_failure,
+)
+from rollex.execution.progress import DecodeProgress, SequenceProgress
 from rollex.protocol.manifests import Weights
 
-# A call returns after the first decoding step that ends later than this, or with its last job.
+# A call returns after the first decoding step that ends later than this, or with its last token.
 DECODE_CALL_S = 0.02
 
 
 class EngineHandle(Protocol):
     async def decode_steps(
-        self, weights: Weights, kept_ids: list[int], added: list[Job]
-    ) -> dict[int, Output | Failure] | Failure:
-        """Return the jobs that have ended, by sample ID, or a `Failure` that has ended all."""
+        self, weights: Weights, kept_ids: list[int], added: list[Job], limits: dict[int, TokenLimit]
+    ) -> DecodedSteps | Failure:
+        """`limits` has those that changed, by sample ID. A `Failure` has ended all jobs."""
 
     async def claim_scores(
         self, jobs: list[Job], payloads: list[bytes], *, is_idle: bool
@@ -24,12 +34,23 @@ class EngineHandle(Protocol):
         """Return `payloads` with scores. Unless `is_idle`, this must not delay `decode_steps`."""
 
 
+class _TokenRun(NamedTuple):
+    """A job's next tokens, up to position `stop`, are reserved on `version`."""
+
+    version: int
+    stop: int
+    has_seeds: bool
+
+
 class DecodeLoop:
     """Its public methods are those of a `GenerationRunner`."""
 
-    def __init__(self, engine: EngineHandle) -> None:
+    def __init__(self, engine: EngineHandle, progress: DecodeProgress) -> None:
         self._engine = engine
-        self._weights: Weights | None = None
+        self._progress = progress
+        self._weights: dict[int, Weights] = {}
+        # Lower versions are retired.
+        self._min_version = 0
         # All three by sample ID. A job that is in neither of the last two is being scored.
         self._results: dict[int, asyncio.Future[Output | Failure]] = {}
         self._waiting: dict[int, Job] = {}
@@ -38,6 +59,7 @@ class DecodeLoop:
         self._suspect_ids: set[int] = set()
         self._max_suspect_batch_size = 0
         self._call_lock = asyncio.Lock()
+        self._has_dropped_weights = asyncio.Event()
         self._decode_task: asyncio.Task[None] | None = None
         self._tasks: set[asyncio.Task[None]] = set()
 
@@ -46,18 +68,34 @@ class DecodeLoop:
         return len(self._results)
 
     def load_weights(self, weights: Weights) -> None:
-        self._weights = weights
+        self._weights[weights.version] = weights
         self._resume_decoding()
 
-    async def unload_weights(self) -> None:
-        self._weights = None
+    def retire_weights(self, min_version: int) -> None:
+        """Drop each lower version as soon as no job has reserved tokens left on it."""
+        self._min_version = max(self._min_version, min_version)
+        self._drop_retired_weights()
+        self._resume_decoding()
+
+    async def unload_weights(self, min_version: int) -> None:
+        self.retire_weights(min_version)
+        while min(self._weights, default=min_version) < min_version:
+            self._has_dropped_weights.clear()
+            await self._has_dropped_weights.wait()
         async with self._call_lock:
             pass
+
+    def update_job(self, job: Job) -> None:
+        for jobs in (self._waiting, self._running):
+            if job.sample_id in jobs:
+                jobs[job.sample_id] = job
+                self._resume_decoding()
 
     async def generate_payloads(self, jobs: Sequence[Job]) -> list[Output | Failure]:
         for job in jobs:
             self._waiting[job.sample_id] = job
             self._results[job.sample_id] = asyncio.get_running_loop().create_future()
+            self._progress.sequences[job.sample_id] = SequenceProgress()
         self._resume_decoding()
         try:
             return [await self._results[job.sample_id] for job in jobs]
@@ -66,19 +104,21 @@ class DecodeLoop:
                 self._remove_job(job.sample_id)
 
     async def close(self) -> None:
-        self._weights = self._decode_task = None
+        self._weights, self._min_version, self._decode_task = {}, 0, None
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
 
     def _remove_job(self, sample_id: int) -> None:
-        del self._results[sample_id]
+        del self._results[sample_id], self._progress.sequences[sample_id]
         self._waiting.pop(sample_id, None)
         self._suspect_ids.discard(sample_id)
         if self._running.pop(sample_id, None) and not self._running and self._decode_task:
             # Nobody needs the current call, which may be long.
             self._decode_task.cancel()
             self._decode_task = None
+        self._drop_retired_weights()
+        if self._waiting:
             self._resume_decoding()
 
     def _resume_decoding(self) -> None:
@@ -86,25 +126,97 @@ class DecodeLoop:
             self._decode_task = self._start_task(self._decode_jobs())
 
     async def _decode_jobs(self) -> None:
-        async with self._call_lock:
-            while self._weights is not None and (self._waiting or self._running):
-                kept_ids, added = list(self._running), self._admit_jobs()
-                results = await self._engine.decode_steps(self._weights, kept_ids, added)
-                if isinstance(results, Failure):
-                    self._isolate_failure(results, len(kept_ids) + len(added))
-                elif ended := [(self._running.pop(key, None), results[key]) for key in results]:
-                    self._start_task(self._score_outputs(ended, is_idle=not self._running))
-                    # An idle engine scores these jobs before it takes others.
-                    await asyncio.sleep(0)
+        while True:
+            async with self._call_lock:
+                self._fail_jobs_without_weights(runs := self._list_next_runs())
+                if (version := self._choose_version(runs)) is None:
+                    return
+                ended = await self._call_engine(version, runs)
+                self._drop_retired_weights()
+            if ended:
+                self._start_task(self._score_outputs(ended, is_idle=not self._running))
+                # An idle engine scores these jobs before it takes others.
+                await asyncio.sleep(0)
 
-    def _admit_jobs(self) -> list[Job]:
-        if not self._suspect_ids:
-            added, self._waiting = self._waiting, {}
-        elif self._waiting and len(self._running) < self._max_suspect_batch_size:
-            sample_id = next(iter(self._waiting))
-            added = {sample_id: self._waiting.pop(sample_id)}
-        else:
-            added = {}
+    def _list_next_runs(self) -> dict[int, _TokenRun]:
+        """Leave out the jobs that have generated all their reserved tokens."""
+        runs, sequences = {}, self._progress.sequences
+        for sample_id, job in (self._running | self._waiting).items():
+            token_count, stop = sequences[sample_id].token_count, 0
+            for segment in job.reservations:
+                if (stop := stop + segment.token_count) > token_count:
+                    seeds = job.position_seeds
+                    stop = min(stop, seeds.token_count) if seeds else stop
+                    runs[sample_id] = _TokenRun(segment.version, stop, stop > token_count)
+                    break
+        return runs
+
+    def _drop_retired_weights(self) -> None:
+        if not (versions := {key for key in self._weights if key < self._min_version}):
+            return
+        for sample_id, run in self._list_next_runs().items():
+            job = self._running.get(sample_id) or self._waiting[sample_id]
+            versions -= {each.version for each in job.reservations if each.version >= run.version}
+        for version in versions:
+            del self._weights[version]
+            self._has_dropped_weights.set()
+
+    def _fail_jobs_without_weights(self, runs: dict[int, _TokenRun]) -> None:
+        for sample_id, run in list(runs.items()):
+            if run.version >= self._min_version or run.version in self._weights:
+                continue
+            self._waiting.pop(sample_id, None)
+            self._running.pop(sample_id, None)
+            self._set_result(sample_id, build_weights_failure(runs.pop(sample_id).version))
+
+    def _choose_version(self, runs: dict[int, _TokenRun]) -> int | None:
+        """Return the lowest loaded version on which a job can advance."""
+        can_admit = not self._suspect_ids or self._count_active(runs) < self._max_suspect_batch_size
+        versions = {
+            run.version
+            for sample_id, run in runs.items()
+            if run.has_seeds and (can_admit or sample_id in self._running)
+        }
+        return min(versions & self._weights.keys(), default=None)
+
+    def _count_active(self, runs: dict[int, _TokenRun]) -> int:
+        """Suspended jobs may wait for those that are not admitted yet, so they do not count."""
+        return sum(
+            run.has_seeds and run.version in self._weights
+            for sample_id, run in runs.items()
+            if sample_id in self._running
+        )
+
+    async def _call_engine(
+        self, version: int, runs: dict[int, _TokenRun]
+    ) -> list[tuple[Job | None, Output | Failure]]:
+        """Decode on `version`, and return the jobs that have ended."""
+        kept_ids, added = list(self._running), self._admit_jobs(version, runs)
+        sequences = {key: self._progress.sequences[key] for key in self._running}
+        started_at, limits = time.monotonic(), {}
+        for sample_id, sequence in sequences.items():
+            run = runs.get(sample_id)
+            limit = run.stop if run and run.version == version else sequence.token_count
+            if limit != sequence.token_limit:
+                limits[sample_id] = TokenLimit(limit, self._running[sample_id].position_seeds)
+            sequence.token_limit, sequence.call_started_at = limit, started_at
+        steps = await self._engine.decode_steps(self._weights[version], kept_ids, added, limits)
+        if isinstance(steps, Failure):
+            self._isolate_failure(steps, len(sequences))
+            return []
+        added_count = 0
+        for sample_id, token_count in steps.token_counts.items():
+            sequence = sequences[sample_id]
+            added_count = max(added_count, token_count - sequence.token_count)
+            sequence.token_count, sequence.call_started_at = token_count, math.inf
+        self._progress.record_call(added_count, time.monotonic() - started_at)
+        return [(self._running.pop(key, None), result) for key, result in steps.results.items()]
+
+    def _admit_jobs(self, version: int, runs: dict[int, _TokenRun]) -> list[Job]:
+        sample_ids = [key for key in self._waiting if key in runs and runs[key].version == version]
+        if self._suspect_ids:
+            del sample_ids[self._count_active(runs) < self._max_suspect_batch_size :]
+        added = {sample_id: self._waiting.pop(sample_id) for sample_id in sample_ids}
         self._running |= added
         return list(added.values())
 
@@ -114,6 +226,8 @@ class DecodeLoop:
         That finds a job that fails at its start. For any other, each repeat halves the batch.
         """
         running, self._running = self._running, {}
+        for sample_id in running:
+            self._progress.sequences[sample_id] = SequenceProgress()
         if batch_size == 1:
             self._suspect_ids.clear()
             for sample_id in running:

@@ -1,7 +1,7 @@
 """The synchronous core of every `Runner`. It turns a plug-in's exceptions into `Failure`s."""
 
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import lru_cache, partial
 from typing import TypeVar
 
@@ -12,7 +12,7 @@ from rollex.environments import Scorer, bind_scorer, load_environment
 from rollex.environments.interface import Environment, Score
 from rollex.execution.batch import ContinuousBatch, SingleStepDecoder
 from rollex.execution.decode_loop import DECODE_CALL_S
-from rollex.execution.interface import Failure, Job, Output, build_failure
+from rollex.execution.interface import DecodedSteps, Failure, Job, Output, TokenLimit, build_failure
 from rollex.policies.interface import (
     Agreement,
     Comparison,
@@ -24,6 +24,8 @@ from rollex.policies.interface import (
     RequestCheckingPolicy,
     StepwisePolicy,
     ValidatingPolicy,
+    can_switch_versions,
+    uses_position_seeds,
 )
 from rollex.protocol.limits import MAX_ABSOLUTE_SCORE
 from rollex.protocol.manifests import Weights
@@ -57,9 +59,10 @@ class Engine:
         self._continuing_policy = policy if isinstance(policy, ContinuingPolicy) else None
         self._checking_policy = policy if isinstance(policy, RequestCheckingPolicy) else None
         self._stepwise_policy = policy if isinstance(policy, StepwisePolicy) else None
+        self._uses_position_seeds = uses_position_seeds(policy)
+        self._can_switch_versions = can_switch_versions(policy)
         self._batch: ContinuousBatch | None = None
         self._scorer = None if environment is None else bind_scorer(environment)
-        self._environment = environment
 
     def generate_tokens(self, weights: Weights, jobs: Sequence[Job]) -> list[Generation | Failure]:
         requests = self._build_requests(jobs)
@@ -74,13 +77,17 @@ class Engine:
         ]
 
     def decode_steps(
-        self, weights: Weights, kept_ids: Sequence[int], added: Sequence[Job]
-    ) -> dict[int, Output | Failure] | Failure:
-        """Return the jobs that have ended, by sample ID, or a `Failure` that has ended all."""
+        self,
+        weights: Weights,
+        kept_ids: Sequence[int],
+        added: Sequence[Job],
+        limits: Mapping[int, TokenLimit],
+    ) -> DecodedSteps | Failure:
+        """A `Failure` has ended all jobs."""
         deadline = time.monotonic() + DECODE_CALL_S
         try:
             if self._batch is None:
-                policy = self._stepwise_policy
+                policy = self._stepwise_policy if self._can_switch_versions else None
                 decoder = policy.create_decoder() if policy else SingleStepDecoder(self.policy)
                 self._batch = ContinuousBatch(decoder, weights)
             sample_ids = [job.sample_id for job in added]
@@ -91,14 +98,15 @@ class Engine:
                     results[sample_id] = refusal
                     del requests[sample_id]
             results |= self._batch.update_sequences(weights, kept_ids, requests)
-            while not self._batch.is_empty:
+            self._batch.limit_sequences(limits)
+            while self._batch.can_decode:
                 results |= self._batch.decode_step()
                 if time.monotonic() >= deadline:
                     break
+            return DecodedSteps(results, self._batch.count_tokens())
         except Exception as error:
             self._batch = None
             return build_failure(error)
-        return results
 
     def start_replay(
         self, job: Job, payload: bytes
@@ -111,11 +119,11 @@ class Engine:
             nonlocal replay
             try:
                 generation = decode_payload(payload).generation
+                if generation.segments and not self._may_have_segments(job):
+                    return Comparison(Agreement.DOUBTFUL, _ONE_VERSION_DETAIL)
                 if policy is not None:
                     replay = replay or policy.start_replay(request, generation)
                     return replay.check_segment(weights, token_count)
-                if generation.segments:
-                    return Comparison(Agreement.DOUBTFUL, _ONE_VERSION_DETAIL)
                 return self.verify_payloads(weights, [job], [payload])[0]
             except Exception as error:
                 return build_failure(error)
@@ -136,7 +144,7 @@ class Engine:
     def score_payload(self, job: Job, payload: bytes) -> Score | Failure:
         try:
             generation = decode_payload(payload).generation
-            if generation.segments and self._stepwise_policy is None:
+            if generation.segments and not self._may_have_segments(job):
                 return Failure(_ONE_VERSION_DETAIL, is_impossible=True)
             if self._validating_policy is not None:
                 [request] = self._build_requests([job])
@@ -165,15 +173,23 @@ class Engine:
         except Exception as error:
             return build_failure(error)
 
+    def _may_have_segments(self, job: Job) -> bool:
+        if job.position_seeds is None:
+            return self._stepwise_policy is not None
+        return self._can_switch_versions
+
     def _score_generation(self, job: Job, generation: Generation) -> Score:
         if self._scorer is None:
             raise ValueError("the runner was started without an environment")
         completion = self.policy.decode_tokens(generation)
         get_final_text = partial(self._decode_final_text, generation, completion)
         texts = self._decode_continuation(job.problem.prompt, generation, completion)
-        # The fingerprint does not cover decoding, and earlier releases decode without the prompt.
-        depends_on_prompt = texts is not None and texts != (completion, get_final_text())
-        score_without_prompt = partial(self._scorer, job.problem, completion, get_final_text)
+        # A stored sample may come from a worker of 0.5.0, which decoded without the prompt.
+        has_other_text = (
+            job.position_seeds is None
+            and texts is not None
+            and texts != (completion, get_final_text())
+        )
         if texts is not None:
             completion, get_final_text = texts[0], partial(str, texts[1])
         if job.encoded_environment:
@@ -182,7 +198,7 @@ class Engine:
             score = replace(score, is_reproducible=False)
         else:
             score = self._scorer(job.problem, completion, get_final_text)
-        if depends_on_prompt and not self._is_same_score(score, score_without_prompt):
+        if has_other_text:
             score = replace(score, is_reproducible=False)
         # NaN fails this comparison too.
         if not abs(score.value) <= MAX_ABSOLUTE_SCORE:
@@ -190,18 +206,6 @@ class Engine:
                 f"the score is {score.value}; expected ±{MAX_ABSOLUTE_SCORE:g} at most"
             )
         return score if type(score.value) is float else replace(score, value=float(score.value))
-
-    def _is_same_score(self, score: Score, compute_other: Callable[[], Score]) -> bool:
-        """Return False without calling `compute_other` if no claim could convict anyway."""
-        environment = self._environment
-        if environment is None or not (environment.is_deterministic and score.is_reproducible):
-            return False
-        try:
-            other = compute_other()
-        except Exception:
-            # A plug-in's failure on the other text must not fail this score.
-            return False
-        return other.value == score.value and other.is_reproducible
 
     def _decode_continuation(
         self, prompt: str, generation: Generation, completion: str
@@ -234,7 +238,12 @@ class Engine:
 
     def _build_requests(self, jobs: Sequence[Job]) -> list[GenerationRequest]:
         return [
-            GenerationRequest(job.problem.prompt, job.seed, job.sampling or self._sampling)
+            GenerationRequest(
+                job.problem.prompt,
+                job.seed,
+                job.sampling or self._sampling,
+                job.position_seeds if self._uses_position_seeds else None,
+            )
             for job in jobs
         ]
 

@@ -9,15 +9,16 @@ import msgspec
 
 from rollex.execution import calls
 from rollex.execution.decode_loop import DecodeLoop
-from rollex.execution.interface import Failure, Job, Output
+from rollex.execution.interface import DecodedSteps, Failure, Job, Output, TokenLimit
 from rollex.execution.pool import ChildPool, PoolOptions, run_call, run_jobs
+from rollex.execution.progress import DecodeProgress
 from rollex.protocol.manifests import Weights
 from rollex.protocol.run import PluginSpec, SamplingParameters
 
 # A scorer can take hundreds of megabytes, so another starts only after a wait this long.
 MAX_SCORER_WAIT_S = 0.5
 
-_results_decoder = msgspec.msgpack.Decoder(calls.Reply[dict[int, Output | Failure]])
+_results_decoder = msgspec.msgpack.Decoder(calls.Reply[DecodedSteps])
 
 
 class _ProcessEngine:
@@ -29,12 +30,12 @@ class _ProcessEngine:
         self._options = options
 
     async def decode_steps(
-        self, weights: Weights, kept_ids: list[int], added: list[Job]
-    ) -> dict[int, Output | Failure] | Failure:
+        self, weights: Weights, kept_ids: list[int], added: list[Job], limits: dict[int, TokenLimit]
+    ) -> DecodedSteps | Failure:
         async with self._pool.reserve_child() as child:
             return await run_call(
                 child,
-                lambda: calls.DecodeSteps(child.refer_to_weights(weights), kept_ids, added),
+                lambda: calls.DecodeSteps(child.refer_to_weights(weights), kept_ids, added, limits),
                 _results_decoder,
                 self._options.policy_timeout_s,
             )
@@ -66,13 +67,15 @@ class ProcessGenerationRunner:
         self, pools: list[ChildPool], capabilities: calls.Capabilities, options: PoolOptions
     ) -> None:
         self.runs_code = capabilities.runs_code
-        self.is_stepwise = capabilities.is_stepwise
+        self.is_stepwise = capabilities.can_switch_versions
         engine_batch_size = options.batch_size or capabilities.batch_size
         self.batch_size = 1 if self.is_stepwise else engine_batch_size
         self.slot_count = len(pools) * engine_batch_size // self.batch_size
         self._pools = pools
         self._scorers = ChildPool(pools[0].setup, child_count=1, thread_count=1)
-        self._loops = [DecodeLoop(_ProcessEngine(pool, self._scorers, options)) for pool in pools]
+        self.progress = DecodeProgress()
+        engines = [_ProcessEngine(pool, self._scorers, options) for pool in pools]
+        self._loops = [DecodeLoop(engine, self.progress) for engine in engines]
 
     @classmethod
     async def start(
@@ -95,11 +98,19 @@ class ProcessGenerationRunner:
         for loop in self._loops:
             loop.load_weights(weights)
 
-    async def unload_weights(self) -> None:
-        await asyncio.gather(*(loop.unload_weights() for loop in self._loops))
+    async def unload_weights(self, min_version: int) -> None:
+        for loop in self._loops:
+            loop.retire_weights(min_version)
+        # Otherwise weights are never overwritten, and a batch may outlast many versions.
+        if self.is_stepwise:
+            await asyncio.gather(*(loop.unload_weights(min_version) for loop in self._loops))
         # A cancelled call still reads the weights, and the policy may cache them by their hash.
         for pool in self._pools:
             await pool.wait_for_recoveries()
+
+    def update_job(self, job: Job) -> None:
+        for loop in self._loops:
+            loop.update_job(job)
 
     async def generate_payloads(self, jobs: Sequence[Job]) -> Sequence[Output | Failure]:
         return await min(self._loops, key=lambda loop: loop.job_count).generate_payloads(jobs)

@@ -1,11 +1,12 @@
 """A `Runner` and `GenerationRunner` that calls its plug-ins directly on the event loop."""
 
-import asyncio
 from collections.abc import Sequence
+from itertools import groupby
 
 from rollex.environments.interface import Environment, Score
 from rollex.execution.engine import Engine
-from rollex.execution.interface import Failure, Job, Output, UseVersion
+from rollex.execution.interface import Failure, Job, Output, UseVersion, build_weights_failure
+from rollex.execution.progress import DecodeProgress
 from rollex.execution.replay import replay_segments
 from rollex.policies.interface import Comparison, Policy
 from rollex.protocol.manifests import Weights
@@ -31,21 +32,34 @@ class InlineRunner:
         self.slot_count = slot_count
         self.batch_size = batch_size or policy.batch_size
         self.is_scoring_deterministic = environment.is_deterministic
-        self._has_weights = asyncio.Event()
+        self.progress = DecodeProgress()
+        self._weights: dict[int, Weights] = {}
 
     async def compute_fingerprint(self) -> bytes:
         return self._engine.policy.compute_fingerprint()
 
     def load_weights(self, weights: Weights) -> None:
-        self._weights = weights
-        self._has_weights.set()
+        self._weights[weights.version] = weights
 
-    async def unload_weights(self) -> None:
-        self._has_weights.clear()
+    async def unload_weights(self, min_version: int) -> None:
+        self._weights = {key: each for key, each in self._weights.items() if key >= min_version}
+
+    def update_job(self, job: Job) -> None:
+        """Its jobs have reserved all their tokens."""
 
     async def generate_payloads(self, jobs: Sequence[Job]) -> Sequence[Output | Failure]:
-        await self._has_weights.wait()
-        return self._generate_outputs(self._weights, jobs)
+        return self._generate_on_versions(self._weights, jobs)
+
+    def _generate_on_versions(
+        self, versions: dict[int, Weights], jobs: Sequence[Job]
+    ) -> list[Output | Failure]:
+        results: list[Output | Failure] = []
+        for version, run in groupby(jobs, lambda job: job.reservations[0].version):
+            if version in versions:
+                results += self._generate_outputs(versions[version], list(run))
+            else:
+                results += [build_weights_failure(version) for _ in run]
+        return results
 
     def _generate_outputs(self, weights: Weights, jobs: Sequence[Job]) -> list[Output | Failure]:
         generations = self._engine.generate_tokens(weights, jobs)

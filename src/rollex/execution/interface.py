@@ -8,10 +8,12 @@ from typing import Protocol
 from msgspec import Struct
 
 from rollex.environments.interface import Score
+from rollex.execution.progress import DecodeProgress
 from rollex.policies.interface import Comparison
 from rollex.protocol.manifests import Weights
 from rollex.protocol.run import Problem, SamplingParameters
-from rollex.protocol.segments import Segment
+from rollex.protocol.seeds import PositionSeeds
+from rollex.protocol.segments import Segment, Segments
 
 MAX_FAILURE_DETAIL_LENGTH = 500
 
@@ -31,6 +33,10 @@ class Job(Struct, frozen=True):
     # These replace the sampling parameters and the environment that the runner was started with.
     sampling: SamplingParameters | None = None
     encoded_environment: bytes = b""
+    # None for a sample of 0.6.0 or earlier, whose every position used `seed`.
+    position_seeds: PositionSeeds | None = None
+    # Only for generation: the version of each token. A token also needs its seed.
+    reservations: Segments = ()
 
 
 class Failure(Struct, frozen=True, tag=True):
@@ -41,6 +47,8 @@ class Failure(Struct, frozen=True, tag=True):
     is_impossible: bool = False
     # No job can have caused it.
     is_machine_fault: bool = False
+    # Nothing has failed, but the weights of some of the job's reserved tokens are gone.
+    lacks_weights: bool = False
 
 
 class Output(Struct, frozen=True, tag=True, gc=False):
@@ -48,6 +56,20 @@ class Output(Struct, frozen=True, tag=True, gc=False):
 
     version: int
     payload: bytes
+
+
+class TokenLimit(Struct, frozen=True, array_like=True, gc=False):
+    """The arguments of `Decoder.limit_sequence`."""
+
+    token_count: int
+    position_seeds: PositionSeeds | None
+
+
+class DecodedSteps(Struct):
+    """By sample ID: the jobs that have ended, and the token counts of all jobs of the call."""
+
+    results: dict[int, Output | Failure]
+    token_counts: dict[int, int]
 
 
 class BaseRunner(Protocol):
@@ -68,12 +90,21 @@ class BaseRunner(Protocol):
 
 
 class GenerationRunner(BaseRunner, Protocol):
-    """A worker's runner. If it `is_stepwise`, running jobs continue on newly loaded weights."""
+    """A worker's runner. Unless it `is_stepwise`, a job must reserve all tokens on one version."""
 
-    def load_weights(self, weights: Weights) -> None: ...
+    progress: DecodeProgress
 
-    async def unload_weights(self) -> None:
-        """Return once the weights may be overwritten. Jobs wait for the next `load_weights`."""
+    def load_weights(self, weights: Weights) -> None:
+        """Add a version. A job waits until the version of its next token is loaded."""
+
+    async def unload_weights(self, min_version: int) -> None:
+        """Drop lower versions once the tokens that are reserved on them are generated.
+
+        If it `is_stepwise`, they may be overwritten when this returns.
+        """
+
+    def update_job(self, job: Job) -> None:
+        """Give a job of `generate_payloads`, if it is still running, more reservations or seeds."""
 
     async def generate_payloads(self, jobs: Sequence[Job]) -> Sequence[Output | Failure]: ...
 
@@ -100,6 +131,10 @@ class Runner(BaseRunner, Protocol):
         self, use_version: UseVersion, job: Job, payload: bytes, segments: Sequence[Segment]
     ) -> Comparison | Failure:
         """Re-execute the first tokens of `payload`, as `segments` divide them among versions."""
+
+
+def build_weights_failure(version: int) -> Failure:
+    return Failure(f"the weights of version {version} are unloaded", lacks_weights=True)
 
 
 def build_failure(error: Exception) -> Failure:

@@ -10,10 +10,12 @@ from collections.abc import Callable
 from itertools import cycle, islice
 from statistics import fmean
 
+from msgspec.structs import replace
+
 from rollex.gateway.channel import Channel
 from rollex.gateway.intake import IntakeQueue
 from rollex.gateway.speed import SpeedMeter
-from rollex.protocol.messages import Demand, Grant, Refusal, WaitReason
+from rollex.protocol.messages import Demand, Grant, Refusal, Reservation, WaitReason, restrict_grant
 from rollex.protocol.operations import OperationResult, RequestLeases
 
 _PROBE_INTERVAL_S = 0.05
@@ -113,6 +115,8 @@ class DemandTracker:
         self._waiting_lists = waiting_lists
         self._on_refusal = on_refusal
         self._demand = Demand(None, 0, 0)
+        # Those of the latest demand, until they are submitted. `_demand` has none.
+        self._reservations: list[Reservation] = []
         self._wait_reason: WaitReason | None = None
         self._waiting_list: WaitingList | None = None
         self._request_count = 0
@@ -120,14 +124,15 @@ class DemandTracker:
         self._is_closed = False
 
     def update_demand(self, demand: Demand) -> None:
-        self._demand = demand
+        self._demand, self._reservations, demand.reservations = demand, demand.reservations, []
         self._has_new_demand = True
         self._request_for_new_demand()
 
     def retry_if_throttled(self) -> None:
         """Call after an acknowledgement, which frees a lease under the worker's limit."""
         if self._wait_reason is WaitReason.THROTTLED:
-            self.update_demand(self._demand)
+            self._has_new_demand = True
+            self._request_for_new_demand()
 
     async def probe(self) -> bool:
         """Try the demand in its turn, and return whether it got a lease or left the list."""
@@ -155,9 +160,10 @@ class DemandTracker:
             self._join_list(None)
         elif self._waiting_list is None and (admission.trackers or self._intake.is_shedding_leases):
             self._join_list(admission)
-        # Out of turn, the request only renews the session.
+        # Out of turn, the request only renews the session and reserves tokens.
         count = demand.count if self._waiting_list is None else 0
-        self._submit_request(Demand(demand.version, count, demand.last_sample_id), None)
+        reservations, self._reservations = self._reservations, []
+        self._submit_request(replace(demand, count=count, reservations=reservations), None)
 
     def _submit_request(self, demand: Demand, is_served: asyncio.Future[bool] | None) -> None:
         def handle_result(result: OperationResult) -> None:
@@ -189,7 +195,8 @@ class DemandTracker:
         demand = self._demand
         new_ids = [x.sample_id for x in grant.leases if x.sample_id > demand.last_sample_id]
         if new_ids:
-            self._demand = Demand(demand.version, max(0, demand.count - len(new_ids)), max(new_ids))
+            count = max(0, demand.count - len(new_ids))
+            self._demand = replace(demand, count=count, last_sample_id=max(new_ids))
             self._channel.budget.credit_leases(new_ids)
             self.meter.record_grant(len(new_ids))
         if requested.count > 0:
@@ -202,6 +209,7 @@ class DemandTracker:
             grant.leases or grant.cancelled_sample_ids or grant.wait_reason != self._wait_reason
         )
         if is_reply or has_changed:
+            restrict_grant(grant)
             self._channel.send_message(grant)
         self._wait_reason = grant.wait_reason
 

@@ -19,6 +19,7 @@ from rollex.protocol.operations import (
     Operation,
     OperationResult,
     ReleaseLeases,
+    RequestLeases,
     RevealSample,
 )
 from rollex.transport.batcher import Batcher
@@ -42,6 +43,8 @@ _MAX_PAYLOADS_PER_WRITE = 256
 _MAX_BYTES_PER_WRITE = 512 * 1024
 # The ledger refuses an oversized command as a whole, and applies one without yielding.
 _MAX_LISTED_IDS_PER_COMMAND = 32_768
+# A reserved segment takes the ledger as long as this many listed IDs.
+_IDS_PER_SEGMENT = 4
 _MAX_QUEUED_OPERATIONS = 100_000
 _MAX_QUEUED_PAYLOAD_BYTES = 256 * 1024 * 1024
 # Leases are shed at this share of either limit, so that finished work is refused last.
@@ -177,4 +180,6 @@ def _split_by_size(queued: list[_PendingOperation]) -> Iterator[list[_PendingOpe
             id_count += len(operation.held_sample_ids)
         elif isinstance(operation, ReleaseLeases):
             id_count += len(operation.release.sample_ids)
+        elif isinstance(operation, RequestLeases) and operation.demand.reservations:
+            id_count += _IDS_PER_SEGMENT * operation.demand.count_segments()
     yield queued[start:]

@@ -36,6 +36,7 @@ from rollex.protocol.errors import Reason, RefusedError, RollexError
 from rollex.protocol.limits import MAX_SESSIONS_PER_WORKER
 from rollex.protocol.messages import (
     MAX_LISTED_GATEWAYS,
+    MIN_WORKER_RELEASE,
     PROTOCOL_VERSION,
     SESSION_PATH,
     Announcement,
@@ -57,6 +58,10 @@ _MAX_CONNECTIONS_PER_WORKER = 2 * MAX_SESSIONS_PER_WORKER
 _CHUNK_READ_TIMEOUT_S = 30.0
 _SOURCE_BYTES = 8
 _ISOLATED_DETAIL = "this gateway cannot reach the ledger, but another one can"
+_UPGRADE_DETAIL = (
+    f"Install rollex {MIN_WORKER_RELEASE} or later: run `pip install --upgrade .` in a checkout of "
+    "that release, or pass its git URL. Then run `rollex worker` again; it keeps its identity"
+)
 _OVERLOADED_DETAIL = "this gateway is overloaded"
 
 
@@ -122,7 +127,7 @@ class _Gateway:
     async def run(self) -> None:
         app = web.Application()
         app.router.add_get(SESSION_PATH, self._handle_connection)
-        app.router.add_get(r"/v{version:\d+}/session", _refuse_protocol_version)
+        app.router.add_get(r"/v{version:\d{1,9}}/session", self._refuse_protocol_version)
         app.add_routes(self._isolation.create_routes())
         app.add_routes(self._weights.create_routes())
         app.on_response_prepare.append(_authenticate_download)
@@ -187,7 +192,7 @@ class _Gateway:
             self._tracker.prepare_worker(member)
             channel.send_frame(context.announcement)
 
-    async def _handle_connection(self, request: web.Request) -> web.WebSocketResponse:
+    async def _accept_channel(self, request: web.Request) -> Channel:
         if len(self._channels_by_key) >= self._worker_limit:
             headers = {"Retry-After": str(RETRY_AFTER_S)}
             raise web.HTTPServiceUnavailable(headers=headers, text=_OVERLOADED_DETAIL)
@@ -197,6 +202,10 @@ class _Gateway:
         except ConnectionError:
             # The client has left. Unlike other exceptions, this one is not logged as a fault.
             raise web.HTTPBadRequest from None
+        return channel
+
+    async def _handle_connection(self, request: web.Request) -> web.WebSocketResponse:
+        channel = await self._accept_channel(request)
         try:
             if self._context is None:
                 raise RefusedError(Reason.UNAVAILABLE, "the learner has not published version 0")
@@ -208,6 +217,18 @@ class _Gateway:
             send_refusal(
                 channel, Refusal(error.reason, error.detail, gateway_urls=error.gateway_urls)
             )
+        await channel.wait_closed()
+        return channel.socket
+
+    async def _refuse_protocol_version(self, request: web.Request) -> web.StreamResponse:
+        """Workers of protocol 2 print the detail of a refusal, but not the body of a status."""
+        version = int(request.match_info["version"])
+        detail = f"this gateway speaks protocol {PROTOCOL_VERSION}, not {version}"
+        if version > PROTOCOL_VERSION or not web.WebSocketResponse().can_prepare(request):
+            body = {"reason": Reason.UNSUPPORTED_FORMAT, "detail": detail}
+            return web.json_response(body, status=web.HTTPUpgradeRequired.status_code)
+        channel = await self._accept_channel(request)
+        send_refusal(channel, Refusal(Reason.UNSUPPORTED_FORMAT, f"{detail}. {_UPGRADE_DETAIL}"))
         await channel.wait_closed()
         return channel.socket
 
@@ -317,9 +338,3 @@ def _refuse_excess_worker(channel: Channel) -> None:
 def _forward_refusal(channel: Channel, result: OperationResult) -> None:
     if isinstance(result, Refusal):
         send_refusal(channel, result)
-
-
-async def _refuse_protocol_version(request: web.Request) -> web.Response:
-    detail = f"this gateway speaks protocol {PROTOCOL_VERSION}, not {request.match_info['version']}"
-    body = {"reason": Reason.UNSUPPORTED_FORMAT, "detail": detail}
-    return web.json_response(body, status=web.HTTPUpgradeRequired.status_code)

@@ -121,6 +121,9 @@ async def serve_worker(
                 case Commit() | Reveal():
                     submissions.handle_request(message)
                 case Demand():
+                    if message.reservations:
+                        cost = message.count_segments() / SAMPLE_IDS_PER_CREDIT
+                        channel.budget.spend_credits(cost)
                     demands.update_demand(message)
                     credit_reporter.report_if_due()
                 case Ping():

@@ -1,7 +1,7 @@
 """Measures how far a sample is from what the trainer's logits and the sample's seed would yield.
 
-A sampler picks the token that maximizes log-probability plus Gumbel noise, and the lease's seed
-fixes the noise. Only the most probable tokens are compared with the claimed one, so a large
+A sampler picks the token that maximizes log-probability plus Gumbel noise, and the task's seeds
+fix the noise. Only the most probable tokens are compared with the claimed one, so a large
 vocabulary stays on the trainer's device and needs little noise: journal/screen-any-trainer.md.
 """
 
@@ -12,8 +12,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from rollex.learner.batches import TrainingSample
-from rollex.policies.interface import GumbelPolicy
+from rollex.policies.interface import GumbelPolicy, Seeds, uses_position_seeds
+from rollex.protocol.batches import SampleRecord
 from rollex.protocol.payloads import Generation
+from rollex.protocol.seeds import build_position_seeds
 
 # A NumPy array or a PyTorch tensor [position, token] of any floating-point type, on any device.
 Logits = Any
@@ -65,8 +67,16 @@ def measure_sample(policy: GumbelPolicy, sample: TrainingSample, logits: Logits)
     candidates = select_candidates(
         logits[-token_count:], generation.token_ids, sampling.temperature
     )
-    noise = policy.draw_token_noise(record.seed, candidates.token_ids)
+    noise = policy.draw_token_noise(derive_sample_seeds(policy, record), candidates.token_ids)
     return compare_candidates(generation, candidates, noise, sampling.top_p)
+
+
+def derive_sample_seeds(policy: GumbelPolicy, record: SampleRecord) -> Seeds:
+    """Return the first argument of `policy.draw_token_noise` for a sample."""
+    position_seeds = build_position_seeds(record.seed, record.noise_key)
+    if position_seeds is None or not uses_position_seeds(policy):
+        return record.seed
+    return position_seeds.derive_seeds(record.token_count)
 
 
 def measure_deviation(

@@ -18,12 +18,25 @@ from numpy.typing import NDArray
 
 from rollex.learner.batches import TrainingSample
 from rollex.learner.client import LearnerClient, Screen
-from rollex.learner.deviations import Deviation, Logits, measure_deviation, measure_sample
+from rollex.learner.deviations import (
+    Deviation,
+    Logits,
+    derive_sample_seeds,
+    measure_deviation,
+    measure_sample,
+)
 from rollex.policies import load_policy
 from rollex.policies.interface import GumbelPolicy
 from rollex.protocol.errors import ConfigError
 
-__all__ = ["Deviation", "SeededScreen", "create_screen", "measure_deviation", "measure_samples"]
+__all__ = [
+    "Deviation",
+    "SeededScreen",
+    "create_screen",
+    "derive_sample_seeds",
+    "measure_deviation",
+    "measure_samples",
+]
 
 ComputeLogits = Callable[[Sequence[TrainingSample]], Iterable[Logits]]
 

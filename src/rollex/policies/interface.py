@@ -12,12 +12,24 @@ from rollex.protocol.errors import ConfigError
 from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import Generation
 from rollex.protocol.run import SamplingParameters
+from rollex.protocol.seeds import PositionSeeds
+
+# One seed for all positions, or one for each.
+Seeds = int | NDArray[np.uint64]
 
 
 class GenerationRequest(Struct, frozen=True):
+    """Only a policy with `uses_position_seeds` gets `position_seeds`, and not in every request."""
+
     prompt: str
     seed: int
     sampling: SamplingParameters
+    position_seeds: PositionSeeds | None = None
+
+    def derive_seed(self, position: int) -> int:
+        """Return the seed for the noise of the generated token at `position`."""
+        seeds = self.position_seeds
+        return self.seed if seeds is None else seeds.derive_seed(position)
 
 
 class Agreement(StrEnum):
@@ -38,6 +50,8 @@ class Policy(Protocol):
     """A seeded sampler. The constructor takes the options of the run's `PluginSpec`.
 
     The optional attribute `sampling_options` lists which of "top_p" and "stop" it implements.
+    The optional attribute `uses_position_seeds` states that a token's noise depends on no seed but
+    `request.derive_seed(position)`. Without it, every sample stays on one version.
     """
 
     # Requests per call at which generation and verification are efficient.
@@ -79,6 +93,14 @@ class Decoder(Protocol):
     def add_sequence(self, sequence_id: int, request: GenerationRequest) -> None:
         """The version that yields the sequence's first token must process all of its prompt."""
 
+    def limit_sequence(
+        self, sequence_id: int, token_count: int, position_seeds: PositionSeeds | None
+    ) -> None:
+        """Replace the request's `position_seeds`, and suspend the sequence at `token_count` tokens.
+
+        It keeps its attention cache until a later call raises the limit. Other sequences go on.
+        """
+
     def remove_sequence(self, sequence_id: int) -> None: ...
 
     def count_tokens(self, sequence_id: int) -> int:
@@ -103,6 +125,7 @@ class StepwisePolicy(Protocol):
     """A policy's optional interface for continuous batching and for samples that span versions.
 
     Its weights are updated in place, so only a `Decoder` may read their buffer after a call.
+    A worker uses it only if the policy also has `uses_position_seeds`.
     """
 
     def create_decoder(self) -> Decoder: ...
@@ -134,8 +157,11 @@ class RequestCheckingPolicy(Protocol):
 class GumbelPolicy(Protocol):
     """For a policy that picks the token with the largest log-probability plus seeded noise."""
 
-    def draw_token_noise(self, seed: int, token_ids: NDArray[np.int64]) -> NDArray[np.float64]:
-        """Return the noise, in nats, of `token_ids` [step, column]. The seeded screen needs it."""
+    def draw_token_noise(self, seed: Seeds, token_ids: NDArray[np.int64]) -> NDArray[np.float64]:
+        """Return the noise, in nats, of `token_ids` [step, column]. The seeded screen needs it.
+
+        Only a policy with `uses_position_seeds` can get an array, which has each step's seed.
+        """
 
 
 @runtime_checkable
@@ -152,6 +178,15 @@ class ContinuingPolicy(Protocol):
 
     def decode_continuation(self, prompt: str, generation: Generation) -> tuple[str, str]:
         """Return what `decode_tokens` and `decode_final_text` would if they knew `prompt`."""
+
+
+def uses_position_seeds(policy: object) -> bool:
+    return bool(getattr(policy, "uses_position_seeds", False))
+
+
+def can_switch_versions(policy: Policy) -> bool:
+    """With one seed for all positions, a worker would know a switch's outcome in advance."""
+    return uses_position_seeds(policy) and isinstance(policy, StepwisePolicy)
 
 
 def check_sampling(policy: Policy, sampling: SamplingParameters) -> None:

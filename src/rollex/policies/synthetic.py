@@ -20,6 +20,7 @@ from rollex.protocol.limits import MAX_TOKENS_PER_SAMPLE
 from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import FinishReason, Generation
 from rollex.protocol.run import SamplingParameters
+from rollex.protocol.seeds import PositionSeeds
 
 ANSWER_TOKEN_COUNT = 8
 TOKENS_PER_STEP = 256
@@ -42,10 +43,11 @@ class SyntheticPolicy:
     """Lengths are log-normal, clamped to [min_tokens, max_tokens]; `sigma` 0 makes them fixed.
 
     The request's `sampling.max_tokens` clamps them too. The prompt fixes `problem_length_share` of
-    the variance of the logarithm.
+    the variance of the logarithm. It takes part in reservations, but draws no noise per token.
     """
 
     batch_size = 64
+    uses_position_seeds = True
 
     def __init__(
         self,
@@ -135,6 +137,7 @@ class SyntheticSequence:
         self.request = request
         self.plan = plan
         self.token_count = 0
+        self.token_limit = MAX_TOKENS_PER_SAMPLE
         # The position from which each weights hash was used.
         self._starts: list[tuple[int, bytes]] = []
 
@@ -145,7 +148,8 @@ class SyntheticSequence:
     def append_tokens(self, weights_hash: bytes, token_count: int) -> None:
         if not self._starts or self._starts[-1][1] != weights_hash:
             self._starts.append((self.token_count, weights_hash))
-        self.token_count = min(self.token_count + token_count, self.plan.token_count)
+        total_count = min(self.token_count + token_count, self.token_limit)
+        self.token_count = min(total_count, self.plan.token_count)
 
     def build_generation(self) -> Generation:
         """Any tokens that have not been appended yet are those of the last version."""
@@ -164,13 +168,18 @@ class SyntheticDecoder:
 
     def load_weights(self, weights: Weights) -> None:
         self._weights = weights
-        for sequence_id, sequence in self._sequences.items():
+        for sequence in self._sequences.values():
             if not sequence.token_count:
-                self.add_sequence(sequence_id, sequence.request)
+                sequence.plan = self._policy.plan_sample(sequence.request, weights.version)
 
     def add_sequence(self, sequence_id: int, request: GenerationRequest) -> None:
         plan = self._policy.plan_sample(request, self._weights.version)
         self._sequences[sequence_id] = SyntheticSequence(request, plan)
+
+    def limit_sequence(
+        self, sequence_id: int, token_count: int, position_seeds: PositionSeeds | None
+    ) -> None:
+        self._sequences[sequence_id].token_limit = token_count
 
     def remove_sequence(self, sequence_id: int) -> None:
         del self._sequences[sequence_id]

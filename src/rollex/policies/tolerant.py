@@ -1,6 +1,6 @@
 """Seeded sampling and comparison for policies whose logits differ slightly between machines.
 
-A step picks the token that maximizes log-probability plus Gumbel noise, and the seed fixes the
+A step picks the token that maximizes log-probability plus Gumbel noise, and its seed fixes the
 noise. A verifier recomputes every step on the claimed tokens, so a near tie that rounding decided
 differently costs only its own small margin, however the rest of the completion diverges.
 """
@@ -14,7 +14,7 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from rollex.policies.interface import Agreement, Comparison, GenerationRequest
+from rollex.policies.interface import Agreement, Comparison, GenerationRequest, Seeds
 from rollex.protocol.payloads import FinishReason, Generation
 
 Logits = NDArray[np.float32]
@@ -61,11 +61,12 @@ def draw_noise(seed: int, position: int, vocabulary_size: int) -> NDArray[np.flo
     return _decode_noise(_create_hasher(seed, position).digest(4 * vocabulary_size))
 
 
-def draw_token_noise(seed: int, token_ids: NDArray[np.int64]) -> NDArray[np.float64]:
+def draw_token_noise(seed: Seeds, token_ids: NDArray[np.int64]) -> NDArray[np.float64]:
     """Return the elements of `draw_noise` for `token_ids` [position, column], and no others."""
     words = []
+    seeds = seed.tolist() if isinstance(seed, np.ndarray) else [seed] * len(token_ids)
     for position, row in enumerate(token_ids.tolist()):
-        hasher = _create_hasher(seed, position)
+        hasher = _create_hasher(seeds[position], position)
         words += [hasher.digest(4, seek=4 * token_id) for token_id in row]
     return _decode_noise(b"".join(words)).reshape(token_ids.shape)
 
@@ -206,4 +207,5 @@ def _score_tokens(
 ) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
     scaled = (logits.astype(np.float64) - logits.max()) / request.sampling.temperature
     log_probabilities = scaled - np.log(np.exp(scaled).sum())
-    return log_probabilities, log_probabilities + draw_noise(request.seed, position, len(logits))
+    noise = draw_noise(request.derive_seed(position), position, len(logits))
+    return log_probabilities, log_probabilities + noise

@@ -37,6 +37,8 @@ class SampleRecord(Struct, frozen=True, array_like=True, gc=False):
     sampling: SamplingParameters = SamplingParameters()
     # Whether it was re-executed because some rank withheld it from a seal.
     was_withheld: bool = False
+    # With `seed`, the arguments of `build_position_seeds`.
+    noise_key: bytes = b""
 
 
 class SampleCounts(Struct, frozen=True, array_like=True):

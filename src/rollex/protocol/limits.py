@@ -19,6 +19,7 @@ MAX_ABSOLUTE_SCORE = 1e6
 # The largest `run.max_lag`.
 MAX_LAG = 32
 MAX_LEASES_PER_SESSION = 1024
+MAX_SEGMENTS_PER_DEMAND = 2048
 MAX_SESSIONS_PER_WORKER = 4
 # Bounds the time that one log entry holds the state machine.
 MAX_SAMPLES_PER_COMMAND = 2048

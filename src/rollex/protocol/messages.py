@@ -1,16 +1,18 @@
 """Messages between a worker and a gateway: one MessagePack array per binary WebSocket frame."""
 
 from enum import StrEnum
-from typing import Annotated
+from typing import Annotated, TypeVar
 
 import msgspec
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from rollex.protocol.decoding import decode_message
 from rollex.protocol.errors import Reason
 from rollex.protocol.limits import (
     MAX_LEASES_PER_SESSION,
     MAX_RELEASE_DETAIL_LENGTH,
+    MAX_SEGMENTS_PER_DEMAND,
     Digest,
     DownloadToken,
     Name,
@@ -20,10 +22,14 @@ from rollex.protocol.limits import (
     Signature,
 )
 from rollex.protocol.samples import Lease
+from rollex.protocol.seeds import ALL_POSITIONS, disclose_keys
+from rollex.protocol.segments import Segments, count_tokens, is_ascending
 from rollex.protocol.signing import SignedDocument
 from rollex.protocol.swarm import SwarmNotice, SwarmRequest
 
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
+# The first release that speaks it.
+MIN_WORKER_RELEASE = "0.7.0"
 SESSION_PATH = f"/v{PROTOCOL_VERSION}/session"
 MAX_LISTED_GATEWAYS = 1024
 
@@ -31,8 +37,11 @@ SampleIds = Annotated[list[Natural], Meta(max_length=MAX_LEASES_PER_SESSION)]
 GatewayUrls = Annotated[list[str], Meta(max_length=MAX_LISTED_GATEWAYS)]
 
 
-class Message(Struct, tag=str.lower, array_like=True, forbid_unknown_fields=True, gc=False):
-    """The first element of the array is the class name in lower case."""
+class Message(Struct, tag=str.lower, array_like=True, gc=False):
+    """The first element of the array is the class name in lower case.
+
+    Unknown elements at the end are ignored, so that a release can append optional fields.
+    """
 
 
 # Worker to gateway.
@@ -59,17 +68,41 @@ class Hello(Message):
     connection_index: Natural = 0
 
 
+class Reservation(Struct, frozen=True, array_like=True, gc=False):
+    """Binds a lease's first tokens to versions. `segments` start with those reserved before."""
+
+    sample_id: Natural
+    segments: Segments
+
+    def __post_init__(self) -> None:
+        if not (0 < count_tokens(self.segments) <= ALL_POSITIONS and is_ascending(self.segments)):
+            raise ValueError(
+                "expected segments with ascending versions and positive token counts that sum to "
+                f"at most {ALL_POSITIONS}"
+            )
+
+
 class Demand(Message):
     """The heartbeat, and a standing request for `count` leases after `last_sample_id`.
 
     It replaces the previous demand. `version` is the newest that the worker holds, if any.
     Leases above `last_sample_id` that were granted before count toward `count` and are sent
-    again, so a lost `Grant` loses nothing.
+    again, so a lost `Grant` loses nothing. Each new lease reserves `token_count` tokens on
+    `version`. `reservations` are all those that no `Grant` has confirmed yet.
     """
 
     version: Natural | None
     count: Annotated[int, Meta(ge=0, le=MAX_LEASES_PER_SESSION)]
     last_sample_id: Natural
+    token_count: Annotated[int, Meta(ge=1, le=ALL_POSITIONS)] = ALL_POSITIONS
+    reservations: Annotated[list[Reservation], Meta(max_length=MAX_LEASES_PER_SESSION)] = []
+
+    def __post_init__(self) -> None:
+        if self.reservations and (count := self.count_segments()) > MAX_SEGMENTS_PER_DEMAND:
+            raise ValueError(f"reservations have {count} segments; limit {MAX_SEGMENTS_PER_DEMAND}")
+
+    def count_segments(self) -> int:
+        return sum([len(reservation.segments) for reservation in self.reservations])
 
 
 class Commit(Message):
@@ -172,15 +205,27 @@ class WaitReason(StrEnum):
     THROTTLED = "throttled"
 
 
+class ReservedTokens(Struct, frozen=True, array_like=True, gc=False):
+    """The lease's first `token_count` tokens are reserved. The fields form `PositionSeeds`."""
+
+    sample_id: int
+    seed: int
+    token_count: int
+    keys: bytes
+
+
 class Grant(Message):
     """The reply to every `Demand`, and sent again when more of the demand can be met.
 
-    `cancelled_sample_ids` are leases whose task another worker has finished.
+    `cancelled_sample_ids` are leases whose task another worker has finished, or whose reservation
+    is refused. `version` is that of the demand that it answers.
     """
 
     leases: list[Lease]
     cancelled_sample_ids: list[int]
     wait_reason: WaitReason | None
+    version: int | None = None
+    reserved: list[ReservedTokens] = []
 
 
 class Committed(Message):
@@ -217,10 +262,23 @@ GatewayMessage = (
     | SwarmNotice
 )
 
+_Keyed = TypeVar("_Keyed", Lease, ReservedTokens)
 _worker_decoder: "msgspec.msgpack.Decoder[WorkerMessage]" = msgspec.msgpack.Decoder(WorkerMessage)
 _gateway_decoder: "msgspec.msgpack.Decoder[GatewayMessage]" = msgspec.msgpack.Decoder(
     GatewayMessage
 )
+
+
+def restrict_grant(grant: Grant) -> None:
+    """Replace the noise keys in the ledger's `grant` by the keys that its worker may know."""
+    grant.leases = list(map(_restrict_keys, grant.leases))
+    grant.reserved = list(map(_restrict_keys, grant.reserved))
+
+
+def _restrict_keys(item: _Keyed) -> _Keyed:
+    if item.token_count == ALL_POSITIONS:
+        return item
+    return replace(item, keys=disclose_keys(item.seed, item.keys, item.token_count))
 
 
 def decode_worker_message(data: bytes) -> WorkerMessage:

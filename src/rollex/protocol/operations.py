@@ -28,7 +28,10 @@ class AttachSession(_Operation):
 
 
 class RequestLeases(_Operation):
-    """Renews the session and meets its demand as far as possible. Gives `Grant`."""
+    """Renews the session and meets its demand as far as possible.
+
+    Gives a `Grant` in which all `keys` are the tasks' noise keys. See `restrict_grant`.
+    """
 
     worker_id: int
     session_id: int
@@ -61,6 +64,8 @@ class RevealSample(_Operation):
     segments: Segments = ()
     # The score in the payload. A verifier's word on it would let one host decide any reward.
     claimed_score: float | None = None
+    # Only the retry of an acknowledged sample may have one.
+    has_old_format: bool = False
 
 
 class ReleaseLeases(_Operation):

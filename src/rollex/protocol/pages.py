@@ -51,7 +51,7 @@ def reduce_record(sample: Sample) -> Sample:
     if sample.state is SampleState.EXCLUDED:
         return sample
     return structs.replace(
-        sample, seed=REDUCED_SEED, leased_at_ms=0, payload_digest=b"", payload_size=0
+        sample, seed=REDUCED_SEED, leased_at_ms=0, payload_digest=b"", payload_size=0, noise_key=b""
     )
 
 

@@ -13,8 +13,10 @@ from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import MAX_ABSOLUTE_SCORE
 from rollex.protocol.segments import Segments, check_segments
 
-# The second format adds segments. A sample on one version keeps the first, and so its digest.
-_PLAIN_FORMAT, _SEGMENTED_FORMAT = 1, 2
+PAYLOAD_FORMAT = 3
+# Stored samples of earlier releases have it if they have no segments, and otherwise format 2.
+_PLAIN_FORMAT = 1
+_NO_SEGMENTS = msgspec.msgpack.encode(())
 
 _TOKEN_TYPE, _LOG_PROBABILITY_TYPE = np.dtype("<u4"), np.dtype("<f4")
 # By the first byte of a MessagePack binary value.
@@ -45,6 +47,8 @@ class Payload(msgspec.Struct, frozen=True, eq=False):
     score: float | None
     # False if an honest machine may compute another score. Such a claim never bans its worker.
     is_score_reproducible: bool = True
+    # The format from which it was decoded.
+    format: int = PAYLOAD_FORMAT
 
 
 class _EncodedPayload(msgspec.Struct, array_like=True, forbid_unknown_fields=True, gc=False):
@@ -65,14 +69,14 @@ def encode_payload(payload: Payload) -> bytes:
     generation = payload.generation
     score = None if payload.score is None else float(payload.score)
     fields = (
+        PAYLOAD_FORMAT,
         score if score is None or payload.is_score_reproducible else (score,),
         generation.finish_reason,
         np.ascontiguousarray(generation.token_ids, _TOKEN_TYPE).data,
         np.ascontiguousarray(generation.log_probabilities, _LOG_PROBABILITY_TYPE).data,
+        generation.segments if len(generation.segments) > 1 else (),
     )
-    if len(generation.segments) > 1:
-        return msgspec.msgpack.encode((_SEGMENTED_FORMAT, *fields, generation.segments))
-    return msgspec.msgpack.encode((_PLAIN_FORMAT, *fields))
+    return msgspec.msgpack.encode(fields)
 
 
 def decode_payload(data: bytes) -> Payload:
@@ -90,12 +94,13 @@ def decode_payload(data: bytes) -> Payload:
 def decode_accepted_payload(data: bytes) -> Payload:
     """Parse bytes that match an acknowledged digest, and whose numbers were therefore validated."""
     encoded = decode_message(_decoder, data)
-    if encoded.format not in (_PLAIN_FORMAT, _SEGMENTED_FORMAT):
+    if not _PLAIN_FORMAT <= encoded.format <= PAYLOAD_FORMAT:
         raise RefusedError(
-            Reason.UNSUPPORTED_FORMAT, f"payload format is {encoded.format}; expected 1 or 2"
+            Reason.UNSUPPORTED_FORMAT,
+            f"payload format is {encoded.format}; expected {PAYLOAD_FORMAT}",
         )
-    if (encoded.format == _SEGMENTED_FORMAT) != bool(encoded.segments):
-        raise RefusedError(Reason.MALFORMED, "segments belong to every format 2 payload only")
+    if (encoded.format == _PLAIN_FORMAT) == bool(encoded.segments):
+        raise RefusedError(Reason.MALFORMED, "expected segments in every payload format but 1")
     # Only the segments follow the arrays.
     end = len(data) - len(encoded.segments)
     boundary = end - len(encoded.log_probabilities)
@@ -108,13 +113,13 @@ def decode_accepted_payload(data: bytes) -> Payload:
             f"{len(log_probabilities)}; expected the same positive number",
         )
     segments: Segments = ()
-    if encoded.segments:
+    if encoded.segments and (encoded.format, data[end:]) != (PAYLOAD_FORMAT, _NO_SEGMENTS):
         segments = decode_message(_segments_decoder, data[end:])
         check_segments(segments, len(token_ids))
     generation = Generation(token_ids, log_probabilities, encoded.finish_reason, segments)
     if isinstance(encoded.score, tuple):
-        return Payload(generation, encoded.score[0], is_score_reproducible=False)
-    return Payload(generation, encoded.score)
+        return Payload(generation, encoded.score[0], False, encoded.format)
+    return Payload(generation, encoded.score, True, encoded.format)
 
 
 def _view_array(data: bytes, start: int, stop: int, item_type: np.dtype[Any]) -> NDArray[Any]:

@@ -243,7 +243,8 @@ class Totals(Struct):
     score_status_counts: dict[str, int] = {}
     closed_task_count: int = 0
     max_observed_lag: int = 0
-    # In versions: the largest lag of a context token, and from a lease to its first token.
+    # In versions: the largest lag of a context token, and from a lease to its first token. Only
+    # 0.6.0 and earlier allowed the latter.
     max_observed_context_lag: int = 0
     max_start_delay: int = 0
     # Samples by the next power of two above their length. A lease that aged out counts as lost,

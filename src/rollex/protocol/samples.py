@@ -6,6 +6,7 @@ from msgspec import Struct
 
 from rollex.protocol.limits import SAMPLES_PER_ARCHIVE_PAGE
 from rollex.protocol.run import SamplingParameters
+from rollex.protocol.seeds import ALL_POSITIONS
 from rollex.protocol.segments import Segments
 
 
@@ -32,7 +33,7 @@ class SampleState(IntEnum):
 
 
 class Lease(Struct, frozen=True, array_like=True, gc=False):
-    """The problem and seed of one sample, and the oldest version that may generate it."""
+    """The problem and seed of one sample, and the version of its first `token_count` tokens."""
 
     sample_id: int
     task_id: int
@@ -43,6 +44,9 @@ class Lease(Struct, frozen=True, array_like=True, gc=False):
     sampling: SamplingParameters | None = None
     # The description's environment would give another score, so the worker claims none.
     has_changed_rewards: bool = False
+    # As in `ReservedTokens`.
+    token_count: int = ALL_POSITIONS
+    keys: bytes = b""
 
 
 class Sample(Struct, array_like=True, gc=False):
@@ -52,7 +56,7 @@ class Sample(Struct, array_like=True, gc=False):
     task_id: int
     problem_index: int
     seed: int
-    # The lease's version, and from the commit on that of the first token.
+    # That of the first token.
     version: int
     worker_id: int
     leased_at_ms: int
@@ -84,6 +88,10 @@ class Sample(Struct, array_like=True, gc=False):
     encoded_environment: bytes = b""
     # Whether a learner has withheld it from a seal.
     was_withheld: bool = False
+    # The secret from which each position's seed derives. Empty if 0.6.0 or earlier leased it.
+    noise_key: bytes = b""
+    # The versions to which its tokens are bound. Empty once it is acknowledged or has ended.
+    reservations: Segments = ()
 
     @property
     def newest_version(self) -> int:

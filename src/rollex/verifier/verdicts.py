@@ -11,6 +11,7 @@ from rollex.protocol.limits import MAX_ABSOLUTE_SCORE, SCORE_TOLERANCE
 from rollex.protocol.payloads import decode_accepted_payload
 from rollex.protocol.run import Problem
 from rollex.protocol.samples import Sample
+from rollex.protocol.seeds import build_position_seeds
 from rollex.protocol.segments import Segment
 
 RunChecks = Callable[[list[Sample], list[bytes]], Awaitable[list[Verdict]]]
@@ -140,6 +141,7 @@ def _create_jobs(problems: Sequence[Problem], samples: list[Sample]) -> list[Job
             s.seed,
             s.sampling,
             s.encoded_environment,
+            build_position_seeds(s.seed, s.noise_key),
         )
         for s in samples
     ]

@@ -5,9 +5,10 @@ import math
 import statistics
 import time
 from collections import deque
+from collections.abc import Callable
 
 from rollex.protocol.limits import HEARTBEAT_INTERVAL_S
-from rollex.protocol.messages import Demand, Grant
+from rollex.protocol.messages import Demand, Grant, Reservation
 from rollex.protocol.samples import Lease
 from rollex.worker.channel import Channel
 
@@ -18,7 +19,13 @@ LATENCY_WINDOW_SIZE = 7
 class Demander:
     """Sends `Demand` only when the gateway's copy is too small or out of date."""
 
-    def __init__(self) -> None:
+    def __init__(
+        self,
+        list_reservations: Callable[[], list[Reservation]],
+        count_first_tokens: Callable[[], int],
+    ) -> None:
+        self._list_reservations = list_reservations
+        self._count_first_tokens = count_first_tokens
         self._channel: Channel | None = None
         self._version: int | None = None
         self._count = 0
@@ -27,6 +34,8 @@ class Demander:
         # Leases that the last demand can still yield.
         self._standing_count = 0
         self._sent_at = 0.0
+        # Whether a lease may still arrive that was demanded before `version` last changed.
+        self.may_get_old_lease = False
         self._heartbeat_timer: asyncio.TimerHandle | None = None
         self._latencies_s: deque[float] = deque(maxlen=LATENCY_WINDOW_SIZE)
         self.unanswered_since = math.inf
@@ -41,16 +50,27 @@ class Demander:
     def detach_channel(self) -> None:
         self._channel = None
         self.unanswered_since = math.inf
+        self.may_get_old_lease = False
         if self._heartbeat_timer is not None:
             self._heartbeat_timer.cancel()
 
-    def set_demand(self, version: int | None, count: int, *, is_withdrawal: bool) -> None:
+    def set_demand(
+        self,
+        version: int | None,
+        count: int,
+        *,
+        is_withdrawal: bool,
+        has_new_reservations: bool = False,
+    ) -> None:
         """Ask for `count` more leases. Only a withdrawal is worth a message to ask for fewer."""
         is_outdated = (
-            version != self._version
+            has_new_reservations
+            or version != self._version
             or count > self._standing_count
             or (is_withdrawal and self._standing_count > 0)
         )
+        if version != self._version and self._version is not None and self._channel is not None:
+            self.may_get_old_lease |= self._standing_count > 0 or self.unanswered_since != math.inf
         self._version, self._count = version, count
         if is_outdated:
             self._send_demand()
@@ -61,13 +81,16 @@ class Demander:
             self._latencies_s.append(time.monotonic() - self.unanswered_since)
             self.latency_s = statistics.median_low(self._latencies_s)
             self.unanswered_since = math.inf
+        if grant.version == self._version:
+            self.may_get_old_lease = False
         leases = [lease for lease in grant.leases if lease.sample_id > self.last_sample_id]
         if leases:
             self.last_sample_id = max(lease.sample_id for lease in leases)
             self._standing_count = max(0, self._standing_count - len(leases))
             self._count = max(0, self._count - len(leases))
-        if self._standing_count and grant.wait_reason is None:
-            # A short grant gives its reason, so this one answers an earlier demand.
+        # A short grant gives its reason, so in each case this one answers an earlier demand.
+        is_short = self._standing_count and grant.wait_reason is None
+        if is_short or self.may_get_old_lease or self._list_reservations():
             self.unanswered_since = self._sent_at
         return leases
 
@@ -81,7 +104,8 @@ class Demander:
         self._sent_at = time.monotonic()
         self.unanswered_since = min(self.unanswered_since, self._sent_at)
         self._standing_count = self._count
-        self._channel.send(Demand(self._version, self._count, self.last_sample_id))
+        reserved = self._count_first_tokens(), self._list_reservations()
+        self._channel.send(Demand(self._version, self._count, self.last_sample_id, *reserved))
 
     def _send_heartbeat(self) -> None:
         # The margin absorbs timers that fire early by their resolution.

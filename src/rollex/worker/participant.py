@@ -7,7 +7,6 @@ import logging
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
-from msgspec.structs import replace
 from nacl.signing import SigningKey
 
 from rollex.execution.interface import GenerationRunner, Output
@@ -88,7 +87,7 @@ class Participant:
         self._follower = follower = machine.create_follower(self._install_weights)
         if runner.is_stepwise:
             follower.store.updates_in_place = True
-            follower.store.stop_readers = runner.unload_weights
+            follower.store.stop_readers = self._stop_readers
         self._submitter = Submitter(
             machine.disk,
             observer,
@@ -115,6 +114,10 @@ class Participant:
         self._was_attached = asyncio.Event()
         self._has_pause_changed = asyncio.Event()
         self._is_outbox_empty = asyncio.Event()
+        self._has_new_weights = asyncio.Event()
+        # Overlapping switches would leave the sequences on different versions.
+        self._switch_lock = asyncio.Lock()
+        self._switched_version = -1
         if submissions:
             observer.on_outbox_restored(submissions)
             self._scheduler.demander.last_sample_id = max(
@@ -122,7 +125,12 @@ class Participant:
             )
         for submission in submissions:
             self._submitter.add_submission(submission)
-        coroutines = (follower.run(), self._apply_manifests(), self._download_problems())
+        coroutines = (
+            follower.run(),
+            self._apply_manifests(),
+            self._download_problems(),
+            self._follow_installations(),
+        )
         self._tasks = [task_group.create_task(coroutine) for coroutine in coroutines]
 
     @property
@@ -210,8 +218,8 @@ class Participant:
         submission = build_submission(
             self._machine.key,
             self.description.run_id,
-            replace(lease, version=output.version),
-            self._weights_hashes[output.version],
+            lease,
+            self._weights_hashes[lease.version],
             output.payload,
             duration_s,
         )
@@ -258,7 +266,7 @@ class Participant:
 
     def _install_weights(self, weights: Weights) -> None:
         if weights.version >= self._min_installed_version:
-            self._min_installed_version = self._constraints.version = weights.version
+            self._min_installed_version = self._constraints.loaded_version = weights.version
             self._weights_hashes = {
                 version: weights_hash
                 for version, weights_hash in self._weights_hashes.items()
@@ -266,7 +274,38 @@ class Participant:
             } | {weights.version: weights.weights_hash}
             self._runner.load_weights(weights)
             self._observer.on_weights_installed(weights)
+            self._scheduler.record_download(weights.version)
+            if not self._runner.is_stepwise:
+                self._scheduler.set_version(weights.version)
+            self._has_new_weights.set()
             self._scheduler.request_update()
+
+    async def _follow_installations(self) -> None:
+        while await self._has_new_weights.wait():
+            self._has_new_weights.clear()
+            async with self._switch_lock:
+                await self._switch_version(self._min_installed_version)
+
+    async def _stop_readers(self, next_version: int | None) -> None:
+        """Return once the loaded weights may be overwritten. With None, they are damaged."""
+        constraints = self._constraints
+        if next_version is not None and next_version >= self._min_installed_version:
+            self._scheduler.record_download(next_version)
+            async with self._switch_lock:
+                await self._switch_version(next_version)
+        elif next_version is None and constraints.loaded_version is not None:
+            async with self._switch_lock:
+                constraints.version = None
+                self._scheduler.return_leases(includes_running=True)
+                await self._runner.unload_weights(constraints.loaded_version + 1)
+
+    async def _switch_version(self, version: int) -> None:
+        """Finish the tokens that are reserved on lower versions, and unload those."""
+        if version > self._switched_version:
+            self._switched_version = version
+            self._scheduler.set_version(version)
+            await self._scheduler.wait_for_old_leases(version)
+            await self._runner.unload_weights(version)
 
     async def _download_problems(self) -> None:
         """Load the description's problems, and then each set that a manifest adds."""

@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 
-from rollex.execution.interface import Failure, GenerationRunner, Job, Output
+from rollex.execution.interface import Failure, GenerationRunner, Output
 from rollex.protocol.limits import (
     MAX_LEASES_PER_SESSION,
     MAX_PAYLOAD_BYTES,
@@ -24,7 +24,8 @@ from rollex.worker.demand import Demander
 from rollex.worker.events import IdleReason, LeaseEnd, Observer
 from rollex.worker.options import WorkerOptions
 from rollex.worker.prefetch import Prefetcher
-from rollex.worker.slots import Assignment, Slots
+from rollex.worker.reservations import Reserver
+from rollex.worker.slots import Assignment, Slots, build_job
 from rollex.worker.submitter import Submitter
 
 # A broken machine must not use up the attempts of healthy tasks, so after this many failed
@@ -42,7 +43,9 @@ class Constraints:
     """What the rest of the worker tells the scheduler. Call `request_update` after a change."""
 
     problems: Sequence[Problem] | None = None
+    # That of new leases and reservations. It may still be about to replace `loaded_version`.
     version: int | None = None
+    loaded_version: int | None = None
     min_version: int = 0
     # A lease of a lower version cannot yield a usable sample.
     min_lease_version: int = 0
@@ -74,7 +77,11 @@ class Scheduler:
         self._observer = observer
         self._slots = Slots(runner, self, task_group)
         self._prefetcher = Prefetcher(runner.slot_count, options.max_prefetch_batches)
+        self._reserver = Reserver(runner)
+        self._progress = runner.progress
+        self._progress.on_change = self._handle_progress
         self._loop = asyncio.get_running_loop()
+        self._has_updated = asyncio.Event()
         self._channel: Channel | None = None
         self._pending_update: asyncio.Handle | None = None
         self._timer: asyncio.TimerHandle | None = None
@@ -89,10 +96,10 @@ class Scheduler:
         self._max_problem_index = 0
         # Of the newest lease. A task change can raise it.
         self._max_tokens = constraints.default_max_tokens
-        self.demander = Demander()
+        self.demander = Demander(self._reserver.list_requests, self._count_first_tokens)
         # Set once the worker is stopping and no lease is left.
         self.drained = asyncio.Event()
-        # Clear while no lease is missing and no sample is unacknowledged.
+        # Clear while no lease or seed is missing and no sample is unacknowledged.
         self.needs_gateway = asyncio.Event()
 
     @property
@@ -111,19 +118,23 @@ class Scheduler:
     def detach_channel(self) -> None:
         self._channel = None
         self.demander.detach_channel()
+        self.request_update()
 
     def handle_grant(self, grant: Grant) -> None:
         self._wait_reason = grant.wait_reason
+        for reserved in grant.reserved:
+            self._reserver.accept_seeds(reserved)
+        if grant.cancelled_sample_ids:
+            self._end_leases(grant.cancelled_sample_ids, LeaseEnd.CANCELLED)
         for lease in self.demander.accept_grant(grant):
             self._observer.on_lease_granted(lease)
             self._queue_lease(lease)
-        if grant.cancelled_sample_ids:
-            self._end_leases(grant.cancelled_sample_ids, LeaseEnd.CANCELLED)
         self.request_update()
 
     def handle_manifest(self, manifest: Manifest) -> None:
         """Stop the leases that `manifest` makes stale."""
         self._prefetcher.step_duration_s = manifest.step_duration_s
+        self._reserver.forecast.record_manifest(manifest, time.monotonic())
         self._max_problem_index = 0
         constraints = self._constraints
         constraints.min_version = max(manifest.min_version, constraints.min_version)
@@ -132,6 +143,27 @@ class Scheduler:
         leases = [assignment.lease for assignment in self._slots.list_assignments()]
         stale_ids = [lease.sample_id for lease in leases if lease.version < min_version]
         self._end_leases(stale_ids, LeaseEnd.STALE)
+
+    def set_version(self, version: int) -> None:
+        """Demand leases and reserve tokens on `version` from now on."""
+        self._constraints.version = version
+        self.request_update()
+
+    def record_download(self, version: int) -> None:
+        self._reserver.forecast.record_download(version, time.monotonic())
+
+    async def wait_for_old_leases(self, version: int) -> None:
+        """Return once every lease below `version`, which must have been set, has started."""
+        self.request_update()
+        while not self._is_closed:
+            self._has_updated.clear()
+            await self._has_updated.wait()
+            lease_version = self._reserver.lease_version
+            is_demanding = lease_version is not None and lease_version < version
+            if not (
+                is_demanding or self.demander.may_get_old_lease or self._list_queued_below(version)
+            ):
+                return
 
     def return_leases(self, *, includes_running: bool) -> None:
         sample_ids = self.list_sample_ids() if includes_running else list(self._slots.queued)
@@ -145,6 +177,9 @@ class Scheduler:
 
     def close(self) -> None:
         self._is_closed = True
+        # A reference cycle would keep the runner's weights in memory.
+        self._progress.on_change = lambda: None
+        self._has_updated.set()
         self._end_leases(self.list_sample_ids(), LeaseEnd.RETURNED)
         for handle in (self._pending_update, self._timer):
             if handle is not None:
@@ -156,6 +191,9 @@ class Scheduler:
     def handle_batch_end(
         self, results: Sequence[tuple[Assignment, Output | Failure]], duration_s: float
     ) -> None:
+        for assignment, _ in results:
+            self._reserver.remove_lease(assignment.lease.sample_id)
+        results = self._return_leases_without_weights(results)
         failed_ids: dict[str, list[int]] = {}
         for assignment, output in results:
             lease = assignment.lease
@@ -180,6 +218,20 @@ class Scheduler:
                 self._failing_until = time.monotonic() + self._failure_backoff.draw_delay()
         self.request_update()
 
+    def _return_leases_without_weights(
+        self, results: Sequence[tuple[Assignment, Output | Failure]]
+    ) -> list[tuple[Assignment, Output | Failure]]:
+        """Return the other results."""
+        others, returned_ids = [], []
+        for assignment, output in results:
+            if isinstance(output, Failure) and output.lacks_weights:
+                self._observer.on_lease_ended(assignment.lease, LeaseEnd.RETURNED, output.detail)
+                returned_ids.append(assignment.lease.sample_id)
+            else:
+                others.append((assignment, output))
+        self._send_release(returned_ids, is_failure=False)
+        return others
+
     def _queue_lease(self, lease: Lease) -> None:
         constraints = self._constraints
         problems = constraints.problems or ()
@@ -203,11 +255,15 @@ class Scheduler:
         problem = problems[lease.problem_index]
         if lease.has_changed_rewards:
             problem = Problem(problem.prompt)
-        job = Job(lease.sample_id, lease.task_id, problem, lease.seed, lease.sampling)
-        self._slots.queued[lease.sample_id] = Assignment(lease, job, self._max_payload_bytes)
+        assignment = Assignment(
+            lease, build_job(lease, problem), self._max_tokens, self._max_payload_bytes
+        )
+        self._slots.queued[lease.sample_id] = assignment
+        self._reserver.add_lease(assignment)
 
     def _end_leases(self, sample_ids: Iterable[int], cause: LeaseEnd) -> None:
         for assignment in self._slots.stop_leases(sample_ids):
+            self._reserver.remove_lease(assignment.lease.sample_id)
             self._observer.on_lease_ended(assignment.lease, cause, "")
         self.request_update()
 
@@ -226,15 +282,22 @@ class Scheduler:
         # A grant may answer a demand that assumed a lower `max_tokens`.
         free_bytes = self._options.max_outbox_bytes - self._submitter.outbox_bytes
         self._slots.start_batches(free_bytes, is_outbox_empty=not self._submitter.entries)
+        has_new_reservations = self._extend_reservations(now)
         idle_reason = self._find_idle_reason(now)
         count = 0 if idle_reason else self._count_missing_leases(now)
         is_withdrawal = idle_reason in _WITHDRAWAL_REASONS
-        self.demander.set_demand(self._constraints.version, count, is_withdrawal=is_withdrawal)
-        if idle_reason or count or self._submitter.entries:
+        self.demander.set_demand(
+            self._reserver.lease_version,
+            count,
+            is_withdrawal=is_withdrawal,
+            has_new_reservations=has_new_reservations,
+        )
+        self._has_updated.set()
+        if idle_reason or count or self._submitter.entries or self._reserver.is_awaiting_seeds:
             self.needs_gateway.set()
         else:
             self.needs_gateway.clear()
-        reason = idle_reason or (self._wait_reason if self._slots.free_slot_count else None)
+        reason = idle_reason or (self._wait_reason if self._slots.free_slot_count > 0 else None)
         if reason is not self._reported_reason:
             self._reported_reason = reason
             self._observer.on_waiting(reason)
@@ -242,6 +305,47 @@ class Scheduler:
             self._schedule_update(self._failing_until, now)
         elif idle_reason is IdleReason.STOPPING and not self._slots.lease_count:
             self.drained.set()
+
+    def _extend_reservations(self, now: float) -> bool:
+        """Return whether there are new reservations to send."""
+        constraints, slots, reserver = self._constraints, self._slots, self._reserver
+        version, latency_s = constraints.version, self.demander.latency_s
+        due_at = reserver.follow_version(slots.iterate_running(), version, latency_s, now)
+        self._schedule_update(due_at, now)
+        if version is None or not self._is_stepwise:
+            return False
+        if reserver.lease_version == version:
+            self._start_old_leases(version)
+        # A stale version is skipped on the way to a fresh one.
+        will_be_loaded = version == constraints.loaded_version or version >= constraints.min_version
+        if not (will_be_loaded and reserver.has_partial_leases):
+            return False
+        is_extended, due_at = reserver.extend_leases(
+            slots.iterate_running(), version, latency_s, now
+        )
+        self._schedule_update(due_at, now)
+        return is_extended
+
+    def _start_old_leases(self, version: int) -> None:
+        """Running leases that need `version` would keep their slots while they wait for these."""
+        if old_leases := self._list_queued_below(version):
+            versions = [each.job.reservations[-1].version for each in self._slots.iterate_running()]
+            if self._reserver.has_partial_leases or max(versions, default=-1) >= version:
+                for assignment in old_leases:
+                    self._slots.start_without_slot(assignment)
+
+    def _list_queued_below(self, version: int) -> list[Assignment]:
+        return [each for each in self._slots.queued.values() if each.lease.version < version]
+
+    def _count_first_tokens(self) -> int:
+        starts_now = self._slots.free_slot_count > 0 and self._wait_reason is None
+        return self._reserver.count_first_tokens(
+            self.demander.latency_s, time.monotonic(), starts_now=starts_now
+        )
+
+    def _handle_progress(self) -> None:
+        if self._reserver.has_partial_leases:
+            self.request_update()
 
     def _find_idle_reason(self, now: float) -> IdleReason | None:
         constraints = self._constraints

@@ -9,13 +9,29 @@ from itertools import islice
 from typing import Protocol
 
 from rollex.execution.interface import Failure, GenerationRunner, Job, Output
+from rollex.protocol.run import Problem
 from rollex.protocol.samples import Lease
+from rollex.protocol.seeds import PositionSeeds
+from rollex.protocol.segments import Segment
+
+
+def build_job(lease: Lease, problem: Problem) -> Job:
+    return Job(
+        lease.sample_id,
+        lease.task_id,
+        problem,
+        lease.seed,
+        lease.sampling,
+        position_seeds=PositionSeeds(lease.seed, lease.token_count, lease.keys),
+        reservations=(Segment(lease.version, lease.token_count),),
+    )
 
 
 @dataclass(slots=True)
 class Assignment:
     lease: Lease
     job: Job
+    max_tokens: int
     max_payload_bytes: int
 
 
@@ -63,8 +79,10 @@ class Slots:
         return len(self.queued) + len(self._running)
 
     def list_assignments(self) -> list[Assignment]:
-        running = (assignment for batch in self._tasks for assignment in batch.assignments.values())
-        return [*running, *self.queued.values()]
+        return [*self.iterate_running(), *self.queued.values()]
+
+    def iterate_running(self) -> Iterator[Assignment]:
+        return (assignment for batch in self._tasks for assignment in batch.assignments.values())
 
     def iterate_start_times(self) -> Iterator[float]:
         return (batch.started_at for batch in self._tasks)
@@ -74,7 +92,7 @@ class Slots:
 
         The running leases' payloads must fit in `free_bytes`, but an empty outbox takes any one.
         """
-        while self.queued and (free_slot_count := self.free_slot_count):
+        while self.queued and (free_slot_count := self.free_slot_count) > 0:
             size = min(self._runner.batch_size, math.ceil(len(self.queued) / free_slot_count))
             assignments = {}
             for sample_id, assignment in islice(self.queued.items(), size):
@@ -84,11 +102,12 @@ class Slots:
                 assignments[sample_id], self._reserved_bytes = assignment, reserved_bytes
             if not assignments:
                 return
-            batch = _Batch(assignments, time.monotonic())
-            for sample_id in assignments:
-                del self.queued[sample_id]
-                self._running[sample_id] = batch
-            self._tasks[batch] = self._task_group.create_task(self._run_batch(batch))
+            self._start_batch(assignments)
+
+    def start_without_slot(self, assignment: Assignment) -> None:
+        """Run a queued lease in addition to those that fill the slots."""
+        self._reserved_bytes += assignment.max_payload_bytes
+        self._start_batch({assignment.lease.sample_id: assignment})
 
     def stop_leases(self, sample_ids: Iterable[int]) -> list[Assignment]:
         """Remove those of the leases that are held. A batch is cancelled with its last lease."""
@@ -102,6 +121,13 @@ class Slots:
                 if not batch.assignments:
                     self._tasks.pop(batch).cancel()
         return stopped
+
+    def _start_batch(self, assignments: dict[int, Assignment]) -> None:
+        batch = _Batch(assignments, time.monotonic())
+        for sample_id in assignments:
+            del self.queued[sample_id]
+            self._running[sample_id] = batch
+        self._tasks[batch] = self._task_group.create_task(self._run_batch(batch))
 
     async def _run_batch(self, batch: _Batch) -> None:
         started = list(batch.assignments.values())

@@ -7,13 +7,13 @@ import pytest
 
 from rollex.execution import calls
 from rollex.execution.generation import ProcessGenerationRunner
-from rollex.execution.interface import Job, Output
+from rollex.execution.interface import Output
 from rollex.execution.pool import PoolOptions, ProcessRunner
 from rollex.execution.process import ChildProcess
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.manifests import Weights
 from rollex.protocol.run import PluginSpec, Problem, SamplingParameters
-from tests.support.plugins import FaultyPolicy, install_plugins
+from tests.support.plugins import FaultyPolicy, create_job, install_plugins
 from tests.support.volunteers import cancel_task
 from tests.support.waiting import wait_until
 
@@ -48,7 +48,7 @@ def change_model(policy):
 
 
 def create_jobs(prompt):
-    return [Job(0, 0, Problem(prompt, "reference"), 0)]
+    return [create_job(0, Problem(prompt, "reference"))]
 
 
 async def test_engine_generates_after_a_crash_only_with_the_tested_policy(policy):

@@ -12,7 +12,7 @@ from rollex.environments import load_environment
 from rollex.environments.interface import Score
 from rollex.execution.generation import ProcessGenerationRunner
 from rollex.execution.inline import InlineRunner
-from rollex.execution.interface import Failure, Job
+from rollex.execution.interface import Failure
 from rollex.execution.pool import PoolOptions, ProcessRunner
 from rollex.plugins import PluginError
 from rollex.policies import load_policy
@@ -22,7 +22,7 @@ from rollex.protocol.payloads import decode_payload
 from rollex.protocol.run import PluginSpec, Problem, SamplingParameters
 from rollex.protocol.segments import Segment
 from rollex.weights.cache.memory import copy_to_shared_buffer
-from tests.support.plugins import install_plugins
+from tests.support.plugins import create_job, install_plugins
 from tests.support.volunteers import cancel_task
 from tests.support.waiting import wait_until
 
@@ -31,8 +31,9 @@ SAMPLING = SamplingParameters(max_tokens=1000)
 WEIGHTS = Weights(0, bytes(32), b"weights")
 
 
-def create_jobs(*prompts, reference="reference"):
-    return [Job(n, n, Problem(prompt, reference), n) for n, prompt in enumerate(prompts)]
+def create_jobs(*prompts, reference="reference", token_counts=None):
+    problems = [Problem(prompt, reference) for prompt in prompts]
+    return [create_job(n, problem, token_counts) for n, problem in enumerate(problems)]
 
 
 async def generate(runner, jobs, weights=WEIGHTS):
@@ -151,7 +152,7 @@ async def test_weights_stay_loaded_until_a_cancelled_call_has_ended(start_runner
     for _ in range(2):
         await asyncio.sleep(0)
     await cancel_task(call)
-    await runner.unload_weights()
+    await runner.unload_weights(1)
     assert not child.is_running()
 
 
@@ -169,7 +170,7 @@ async def test_child_has_the_requested_weights_and_one_blas_thread(start_runner)
     runner = await start_runner()
     for version, buffer in enumerate([b"first", copy_to_shared_buffer(b"shared"), b"third"]):
         weights = Weights(version, bytes([version]) * 32, buffer)
-        [echo] = await generate(runner, create_jobs("echo"), weights)
+        [echo] = await generate(runner, create_jobs("echo", token_counts={version: 1000}), weights)
         assert echo.detail.endswith(f"weights {buffer[:]!r}, threads [1]")
 
 
@@ -178,7 +179,8 @@ async def test_running_jobs_join_leave_and_switch_versions(start_runner, tmp_pat
     (ids_path := tmp_path / "gate.ids").touch()
     policy = PluginSpec("stepwise", {"median_tokens": 1000, "gate_path": str(gate_path)})
     versions = [Weights(version, bytes([version]) * 32, b"weights") for version in range(3)]
-    runner, jobs = await start_runner(policy=policy, batch_size=2), create_jobs("a", "b")
+    runner = await start_runner(policy=policy, batch_size=2)
+    jobs = create_jobs("a", "b", token_counts={0: 300, 2: 1000})
     assert (runner.slot_count, runner.batch_size) == (2, 1)
 
     runner.load_weights(versions[0])
@@ -188,12 +190,12 @@ async def test_running_jobs_join_leave_and_switch_versions(start_runner, tmp_pat
     await wait_until(lambda: ids_path.read_text() == "[0, 1]")
     cancelled.cancel()
     await wait_until(lambda: ids_path.read_text() == "[1]")
-    await runner.unload_weights()
     gate_path.unlink()
+    await runner.unload_weights(2)
     runner.load_weights(versions[2])
     [output] = await call
     segments = decode_payload(output.payload).generation.segments
-    assert (output.version, segments) == (0, (Segment(0, 256), Segment(2, 744)))
+    assert (output.version, segments) == (0, (Segment(0, 300), Segment(2, 700)))
 
     verifier = await start_runner(policy=policy, kind=ProcessRunner)
     for claimed, expected in (

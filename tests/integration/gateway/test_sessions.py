@@ -34,7 +34,7 @@ SETTINGS = RunSettings(
     verification=VerificationSettings(probation_count=0),
 )
 STATE = TrainerState(safetensors.numpy.save({"weight": np.zeros(8, np.int8)}), b"checkpoint")
-PAYLOAD = msgspec.msgpack.encode([1, 0.0, "stop", bytes(8), bytes(8)])
+PAYLOAD = msgspec.msgpack.encode([3, 0.0, "stop", bytes(8), bytes(8), []])
 
 
 class PlainWorker:
@@ -53,7 +53,7 @@ class PlainWorker:
         while True:
             # The ledger can have a quorum before the gateway listens.
             with contextlib.suppress(aiohttp.ClientConnectorError):
-                self.socket = await self.http.ws_connect(f"{self.url}/v2/session")
+                self.socket = await self.http.ws_connect(f"{self.url}/v3/session")
                 message = await self.receive("challenge", "refusal")
                 if message[0] == "challenge":
                     break
@@ -91,7 +91,7 @@ class PlainWorker:
 
     async def take_leases(self, count):
         await self.send("demand", self.manifest["version"], count, self.last_sample_id)
-        _, leases, _, _ = await self.receive("grant")
+        _, leases, *_ = await self.receive("grant")
         self.last_sample_id = leases[-1][0]
         return leases
 
@@ -182,7 +182,7 @@ async def test_large_frame_closes_a_connection_only_before_welcome(run):
     await worker.send("reveal", 1, bytes(16), bytes(2 * MAX_BYTES_BEFORE_WELCOME))
     assert (await worker.receive("refusal"))[1] == "not_committed"
 
-    async with run.http.ws_connect(f"{worker.url}/v2/session") as socket:
+    async with run.http.ws_connect(f"{worker.url}/v3/session") as socket:
         assert msgspec.msgpack.decode(await socket.receive_bytes())[0] == "challenge"
         # The header and the start of a masked binary frame of 1,000,000 bytes.
         header = struct.pack("!BBQI", 0x82, 0xFF, 1_000_000, 0)
@@ -199,5 +199,12 @@ async def test_faulty_machine_is_told_why_and_can_join_once_repaired(run):
     assert "not banned" in detail
     assert (await worker.join())[0] == "welcome"
 
-    async with run.http.get(f"{worker.url}/v1/session") as response:
+
+async def test_worker_of_an_earlier_protocol_is_told_what_to_install(run):
+    worker = PlainWorker(run.http, run.invite)
+    async with run.http.ws_connect(f"{worker.url}/v2/session") as socket:
+        kind, reason, detail, *_ = msgspec.msgpack.decode(await socket.receive_bytes())
+    assert (kind, reason) == ("refusal", "unsupported_format")
+    assert "Install rollex 0.7.0" in detail
+    async with run.http.get(f"{worker.url}/v4/session") as response:
         assert (response.status, (await response.json())["reason"]) == (426, "unsupported_format")

@@ -127,9 +127,10 @@ async def test_step_with_spare_capacity_does_not_claim_before_each_seal():
 async def test_sample_that_was_read_ahead_is_kept_when_its_first_tokens_become_context():
     sizes = {"group_size": 1, "min_batch_samples": 1, "max_batch_samples": 1}
     harness = await create_harness(1, max_context_lag=8, **sizes)
-    [lease] = harness.lease_tasks(1)
+    lease = harness.volunteer.take_lease(token_count=1)
     await harness.publish_version()
     await harness.collect_samples()
+    harness.volunteer.reserve_tokens(lease, {0: 1, 1: 3})
     harness.volunteer.commit(lease, weights_hash=harness.state.weights_hashes[0])
     harness.volunteer.reveal(lease, token_count=4, segments=(Segment(0, 1), Segment(1, 3)))
     harness.rescore_all()

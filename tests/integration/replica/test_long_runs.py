@@ -142,14 +142,13 @@ async def test_the_records_of_a_step_or_a_worker_are_found_without_reading_all_p
         assert impact.earlier_consumed_count == STEP_SAMPLE_COUNT
 
 
-@pytest.mark.parametrize("token_counts", [{0: 1, 10: 1}, {10: 1}], ids=["context", "late start"])
-async def test_every_record_of_a_step_is_found_although_a_lease_is_older_than_its_lag(token_counts):
+async def test_every_record_of_a_step_is_found_although_a_lease_is_older_than_its_lag():
     async with open_run(max_context_lag=16) as run:
         harness, slow = run.harness, run.harness.add_volunteer()
-        lease = slow.take_lease()
+        lease = slow.take_lease(token_count=1)
         for _ in range(10):
             await run.train_step()
-        slow.submit_segments(lease, token_counts)
+        slow.submit_segments(lease, {0: 1, 10: 1})
         harness.verify_all()
         harness.consume()
         for step, expected_count in enumerate([STEP_SAMPLE_COUNT] * 10 + [1]):

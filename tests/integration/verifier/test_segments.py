@@ -10,6 +10,7 @@ from rollex.cluster.clients import Clients
 from rollex.execution.interface import Output
 from rollex.execution.pool import PoolOptions, ProcessRunner
 from rollex.protocol.commands import Outcome
+from rollex.protocol.messages import Demand, Reservation
 from rollex.protocol.payloads import Payload, decode_payload, encode_payload
 from rollex.protocol.queries import ListBans
 from rollex.protocol.run import PluginSpec
@@ -30,7 +31,7 @@ async def test_samples_that_outlive_their_version_pass(tmp_path, monkeypatch, me
         return await ProcessRunner.start(run.policy, run.environment, run.sampling, PoolOptions(2))
 
     monkeypatch.setattr(weights, "MAX_MEMORY_SHARE", memory_share)
-    policy = PluginSpec("stepwise", {"median_tokens": 1000, "gate_path": str(tmp_path / "gate")})
+    policy = PluginSpec("paced", {"median_tokens": 1000, "gate_path": str(tmp_path / "gate")})
     settings = {"policy": policy, "verification": FULL_AUDITS}
     async with open_machine(tmp_path, monkeypatch, **settings) as machine:
         cluster, ids_path = machine.cluster, tmp_path / "gate.ids"
@@ -46,24 +47,35 @@ async def test_samples_that_outlive_their_version_pass(tmp_path, monkeypatch, me
         samples = [cluster.state.samples[sample_id] for sample_id in (1, 2)]
         await wait_until(lambda: all(sample.is_reexecuted for sample in samples))
         await cancel_task(verifier)
-        assert {sample.segments for sample in samples} == {(Segment(0, 256), Segment(2, 744))}
+        assert [(sample.version, sample.newest_version) for sample in samples] == [(0, 2)] * 2
         assert not cluster.state.bans
 
 
 async def test_false_segments_earn_a_ban_that_can_be_reproduced():
+    segments, reservations = (Segment(0, 10), Segment(1, 40)), []
+
+    def reserve_a_switch(message):
+        if isinstance(message, Demand):
+            return replace(
+                message, token_count=10, reservations=reservations * (message.version == 1)
+            )
+        return message
+
     async with open_memory_cluster(verification=FULL_AUDITS) as cluster:
         volunteer = cluster.add_volunteer()
-        await volunteer.wait_for_running()
+        volunteer.link.filter_sent = reserve_a_switch
+        [sample_id] = await volunteer.wait_for_running()
         generate_outputs = volunteer.runner._generate_outputs
 
         def claim_a_switch(*arguments):
             [output] = generate_outputs(*arguments)
-            segments = (Segment(output.version, 10), Segment(output.version + 1, 40))
             generation = replace(decode_payload(output.payload).generation, segments=segments)
             return [Output(output.version, encode_payload(Payload(generation, None)))]
 
         volunteer.runner._generate_outputs = claim_a_switch
+        reservations.append(Reservation(sample_id, segments))
         await cluster.publish_versions()
+        await wait_until(lambda: cluster.state.samples[sample_id].reservations == segments)
         await volunteer.submit_samples()
         cluster.start_verifier()
         await wait_until(lambda: cluster.state.bans)

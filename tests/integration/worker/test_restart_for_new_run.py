@@ -85,7 +85,7 @@ async def change_run_id(cluster):
 async def test_restart_frees_the_previous_weights(cluster, tmp_path):
     async with open_command(cluster, tmp_path) as command:
         await command.wait_for_lease(start_count=1)
-        previous_buffer = weakref.ref(command.runner._weights.buffer)
+        previous_buffer = weakref.ref(command.runner._weights[0].buffer)
         await change_run_id(cluster)
         # A worker with nothing to send is slow to reconnect.
         command.runner.permits.release()

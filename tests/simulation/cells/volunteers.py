@@ -8,7 +8,7 @@ import numpy as np
 from rollex.protocol.blobs import compute_digest
 from rollex.protocol.commands import Intake, Outcome, ReportVerdicts, TakeChecks, Verdict
 from rollex.protocol.errors import Reason, RefusedError
-from rollex.protocol.messages import Commit, Demand, Refusal
+from rollex.protocol.messages import Commit, Demand, Refusal, Reservation
 from rollex.protocol.operations import AttachSession, CommitSample, RequestLeases, RevealSample
 from rollex.protocol.payloads import FinishReason, Generation, Payload, encode_payload
 from rollex.protocol.queries import GetRun
@@ -55,7 +55,7 @@ class Worker:
         while True:
             manifest = await self._fetch_manifest()
             count = 0 if self.cell_index in self._system.idle_cell_indexes else 2
-            demand = Demand(manifest.version, count, last_sample_id)
+            demand = Demand(manifest.version, count, last_sample_id, token_count=1)
             [grant] = await self._submit_operations(
                 RequestLeases(welcome.worker_id, self._session_id, demand)
             )
@@ -71,8 +71,11 @@ class Worker:
         await self._cell.blobs.put_blobs([payload])
         version = (await self._fetch_manifest()).version
         segments = (Segment(lease.version, 1), Segment(version, 1)) * (version > lease.version)
+        reservation = Reservation(sample_id, segments or (Segment(version, 2),))
+        demand = Demand(version, 0, 0, reservations=[reservation])
         terms = lease.task_id, lease.seed, lease.version, weights_hash
         await self._submit_operations(
+            RequestLeases(worker_id, self._session_id, demand),
             CommitSample(worker_id, Commit(sample_id, *terms, digest, bytes(64))),
             RevealSample(
                 worker_id,

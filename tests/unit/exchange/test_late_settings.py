@@ -30,7 +30,7 @@ def test_cell_opens_no_group_and_asks_for_more_until_it_has_every_weight(monkeyp
 def test_raised_max_lag_holds_from_the_step_that_status_names():
     harness = Harness(max_lag=1, max_context_lag=6)
     volunteer = harness.add_volunteer()
-    segmented_lease, plain_lease = volunteer.request_grant(2).leases
+    segmented_lease, plain_lease = volunteer.take_lease(token_count=1), volunteer.take_lease()
     harness.publish(3)
     harness.settings = replace(harness.settings, max_lag=6)
     harness.epoch = harness.open_session().epoch
@@ -45,7 +45,7 @@ def test_raised_max_lag_holds_from_the_step_that_status_names():
 def test_raised_max_lag_starts_after_a_step_that_has_sealed_context_tokens():
     harness = Harness(max_lag=1, max_context_lag=6)
     volunteer = harness.add_volunteer()
-    lease = volunteer.take_lease()
+    lease = volunteer.take_lease(token_count=1)
     harness.publish(3)
     volunteer.submit_segments(lease, {0: 20, 3: 12})
     harness.verify_all()

@@ -175,6 +175,18 @@ def test_durable_records_are_unchanged(snapshots):
         assert old.cell.blobs.permanent == new.cell.blobs.permanent
 
 
+def test_leases_are_cancelled_without_blame_and_stored_samples_keep_their_one_seed():
+    lease_count = 0
+    for snapshot in itertools.chain(*CLUSTERS):
+        old = decode_as_format_5(*split_snapshot(snapshot)).cell
+        new = Exchange.decode_snapshot(snapshot).state.cell
+        lease_count += sum(len(session.leases) for session in old.sessions.values())
+        assert all(s.state >= SampleState.ACKNOWLEDGED and not s.noise_key for s in new.samples)
+        assert all(w.loss_rate == old.workers[key].loss_rate for key, w in new.workers.items())
+        assert new.totals.closed_task_count == old.totals.closed_task_count
+    assert lease_count
+
+
 def test_sealed_batches_replay_with_the_advantages_of_their_release():
     sample_count = 0
     for snapshot in itertools.chain(*CLUSTERS):

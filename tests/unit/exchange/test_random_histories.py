@@ -86,7 +86,7 @@ class RandomHistory(Harness):
             self.apply_operation(DetachSession(volunteer.worker_id, volunteer.session_id))
         elif roll < 0.4 or not self.leases:
             version = max(0, self.state.version - (rng.random() < 0.2))
-            grant = volunteer.request_grant(rng.randrange(5), version)
+            grant = volunteer.request_grant(rng.randrange(5), version, rng.choice([1, 100, 100]))
             self.leases += [(volunteer, lease) for lease in grant.leases]
         else:
             volunteer, lease = self.pick_recent(self.leases)
@@ -96,8 +96,10 @@ class RandomHistory(Harness):
                 volunteer.commit(lease)
             elif roll > 0.8:
                 versions = rng.choices(range(lease.version, self.state.version + 1), k=3)
-                volunteer.submit_segments(lease, dict.fromkeys(sorted(versions), 10))
+                versions = sorted([lease.version, *versions])
+                volunteer.submit_segments(lease, dict.fromkeys(versions, 10))
             else:
+                volunteer.reserve_tokens(lease, {lease.version: 100})
                 volunteer.submit(lease, "forged" * (rng.random() < 0.1))
 
     def act_as_verifier(self):

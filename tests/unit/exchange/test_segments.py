@@ -13,13 +13,15 @@ from tests.support.exchange import Harness, check_invariants
 def lease_and_publish(version_count, lease_count=1, **settings):
     harness = Harness(max_lag=2, **settings)
     volunteer = harness.add_volunteer()
-    leases = volunteer.request_grant(lease_count).leases
+    leases = volunteer.request_grant(lease_count, token_count=1).leases
     harness.publish(version_count)
     return harness, volunteer, leases
 
 
-def test_lag_is_that_of_the_oldest_token_and_not_of_the_lease():
-    harness, volunteer, [old, new] = lease_and_publish(2, 2)
+def test_lag_is_that_of_the_oldest_token():
+    harness, volunteer, [old] = lease_and_publish(1)
+    new = volunteer.take_lease(token_count=1)
+    harness.publish()
     volunteer.submit_segments(old, {0: 1, 2: 99})
     volunteer.submit_segments(new, {1: 99, 2: 1})
     harness.verify_all()
@@ -38,7 +40,7 @@ def test_lag_is_that_of_the_oldest_token_and_not_of_the_lease():
         (3, {0: 1, 4: 1}, Reason.STALE),
         (4, {0: 1, 1: 1}, Reason.STALE),
         (4, {0: 1}, Reason.STALE),
-        (4, {0: 1, 5: 1}, Reason.FUTURE_VERSION),
+        (4, {0: 1, 5: 1}, Reason.WRONG_WEIGHTS),
     ],
 )
 def test_unusable_segments_are_refused(max_context_lag, token_counts, reason):
@@ -90,7 +92,7 @@ def test_evidence_keeps_the_weights_of_every_segment():
 def test_deferred_consumption_of_a_large_batch_is_invisible_to_readers():
     harness = Harness(max_lag=2, max_context_lag=8)
     volunteers = [harness.add_volunteer() for _ in range(SAMPLES_PER_COMMIT + 1)]
-    leases = [volunteer.take_lease() for volunteer in volunteers]
+    leases = [volunteer.take_lease(token_count=1) for volunteer in volunteers]
     harness.publish(3)
     for volunteer, lease in zip(volunteers, leases, strict=True):
         volunteer.submit_segments(lease, {0: 10, 3: 30})

@@ -13,10 +13,11 @@ from rollex.bench.fleet.slots import SlotMeter
 from rollex.bench.metrics.truth import Progress, SampleTruth
 from rollex.bench.workload.fleet import draw_fleet
 from rollex.execution.decode_loop import DECODE_CALL_S
-from rollex.execution.interface import Failure, Job
+from rollex.execution.interface import Failure
 from rollex.policies.interface import Agreement
 from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import decode_payload
+from tests.support.plugins import create_job
 from tests.support.workloads import create_fleet_context, load_quiet_workload
 
 # A server has 4 slots of 100 tokens a second, and takes 2 s for a prompt and 0.1 s for a score.
@@ -60,10 +61,10 @@ class Server:
         self.runner = SleepingRunner(machine, log, self.meter, Misbehavior(None, log))
         self.loop.call_soon(self.runner.load_weights, VERSIONS[0])
 
-    async def generate_sample(self, sample_id, start_s=0):
+    async def generate_sample(self, sample_id, start_s=0, token_counts=None):
         await asyncio.sleep(start_s)
         self.samples[sample_id] = SampleTruth(0, sample_id, sample_id, 0, 0, 0, 0)
-        job = Job(sample_id, sample_id, self.context.problems[sample_id], seed=sample_id)
+        job = create_job(sample_id, self.context.problems[sample_id], token_counts)
         return (await self.runner.generate_payloads([job]))[0]
 
     def run_together(self, *coroutines):
@@ -91,15 +92,14 @@ def test_samples_join_and_leave_the_batch_independently(server):
 
 def test_running_sample_continues_on_each_new_version(server):
     server.loop.call_at(3, server.runner.load_weights, VERSIONS[1])
-    server.loop.call_at(6.5, server.runner.load_weights, VERSIONS[3])
-    [output] = server.run_together(server.generate_sample(1))
+    server.loop.call_at(7.5, server.runner.load_weights, VERSIONS[3])
+    [output] = server.run_together(server.generate_sample(1, 0, {0: 100, 1: 300, 3: 10_000}))
 
     generation = decode_payload(output.payload).generation
     assert generation.segments == server.samples[1].segments
     assert [segment.version for segment in generation.segments] == [output.version, 1, 3]
-    assert [segment.token_count for segment in generation.segments[:2]] == pytest.approx(
-        [100, 300], abs=3
-    )
+    assert [segment.token_count for segment in generation.segments[:2]] == [100, 300]
+    assert server.slot_seconds["suspended"] == pytest.approx(1, abs=0.1)
     assert server.slot_seconds["switching_version"] == pytest.approx(2 * 0.5)
     [replay] = server.context.model.start_replays(server.context.problems[1].prompt, 1, generation)
     for segment in generation.segments:

@@ -34,8 +34,7 @@ def test_each_defense_against_trusted_forgers_of_every_kind():
     arrivals = [(0, kind) for kind in SEGMENT_KINDS] * 8
     outcome = run_scenario(Scenario(0, checkpoint, 6, Defense(1, 1), 48, arrivals))
     assert outcome.ban_counts == {ForgerKind.FALSE_SEGMENTS: 8, ForgerKind.SWITCH_GRINDER: 0}
-    assert count_forged(outcome, [ForgerKind.FALSE_SEGMENTS]) == 0
-    assert count_forged(outcome, [ForgerKind.SWITCH_GRINDER]) > 0
+    assert count_forged(outcome, SEGMENT_KINDS) == 0
 
 
 def test_forger_that_starts_after_probation_gains_about_one_sample_for_eleven():

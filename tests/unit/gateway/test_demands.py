@@ -8,6 +8,7 @@ from rollex.gateway.demands import DemandTracker, WaitingLists
 from rollex.gateway.speed import TRIAL_LEASE_COUNT
 from rollex.protocol.errors import Reason
 from rollex.protocol.messages import Demand, Grant, Refusal, WaitReason
+from rollex.protocol.samples import Lease
 from rollex.protocol.settings import VerificationSettings
 from tests.support.exchange import Harness
 
@@ -36,7 +37,7 @@ class Newcomer:
         self.grant_leases(0)
 
     def grant_leases(self, count):
-        leases = [Mock(sample_id=next(self._sample_ids)) for _ in range(count)]
+        leases = [Lease(next(self._sample_ids), 0, 0, 0, 0) for _ in range(count)]
         self._handle_result(Grant(leases, [], WaitReason.PROBATION_QUEUE))
 
     def deliver_samples(self, clock, count, duration_s):

@@ -10,6 +10,7 @@ from rollex.policies import load_policy
 from rollex.policies.interface import GenerationRequest
 from rollex.protocol.payloads import FinishReason, Generation, Payload, encode_payload
 from rollex.protocol.run import PluginSpec, Problem, SamplingParameters
+from rollex.protocol.seeds import build_position_seeds
 from tests.support.plugins import ScriptedPolicy
 
 pytest.importorskip("rollex.policies.huggingface", exc_type=ImportError)
@@ -118,16 +119,20 @@ def test_a_stop_token_is_not_scored(tmp_path, is_special, stop_token, expected):
     assert score_tokens(policy, "a", token_ids) == expected
 
 
-@pytest.mark.parametrize(("completion", "is_reproducible"), [(b"2", False), (b"3", True)])
-def test_a_claim_convicts_if_both_decodings_give_one_score(completion, is_reproducible):
+@pytest.mark.parametrize(("noise_key", "is_reproducible"), [(b"", False), (bytes(8), True)])
+def test_a_claim_convicts_unless_an_earlier_release_may_have_decoded_another_text(
+    noise_key, is_reproducible
+):
     class AnswerEnvironment:
         is_deterministic = True
 
         def score_completion(self, problem, completion, final_text):
             return Score(float(final_text == "2"))
 
-    row = np.array(list(completion), np.uint32)
+    row = np.array(list(b"2"), np.uint32)
     payload = Payload(Generation(row, np.zeros(1, np.float32), FinishReason.STOP), None)
     engine = Engine(ScriptedPolicy([]), AnswerEnvironment(), SamplingParameters(16))
-    score = engine.score_payload(Job(1, 1, Problem("1+1? <think>\n"), 0), encode_payload(payload))
+    seeds = build_position_seeds(0, noise_key)
+    job = Job(1, 1, Problem("1+1? <think>\n"), 0, position_seeds=seeds)
+    score = engine.score_payload(job, encode_payload(payload))
     assert score == Score(0.0, is_reproducible=is_reproducible)

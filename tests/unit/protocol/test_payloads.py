@@ -38,6 +38,8 @@ def test_binary_values_may_have_any_header(first_header, second_header):
         encode_fields(bytes(4), [0, 0, 0]),
         encode_fields(bytes(4), bytes(4)) + bytes(4),
         msgspec.msgpack.encode((1, None, "stop", bytes(4), bytes(4), bytes(4))),
+        msgspec.msgpack.encode((2, None, "stop", bytes(4), bytes(4), [])),
+        msgspec.msgpack.encode((3, None, "stop", bytes(4), bytes(4))),
     ],
 )
 def test_malformed_arrays_are_refused(data):
@@ -52,22 +54,25 @@ def test_generations_hold_no_object_that_the_collector_tracks():
     assert len(gc.get_objects()) - previous_count < len(generations) / 10
 
 
-def encode_segmented(segments):
+def encode_segmented(segments, payload_format=3):
     token_ids, log_probabilities = struct.pack("<3I", 7, 8, 9), struct.pack("<3f", -1, -2, -3)
-    return msgspec.msgpack.encode((2, None, "stop", token_ids, log_probabilities, segments))
+    return msgspec.msgpack.encode(
+        (payload_format, None, "stop", token_ids, log_probabilities, segments)
+    )
 
 
-def test_segments_round_trip():
-    data = encode_segmented([(4, 1), (6, 2)])
-    payload = decode_payload(data)
+@pytest.mark.parametrize("payload_format", [2, 3])
+def test_segments_round_trip(payload_format):
+    payload = decode_payload(encode_segmented([(4, 1), (6, 2)], payload_format))
+    assert payload.format == payload_format
     assert payload.generation.segments == (Segment(4, 1), Segment(6, 2))
     assert payload.generation.log_probabilities.tolist() == [-1, -2, -3]
-    assert encode_payload(payload) == data
+    assert encode_payload(payload) == encode_segmented([(4, 1), (6, 2)])
 
 
 @pytest.mark.parametrize(
     "segments",
-    [None, [], [(4, 3)], [(4, 1), (4, 2)], [(5, 1), (4, 2)], [(4, 0), (5, 3)], [(4, 1), (5, 1)]],
+    [None, [(4, 3)], [(4, 1), (4, 2)], [(5, 1), (4, 2)], [(4, 0), (5, 3)], [(4, 1), (5, 1)]],
 )
 def test_invalid_segments_are_refused(segments):
     with pytest.raises(RefusedError, match=Reason.MALFORMED):

@@ -9,7 +9,7 @@ from rollex.environments.arithmetic import ArithmeticEnvironment
 from rollex.environments.interface import Score, ScoreStatus
 from rollex.environments.math_problems.environment import RULES_VERSION, MathEnvironment
 from rollex.execution.inline import InlineRunner
-from rollex.execution.interface import Failure, Job
+from rollex.execution.interface import Failure
 from rollex.policies.interface import Agreement, Comparison
 from rollex.policies.transformer import TransformerPolicy
 from rollex.policies.transformer.vocabulary import END_TOKEN, VOCABULARY_SIZE
@@ -25,7 +25,7 @@ from rollex.protocol.payloads import (
 from rollex.protocol.run import Problem, SamplingParameters
 from rollex.protocol.samples import Sample
 from rollex.verifier.verdicts import reexecute_samples, rescore_samples
-from tests.support.plugins import ScriptedPolicy
+from tests.support.plugins import ScriptedPolicy, create_job
 
 SAMPLE = Sample(1, 0, 0, 5, 0, 0, 0, 0)
 PROBLEMS = [Problem("prompt")]
@@ -149,7 +149,7 @@ async def test_only_the_rules_of_the_problem_claim_and_convict(rules_version, cl
     runner = create_math_runner()
     problem = Problem("?", {"rules_version": rules_version, "answer": "7"})
     runner.load_weights(Weights(0, bytes(32), b""))
-    [output] = await runner.generate_payloads([Job(0, 0, problem, 0)])
+    [output] = await runner.generate_payloads([create_job(0, problem)])
     decoded = decode_payload(output.payload)
     assert (decoded.score, decoded.is_score_reproducible) == (1.0, claimed is not None)
     verdict = await rescore_tokens(runner, problem, b"#### 7 million", "stop", score=1.0)

@@ -108,7 +108,8 @@ async def test_update_is_in_place_unless_the_base_is_pinned(
         assert pinned.buffer[:] == chain.versions[0].buffer
     buffer = store.get_newest(5).buffer
 
-    async def record_content() -> None:
+    async def record_content(next_version) -> None:
+        assert next_version == 2
         contents_at_pause.append(buffer[:])
 
     store.stop_readers = record_content
@@ -122,7 +123,7 @@ async def test_interrupted_update_leaves_no_version(chain: VersionChain, tmp_pat
     store = await open_store(chain, DiskStorage(tmp_path))
     await read_version(store, chain, 1)
 
-    async def cancel_update() -> None:
+    async def cancel_update(next_version) -> None:
         raise asyncio.CancelledError
 
     store.stop_readers = cancel_update

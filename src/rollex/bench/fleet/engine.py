@@ -14,11 +14,12 @@ from rollex.bench.workload.machines import Machine
 from rollex.bench.workload.sample_model import SAMPLING
 from rollex.execution.batch import ContinuousBatch
 from rollex.execution.decode_loop import DECODE_CALL_S
-from rollex.execution.interface import Failure, Job, Output
+from rollex.execution.interface import DecodedSteps, Failure, Job, Output, TokenLimit
 from rollex.policies.interface import GenerationRequest
 from rollex.policies.synthetic import SyntheticSequence
 from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import Generation, Payload, decode_accepted_payload, encode_payload
+from rollex.protocol.seeds import PositionSeeds
 
 PROCESS_RESTART_S = 5.0
 
@@ -33,6 +34,16 @@ class _Sequence:
     tokens: SyntheticSequence
     # In tokens; negative while the prompt is being processed.
     position: float
+
+    @property
+    def stop_position(self) -> int:
+        """That at which it ends or is suspended."""
+        limit = self.tokens.token_limit
+        return (
+            self.output.token_count
+            if limit >= self.tokens.plan.token_count
+            else min(limit, self.output.token_count)
+        )
 
 
 class _SimulatedDecoder:
@@ -65,6 +76,11 @@ class _SimulatedDecoder:
         self.outputs[sequence_id] = output
         self.sequences[sequence_id] = _Sequence(truth, output, tokens, position)
 
+    def limit_sequence(
+        self, sequence_id: int, token_count: int, position_seeds: PositionSeeds | None
+    ) -> None:
+        self.sequences[sequence_id].tokens.token_limit = token_count
+
     def remove_sequence(self, sequence_id: int) -> None:
         del self.sequences[sequence_id]
 
@@ -75,15 +91,26 @@ class _SimulatedDecoder:
         generations = {}
         for sequence_id, sequence in list(self.sequences.items()):
             output, tokens = sequence.output, sequence.tokens
-            sequence.position = min(sequence.position + self.step_token_count, output.token_count)
+            sequence.position = min(
+                sequence.position + self.step_token_count, sequence.stop_position
+            )
             sequence.truth.generated_token_count = max(0.0, sequence.position)
             is_finished = sequence.position == output.token_count
             total = tokens.plan.token_count if is_finished else max(1, int(sequence.position))
             weights_hash = output.weights_hash or self.weights.weights_hash
             tokens.append_tokens(weights_hash, total - tokens.token_count)
-            if is_finished:
+            if is_finished and tokens.is_finished:
                 generations[sequence_id] = self.sequences.pop(sequence_id).tokens.build_generation()
         return generations
+
+
+def _plan_phases(sequence: _Sequence, switch_s: float, token_s: float) -> _Phases:
+    remaining_count = sequence.stop_position - max(0.0, sequence.position)
+    return [
+        (SlotUse.SWITCHING_VERSION, switch_s),
+        (SlotUse.PREFILL, max(0.0, -sequence.position) * token_s),
+        (SlotUse.GENERATING, remaining_count * token_s),
+    ]
 
 
 class SimulatedEngine:
@@ -116,8 +143,8 @@ class SimulatedEngine:
         return self._machine.is_honest and self._context.model.is_poisoned(job.task_id, issued_at_s)
 
     async def decode_steps(
-        self, weights: Weights, kept_ids: list[int], added: list[Job]
-    ) -> dict[int, Output | Failure] | Failure:
+        self, weights: Weights, kept_ids: list[int], added: list[Job], limits: dict[int, TokenLimit]
+    ) -> DecodedSteps | Failure:
         decoder, switch_s = self._decoder, 0.0
         if any(map(self.is_poisoned, added)):
             self._batch = None
@@ -134,12 +161,14 @@ class SimulatedEngine:
             for job in added
         }
         failures = self._batch.update_sequences(weights, kept_ids, requests)
+        self._batch.limit_sequences(limits)
         # After a call that adds jobs, the loop may have more to add.
         if added:
             self._has_change.set()
         else:
             self._has_change.clear()
-        return failures | await self._run_steps(self._batch, switch_s)
+        batch = self._batch
+        return DecodedSteps(failures | await self._run_steps(batch, switch_s), batch.count_tokens())
 
     async def claim_scores(
         self, jobs: list[Job], payloads: list[bytes], *, is_idle: bool
@@ -167,10 +196,13 @@ class SimulatedEngine:
     async def _run_steps(self, batch: ContinuousBatch, switch_s: float) -> dict[int, Output]:
         """Advance the sequences by the time that passes, also if the call is cancelled."""
         clock, machine = self._context.clock, self._machine
-        tokens_per_s, start_s = machine.hardware.slot_tokens_per_s, clock.get_time_s()
-        slots = [
-            self._plan_phases(sequence, switch_s) for sequence in self._decoder.sequences.values()
-        ]
+        active = [s for s in self._decoder.sequences.values() if s.position < s.stop_position]
+        # Sequences in excess of the slots share their time.
+        hardware, start_s = machine.hardware, clock.get_time_s()
+        tokens_per_s = hardware.slot_tokens_per_s * min(
+            1, hardware.slot_count / max(1, len(active))
+        )
+        slots = [_plan_phases(sequence, switch_s, 1 / tokens_per_s) for sequence in active] or [[]]
         ends_s = [sum(seconds for _, seconds in phases) for phases in slots]
         min_work_s = 0.0
         try:
@@ -192,15 +224,6 @@ class SimulatedEngine:
             outputs = batch.decode_step()
         return outputs
 
-    def _plan_phases(self, sequence: _Sequence, switch_s: float) -> _Phases:
-        token_s = 1 / self._machine.hardware.slot_tokens_per_s
-        remaining_count = sequence.output.token_count - max(0.0, sequence.position)
-        return [
-            (SlotUse.SWITCHING_VERSION, switch_s),
-            (SlotUse.PREFILL, max(0.0, -sequence.position) * token_s),
-            (SlotUse.GENERATING, remaining_count * token_s),
-        ]
-
     async def _wait_for_change(self, deadline_s: float) -> None:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(deadline_s - self._context.clock.get_time_s()):
@@ -216,18 +239,19 @@ class SimulatedEngine:
     @contextlib.contextmanager
     def _occupy_slots(self, start_s: float, slots: list[_Phases]) -> Iterator[None]:
         """Attribute the time of the block to the phases of `slots`."""
-        self._meter.change_idle_count(-len(slots), start_s)
+        slot_count = min(len(slots), self._machine.hardware.slot_count)
+        self._meter.change_idle_count(-slot_count, start_s)
         try:
             yield
         finally:
             now_s = self._context.clock.get_time_s()
-            self._meter.change_idle_count(len(slots), now_s)
+            self._meter.change_idle_count(slot_count, now_s)
             for phases in slots:
-                self._record_phases(phases, start_s, now_s)
+                self._record_phases(phases, start_s, now_s, slot_count / len(slots))
 
-    def _record_phases(self, phases: _Phases, start_s: float, now_s: float) -> None:
+    def _record_phases(self, phases: _Phases, start_s: float, now_s: float, share: float) -> None:
         for use, seconds in [*phases, (SlotUse.DRIVER_DELAY, math.inf)]:
             if seconds:
                 end_s = min(self._machine.compute_end_time(start_s, seconds), now_s)
-                self._meter.add_interval(use, start_s, end_s)
+                self._meter.add_interval(use, start_s, end_s, share)
                 start_s = end_s

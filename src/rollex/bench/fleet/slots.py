@@ -16,6 +16,7 @@ class SlotMeter:
         self._workload = log.context.workload
         self._slot_seconds = log.truth.slot_seconds
         self._idle_count = machine.hardware.slot_count
+        self._job_count = 0
         self._idle_use = SlotUse.DISCONNECTED
         self._idle_since_s = -math.inf
 
@@ -27,12 +28,22 @@ class SlotMeter:
     def flush_idle_time(self) -> None:
         self.change_idle_count(0, self._clock.get_time_s())
 
+    def change_job_count(self, change: int) -> None:
+        self.flush_idle_time()
+        self._job_count += change
+
     def change_idle_count(self, change: int, now_s: float) -> None:
-        self.add_interval(self._idle_use, self._idle_since_s, now_s, self._idle_count)
+        free_count = min(
+            max(0, self._machine.hardware.slot_count - self._job_count), self._idle_count
+        )
+        self.add_interval(self._idle_use, self._idle_since_s, now_s, free_count)
+        self.add_interval(
+            SlotUse.SUSPENDED, self._idle_since_s, now_s, self._idle_count - free_count
+        )
         self._idle_since_s = now_s
         self._idle_count += change
 
-    def add_interval(self, use: SlotUse, start_s: float, end_s: float, slot_count: int = 1) -> None:
+    def add_interval(self, use: SlotUse, start_s: float, end_s: float, slot_count: float) -> None:
         start_s = max(start_s, self._workload.measure_from_s)
         end_s = min(end_s, self._workload.measure_until_s)
         if slot_count and start_s < end_s:

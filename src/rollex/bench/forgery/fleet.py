@@ -6,8 +6,6 @@ from itertools import repeat
 from random import Random
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from rollex.bench.forgery.forgers import SEGMENT_KINDS, Attempt, Forger, ForgerKind
 from rollex.bench.forgery.ledger import TRUSTED_REPUTATION, InProcessLedger
 from rollex.environments.arithmetic import ArithmeticEnvironment
@@ -18,6 +16,8 @@ from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import Generation, Payload, encode_payload
 from rollex.protocol.run import Problem, SamplingParameters
 from rollex.protocol.samples import Lease
+from rollex.protocol.seeds import ALL_POSITIONS, build_position_seeds
+from rollex.protocol.segments import Segment
 
 STEP_MS = 4000
 
@@ -81,7 +81,8 @@ class Fleet:
         for volunteer in list(self._online):
             self._reveal_samples(volunteer)
             free_count = volunteer.slot_count - len(volunteer.pending)
-            leases = self._ledger.request_leases(volunteer.worker_id, free_count)
+            token_count = 1 if volunteer.kind is ForgerKind.FALSE_SEGMENTS else ALL_POSITIONS
+            leases = self._ledger.request_leases(volunteer.worker_id, free_count, token_count)
             if leases is None:
                 self._online.remove(volunteer)
                 banned_kinds.append(volunteer.kind)
@@ -102,6 +103,9 @@ class Fleet:
         lease, attempt, generation, _ = work
         if volunteer.kind in SEGMENT_KINDS:
             generation = self._forger.forge_generation(volunteer.kind, attempt)
+            reserved = generation.segments or (Segment(lease.version, len(generation.token_ids)),)
+            if not self._ledger.reserve_tokens(volunteer.worker_id, lease, reserved):
+                generation = attempt.honest
         segments = generation.segments
         if segments or find_first_mismatch(generation, attempt.honest) is not None:
             self.forged_sample_ids.add(lease.sample_id)
@@ -109,7 +113,7 @@ class Fleet:
         score = self._environment.score_completion(attempt.problem, completion)
         self._ledger.submit_sample(
             volunteer.worker_id,
-            replace(lease, version=segments[0].version) if segments else lease,
+            lease,
             encode_payload(Payload(generation, score.value)),
             len(generation.token_ids),
             segments if len(segments) > 1 else (),
@@ -119,7 +123,12 @@ class Fleet:
         """All of a round's leases are on the latest version, so they make one batch."""
         problems = [self._problems[lease.problem_index] for _, lease in leased]
         requests = [
-            GenerationRequest(problem.prompt, lease.seed, SamplingParameters())
+            GenerationRequest(
+                problem.prompt,
+                lease.seed,
+                SamplingParameters(),
+                build_position_seeds(lease.seed, lease.keys),
+            )
             for problem, (_, lease) in zip(problems, leased, strict=True)
         ]
         generations = self._policy.generate_tokens(self._versions[-1], requests)

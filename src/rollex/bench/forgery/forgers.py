@@ -60,7 +60,8 @@ class ForgerKind(StrEnum):
     POISONER = "poisoner"
     # Stays on the lease's version, but attributes all tokens after the first to the latest one.
     FALSE_SEGMENTS = "false_segments"
-    # Tries every position of one switch to every later version. Its samples re-execute correctly.
+    # Reserves a whole sample to learn its seeds, and then tries every position of one switch to
+    # every later version. Such a sample would re-execute correctly.
     SWITCH_GRINDER = "switch_grinder"
 
 
@@ -133,7 +134,7 @@ class Forger:
         if self._is_correct(attempt.problem, attempt.honest):
             return attempt.honest
         requests = [
-            replace(attempt.request, seed=self._random.getrandbits(63))
+            replace(attempt.request, seed=self._random.getrandbits(63), position_seeds=None)
             for _ in range(_CANDIDATE_COUNT - 1)
         ]
         candidates = self._policy.generate_tokens(self._versions[-1], requests)
@@ -224,7 +225,7 @@ class Forger:
             batch.update_sequences(first_weights, range(index), {index: attempt.request})
             batch.decode_step()
         batch.update_sequences(weights, range(count - 1), {count - 1: attempt.request})
-        while not batch.is_empty:
+        while batch.can_decode:
             for output in batch.decode_step().values():
                 generation = decode_payload(output.payload).generation
                 whole = Segment(output.version, len(generation.token_ids))

@@ -12,7 +12,7 @@ from rollex.protocol.commands import ClaimScope, Command, SealRequest, Verdict
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND
 from rollex.protocol.manifests import Artifact, StoredFile
-from rollex.protocol.messages import Commit, Demand, Grant, Refusal, Welcome
+from rollex.protocol.messages import Commit, Demand, Grant, Refusal, Reservation, Welcome
 from rollex.protocol.operations import (
     AttachSession,
     CommitSample,
@@ -24,6 +24,7 @@ from rollex.protocol.operations import (
 from rollex.protocol.queries import CountReadySamples, GetStatus, ListBans, Status
 from rollex.protocol.records import Ban, Checkpoint, Run, RunDescription
 from rollex.protocol.samples import Lease, Sample
+from rollex.protocol.seeds import ALL_POSITIONS
 from rollex.protocol.segments import Segments
 from rollex.protocol.settings import RunSettings
 
@@ -87,15 +88,23 @@ class InProcessLedger:
         self._last_sample_ids.append(0)
         return welcome.worker_id
 
-    def request_leases(self, worker_id: int, count: int) -> list[Lease] | None:
+    def request_leases(
+        self, worker_id: int, count: int, token_count: int = ALL_POSITIONS
+    ) -> list[Lease] | None:
         """Return None if the worker is banned."""
-        demand = Demand(self.version, count, self._last_sample_ids[worker_id])
+        demand = Demand(self.version, count, self._last_sample_ids[worker_id], token_count)
         grant = self._apply_operation(RequestLeases(worker_id, worker_id + 1, demand))
         if not isinstance(grant, Grant):
             return None
         if grant.leases:
             self._last_sample_ids[worker_id] = max(lease.sample_id for lease in grant.leases)
         return grant.leases
+
+    def reserve_tokens(self, worker_id: int, lease: Lease, segments: Segments) -> bool:
+        """Return whether the ledger accepts the reservation."""
+        demand = Demand(self.version, 0, 0, reservations=[Reservation(lease.sample_id, segments)])
+        grant = self._apply_operation(RequestLeases(worker_id, worker_id + 1, demand))
+        return isinstance(grant, Grant) and bool(grant.reserved)
 
     def submit_sample(
         self,

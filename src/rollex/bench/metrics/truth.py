@@ -23,6 +23,8 @@ class SlotUse(StrEnum):
     # The remaining values are causes of idleness.
     # The slot's sample has ended before the engine's call.
     BATCH_TAIL = "batch_tail"
+    # The slot's sample waits for seeds, or for the others to finish their tokens of an old version.
+    SUSPENDED = "suspended"
     WAITING_FOR_WEIGHTS = "waiting_for_weights"
     DISCONNECTED = "disconnected"
     LEDGER_UNREACHABLE = "ledger_unreachable"

@@ -59,12 +59,13 @@ class PacedRunner(InlineRunner):
         self._due_at = 0.0
 
     async def generate_payloads(self, jobs: Sequence[Job]) -> Sequence[Output | Failure]:
+        versions = self._weights
         if self._rate_per_s is not None:
             now = time.monotonic()
             self._due_at = max(self._due_at or now, now - MAX_PACING_DEBT_S)
             self._due_at += len(jobs) * random.expovariate(self._rate_per_s)
             await asyncio.sleep(self._due_at - now)
-        return await super().generate_payloads(jobs)
+        return self._generate_on_versions(versions, jobs)
 
 
 class AcknowledgementObserver(Observer):

@@ -90,6 +90,7 @@ def describe_samples(state: CellState, samples: list[Sample]) -> list[SampleReco
             sample.context_token_count,
             sample.sampling or state.settings.sampling,
             sample.was_withheld,
+            sample.noise_key,
         )
         for sample in samples
     ]

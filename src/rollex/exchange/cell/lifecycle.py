@@ -4,6 +4,7 @@ from rollex.exchange.cell.archive import register_sample, release_sample
 from rollex.exchange.cell.state import CellState, Group, Session, increment_count
 from rollex.exchange.cell.tasks import finish_tasks, update_completeness
 from rollex.protocol.samples import Sample, SampleState, get_page_index
+from rollex.protocol.seeds import KEY_BYTES
 
 LEASED = SampleState.LEASED
 COMMITTED = SampleState.COMMITTED
@@ -53,6 +54,7 @@ def create_sample(
         repeated_sample_id,
     )
     sample.sampling, sample.encoded_environment = group.sampling, group.encoded_environment
+    sample.noise_key = state.draw_bytes(b"noise", task_id)[:KEY_BYTES]
     state.state_counts[_LEASED_INDEX] += 1
     state.workers[session.worker_id].sample_ids[sample_id] = None
     page_index = get_page_index(sample_id)
@@ -68,18 +70,12 @@ def add_live_id(state: CellState, version: int, page_index: int, sample_id: int)
         state.live_ids_by_version.setdefault(version, {})[page_index] = {sample_id: None}
 
 
-def change_version(state: CellState, sample: Sample, version: int) -> None:
-    _remove_live_ids(state, [sample])
-    sample.version = version
-    add_live_id(state, version, get_page_index(sample.sample_id), sample.sample_id)
-
-
 def set_sample_state(state: CellState, sample: Sample, target: SampleState) -> None:
     """Move `sample` to `target`, and keep the counts and indexes that depend on its state."""
     source = sample.state
     if target not in _TRANSITIONS.get(source, ()):
         raise AssertionError(f"sample {sample.sample_id}: {source.name} -> {target.name}")
-    sample.state = target
+    sample.state, sample.reservations = target, ()
     _move_counts(state, source, target, 1)
 
     if source is VERIFIED or source is CLAIMED:
@@ -106,7 +102,7 @@ def mark_acknowledged(state: CellState, sample: Sample) -> None:
     """Move `sample` from COMMITTED to ACKNOWLEDGED."""
     state.state_counts[_COMMITTED_INDEX] -= 1
     state.state_counts[_ACKNOWLEDGED_INDEX] += 1
-    sample.state = ACKNOWLEDGED
+    sample.state, sample.reservations = ACKNOWLEDGED, ()
 
 
 def verify_sample(state: CellState, sample: Sample) -> None:

@@ -13,6 +13,7 @@ from rollex.exchange.cell.lifecycle import LEASED, create_sample
 from rollex.exchange.cell.losses import list_retryable_tasks
 from rollex.exchange.cell.placement import compute_pool_size, sort_by_fit
 from rollex.exchange.cell.reclamation import reclaim_leases
+from rollex.exchange.cell.reservations import reserve_first_tokens, reserve_tokens
 from rollex.exchange.cell.sessions import get_session, renew_session, set_session_version
 from rollex.exchange.cell.shares import (
     can_borrow,
@@ -52,17 +53,22 @@ def request_leases(state: CellState, operation: RequestLeases) -> Grant:
         set_session_version(state, session, demand.version)
 
     cancelled_ids, session.cancelled_ids = [*session.cancelled_ids], ()
-    leases: list[Lease] = []
+    samples: list[Sample] = []
     wait_reason: WaitReason | None = None
     if demand.count:
         if session.last_lease_id > demand.last_sample_id:
-            leases = _list_unseen_leases(state, session, demand.last_sample_id)
-        if len(leases) < demand.count:
+            samples = _list_unseen_leases(state, session, demand.last_sample_id)
+        if (unseen_count := len(samples)) < demand.count:
             if operation.is_out_of_turn and state.workers[session.worker_id].probation_remaining:
                 wait_reason = WaitReason.PROBATION_QUEUE
             else:
-                wait_reason = _grant_leases(state, session, demand.count - len(leases), leases)
-    return Grant(leases, cancelled_ids, wait_reason)
+                wait_reason = _grant_leases(state, session, demand.count - unseen_count, samples)
+                for sample in samples[unseen_count:]:
+                    reserve_first_tokens(state, sample, demand.token_count)
+    grant = Grant([*map(_describe_lease, samples)], cancelled_ids, wait_reason, demand.version)
+    for reservation in demand.reservations:
+        reserve_tokens(state, operation.worker_id, reservation, grant)
+    return grant
 
 
 def is_leasable_version(state: CellState, version: int) -> bool:
@@ -72,14 +78,14 @@ def is_leasable_version(state: CellState, version: int) -> bool:
     )
 
 
-def _list_unseen_leases(state: CellState, session: Session, last_seen_id: int) -> list[Lease]:
+def _list_unseen_leases(state: CellState, session: Session, last_seen_id: int) -> list[Sample]:
     """Return the leases whose grant was lost. They are sent again, and count toward the demand."""
     samples = [state.samples[key] for key in session.leases if key > last_seen_id]
-    return [_describe_lease(sample) for sample in samples if sample.state is LEASED]
+    return [sample for sample in samples if sample.state is LEASED]
 
 
 def _grant_leases(
-    state: CellState, session: Session, count: int, leases: list[Lease]
+    state: CellState, session: Session, count: int, leases: list[Sample]
 ) -> WaitReason | None:
     """Append up to `count` new leases to `leases`, and return the reason if there were fewer."""
     version = session.version
@@ -89,8 +95,8 @@ def _grant_leases(
     if state.verification.checker_credit >= 1:
         limit = min(count, int(state.verification.checker_credit))
         checks = lease_volunteer_checks(state, session, version, limit)
-        leases += map(_describe_lease, checks)
         state.verification.checker_credit -= len(checks)
+        leases += checks
         count -= len(checks)
     is_standby = is_on_standby(state, session)
     if is_standby:
@@ -99,7 +105,7 @@ def _grant_leases(
         count = _lease_tasks(state, session, version, count, leases)
     if count and state.settings.verification.check_with_idle_slots:
         checks = lease_volunteer_checks(state, session, version, count)
-        leases += map(_describe_lease, checks)
+        leases += checks
         count -= len(checks)
     if count and is_standby:
         return WaitReason.STANDBY
@@ -107,7 +113,7 @@ def _grant_leases(
 
 
 def _lease_tasks(
-    state: CellState, session: Session, version: int, count: int, leases: list[Lease]
+    state: CellState, session: Session, version: int, count: int, leases: list[Sample]
 ) -> int:
     """Lease open, new and then reclaimed tasks, and return how many of `count` are missing."""
     if state.verification.is_behind and not state.verification.verifiers:
@@ -170,7 +176,7 @@ def _count_newcomer_leases(state: CellState, is_restricted: bool) -> int:
 
 
 def _lease_open_tasks(
-    state: CellState, session: Session, version: int, count: int, leases: list[Lease]
+    state: CellState, session: Session, version: int, count: int, leases: list[Sample]
 ) -> int:
     """Lease from reopened groups first: the rest of each is already waiting, and aging."""
     missing_count, pool_size = count, compute_pool_size(state)
@@ -193,7 +199,7 @@ def _find_open_groups(
 
 
 def _lease_from(
-    state: CellState, session: Session, version: int, group: Group, limit: int, leases: list[Lease]
+    state: CellState, session: Session, version: int, group: Group, limit: int, leases: list[Sample]
 ) -> int:
     """Lease the session's even share of the group, so that no group waits on one machine."""
     share = -(-state.settings.group_size // len(state.sessions))
@@ -206,7 +212,7 @@ def _lease_from(
         sample = create_sample(state, session, group, task_id, version)
         take_open_task(state, group, task_id, sample.sample_id)
         hold_lease(state, session, sample)
-        leases.append(_describe_lease(sample))
+        leases.append(sample)
     return len(task_ids)
 
 
@@ -219,6 +225,8 @@ def _describe_lease(sample: Sample) -> Lease:
         sample.version,
         sample.sampling,
         sample.encoded_environment != b"",
+        sample.reservations[0].token_count,
+        sample.noise_key,
     )
 
 

@@ -18,6 +18,7 @@ from rollex.exchange.eviction import update_file_use
 from rollex.exchange.migration import (
     disk_limit,
     early_formats,
+    reservations,
     rules,
     task_changes,
     tokenizers,
@@ -37,6 +38,7 @@ _LAYOUT_STEPS: list[Callable[[Record], None]] = [
 ]
 _STATE_STEPS: list[Callable[[State], None]] = [
     task_changes.reset_held_out_weights,
+    reservations.cancel_leases,
     update_file_use,
     verification.queue_checks,
 ]

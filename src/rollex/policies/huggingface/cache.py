@@ -1,5 +1,6 @@
 """An attention cache whose rows can join and leave. Shorter rows are padded on the left."""
 
+import copy
 import math
 import mmap
 from typing import Any
@@ -51,6 +52,13 @@ class _BufferedLayer(DynamicLayer):  # type: ignore[misc]
         self.resize_views(start + len(other.keys), max(self.get_seq_length(), width))
         self.keys[start:, :, -width:], self.values[start:, :, -width:] = other.keys, other.values
         self._lengths += other._lengths
+
+    def copy_rows(self, rows: list[int]) -> "_BufferedLayer":
+        layer = _BufferedLayer()
+        layer.update(self.keys[rows], self.values[rows])
+        layer._lengths = [self._lengths[row] for row in rows]
+        layer.resize_views(len(rows), max(layer._lengths))
+        return layer
 
     def select_rows(self, rows: list[int], width: int) -> None:
         self._lengths = [self._lengths[row] for row in rows]
@@ -107,6 +115,20 @@ class BatchCache:
             for name in ("conv_states", "recurrent_states"):
                 states = getattr(layer, name)
                 states[0] = torch.cat([states[0], getattr(added, name)[0]])
+
+    def copy_rows(self, rows: list[int]) -> "BatchCache":
+        # A deep copy of a buffered layer would allocate all of its spare cells.
+        copies = {
+            id(layer): layer.copy_rows(rows)
+            for layer in self._cache.layers
+            if isinstance(layer, _BufferedLayer)
+        }
+        result = copy.deepcopy(self, copies)
+        result._lengths = self._lengths[rows]
+        for layer in result._cache.layers:
+            if not isinstance(layer, _BufferedLayer):
+                layer.reorder_cache(torch.tensor(rows))
+        return result
 
     def keep_rows(self, is_kept: list[bool]) -> list[int]:
         """Fill the gaps with the last rows. Return the former index of each remaining row."""

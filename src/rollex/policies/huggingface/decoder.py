@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 import torch
+from msgspec.structs import replace
 
 from rollex.policies.huggingface.cache import BatchCache
 from rollex.policies.huggingface.network import Network
@@ -13,6 +14,7 @@ from rollex.policies.interface import GenerationRequest
 from rollex.policies.tolerant import Logits, choose_token, has_stop_string
 from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import FinishReason, Generation
+from rollex.protocol.seeds import ALL_POSITIONS, PositionSeeds
 
 
 @dataclass(eq=False)
@@ -23,6 +25,11 @@ class _Sequence:
     max_length: int
     token_ids: list[int] = field(default_factory=list)
     log_probabilities: list[float] = field(default_factory=list)
+    token_limit: int = ALL_POSITIONS
+
+    @property
+    def is_suspended(self) -> bool:
+        return len(self.token_ids) >= self.token_limit
 
     def append_token(self, logits: Logits) -> None:
         token_id, log_probability = choose_token(self.request, len(self.token_ids), logits)
@@ -36,6 +43,13 @@ class _Batch:
 
     sequences: list[_Sequence]
     cache: BatchCache
+
+    def keep_rows(self, is_kept: list[bool]) -> None:
+        self.sequences = [self.sequences[row] for row in self.cache.keep_rows(is_kept)]
+
+    def append_rows(self, other: "_Batch") -> None:
+        self.sequences += other.sequences
+        self.cache.append_rows(other.cache)
 
 
 class HuggingFaceDecoder:
@@ -55,6 +69,7 @@ class HuggingFaceDecoder:
         self._sequences: dict[int, _Sequence] = {}
         # At most one if the network can pad.
         self._batches: list[_Batch] = []
+        self._suspended_batches: list[_Batch] = []
         # For a small model, sampling takes as long as a forward pass on several threads.
         self._executor = ThreadPoolExecutor(torch.get_num_threads(), "rollex-sampling")
 
@@ -66,6 +81,13 @@ class HuggingFaceDecoder:
             sequence_id, request, *self._encode_request(request)
         )
 
+    def limit_sequence(
+        self, sequence_id: int, token_count: int, position_seeds: PositionSeeds | None
+    ) -> None:
+        sequence = self._sequences[sequence_id]
+        sequence.token_limit = token_count
+        sequence.request = replace(sequence.request, position_seeds=position_seeds)
+
     def remove_sequence(self, sequence_id: int) -> None:
         del self._sequences[sequence_id]
 
@@ -75,7 +97,10 @@ class HuggingFaceDecoder:
     def decode_step(self) -> dict[int, Generation]:
         self._network.load_weights(self._weights)
         with torch.inference_mode():
-            self._batches = [batch for batch in self._batches if self._drop_ended_rows(batch)]
+            batches = self._batches + self._suspended_batches
+            self._batches, self._suspended_batches = [], []
+            for batch in filter(self._drop_ended_rows, batches):
+                self._separate_suspended_rows(batch)
             for batch in self._batches:
                 self._extend_sequences(
                     batch, [sequence.token_ids[-1:] for sequence in batch.sequences]
@@ -84,11 +109,12 @@ class HuggingFaceDecoder:
         ended = [
             sequence
             for sequence in self._sequences.values()
-            if self._is_stopped(sequence) or len(sequence.token_ids) == sequence.max_length
+            if sequence.token_ids
+            and (self._is_stopped(sequence) or len(sequence.token_ids) == sequence.max_length)
         ]
         generations = {sequence.sequence_id: self._finish_sequence(sequence) for sequence in ended}
         if not self._sequences:
-            self._batches = []
+            self._batches, self._suspended_batches = [], []
         return generations
 
     def _is_stopped(self, sequence: _Sequence) -> bool:
@@ -103,23 +129,36 @@ class HuggingFaceDecoder:
             self._sequences.get(sequence.sequence_id) is sequence for sequence in batch.sequences
         ]
         if any(is_running) and not all(is_running):
-            batch.sequences = [batch.sequences[row] for row in batch.cache.keep_rows(is_running)]
+            batch.keep_rows(is_running)
         return any(is_running)
+
+    def _separate_suspended_rows(self, batch: _Batch) -> None:
+        rows = [row for row, sequence in enumerate(batch.sequences) if sequence.is_suspended]
+        if len(rows) == len(batch.sequences):
+            self._suspended_batches.append(batch)
+            return
+        if rows:
+            sequences = [batch.sequences[row] for row in rows]
+            self._suspended_batches.append(_Batch(sequences, batch.cache.copy_rows(rows)))
+            batch.keep_rows([not sequence.is_suspended for sequence in batch.sequences])
+        self._add_batch(batch)
+
+    def _add_batch(self, batch: _Batch) -> None:
+        if self._network.can_pad and self._batches:
+            self._batches[0].append_rows(batch)
+        else:
+            self._batches.append(batch)
 
     def _start_sequences(self) -> None:
         by_prompt_length: dict[int, list[_Sequence]] = {}
         for sequence in self._sequences.values():
-            if not sequence.token_ids:
+            if not (sequence.token_ids or sequence.is_suspended):
                 by_prompt_length.setdefault(len(sequence.prompt_ids), []).append(sequence)
         config, can_pad = self._network.model.config, self._network.can_pad
         for sequences in by_prompt_length.values():
             batch = _Batch(sequences, BatchCache(config, len(sequences), can_pad=can_pad))
             self._extend_sequences(batch, [sequence.prompt_ids for sequence in sequences])
-            if can_pad and self._batches:
-                self._batches[0].sequences += sequences
-                self._batches[0].cache.append_rows(batch.cache)
-            else:
-                self._batches.append(batch)
+            self._add_batch(batch)
 
     def _extend_sequences(self, batch: _Batch, inputs: list[list[int]]) -> None:
         logits = batch.cache.compute_logits(self._network.model, inputs)[:, 0]

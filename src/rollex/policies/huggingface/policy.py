@@ -44,6 +44,7 @@ class HuggingFacePolicy:
 
     batch_size = 12
     sampling_options = ("top_p", "stop")
+    uses_position_seeds = True
     draw_token_noise = staticmethod(draw_token_noise)
 
     def __init__(

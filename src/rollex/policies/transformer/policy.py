@@ -8,7 +8,7 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from rollex.policies.exact import compare_exactly
-from rollex.policies.interface import Comparison, Decoder, GenerationRequest, Replay
+from rollex.policies.interface import Comparison, Decoder, GenerationRequest, Replay, Seeds
 from rollex.policies.stepwise import decode_requests
 from rollex.policies.tolerant import find_impossibility
 from rollex.policies.transformer.decoder import TransformerDecoder
@@ -50,6 +50,7 @@ class TokenDistributions(NamedTuple):
 
 class TransformerPolicy:
     batch_size = 64
+    uses_position_seeds = True
 
     def __init__(self) -> None:
         self._networks: dict[bytes, IntegerNetwork] = {}
@@ -102,7 +103,7 @@ class TransformerPolicy:
         logits = np.pad(logits, [(0, 0), (0, max(0, max(lengths) - batch.step_count)), (0, 0)])
         return [logits[row, :length] for row, length in enumerate(lengths)]
 
-    def draw_token_noise(self, seed: int, token_ids: IndexArray) -> NDArray[np.float64]:
+    def draw_token_noise(self, seed: Seeds, token_ids: IndexArray) -> NDArray[np.float64]:
         [noise] = draw_noise([seed], len(token_ids)) / UNITS_PER_NAT
         return np.take_along_axis(noise, token_ids, axis=1)
 
@@ -117,7 +118,7 @@ class TransformerPolicy:
             return []
         batch = SequenceBatch(requests, [generation.token_ids for generation in generations])
         values = compute_log_probabilities(_force_batch(self._get_network(weights), batch))
-        noise = (draw_noise(batch.seeds, batch.step_count) / UNITS_PER_NAT).astype(np.float32)
+        noise = (batch.draw_noise() / UNITS_PER_NAT).astype(np.float32)
         return [
             TokenDistributions(values[row, :length], noise[row, :length])
             for row, length in enumerate(batch.completion_lengths)
@@ -190,7 +191,7 @@ def _compute_step_logits(network: IntegerNetwork, batch: SequenceBatch) -> Float
 
 def _build_generations(batch: SequenceBatch, logits: IndexArray) -> list[Generation]:
     """Sample every step, and cut each row after its first end token or at its step limit."""
-    token_ids = choose_tokens(logits, draw_noise(batch.seeds, batch.step_count))
+    token_ids = choose_tokens(logits, batch.draw_noise())
     values = np.take_along_axis(compute_log_probabilities(logits), token_ids[..., None], -1)[..., 0]
     is_end = token_ids == END_TOKEN
     end_lengths = np.where(is_end.any(axis=1), is_end.argmax(axis=1) + 1, CONTEXT_LENGTH + 1)

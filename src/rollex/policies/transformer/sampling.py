@@ -5,6 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from rollex.policies.interface import GenerationRequest, Seeds
 from rollex.policies.transformer.network import UNITS_PER_NAT, FloatArray, IndexArray
 from rollex.policies.transformer.vocabulary import VOCABULARY_SIZE
 
@@ -21,13 +22,27 @@ _MAX_SCALED_LOGIT = 2**22
 _GOLDEN_GAMMA = np.uint64(0x9E3779B97F4A7C15)
 
 
-def draw_noise(seeds: Sequence[int], step_count: int) -> IndexArray:
-    """Return Gumbel noise [seed, step, token]. A value does not depend on `step_count`."""
-    states = _mix_bits(np.array([seed % 2**64 for seed in seeds], np.uint64))
+def draw_noise(seeds: Sequence[Seeds], step_count: int) -> IndexArray:
+    """Return Gumbel noise [row, step, token]. A value does not depend on `step_count`.
+
+    The steps beyond the end of a row's array of seeds get arbitrary noise.
+    """
+    step_seeds = np.zeros((len(seeds), step_count, 1), np.uint64)
+    for row, seed in enumerate(seeds):
+        if isinstance(seed, np.ndarray):
+            step_seeds[row, : len(seed), 0] = seed
+        else:
+            step_seeds[row] = seed % 2**64
     counters = np.arange(1, step_count * VOCABULARY_SIZE + 1, dtype=np.uint64) * _GOLDEN_GAMMA
-    draws = _mix_bits(states[:, None] + counters) >> 48
+    draws = _mix_bits(_mix_bits(step_seeds) + counters.reshape(step_count, -1)) >> 48
     noise: IndexArray = _GUMBEL_QUANTILES[draws.view(np.int64)]
-    return noise.reshape(len(seeds), step_count, -1)
+    return noise
+
+
+def derive_step_seeds(request: GenerationRequest, step_count: int) -> Seeds:
+    if (seeds := request.position_seeds) is None:
+        return request.seed
+    return seeds.derive_seeds(min(step_count, seeds.token_count))
 
 
 def apply_temperature(logits: FloatArray, temperatures: NDArray[np.float64]) -> IndexArray:

@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from rollex.policies.interface import GenerationRequest
 from rollex.policies.transformer.network import CONTEXT_LENGTH, FloatArray, IndexArray
+from rollex.policies.transformer.sampling import derive_step_seeds, draw_noise
 from rollex.policies.transformer.vocabulary import END_TOKEN, VOCABULARY_SIZE, encode_text
 
 # The last token is never an input, so it needs no position in the context.
@@ -25,7 +26,7 @@ class SequenceBatch:
         requests: Sequence[GenerationRequest],
         completions: Sequence[NDArray[np.uint32]] = (),
     ) -> None:
-        self.seeds = [request.seed for request in requests]
+        self._requests = requests
         self.temperatures = np.array([request.sampling.temperature for request in requests])
         self.token_ids: IndexArray = np.full((len(requests), MAX_SEQUENCE_LENGTH), END_TOKEN)
         self.prompt_lengths: IndexArray = np.zeros(len(requests), np.int64)
@@ -42,6 +43,11 @@ class SequenceBatch:
             self.token_ids[row, start : start + length] = completion[:length]
             self.completion_lengths[row] = length
         np.minimum(self.token_ids, VOCABULARY_SIZE - 1, out=self.token_ids)
+
+    def draw_noise(self) -> IndexArray:
+        """Return the noise [batch, step, token]."""
+        seeds = [derive_step_seeds(request, self.step_count) for request in self._requests]
+        return draw_noise(seeds, self.step_count)
 
     def get_inputs(self) -> IndexArray:
         """Return enough positions to predict every completion and the step after it."""

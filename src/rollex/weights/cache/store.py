@@ -42,8 +42,9 @@ class WeightStore:
     ) -> None:
         # Whether a delta may overwrite its base, if that is unpinned and would be evicted.
         self.updates_in_place = False
-        # Awaited before the newest version is overwritten, or after it is found damaged.
-        self.stop_readers: Callable[[], Awaitable[None]] | None = None
+        # Awaited with the version that is about to overwrite the newest one, or with None after
+        # that is found damaged.
+        self.stop_readers: Callable[[int | None], Awaitable[None]] | None = None
         self._storage = storage
         self._downloads = DownloadCache(source, storage, max_bytes)
         self._max_memory_bytes = max_memory_bytes
@@ -141,7 +142,7 @@ class WeightStore:
                 # The delta's chunks were checked, so the base is damaged or from another run.
                 logger.warning("discarding version %d: %s", artifact.base_version, error)
                 self._delete_version(artifact.base_version)
-                await self._stop_readers(artifact.base_version)
+                await self._stop_readers(artifact.base_version, None)
             raise
         self._downloads.evict_downloads(self._retained_download_count)
 
@@ -193,13 +194,13 @@ class WeightStore:
         del self._versions[base.version]
         patch = await run_by_size(size, partial(delta.prepare_patch, base.buffer))
         check_hash(artifact, patch.weights_hash)
-        await self._stop_readers(base.version)
+        await self._stop_readers(base.version, artifact.version)
         await run_by_size(size, patch.write_changes)
         return Weights(artifact.version, artifact.weights_hash, base.buffer)
 
-    async def _stop_readers(self, version: int) -> None:
+    async def _stop_readers(self, version: int, next_version: int | None) -> None:
         if self.stop_readers is not None and version >= max(self._versions, default=0):
-            await self.stop_readers()
+            await self.stop_readers(next_version)
 
     async def _wait_for_memory(self, size: int) -> None:
         while self._pin_counts and (len(self._pin_counts) + 1) * size > self._max_memory_bytes:
