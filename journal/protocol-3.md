@@ -1,0 +1,54 @@
+# One worker protocol for six features
+
+## Problem
+
+Every incompatible change of the protocol makes thousands of volunteers reinstall. Token reservations needed one. Five more features were
+planned that touch the same messages: an exact int8 engine, tool use, leases and commitments handled by gateways, worker capabilities and release
+notices. Version 3 had to leave room for them without containing stubs. Only what [docs/protocol.md](../docs/protocol.md) describes is built.
+
+## The rules that leave room
+
+- **Receivers ignore unknown trailing elements** of messages and leases, and unknown keys of signed documents. Version 2 refused them.
+  An appended field must have a default that means the earlier behavior.
+- **A new message type or lease kind goes only to a worker that has asked for it** in `hello`.
+- **Payloads stay strict,** because their digests are compared and their bytes are evidence. Format 3 always has its segments, even when
+  they are empty, so that another element can follow them.
+- **A gateway refuses an older protocol inside a WebSocket.** Workers of 0.6.0 print the `detail` of a `refusal` with the reason
+  `unsupported_format` and exit, but reduce HTTP 426 to a fixed sentence and retry for ever.
+
+## How each planned feature fits
+
+| Feature | On the wire | Why nothing else changes |
+|---|---|---|
+| Exact int8 engine | Nothing | A position's seed is 64 bits from BLAKE3, with no floating point. The engine may use it for an inverse CDF, or expand it into Gumbel noise per token ID, which the screen needs. `derive_seeds` gives a whole array for a device, at one hash call per 64 positions |
+| Observations of tool use | A seventh payload element, `[[start, count], ...]`, present only if there are any | See below |
+| Worker capabilities | A list of names at the end of `hello`, such as `tools` | The scheduler filters leases by it. A worker without the field has none |
+| Minimum release | Nothing | `hello` already has `release`, and a `refusal` with `unsupported_format` is printed and ends the worker |
+| Recommended release | A key in the signed `Manifest` | Older workers ignore it. It is signed because it tells a volunteer to install something |
+| Commitments accepted by a gateway | Nothing | A worker already repeats `commit` on every new connection, and treats only `acknowledged` as final. Only the sentence that `committed` is durable changes |
+| Leases from gateways' blocks | At most a keyed hash at the end of a lease, which `commit` and reservations return | Appended fields. They must be added before 0.7.0 is released if gateways are to require them. IDs must still rise within a session, or `last_sample_id` needs a replacement |
+| Heartbeats out of the log | Nothing | See below |
+
+### Observations
+
+Reservations and segments count *sampled* tokens, so an observation needs no reservation and earns no credit: `token_count` is the number of
+log-probabilities. An observation is processed by the version that samples the next token.
+
+The plan was to index noise by absolute position. That would make the reserved range depend on the length of outputs that are not known yet, so
+an observation would use up reserved seeds, and a worker would have to reserve again after each. Instead the *seed* is that of the n-th sampled
+token, and the policy may still mix the absolute position into the noise, as `draw_noise(seed, position, ...)` does. The spans follow from the sampled
+tokens, so a worker has no choice in either index. `Decoder.limit_sequence` already suspends one sequence while the others continue. A sequence that waits for a tool at a switch
+still has tokens reserved on the old version, so either the switch waits for the tool, or reservations near a turn's end must be short.
+That cost is not measured.
+
+### Reservations without heartbeats in the log
+
+Today each extension is in the log, inside the demand that was a heartbeat anyway. A per-session step counter would make that one integer, but it
+assumes that all of a session's sequences advance in lockstep. Prefetched leases, several engines and tool calls break that, and a misaligned
+sequence would stall the others at every switch.
+
+What must be durable is less than every extension: an upper bound on the disclosed tokens of each version. Gateways are trusted with noise keys, so
+the ledger can log, once per session and version, that *this connection* may disclose any number of tokens on that version. The gateway then answers
+extensions from memory, and logs the counts that it disclosed with the session's next switch or with the reveal. If that gateway is lost, the counts are unknown,
+and the leases must finish on that version or be returned; periodic bounds, for example 30 s ahead, limit that cost. A later connection can only take the logged bound, so
+reservations stay irrevocable. The worker sees the same messages, and a leader election would no longer touch its margin.
