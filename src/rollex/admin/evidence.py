@@ -55,7 +55,9 @@ async def reproduce_ban(clients: Clients, worker_id: int) -> Verdict:
             raise RollexError("this machine fails the policy's self-test, so it cannot judge a ban")
         if ban.cause is BanCause.OVERCLAIMED_SCORE:
             _check_scoring_rules(run, problems[sample.problem_index])
-            [verdict] = await rescore_samples(runner, problems, [sample], [payload])
+            [verdict] = await rescore_samples(
+                runner, problems, [sample], [payload], is_evidence=True
+            )
         else:
             if get_worker_cell_index(ban.worker_id) > 0:
                 evidence = replace(evidence, route=await _fetch_remote_route(clients, ban))

@@ -185,8 +185,10 @@ class Engine:
         get_final_text = partial(self._decode_final_text, generation, completion)
         texts = self._decode_continuation(job.problem.prompt, generation, completion)
         # A stored sample may come from a worker of 0.5.0, which decoded without the prompt.
+        # The release that banned for one had compared both texts.
         has_other_text = (
             job.position_seeds is None
+            and not job.is_evidence
             and texts is not None
             and texts != (completion, get_final_text())
         )

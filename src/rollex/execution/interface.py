@@ -37,6 +37,8 @@ class Job(Struct, frozen=True):
     position_seeds: PositionSeeds | None = None
     # Only for generation: the version of each token. A token also needs its seed.
     reservations: Segments = ()
+    # Only for scoring: the claim has already banned its worker.
+    is_evidence: bool = False
 
 
 class Failure(Struct, frozen=True, tag=True):

@@ -33,9 +33,14 @@ class WrongResultError(MachineFaultError):
 
 
 async def rescore_samples(
-    runner: Runner, problems: Sequence[Problem], samples: list[Sample], payloads: list[bytes]
+    runner: Runner,
+    problems: Sequence[Problem],
+    samples: list[Sample],
+    payloads: list[bytes],
+    *,
+    is_evidence: bool = False,
 ) -> list[Verdict]:
-    scores = await runner.score_payloads(_create_jobs(problems, samples), payloads)
+    scores = await runner.score_payloads(_create_jobs(problems, samples, is_evidence), payloads)
     return [
         _create_score_verdict(sample, payload, score, runner.is_scoring_deterministic)
         for sample, payload, score in zip(samples, payloads, scores, strict=True)
@@ -132,7 +137,9 @@ def _create_score_verdict(
     return verdict
 
 
-def _create_jobs(problems: Sequence[Problem], samples: list[Sample]) -> list[Job]:
+def _create_jobs(
+    problems: Sequence[Problem], samples: list[Sample], is_evidence: bool = False
+) -> list[Job]:
     return [
         Job(
             s.sample_id,
@@ -142,6 +149,7 @@ def _create_jobs(problems: Sequence[Problem], samples: list[Sample]) -> list[Job
             s.sampling,
             s.encoded_environment,
             build_position_seeds(s.seed, s.noise_key),
+            is_evidence=is_evidence,
         )
         for s in samples
     ]

@@ -205,7 +205,7 @@ async def test_non_finite_number_is_refused_at_intake(field):
         payload = decode_payload(data)
         if field == "score":
             return encode_payload(Payload(payload.generation, np.nan))
-        return data[:-4] + np.float32(np.nan).tobytes()
+        return data[:-5] + np.float32(np.nan).tobytes() + data[-1:]
 
     async with open_memory_cluster() as cluster:
         volunteer = await start_altering_volunteer(cluster, alter_payload=insert_nan)

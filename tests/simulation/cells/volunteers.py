@@ -71,7 +71,7 @@ class Worker:
         await self._cell.blobs.put_blobs([payload])
         version = (await self._fetch_manifest()).version
         segments = (Segment(lease.version, 1), Segment(version, 1)) * (version > lease.version)
-        reservation = Reservation(sample_id, segments or (Segment(version, 2),))
+        reservation = Reservation(sample_id, segments or (Segment(lease.version, 2),))
         demand = Demand(version, 0, 0, reservations=[reservation])
         terms = lease.task_id, lease.seed, lease.version, weights_hash
         await self._submit_operations(

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from rollex.environments.interface import Score
 from rollex.execution.engine import Engine
@@ -136,3 +137,6 @@ def test_a_claim_convicts_unless_an_earlier_release_may_have_decoded_another_tex
     job = Job(1, 1, Problem("1+1? <think>\n"), 0, position_seeds=seeds)
     score = engine.score_payload(job, encode_payload(payload))
     assert score == Score(0.0, is_reproducible=is_reproducible)
+    assert engine.score_payload(
+        replace(job, is_evidence=True), encode_payload(payload)
+    ).is_reproducible

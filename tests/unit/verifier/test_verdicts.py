@@ -9,7 +9,7 @@ from rollex.environments.arithmetic import ArithmeticEnvironment
 from rollex.environments.interface import Score, ScoreStatus
 from rollex.environments.math_problems.environment import RULES_VERSION, MathEnvironment
 from rollex.execution.inline import InlineRunner
-from rollex.execution.interface import Failure
+from rollex.execution.interface import Failure, Job
 from rollex.policies.interface import Agreement, Comparison
 from rollex.policies.transformer import TransformerPolicy
 from rollex.policies.transformer.vocabulary import END_TOKEN, VOCABULARY_SIZE

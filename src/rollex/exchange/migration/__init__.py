@@ -38,9 +38,9 @@ _LAYOUT_STEPS: list[Callable[[Record], None]] = [
 ]
 _STATE_STEPS: list[Callable[[State], None]] = [
     task_changes.reset_held_out_weights,
-    reservations.cancel_leases,
     update_file_use,
     verification.queue_checks,
+    reservations.cancel_leases,
 ]
 
 
