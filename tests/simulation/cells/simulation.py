@@ -138,7 +138,8 @@ class System:
             supplying_cells = {*map(get_sample_cell_index, self.history.trained_ids - earlier_ids)}
             # A cell is owed no place in a step that others fill, but must be able to fill it alone.
             if self.world.now > idle_at:
-                self.idle_cell_indexes = supplying_cells
+                # A move needs steps, so cells are idle only while another has yet to supply.
+                self.idle_cell_indexes = supplying_cells if expected_cells - supplying_cells else ()
             require(self.world.now < PROGRESS_TIMEOUT_MS, "liveness: a cell supplies no sample")
             self._run_for(100)
         for state in states:

@@ -101,7 +101,8 @@ def test_reissued_task_keeps_its_noise_and_other_tasks_have_their_own():
     lease = first.take_lease()
     first.release(lease, False)
     harness.advance_time(6)
-    keys = {each.task_id: each.keys for each in second.request_grant(4).leases}
+    leases = [second.take_lease() for _ in range(4)]
+    keys = {each.task_id: each.keys for each in leases}
     assert keys[lease.task_id] == lease.keys
     assert len(set(keys.values())) == len(keys) > 1
 
