@@ -28,10 +28,20 @@ The last row is the price of the third. No reserve can satisfy both.
   Only a jump under a full backlog needs the trainer's help, and that gets an error instead of a stall.
 - **Always reserve one more snapshot.** Rejected by calculation: it needs space for three where two are ever held.
 - **Reserve by the count of snapshots held.** Failed: a small old snapshot counted as a whole one, and the backlog took the next one's space. The reserve is in bytes.
-- **Evict everything for any lease.** Rejected: a backlog can fill any limit, and would delete all evidence and old checkpoints for samples that may go stale.
+- **Evict everything for any lease.** Rejected: a backlog can fill any limit, and would delete all evidence for samples that may go stale.
   **Evict them only for the minimal step** was rejected too: evidence accumulates, so each long run would end with minimal steps. Under contention each side gets half.
 - **Give export payloads half of the free space,** to leave room for garbage. On a disk and limit of 150 MB, a node peaked at 145.3 MB either way, and on one of 60 MB at 51.4 instead of 54.8 MB
   (one run each, of three times the disk's size in payloads). The stores already let garbage grow to the blobs' share, so the constant was dropped.
+
+## Old checkpoints
+
+They were first evicted on demand, before evidence. So a forger's bans deleted the checkpoint that undoes its samples.
+
+- **Evict them last.** Rejected by reasoning: a backlog, or leases that return larger payloads than the mean, would still choose when they go.
+- **Never evict them.** Rejected by reasoning: two large ones would leave every step at its minimum, with no space for evidence.
+- **A limit that only the learner's files set.** Chosen: half of what the reservation leaves. Leases leave room for a checkpoint from `max_context_lag` versions
+  before it is kept, since by then the older samples have expired. The price is that a checkpoint beyond the half goes while the disk still has space.
+  Volunteers affect the limit only if the records and one minimal step take more than the other half.
 
 ## Interrupted uploads
 
@@ -48,5 +58,4 @@ sample freed. A cell reached 1,120 kB. Every unfinished task now counts. After t
 ## Cost
 
 - A limit must hold two snapshots from the start. Checkpoints above about 39% of it leave no space for sealed batches, so each version needs one; 0.6.0 allowed 42%.
-- Any volunteer can add evidence, which now displaces old checkpoints on a full disk. `evidence_limit_mb` bounds its weights.
 - The code did not shrink: the declarations and announcements are new, and on-demand eviction needs the sizes by role.

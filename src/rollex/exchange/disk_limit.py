@@ -8,7 +8,7 @@ import math
 from msgspec.structs import replace
 
 from rollex.exchange.cell import disk_space
-from rollex.exchange.eviction import count_slack_bytes, update_file_use
+from rollex.exchange.eviction import compute_kept_limit_bytes, count_slack_bytes, limit_checkpoints
 from rollex.exchange.root import artifacts
 from rollex.exchange.root.cells import find_usable_cells
 from rollex.exchange.root.file_use import count_window_versions, get_reservation, measure_file_use
@@ -31,7 +31,7 @@ def reserve_space(state: State, command: ReserveSpace) -> None:
         reservation = command.reservation.merge_sizes(root.reservation)
         _check_reservation(state, replace(root, reservation=reservation))
         root.reservation = reservation
-        update_file_use(state)
+        limit_checkpoints(state)
     elif root.run is None:
         _check_files(
             state, RootState(settings=command.new_run_settings, reservation=command.reservation)
@@ -123,6 +123,9 @@ def _check_reservation(state: State, root: RootState) -> None:
     added_bytes -= int(min(disk_space.estimate_sealed_bytes(cell), max(0, sizes[0] - sizes[1])))
     if added_bytes > count_slack_bytes(root.settings):
         free_bytes = disk_space.count_available_bytes(cell) + disk_space.count_evictable_bytes(cell)
+        free_bytes += max(
+            0, files.kept_bytes - compute_kept_limit_bytes(cell, root.settings, files)
+        )
         used_bytes = disk_space.get_blob_limit_bytes(cell.settings) - free_bytes
         _check_required_bytes(root.settings, used_bytes + added_bytes, HOST_CELL_INDEX)
 

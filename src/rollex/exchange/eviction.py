@@ -1,13 +1,16 @@
 """Evicts files in one order, and only when `disk_limit_mb` leaves no space for another step.
 
 Payloads that are kept for export go first (`admission.enforce_retention`), and then optional
-weights. Old checkpoints, evidence and audits' weights follow. Those are *protected*: they cannot be
-replaced, so a backlog of samples displaces them only down to half of the spare space.
+weights. Evidence and audits' weights follow. Those are *protected*: they cannot be replaced, so a
+backlog of samples displaces them only down to half of the spare space. Volunteers cause all of
+these, so none of them displaces an old checkpoint.
 """
 
 from rollex.exchange.cell import disk_space
 from rollex.exchange.cell.bans import set_evidence_route
+from rollex.exchange.cell.state import CellState
 from rollex.exchange.root import artifacts
+from rollex.exchange.root.checkpoints import count_kept_bytes, get_next_kept_version
 from rollex.exchange.root.evidence import release_excess_evidence
 from rollex.exchange.root.file_use import get_reservation, measure_file_use
 from rollex.exchange.state import HOST_CELL_INDEX, State
@@ -32,17 +35,43 @@ def update_file_use(state: State) -> None:
         cell.file_use = FileUse()
         return
     files = cell.file_use = measure_file_use(root, cell.stagings.values())
-    if (
-        root.checkpoint
-        and root.checkpoint.version == 0
-        and root.reservation.checkpoint_bytes is None
+    if root.checkpoint is None:
+        return
+    checkpoint_bytes = get_reservation(root).checkpoint_bytes or 0
+    kept_sizes = [count_kept_bytes(root)]
+    # Samples that are leased now may still be stored when the next checkpoint is kept.
+    if len(root.kept_checkpoints) < root.settings.retention.kept_checkpoint_count and (
+        root.version + root.settings.context_lag_limit >= get_next_kept_version(root)
     ):
+        kept_sizes.append(kept_sizes[0] + checkpoint_bytes + get_reservation(root).snapshot_bytes)
+    limit_bytes = compute_kept_limit_bytes(cell, root.settings, files)
+    kept_bytes = max((size for size in kept_sizes if size <= limit_bytes), default=0)
+    files.growth_bytes = max(0, kept_bytes - files.kept_bytes)
+    if root.checkpoint.version == 0 and root.reservation.checkpoint_bytes is None:
         # Until a trained checkpoint's size is known, leases leave room for two grown ones.
-        growth_bytes = _INITIAL_CHECKPOINT_GROWTH_FACTOR * (
-            get_reservation(root).checkpoint_bytes or 0
-        )
         spare_bytes = disk_space.get_blob_limit_bytes(cell.settings) - files.count_needed_bytes()
-        files.growth_bytes = 2 * min(growth_bytes, max(0, int(spare_bytes / 3)))
+        growth_bytes = _INITIAL_CHECKPOINT_GROWTH_FACTOR * checkpoint_bytes
+        files.growth_bytes += 2 * min(growth_bytes, max(0, int(spare_bytes / 3)))
+
+
+def compute_kept_limit_bytes(cell: CellState, settings: RunSettings, files: FileUse) -> int:
+    """Old checkpoints get half of what the reservation leaves, if records and a step still fit."""
+    limit_bytes = disk_space.get_blob_limit_bytes(settings)
+    spare_bytes = limit_bytes - files.required_bytes - files.reserved_bytes
+    required_bytes = disk_space.estimate_required_bytes(cell, settings)
+    return max(0, int(min(spare_bytes / 2, spare_bytes - required_bytes)))
+
+
+def limit_checkpoints(state: State) -> None:
+    """Only the learner's commands call it, and no backlog or evidence lowers the limit."""
+    root, cell, kept = state.root, state.cell, state.root.kept_checkpoints
+    update_file_use(state)
+    if cell.settings.retention.disk_limit_mb is not None:
+        limit_bytes = compute_kept_limit_bytes(cell, root.settings, cell.file_use)
+        # The run's last checkpoint stays on the disks in any case.
+        while count_kept_bytes(root) > limit_bytes and kept[0].point.checkpoint != root.checkpoint:
+            unpin_blobs(cell, kept.pop(0).blobs)
+            update_file_use(state)
 
 
 def evict_files(state: State) -> None:
@@ -81,8 +110,6 @@ def _evict_optional_artifact(state: State) -> bool:
 
 def _evict_protected_file(state: State) -> bool:
     cell, file_bytes = state.cell, state.cell.file_use.protected_bytes
-    if file_bytes and _evict_checkpoint(state):
-        return True
     # Either kind of evidence is useless without the other, so the larger kind goes first.
     if file_bytes > cell.evidence_payload_bytes and _evict_evidence_weights(state):
         return True
@@ -95,16 +122,6 @@ def _evict_protected_file(state: State) -> bool:
     return bool(file_bytes) and _evict_oldest_artifact(
         state, artifacts.find_required_artifacts(state.root)
     )
-
-
-def _evict_checkpoint(state: State) -> bool:
-    kept = state.root.kept_checkpoints
-    # The run's last checkpoint stays on the disks in any case.
-    if not kept or kept[0].point.checkpoint == state.root.checkpoint:
-        return False
-    unpin_blobs(state.cell, kept.pop(0).blobs)
-    update_file_use(state)
-    return True
 
 
 def _evict_evidence_weights(state: State) -> bool:

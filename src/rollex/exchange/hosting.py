@@ -156,7 +156,7 @@ def _follow_files(state: State) -> None:
     update_host_cell(state)
     rotate_checkpoints(state.root, state.cell)
     eviction.limit_evidence(state)
-    eviction.update_file_use(state)
+    eviction.limit_checkpoints(state)
     eviction.evict_files(state)
 
 

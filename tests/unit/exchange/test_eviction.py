@@ -56,12 +56,15 @@ def list_kept_kinds(harness):
     is_kept = {
         "export payloads": harness.state.blobs.retained_bytes,
         "optional deltas": any(each.artifact.version == 79 for each in harness.root.artifacts),
-        "old checkpoints": harness.root.kept_checkpoints,
         "evidence weights": evidence.route,
         "evidence payloads": evidence.sample.payload_digest in harness.state.blobs.permanent,
         "audit weights": find_route(harness.root, 65),
     }
     return [kind for kind, value in is_kept.items() if value]
+
+
+def list_kept_versions(harness):
+    return [kept.point.checkpoint.version for kept in harness.root.kept_checkpoints]
 
 
 def test_growing_reservation_evicts_each_kind_in_order():
@@ -74,7 +77,7 @@ def test_growing_reservation_evicts_each_kind_in_order():
         kept_kinds = list_kept_kinds(harness)
         assert kept_kinds == kinds[len(kinds) - len(kept_kinds) :]
         counts.append(len(kept_kinds))
-    assert (counts[0], counts[150], counts[-1]) == (6, 6, 0)
+    assert (counts[0], counts[150], counts[-1]) == (5, 5, 0)
 
 
 def test_backlog_evicts_only_what_can_be_replaced():
@@ -83,7 +86,7 @@ def test_backlog_evicts_only_what_can_be_replaced():
     for _ in range(3):
         fill_backlog(harness, volunteer)
         harness.advance_time()
-    assert list_kept_kinds(harness) == kinds[2:]
+    assert (list_kept_kinds(harness), list_kept_versions(harness)) == (kinds[2:], [50])
 
 
 def test_files_that_a_backup_holds_evict_no_file():
@@ -95,7 +98,8 @@ def test_files_that_a_backup_holds_evict_no_file():
         harness.root.audit_versions = [65]
         harness.apply(commands.RecordBackup(backup_id, 1, is_complete=False))
     assert harness.state.blobs.pinned_bytes > 800_000
-    assert set(list_kept_kinds(harness)) >= set(kinds[2:5])
+    assert set(list_kept_kinds(harness)) >= set(kinds[2:4])
+    assert list_kept_versions(harness) == [50]
 
 
 @pytest.mark.parametrize("file_kind", ["checkpoint_bytes", "snapshot_bytes", "delta_bytes"])
@@ -104,4 +108,38 @@ def test_session_whose_declaration_cannot_fit_is_refused_and_evicts_nothing(file
     reservation = DiskReservation(**{file_kind: 900_000})
     with pytest.raises(RefusedError, match="disk_limit_mb is 1, but cell 0 needs at least"):
         harness.apply(commands.OpenSession(-1, harness.settings, reservation=reservation))
-    assert len(list_kept_kinds(harness)) == 6
+    assert (len(list_kept_kinds(harness)), list_kept_versions(harness)) == (5, [50])
+
+
+def test_bans_and_a_backlog_delete_no_checkpoint():
+    harness, volunteer = create_run_with_every_kind_of_file()
+    for _ in range(100):
+        ban_forger(harness)
+        harness.publish(has_checkpoint=harness.root.version < 98)
+    assert len(harness.state.evidence_payload_sizes) < 100
+    for _ in range(3):
+        fill_backlog(harness, volunteer)
+        harness.advance_time()
+    assert list_kept_versions(harness) == [50]
+
+
+def test_backlog_leaves_room_for_the_checkpoints_that_will_be_kept():
+    harness, volunteer = create_limited_run(1000, keep_checkpoint_every_versions=10)
+    harness.checkpoint_bytes = 120_000
+    harness.publish()
+    for _ in range(35):
+        fill_backlog(harness, volunteer)
+        harness.seal_samples(harness.claim_samples(10)[0])
+        assert harness.state.blobs.pinned_bytes + harness.checkpoint_bytes <= 900_000
+        harness.publish()
+        harness.advance_time()
+    assert list_kept_versions(harness) == [20, 30]
+
+
+def test_old_checkpoints_get_half_of_what_the_reservation_leaves():
+    harness, _ = create_limited_run(keep_checkpoint_every_versions=10)
+    harness.checkpoint_bytes = 100_000
+    harness.publish(25)
+    for checkpoint_bytes, versions in (190_000, [10, 20]), (210_000, [20]), (310_000, []):
+        reserve_space(harness, checkpoint_bytes=checkpoint_bytes)
+        assert list_kept_versions(harness) == versions

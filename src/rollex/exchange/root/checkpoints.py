@@ -97,15 +97,23 @@ def keep_checkpoint(state: RootState, stores: StoreState) -> None:
 
 def rotate_checkpoints(state: RootState, stores: StoreState) -> None:
     """Keep the last checkpoint if one is due, and release the oldest beyond their count."""
-    (run, checkpoint), retention = state.get_run(), state.settings.retention
-    kept = state.kept_checkpoints
-    is_same_run = kept and kept[-1].point.manifest.run_id == run.description.run_id
-    last_version = kept[-1].point.checkpoint.version if is_same_run else 0
-    if checkpoint.version - last_version >= retention.keep_checkpoint_every_versions:
+    kept, retention = state.kept_checkpoints, state.settings.retention
+    if state.get_run()[1].version >= get_next_kept_version(state):
         keep_checkpoint(state, stores)
     if not (state.version == 0 and has_external_start(state)):
         while len(kept) > retention.kept_checkpoint_count:
             unpin_blobs(stores, kept.pop(0).blobs)
+
+
+def get_next_kept_version(state: RootState) -> int:
+    kept, run_id = state.kept_checkpoints, state.get_run()[0].description.run_id
+    is_same_run = kept and kept[-1].point.manifest.run_id == run_id
+    last_version = kept[-1].point.checkpoint.version if is_same_run else 0
+    return last_version + state.settings.retention.keep_checkpoint_every_versions
+
+
+def count_kept_bytes(state: RootState) -> int:
+    return sum(dict(blob for kept in state.kept_checkpoints for blob in kept.blobs).values())
 
 
 def has_external_start(state: RootState) -> bool:

@@ -23,7 +23,6 @@ def measure_file_use(root: RootState, stagings: Collection[Staging] = ()) -> Fil
     window, audited = artifacts.find_window_artifacts(root), artifacts.find_audit_artifacts(root)
     window_blobs = [pinned.blobs for pinned in root.artifacts if pinned.artifact in window]
     protected_blobs = [pinned.blobs for pinned in root.artifacts if pinned.artifact in audited]
-    protected_blobs += (kept.blobs for kept in root.kept_checkpoints)
     protected_blobs += (pinned.blobs for pinned in root.evidence_artifacts.values())
     # Each snapshot in the window is the base of up to `snapshot_interval` of its versions.
     reservation = get_reservation(root)
@@ -39,6 +38,7 @@ def measure_file_use(root: RootState, stagings: Collection[Staging] = ()) -> Fil
         required_bytes=add_blobs([root.checkpoint_blobs, *window_blobs])
         + _count_problem_bytes(root),
         route_bytes=add_blobs(pinned.blobs for pinned in artifacts.find_checkpoint_route(root)),
+        kept_bytes=add_blobs(kept.blobs for kept in root.kept_checkpoints),
         protected_bytes=add_blobs(protected_blobs),
         optional_bytes=add_blobs(pinned.blobs for pinned in root.artifacts),
         upload_bytes=add_blobs(each.blobs for each in stagings if not each.is_reader),
