@@ -9,6 +9,7 @@ and 278 before the [fix for chains](bug-relay-chain-delays-ban.md). In plain cha
 
 **Fix.** Treating status 403 as final would leave the loop during a gateway's outage, and a gateway of another cell refuses valid tokens. So each relay adds a random
 name to the `Via` header and refuses a request that has it. A refusal by status 403 or 404 no longer demotes an upstream, so it cannot make two relays prefer each other.
+The cycle has status 508, which does not replace an earlier upstream's refusal. With 502, a banned worker got 503 and kept its open streams.
 Only rollex's own entries are forwarded, at most 32, so a client cannot make the header too long for an upstream.
 
 **Test.** `test_refused_token_is_checked_a_bounded_number_of_times` in tests/integration/weights/test_relay.py.

@@ -213,7 +213,10 @@ async def test_refused_token_is_checked_a_bounded_number_of_times(
         await stack.enter_async_context(serve_http(app, LOOPBACK, port))
         swarm.service.banned_worker_ids.add(1)
         digest = chain.artifacts[0].file.index_digest
-        assert await fetch_status(url, digest, swarm.service.create_token(1)) != 200
+        # Only a refusal ends the streams that a banned worker has open.
+        for _ in range(2):
+            check_count = 0
+            assert await fetch_status(url, digest, swarm.service.create_token(1)) == 403
         assert await fetch_status(url, digest, swarm.service.create_token(2)) == 200
     assert 0 < check_count < max_check_count
 

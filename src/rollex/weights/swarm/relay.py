@@ -13,6 +13,7 @@ import time
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Sequence
 from contextvars import ContextVar
 from functools import partial
+from http import HTTPStatus
 from ssl import SSLContext
 from typing import Any, TypeVar
 
@@ -33,7 +34,7 @@ from rollex.weights.swarm.server import (
     MAX_STREAMS_PER_PROCESS,
     ChunkServer,
 )
-from rollex.weights.swarm.transport import HttpTransport
+from rollex.weights.swarm.transport import HttpTransport, RelayCycleError
 
 logger = logging.getLogger(__name__)
 
@@ -92,6 +93,7 @@ class FailoverSource(ChunkSource):
 
     async def _call_any(self, call: Callable[[HttpSource], Awaitable[T]]) -> T:
         *others, last = self._sources
+        refusal = None
         for source in others:
             started_at = time.monotonic()
             try:
@@ -100,12 +102,15 @@ class FailoverSource(ChunkSource):
                 if (duration_s := time.monotonic() - started_at) >= SLOW_UPSTREAM_DURATION_S:
                     self._demote_source(source, UnavailableError(f"no reply in {duration_s:.1f} s"))
                 raise
-            except RefusedError:
+            except RefusedError as error:
                 # That is an answer, but a gateway of another cell or run may give another.
-                continue
+                refusal = error
             except RollexError as error:
                 self._demote_source(source, error)
-        return await call(last)
+        try:
+            return await call(last)
+        except RelayCycleError as error:
+            raise refusal or error from None
 
     def _demote_source(self, source: HttpSource, error: RollexError) -> None:
         logger.info("trying the next upstream: %s", error)
@@ -169,7 +174,7 @@ class RelayService:
     async def _refuse_cycle(self, handler: Any, request: web.Request) -> web.StreamResponse:
         via = "".join(f"{entry}, " for entry in request.headers.getall("Via", ()))
         if self._via_entry in via:
-            raise web.HTTPBadGateway(text="the request has passed this relay before")
+            return web.Response(status=HTTPStatus.LOOP_DETECTED)
         # Otherwise a client could make an upstream refuse the request, and so demote it.
         _via.set("".join(f"{entry}, " for entry in _VIA_ENTRY.findall(via)[-_MAX_HOP_COUNT:]))
         response: web.StreamResponse = await handler(request)

@@ -2,6 +2,7 @@
 
 import urllib.request
 from collections.abc import AsyncGenerator, Callable
+from http import HTTPStatus
 from ssl import SSLContext
 
 import aiohttp
@@ -16,6 +17,10 @@ READ_TIMEOUT_S = 30.0
 # Longer than a step, so that a gateway does not pay for TLS handshakes with every version.
 _IDLE_CONNECTION_TIMEOUT_S = 45.0
 _READ_BUFFER_BYTES = 1024 * 1024
+
+
+class RelayCycleError(UnavailableError):
+    """The upstream is itself waiting for this request, so it says nothing about the token."""
 
 
 class HttpTransport:
@@ -75,6 +80,8 @@ class HttpTransport:
                     raise RefusedError(Reason.NOT_FOUND, f"GET {url} returned status 404")
                 if response.status == web.HTTPForbidden.status_code:
                     raise RefusedError(Reason.UNAUTHENTICATED, f"GET {url} returned status 403")
+                if response.status == HTTPStatus.LOOP_DETECTED:
+                    raise RelayCycleError(f"GET {url} has passed that relay before")
                 if response.status != web.HTTPOk.status_code:
                     raise UnavailableError(f"GET {url} returned status {response.status}")
                 self._open_responses.add(response)
