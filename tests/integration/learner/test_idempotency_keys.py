@@ -55,6 +55,19 @@ async def test_key_takes_effect_once_in_any_step_and_launch(has_checkpoint):
     assert get_weights(harness, 3) == [2]
 
 
+@pytest.mark.parametrize(("is_named", "expected"), [(True, 0.8), (False, 0.5)])
+async def test_schedule_that_returns_to_its_startup_value_needs_a_name(is_named, expected, caplog):
+    harness = await create_learner_harness()
+    for step, temperature in enumerate((0.8, 0.5, 0.8)):
+        if step == 2:
+            await harness.restart_learner()
+        name = f"temperature {step}" if is_named else None
+        await harness.learner.change_task(idempotency_key=name, temperature=temperature)
+        await harness.publish_version()
+    assert (await get_sampling(harness)).temperature == expected
+    assert ("pass a new idempotency_key" in caplog.text) != is_named
+
+
 async def test_key_is_refused_with_other_arguments_and_a_refusal_uses_no_key():
     harness = await create_learner_harness()
     learner = harness.learner
