@@ -19,6 +19,14 @@ the client loop of tests/reproductions/storage/one_client_gets_workers_disconnec
 | Pipelined access checks on 2,000 connections | 150; 9 samples/s | 150; 30 |
 | Pings on 6,000 WebSockets | 0; 0 | 150; 30 |
 
-**Limits.** A client behind the same address as honest workers delays their handshakes. A volunteer with a valid token is limited by its download and message budgets, not by this queue.
+**The allowance.** A handshake is read at once, within 4 KiB. That allowance first expired after 5 s, but a client opens thousands of connections in that time.
+With 8,000 WebSockets from 2,000 addresses that each sent 560 pings at the same moment, the event loop lagged by 1.67 s and the gateway kept 75 of 150 workers.
+All unspent allowances together now hold 32 KiB, and all 150 stayed, with and without TLS (one run each).
+
+**Probes.** A gateway's probes of another waited in the same queue, and one that times out ends the isolation, just when the isolated gateway's workers fill that queue.
+They now carry a token that is derived from the gateways' key.
+
+**Limits.** A client behind the same address as honest workers delays their handshakes, and so does one with hundreds of addresses: with 500, a slow handshake took 21 s instead of 4,
+and `rollex doctor` timed out. Beyond 4,096 waiting connections, a handshake may be dropped and is repeated. A volunteer with a valid token is limited by its download and message budgets, not by this queue.
 
 **Tests.** tests/integration/gateway/test_anonymous_connections.py withholds the turns, so it assumes no speed. With `RUN_OVERLOAD_TEST=1`, test_gateway_overload.py runs the floods.

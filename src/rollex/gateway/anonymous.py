@@ -6,59 +6,65 @@ pace of new connections. So it takes only the CPU time that workers leave, whate
 """
 
 import asyncio
-import time
 from collections.abc import Callable
 from typing import cast
 
 from rollex.transport.forwarding import ForwardingProtocol
 
-# The allowance covers a TLS handshake, the upgrade and `hello`. It expires, so that a client cannot
-# collect those of many connections and spend them at once.
-FREE_READ_COUNT = 8
+# The allowance covers a TLS handshake, the upgrade and `hello`. Small reads count as a share of it.
 FREE_BYTES = 4096
-FREE_DURATION_S = 5.0
+FREE_READ_COUNT = 8
+# Bounds the unspent allowances together, so that a client cannot spend those of many at once.
+MAX_TOTAL_FREE_BYTES = 8 * FREE_BYTES
 SLICE_BYTES = 1024
 MAX_ANONYMOUS_BYTES = 65_536
+
+
+class AnonymousConnections:
+    def __init__(self) -> None:
+        self.by_descriptor: dict[int, AnonymousConnection] = {}
+        self.free_bytes = 0
 
 
 class AnonymousConnection(ForwardingProtocol):
     """Passes data to `protocol`. Beyond the allowance it calls `enqueue`, and waits for its turn.
 
-    It is in `connections`, by file descriptor, until it is authenticated or lost.
+    It is in `connections` until it is authenticated or lost.
     """
 
     def __init__(
         self,
         protocol: asyncio.BaseProtocol,
         enqueue: Callable[["AnonymousConnection"], None],
-        connections: dict[int, "AnonymousConnection"],
+        connections: AnonymousConnections,
     ) -> None:
         super().__init__(protocol)
         self._enqueue = enqueue
         self._connections = connections
-        self._free_until = time.monotonic() + FREE_DURATION_S
-        self._read_count = self._byte_count = 0
+        connections.free_bytes = min(connections.free_bytes + FREE_BYTES, MAX_TOTAL_FREE_BYTES)
+        self._free_bytes, self._byte_count = FREE_BYTES, 0
         # While it has data, the connection is in the queue.
         self._buffer = b""
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         self._descriptor = transport.get_extra_info("socket").fileno()
-        self._connections[self._descriptor] = self
+        self._connections.by_descriptor[self._descriptor] = self
         self._protocol.connection_made(transport)
 
     def connection_lost(self, exc: Exception | None) -> None:
-        if self._connections.get(self._descriptor) is self:
-            del self._connections[self._descriptor]
+        if self._connections.by_descriptor.get(self._descriptor) is self:
+            del self._connections.by_descriptor[self._descriptor]
         super().connection_lost(exc)
 
     def data_received(self, data: bytes) -> None:
-        self._read_count += 1
+        connections, cost_bytes = self._connections, max(len(data), FREE_BYTES // FREE_READ_COUNT)
+        self._free_bytes -= cost_bytes
         self._byte_count += len(data)
-        is_free = self._read_count <= FREE_READ_COUNT and self._byte_count <= FREE_BYTES
         if self._byte_count > MAX_ANONYMOUS_BYTES:
             self.close()
-        elif is_free and time.monotonic() < self._free_until:
+        elif not self._buffer and self._free_bytes >= 0 and cost_bytes <= connections.free_bytes:
+            connections.free_bytes -= cost_bytes
             self._protocol.data_received(data)
         else:
             if not self._buffer:
@@ -75,7 +81,7 @@ class AnonymousConnection(ForwardingProtocol):
             self._protocol.data_received(data)
 
     def remove_limit(self) -> None:
-        del self._connections[self._descriptor]
+        del self._connections.by_descriptor[self._descriptor]
         if not self._transport.is_closing():
             self._transport.set_protocol(self._protocol)
             self._deliver_buffer()

@@ -8,6 +8,7 @@ the blob stores, of which a write needs two, and for cell 0's stores, which hold
 import asyncio
 import logging
 import math
+import secrets
 import ssl
 import time
 from collections.abc import Awaitable, Callable, Sequence
@@ -18,6 +19,7 @@ from aiohttp import web
 from rollex.gateway import metrics
 from rollex.gateway.calls import CallTracker
 from rollex.gateway.intake import IntakeQueue
+from rollex.gateway.listener import mark_authenticated
 from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.replicas import LedgerClient
 
@@ -54,6 +56,8 @@ class IsolationMonitor:
         self._weight_read_duration_s = 0.0
         # The probe paths of the services that only other gateways reach.
         self._isolated_paths: set[str] = set()
+        # All gateways of a run have the same. Without it, probes would wait behind handshakes.
+        self.probe_token = secrets.token_hex()
 
     @property
     def is_isolated(self) -> bool:
@@ -110,18 +114,24 @@ class IsolationMonitor:
                 on_isolation()
             metrics.ISOLATED.set(self.is_isolated)
 
-    async def _handle_ledger_probe(self, _request: web.Request) -> web.Response:
+    async def _handle_ledger_probe(self, request: web.Request) -> web.Response:
         """Answer with the seconds since the ledger last answered this process."""
-        return web.Response(text=f"{self._intake.ledger_calls.get_answer_age_s():.3f}")
+        return self._answer_probe(request, self._intake.ledger_calls.get_answer_age_s())
 
-    async def _handle_stores_probe(self, _request: web.Request) -> web.Response:
+    async def _handle_stores_probe(self, request: web.Request) -> web.Response:
         """Overloaded stores answer often but late, so a write in progress counts by its age."""
         calls = self._intake.store_calls
-        return web.Response(text=f"{max(calls.get_answer_age_s(), calls.get_stall_s()):.3f}")
+        return self._answer_probe(request, max(calls.get_answer_age_s(), calls.get_stall_s()))
 
-    async def _handle_weights_probe(self, _request: web.Request) -> web.Response:
+    async def _handle_weights_probe(self, request: web.Request) -> web.Response:
         """Overloaded stores answer every gateway late, so a slow read counts by its duration."""
         age_s = max(self._weight_calls.get_answer_age_s(), self._weight_read_duration_s)
+        return self._answer_probe(request, age_s)
+
+    def _answer_probe(self, request: web.Request, age_s: float) -> web.Response:
+        token = request.headers.get("Authorization", "").removeprefix("Bearer ")
+        if token.isascii() and secrets.compare_digest(token, self.probe_token):
+            mark_authenticated(request)
         return web.Response(text=f"{age_s:.3f}")
 
     async def _is_partitioned_from_weights(self) -> bool:
@@ -157,8 +167,9 @@ class IsolationMonitor:
         return any(age_s < _STALL_S / 2 for age_s in ages_s)
 
     async def _fetch_answer_age_s(self, url: str) -> float:
+        headers = {"Authorization": f"Bearer {self.probe_token}"}
         try:
-            async with self._http.get(url) as response:
+            async with self._http.get(url, headers=headers) as response:
                 return float(await response.content.read(_MAX_REPLY_BYTES))
         except (aiohttp.ClientError, TimeoutError, ValueError):
             return math.inf

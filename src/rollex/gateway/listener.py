@@ -18,7 +18,7 @@ from ssl import SSLContext
 from aiohttp import web
 
 from rollex.gateway import metrics
-from rollex.gateway.anonymous import AnonymousConnection
+from rollex.gateway.anonymous import AnonymousConnection, AnonymousConnections
 from rollex.gateway.fair_queue import FairQueue, compute_source
 from rollex.gateway.tls import TlsConnection
 from rollex.protocol.errors import RollexError
@@ -41,7 +41,7 @@ _MAX_ACCEPTS_PER_ITERATION = 128
 _ACCEPT_RETRY_DELAY_S = 1.0
 # Only Linux has POLLRDHUP, which reports a peer's close that follows unread data.
 _HANGUP_EVENTS = getattr(select, "POLLRDHUP", select.POLLHUP)
-_ANONYMOUS_CONNECTIONS = web.AppKey("anonymous_connections", dict[int, AnonymousConnection])
+_ANONYMOUS_CONNECTIONS = web.AppKey("anonymous_connections", AnonymousConnections)
 
 # A connection that waits in the queue, after its source.
 _Turn = tuple[str, socket.socket | AnonymousConnection]
@@ -50,7 +50,7 @@ _Turn = tuple[str, socket.socket | AnonymousConnection]
 def mark_authenticated(request: web.Request) -> None:
     """Read the connection of `request` without limits from now on."""
     if (connection := request.get_extra_info("socket")) is not None and (
-        anonymous := request.app[_ANONYMOUS_CONNECTIONS].get(connection.fileno())
+        anonymous := request.app[_ANONYMOUS_CONNECTIONS].by_descriptor.get(connection.fileno())
     ):
         anonymous.remove_limit()
 
@@ -65,7 +65,7 @@ async def serve_with_accept_queue(
     reuse_port: bool = False,
 ) -> AsyncIterator[int]:
     """Serve `app` behind a `ConnectionQueue`, and yield its port."""
-    anonymous_connections = app[_ANONYMOUS_CONNECTIONS] = {}
+    anonymous_connections = app[_ANONYMOUS_CONNECTIONS] = AnonymousConnections()
     async with open_app_runner(app) as runner, contextlib.AsyncExitStack() as stack:
         try:
             addresses = socket.getaddrinfo(
@@ -105,7 +105,7 @@ class ConnectionQueue:
         # Connections that have sent nothing, oldest first, with their timeouts.
         self._silent: dict[socket.socket, asyncio.TimerHandle] = {}
         self._queue: FairQueue[_Turn] = FairQueue()
-        self.anonymous_connections: dict[int, AnonymousConnection] = {}
+        self.anonymous_connections = AnonymousConnections()
         self._has_queued = asyncio.Event()
         loops: list[Callable[[], Awaitable[None]]] = [
             self._start_handshakes,

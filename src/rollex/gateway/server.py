@@ -162,6 +162,7 @@ class _Gateway:
 
     async def _announce_manifest(self, view: RunView, tasks: asyncio.TaskGroup) -> None:
         self._source_key = blake3(b"network addresses", key=view.gateway_key).digest()
+        self._isolation.probe_token = blake3(b"probes", key=view.gateway_key).hexdigest()
         purpose = b"downloads of " + view.manifest.run_id
         self._weights.set_token_key(blake3(purpose, key=view.gateway_key).digest())
         self._weights.list_files(view.run.description, view.manifest)

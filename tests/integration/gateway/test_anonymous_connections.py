@@ -2,18 +2,21 @@
 
 import asyncio
 import contextlib
+from unittest import mock
 
 import aiohttp
 import pytest
 from yarl import URL
 
-from rollex.gateway import anonymous, listener, weights
+from rollex.gateway import anonymous, isolation, listener, weights
 from rollex.protocol.messages import SESSION_PATH, Ping, Pong
 from rollex.protocol.queries import GetRun
 from rollex.weights.swarm.http_source import PATH_PREFIX
 from rollex.weights.swarm.tokens import create_token
 from tests.integration.gateway.test_limits import attach_worker, exchange_message
+from tests.support.scenario import WAIT_TIMEOUT_S
 from tests.support.volunteers import open_memory_cluster
+from tests.support.waiting import wait_until
 
 REQUEST_COUNT = 200
 
@@ -82,6 +85,37 @@ async def test_busy_gateway_serves_workers_and_downloads_before_anonymous_reques
         assert not responses.done()
         turns.set()
         await responses
+
+
+async def test_busy_gateway_answers_the_probes_of_another_gateway(turns, monkeypatch):
+    monitors, run_monitor = [], isolation.IsolationMonitor.run
+
+    async def record_monitor(monitor, on_isolation):
+        monitors.append(monitor)
+        await run_monitor(monitor, on_isolation)
+
+    monkeypatch.setattr(isolation.IsolationMonitor, "run", record_monitor)
+    monkeypatch.setattr(isolation.CallTracker, "get_answer_age_s", lambda _: 0.25)
+    monkeypatch.setattr(isolation, "_PROBE_TIMEOUT_S", WAIT_TIMEOUT_S)
+    async with open_memory_cluster(gateway_count=2) as cluster:
+        await wait_until(lambda: len(monitors) == 2)
+        await wait_until(lambda: monitors[0].probe_token == monitors[1].probe_token)
+        url = cluster.urls[1] + isolation._LEDGER_PATH
+        for _ in range(2 * anonymous.FREE_READ_COUNT):
+            assert await monitors[0]._fetch_answer_age_s(url) == 0.25
+            turns.clear()
+        turns.set()
+
+
+def test_allowances_of_many_connections_cannot_be_spent_at_once():
+    protocol, queue, shared = mock.Mock(), [], anonymous.AnonymousConnections()
+    connections = [
+        anonymous.AnonymousConnection(protocol, queue.append, shared) for _ in range(100)
+    ]
+    for connection in connections:
+        connection.connection_made(mock.Mock())
+        connection.data_received(bytes(anonymous.FREE_BYTES))
+    assert (protocol.data_received.call_count, len(queue)) == (8, 92)
 
 
 async def test_anonymous_connection_is_closed_at_its_byte_limit():
