@@ -112,10 +112,8 @@ def _count_added_bytes(state: State, files: FileUse) -> int:
 
 def _check_reservation(state: State, root: RootState) -> None:
     """No sample is evicted, so a larger file must fit beside those that the cell has."""
-    if root.settings.retention.disk_limit_mb is None:
-        return
     cell, files = state.cell, _check_files(state, root)
-    if cell.settings.retention.disk_limit_mb is None:
+    if None in (root.settings.retention.disk_limit_mb, cell.settings.retention.disk_limit_mb):
         return
     # The first checkpoint of a new size releases the sealed batches before the second is uploaded.
     added_bytes = _count_added_bytes(state, files)

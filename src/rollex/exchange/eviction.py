@@ -6,6 +6,8 @@ backlog of samples displaces them only down to half of the spare space. Voluntee
 these, so none of them displaces an old checkpoint.
 """
 
+import math
+
 from rollex.exchange.cell import disk_space
 from rollex.exchange.cell.bans import set_evidence_route
 from rollex.exchange.cell.state import CellState
@@ -80,7 +82,9 @@ def evict_files(state: State) -> None:
         return
     step_bytes = disk_space.estimate_step_bytes(cell)
     while (available_bytes := disk_space.count_available_bytes(cell)) <= step_bytes:
-        if cell.file_use.optional_bytes and _evict_optional_artifact(state):
+        if cell.file_use.optional_bytes and _evict_oldest_artifact(
+            state, artifacts.find_audit_artifacts(state.root)
+        ):
             continue
         is_displaced = available_bytes < -count_slack_bytes(cell.settings) or (
             2 * disk_space.count_protected_bytes(cell) > disk_space.estimate_spare_bytes(cell)
@@ -89,50 +93,35 @@ def evict_files(state: State) -> None:
             return
 
 
-def limit_evidence(state: State, limit_bytes: float | None = None) -> bool:
-    """Release the oldest bans' weights beyond the limit, and return whether there were any."""
-    if limit_bytes is None:
-        limit_bytes = state.root.settings.retention.evidence_limit_mb * 1e6
-    routes = release_excess_evidence(state.root, state.cell, limit_bytes)
-    for route in routes:
+def limit_evidence(state: State, limit_bytes: float = math.inf) -> None:
+    """Release the oldest bans' weights beyond `limit_bytes` or `evidence_limit_mb`."""
+    limit_bytes = min(limit_bytes, state.root.settings.retention.evidence_limit_mb * 1e6)
+    for route in (routes := release_excess_evidence(state.root, state.cell, limit_bytes)):
         if route.cell_index == HOST_CELL_INDEX:
             set_evidence_route(state.cell, route.ban_index, [])
     if routes:
         update_file_use(state)
-    return bool(routes)
-
-
-def _evict_optional_artifact(state: State) -> bool:
-    root = state.root
-    kept = artifacts.find_required_artifacts(root) | artifacts.find_audit_artifacts(root)
-    return _evict_oldest_artifact(state, kept)
 
 
 def _evict_protected_file(state: State) -> bool:
-    cell, file_bytes = state.cell, state.cell.file_use.protected_bytes
+    root, cell, file_bytes = state.root, state.cell, state.cell.file_use.protected_bytes
+    evidence = {pinned.artifact for pinned in root.evidence_artifacts.values()}
     # Either kind of evidence is useless without the other, so the larger kind goes first.
-    if file_bytes > cell.evidence_payload_bytes and _evict_evidence_weights(state):
-        return True
-    if payload_sizes := cell.evidence_payload_sizes:
+    is_larger = file_bytes > cell.evidence_payload_bytes
+    if is_larger and evidence - artifacts.find_required_artifacts(root):
+        limit_evidence(state, sum(artifact.file.size for artifact in evidence) - 1)
+    elif payload_sizes := cell.evidence_payload_sizes:
         digest = next(iter(payload_sizes))
         cell.evidence_payload_bytes -= payload_sizes.pop(digest)
         cell.blobs.remove_permanent(digest)
-        return True
-    # A verifier that finds its audit's weights deleted reports that, which ends the audit.
-    return bool(file_bytes) and _evict_oldest_artifact(
-        state, artifacts.find_required_artifacts(state.root)
-    )
-
-
-def _evict_evidence_weights(state: State) -> bool:
-    evidence = [pinned.artifact for pinned in state.root.evidence_artifacts.values()]
-    if artifacts.find_required_artifacts(state.root).issuperset(evidence):
-        return False
-    return limit_evidence(state, sum(artifact.file.size for artifact in evidence) - 1)
+    else:
+        # A verifier that finds its audit's weights deleted reports that, which ends the audit.
+        return bool(file_bytes) and _evict_oldest_artifact(state, set())
+    return True
 
 
 def _evict_oldest_artifact(state: State, kept: set[Artifact]) -> bool:
-    root = state.root
+    root, kept = state.root, kept | artifacts.find_required_artifacts(state.root)
     stored = [pinned.artifact for pinned in root.artifacts]
     if not (candidates := [artifact for artifact in stored if artifact not in kept]):
         return False
