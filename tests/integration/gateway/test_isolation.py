@@ -153,7 +153,8 @@ async def test_late_read_of_overloaded_stores_does_not_isolate_other_gateways():
     monitor, ages_s, delay_s = IsolationMonitor(None, None, [], None), [], isolation._STALL_S
 
     async def get_blobs(_digests):
-        ages_s.append(float((await monitor._handle_weights_probe(None)).text))
+        response = await monitor._handle_weights_probe(SimpleNamespace(headers={}))
+        ages_s.append(float(response.text))
         await asyncio.sleep(delay_s)
 
     polling = asyncio.create_task(
