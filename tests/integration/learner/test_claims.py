@@ -7,7 +7,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from rollex.exchange.cell.audits import start_probation_audits
+from rollex.exchange.cell.verification.audits import start_probation_audits
 from rollex.protocol.commands import AddBan
 from rollex.protocol.errors import UnavailableError
 from rollex.protocol.samples import SampleState
