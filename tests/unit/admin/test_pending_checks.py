@@ -2,10 +2,11 @@
 
 import pytest
 
-from rollex.admin import suspicions
+from rollex.admin import bans, suspicions
+from rollex.cli.bans import _print_undecided_checks
 from rollex.exchange.cell.verification.audits import start_audit
 from rollex.exchange.cell.verification.state import AuditKind
-from rollex.protocol.commands import DrainChecks, EndRun, Outcome
+from rollex.protocol.commands import AddBan, DrainChecks, EndRun, Outcome
 from rollex.protocol.errors import RefusedError, UnavailableError
 from tests.support.exchange import Harness
 from tests.unit.exchange.test_lost_cell_data import CellsWithRemoteWorker, create_clients
@@ -138,3 +139,23 @@ def test_interrupted_drain_ends_by_itself_and_counts_no_lease_against_a_worker()
     assert harness.state.workers[volunteer.worker_id].loss_rate == 0
     harness.advance_time(1)
     assert volunteer.submit_samples(1)
+
+
+async def test_ban_report_names_the_workers_whose_audits_ended_undecided(cells, capsys):
+    remote, clients, worker_id = (
+        cells.remote_harness,
+        create_clients(cells),
+        cells.volunteer.worker_id,
+    )
+    [lease] = cells.volunteer.submit_samples(1)
+    start_audit(remote.state, remote.state.samples[lease.sample_id], AuditKind.FLOOR)
+    assert await bans.list_undecided_checks(clients) == []
+    remote.report_verdicts(remote.take_checks().audits, True, Outcome.DOUBTFUL)
+
+    _print_undecided_checks(await bans.list_undecided_checks(clients), is_json=False)
+    row = capsys.readouterr().out.splitlines()[1].replace(",", "").split()
+    assert row[:5] == [str(worker_id), "1", "0", str(lease.sample_id), "no_agreement"]
+    with pytest.raises(RefusedError, match="never banned, but 1 of its checks ended undecided"):
+        await bans.fetch_ban_report(clients, worker_id, 10)
+    remote.apply(AddBan(worker_id, "test"))
+    assert (await bans.fetch_ban_report(clients, worker_id, 10))[1].undecided_check_count == 1
