@@ -1,5 +1,7 @@
 # An audit outlives its sample
 
+Since 0.7.0, [votes](verifier-votes.md) replace the ledger's rules below for faulty verifiers and lost audits.
+
 ## Problem
 
 The obvious rule is to drop a sample's pending checks when the sample expires, since it can no longer

@@ -17,5 +17,5 @@ exceeded 64 bits. A smaller burst only made the timeouts of checks far too long.
 - A check that 0.5.0 assigned has no assignment time, so its latency would be the ledger's age. The upgrade restarts verifiers under new IDs, so none reports such a check.
 - A `min_audit_rate` above 0 and below 1e-307 overflows in `deduct_credit_at_stake`.
 
-**Tests.** tests/unit/exchange/test_check_latency.py, where the mean was 1.6e26 ms, and tests/reproductions/verifiers/overdue_audits_crash_replicas.py, which crashed in one of three runs.
+**Tests,** until [fixed leases](verifier-votes.md) replaced this timeout: tests/unit/exchange/test_check_latency.py, where the mean was 1.6e26 ms, and tests/reproductions/verifiers/overdue_audits_crash_replicas.py, which crashed in one of three runs.
 partitions_raise_retention.py beside it ended all replicas before the fix, and passes after it.

@@ -1,5 +1,7 @@
 # When the verifier is the faulty machine
 
+Since 0.7.0, [votes](verifier-votes.md) replace the ledger's rules below for faulty verifiers and lost audits.
+
 **Problem.** Verifiers are trusted, and the fault tests only killed, paused or slowed them. A review reproduced four
 other faults of 0.3.0 on a local cluster with two verifiers.
 
