@@ -29,12 +29,13 @@ class FixedBatchClient:
     def __init__(self, model_directory):
         self.settings = RunSettings(policy=PluginSpec("huggingface", {"model": model_directory}))
         self.step, self._checkpoint = 0, None
+        self._released_uris = set()
 
     async def open_session(self, create_initial_state, _rank):
         return SimpleNamespace(checkpoint=self._checkpoint or create_initial_state().checkpoint)
 
     async def list_released_checkpoints(self):
-        return set()
+        return self._released_uris
 
     async def stream_batches(self, _screen):
         random = np.random.default_rng([self.step, distributed.get_rank()])
@@ -45,6 +46,7 @@ class FixedBatchClient:
     async def publish_version(self, state):
         checkpoints = [state.checkpoint]
         distributed.broadcast_object_list(checkpoints)
+        self._released_uris = {self._checkpoint.uri} if self._checkpoint else set()
         self.step, self._checkpoint = self.step + 1, checkpoints[0]
         return self.step
 
