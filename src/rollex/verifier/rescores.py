@@ -17,9 +17,6 @@ from rollex.verifier.self_test import ErrorTest, SelfTest
 from rollex.verifier.slots import VerifierSlots
 from rollex.verifier.verdicts import create_verdict, repeat_checks, rescore_samples
 
-# A score without a claim has only a self-test of this age behind it, if its host is the only one.
-_UNCLAIMED_TEST_AGE_S = 10.0
-
 
 class Rescorer:
     def __init__(
@@ -78,7 +75,8 @@ class Rescorer:
             elif abs(claim - verdict.reward) > SCORE_TOLERANCE:
                 disputed_indexes.append(index)
         if disputed_indexes or has_unclaimed_score:
-            await self._self_test.check_scorer(0.0 if disputed_indexes else _UNCLAIMED_TEST_AGE_S)
+            can_ban = any(verdict.outcome is Outcome.FAIL for verdict in verdicts)
+            await self._self_test.check_scorer(is_disputed=bool(disputed_indexes), can_ban=can_ban)
         indexes = [i for i in disputed_indexes if verdicts[i].certainty is Certainty.REPRODUCIBLE]
         return await repeat_checks(samples, payloads, verdicts, indexes, self._rescore)
 

@@ -22,6 +22,7 @@ from rollex.weights.parallel import compute_weights_hash, run_by_size
 
 # Several, so that one payload that fails at random cannot stop the verifier.
 REFERENCE_PAYLOAD_COUNT = 4
+_MAX_REUSED_AGE_S = 10.0
 # How long a scorer without a reference may report only errors.
 _INITIAL_ERROR_TIMEOUT_S = 10.0
 # A slower error may be the runner's timeout, which adapts to a slow scorer until a restart.
@@ -53,10 +54,13 @@ class SelfTest:
         except WrongResultError as error:
             raise RefusedError(Reason.SELF_TEST_FAILED, str(error)) from error
 
-    async def check_scorer(self, max_age_s: float = 0.0) -> None:
-        """Raise `MachineFaultError` unless a test that began at most `max_age_s` ago passes."""
-        await self._run_test("fingerprint", None, self._check_fingerprint, max_age_s)
-        await self._run_test("cases", None, self._check_cases, max_age_s)
+    async def check_scorer(self, *, is_disputed: bool, can_ban: bool) -> None:
+        """Raise `MachineFaultError` unless a score that no claim confirms is reliable.
+
+        The fingerprint costs 50 times as much as the cases, and any worker can cause a dispute.
+        """
+        await self._run_test("fingerprint", None, self._check_fingerprint, may_reuse=not can_ban)
+        await self._run_test("cases", None, self._check_cases, may_reuse=not is_disputed)
 
     async def check_policy(self, weights: Weights) -> None:
         """Raise `MachineFaultError` unless an audit that has just used `weights` is reliable."""
@@ -69,10 +73,11 @@ class SelfTest:
         name: str,
         subject: Hashable,
         test: Callable[[], Awaitable[None]],
-        max_age_s: float = 0.0,
+        *,
+        may_reuse: bool = False,
     ) -> None:
         """Callers that wait together share one run of the test."""
-        min_started_at = time.monotonic() - max_age_s
+        min_started_at = time.monotonic() - _MAX_REUSED_AGE_S * may_reuse
 
         def has_passed() -> bool:
             passed_subject, started_at = self._passes.get(name, (None, -math.inf))

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from functools import partial
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -19,7 +20,7 @@ from rollex.protocol.queries import GetRun
 from rollex.protocol.run import ScoringCases
 from rollex.protocol.samples import SampleState
 from rollex.protocol.settings import VerificationSettings
-from rollex.verifier import leases, weights
+from rollex.verifier import leases, self_test, weights
 from rollex.verifier.service import VerifierOptions, run_verifier
 from rollex.verifier.verdicts import MachineFaultError
 from rollex.verifier.weights import VerifierWeights
@@ -148,6 +149,21 @@ async def test_changed_fingerprint_during_a_repeat_bans_nobody():
         await cluster.add_volunteer().submit_samples()
         await wait_until(task.done)
         assert isinstance(task.exception(), MachineFaultError)
+        assert not cluster.state.bans
+
+
+async def test_only_a_vote_for_a_ban_needs_a_new_fingerprint(monkeypatch):
+    monkeypatch.setattr(self_test, "_MAX_REUSED_AGE_S", 3600)
+    scores = [Score(-1.0)] * 2 + [Score(2.0)] * 4
+    async with open_memory_cluster() as cluster, run_host(cluster, scores=scores) as task:
+        await (volunteer := cluster.add_volunteer()).submit_samples()
+        await wait_for_verified(cluster, 1)
+        monkeypatch.setattr(ScriptedRunner, "compute_fingerprint", AsyncMock(return_value=b"other"))
+        await volunteer.submit_samples()
+        await wait_for_verified(cluster, 2)
+        await volunteer.submit_samples()
+        await wait_until(task.done)
+        assert "fingerprint" in str(task.exception())
         assert not cluster.state.bans
 
 

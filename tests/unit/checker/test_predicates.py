@@ -312,3 +312,13 @@ def test_coverage_counts_unread_and_forged_samples() -> None:
 def test_failover_ignores_a_reveal_from_before_the_kill() -> None:
     records = add_records(build_records(), Fault(32, 40, "kill", "ledger:leader", [0]))
     assert measure_coverage(HistoryIndex(History(records.values()))).failover_times_s == [21]
+
+
+@pytest.mark.parametrize(("second_host", "is_violation"), [("a", False), ("b", True)])
+def test_only_a_quorum_of_hosts_requires_a_ban(second_host: str, is_violation: bool) -> None:
+    records = build_records()
+    first = records["catch"] = replace(records["catch"], host="a", quorum=2)
+    records["second catch"] = replace(first, host=second_host)
+    records["early read"] = Ban(18.5, 18.6, 1, False)
+    predicates = {each.predicate for each in check_history(History(records.values()))}
+    assert predicates == ({"P4b"} if is_violation else set())
