@@ -21,8 +21,11 @@ PATHS = {
 
 def test_seeds_with_a_faulty_host_pass_and_end_disputes_in_every_way():
     counts = Counter()
-    for seed in range(SEED_COUNT):
+    # One seed in ten reaches the rarest path, and any change of the code changes which.
+    for seed in range(MAX_SEARCHED_SEED_COUNT):
         counts += run_seed(seed, has_faulty_verifiers=True)
+        if seed + 1 >= SEED_COUNT and set(counts) >= PATHS:
+            break
     assert PATHS - set(counts) == set()
 
 
