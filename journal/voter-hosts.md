@@ -74,7 +74,7 @@ audits as slots therefore pin at once. A running audit whose next version waits 
 
 - tests/integration/verifier/test_hosts.py runs real processes. With three hosts, one that is strict, lenient, doubting, flaky, hung or restarting, and that starts
   first, bans nobody and costs no sample, and both cheats are banned.
-- The history check, with three hosts in each cell, found no violation in one run with one cell (5,585 samples, a restore) and one with two (23,639 samples, `run new`).
+- The history check, with three hosts in each cell, found no violation in two runs with one cell (5,585 and 28,783 samples, each with a restore) and one with two (23,639 samples, `run new`).
   The median time from a failed audit to the second host's report was 0.16 to 0.44 s.
 - The `smoke` workload had a token efficiency of 0.904 with one host and 0.899 with three, in one run each on a busy machine.
 - verifier/ went from 1,627 lines to about 1,250. The whole change still added about 470 lines of source, against an estimate of 800 fewer: that estimate had no

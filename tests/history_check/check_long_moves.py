@@ -25,7 +25,9 @@ async def delay_checks(scenario, fault_name):
             for name in names:
                 stack.enter_context(cluster.inject_verifier_fault(name, audit_delay_s=15))
         elif fault_name == "false_overclaims":
-            stack.enter_context(cluster.inject_verifier_fault(names[0], zero_score_rate=0.5))
+            # Half of the problems, but none of the self-test's, which would end the verifier.
+            fault = {"zero_score_prompt_suffixes": [*"13579"]}
+            stack.enter_context(cluster.inject_verifier_fault(names[0], **fault))
             for name in names[1:]:
                 stack.enter_context(cluster.inject_verifier_fault(name, score_delay_s=3))
         elif fault_name == "delayed_verdicts":

@@ -12,7 +12,6 @@ from pathlib import Path
 from blake3 import blake3
 
 from rollex import Agreement, Comparison, Score
-from rollex.environments.interface import ScoreStatus
 from rollex.environments.synthetic import SyntheticEnvironment
 from rollex.policies.synthetic import SyntheticPolicy
 
@@ -99,15 +98,9 @@ class FaultyEnvironment(SyntheticEnvironment):
             time.sleep(delay_s)
         if draw_fault("score_error_rate"):
             raise RuntimeError("injected scorer error")
-        hash_fraction = blake3(completion.encode()).digest()[0] / 256
-        is_unparsed = hash_fraction < read_fault_value("unparsed_rate")
-        if is_unparsed and completion != problem.reference:
-            return Score(0.0, ScoreStatus.UNPARSED)
         if draw_fault("full_score_rate"):
             return Score(1.0)
-        if os.getpid() in (read_fault_value("zero_score_pids") or ()):
-            return Score(0.0)
-        suffix = read_fault_value("zero_score_prompt_suffix")
-        if draw_fault("zero_score_rate") or (suffix and problem.prompt.endswith(suffix)):
+        suffixes = tuple(read_fault_value("zero_score_prompt_suffixes") or ())
+        if draw_fault("zero_score_rate") or problem.prompt.endswith(suffixes):
             return Score(0.0)
         return super().score_completion(problem, completion)
