@@ -150,7 +150,13 @@ async def test_a_directory_in_use_is_refused_and_a_killed_node_returns(tmp_path)
         assert "started no learner" in result.stderr
     status = await run_rollex_json("status", "--data-dir", directory, exit_code=1)
     assert "quorum" in status.pop("stall_cause")
-    assert status == {"has_quorum": False, "no_signal_cause": None, "nodes": [None, None, None]}
+    assert status == {
+        "has_quorum": False,
+        "no_signal_cause": None,
+        "fault_tolerance": None,
+        "voter_problems": [],
+        "nodes": [None, None, None],
+    }
 
 
 @pytest.mark.parametrize(
