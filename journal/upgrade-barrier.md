@@ -40,6 +40,21 @@ Only the chosen design was built, so the others have reasons and no numbers.
 - **Formats 1 to 4 now come only from backups,** which have no session and no live sample. Their decoders no longer rebuild those indexes. For ten states that those releases'
   own `reduce_to_backup` produced, the result equals what 0.6.0 makes of them.
 
+## Results
+
+One run each of `python -m tests.upgrade_check`, on three cores. Every check passed, and no honest worker was banned.
+
+| From | Cells | Scenario | Samples that were live at the barrier and were then trained on |
+|---|---|---|---|
+| 0.6.0 | 1 | `killed`, and both backups | 19 of 19 |
+| 0.6.0 | 2 | `killed`, and both backups | 74 of 74 |
+| 0.6.0 | 1 | `live` | 56 of 56 |
+| 0.6.0 | 2 | `missing-node` | 53 of 53 |
+| 0.5.0 | 2 | `killed`, and both backups | 56 of 56 |
+
+That check uses the `synthetic` policy. A local run of 0.6.0 with the built-in model and `min_audit_rate = 1` was killed with 359 unverified samples.
+After the upgrade, all of them passed their re-execution. `prepare-upgrade` took 3 s on a stopped directory of `rollex up`.
+
 ## Cost
 
 - One more installation and one more command for the operator. The next change of rules needs another barrier release, or the command in the release before it.

@@ -7,6 +7,7 @@ archive, prepared/ has the replicas' directories after `rollex ledger prepare-up
 expected.json the output of that release's commands.
 """
 
+import contextlib
 import hashlib
 import json
 import re
@@ -16,7 +17,9 @@ from pathlib import Path
 
 import pytest
 
-from rollex.cluster.config.schema import load_config
+from rollex.cluster.config.schema import CellConfig, encode_cells, load_config
+from rollex.cluster.config.writer import update_config_file
+from rollex.cluster.local.ports import PortReservations
 from rollex.cluster.local.processes import LocalCluster
 from rollex.cluster.provisioning.directories import create_local_cluster
 from rollex.cluster.upgrades import BARRIER_COMMIT
@@ -45,7 +48,18 @@ def directory(tmp_path, release):
     create_local_cluster(tmp_path, RUN_OF_0_4_0)
     with tarfile.open(Path(__file__).parent / "data" / f"release-{release}.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")
-    return tmp_path
+    # Commands that run before `LocalCluster` must not contact the default or the recorded ports.
+    with contextlib.closing(PortReservations()) as ports:
+
+        def reserve_addresses(count, scheme=""):
+            return [f"{scheme}127.0.0.1:{ports.reserve_port()}" for _ in range(count)]
+
+        cells = [
+            CellConfig(reserve_addresses(3), reserve_addresses(3), reserve_addresses(1, "http://"))
+            for _ in load_config(tmp_path / "rollex.toml").list_cells()
+        ]
+        update_config_file(tmp_path / "rollex.toml", encode_cells(cells))
+        yield tmp_path
 
 
 @pytest.fixture
