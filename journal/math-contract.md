@@ -49,6 +49,16 @@ Invalid JSON still refuses a file: a truncated download would otherwise lose its
 - I expected the scorer to shrink by a third. It went from 2,045 to about 2,030 lines: typed references, the table of units and the test of the form
   took the space of the word lists.
 
+## Stricter rule for arithmetic
+
+A later test found that the rule above rewards `391/17` for "17 friends share 391 apples", `37^2` for the area of a square with side 37, and `1234 \times 5678`
+for "Multiply 1234 by 5678". A model could skip the last step of such problems. Refusing all three, and arithmetic in lists, loses one more correct answer
+of the 7,288, `1001(2002)`, so the count is now 24. Refusing every power loses no more of them, but `2^{10}` is a usual answer to a counting problem.
+Allowing large products whose factors are not in the prompt would have been defeated by `+ 0`.
+
+An `Answer:` sentence after a box without digits never replaced it, so `\boxed{No}` and then "Answer: Yes, it is possible." scored for No. It must now repeat the box.
+20,000 bare `Answer:` lines took 11 s to read, hence the limit on marks.
+
 ## Cost
 
 Three alternating runs on one core of a busy Intel Xeon:

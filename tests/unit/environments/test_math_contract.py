@@ -3,11 +3,12 @@
 import asyncio
 import itertools
 import time
+from unittest.mock import Mock
 
 import pytest
 
 from rollex.environments.interface import Score, ScoreStatus
-from rollex.environments.math_problems import MathEnvironment
+from rollex.environments.math_problems import MathEnvironment, extraction
 from rollex.environments.math_problems.references import ReferenceType, parse_reference
 from rollex.protocol.run import Problem
 from tests.support.problems import write_rows
@@ -27,6 +28,13 @@ FORMATS = [
     "<answer> VALUE </answer>",
     "<answer>\nVALUE",
     "<answer>Answer: VALUE</answer>",
+    "*Answer: VALUE*",
+    "__Answer:__ _VALUE_",
+    r"\textbf{Answer:} VALUE",
+    "## Final Answer\nVALUE",
+    "**Final Answer**\nVALUE",
+    "Hence the answer is VALUE<|im_end|>",
+    "Final Answer: The final answer is $VALUE$. I hope it is correct.",
 ]
 
 
@@ -154,10 +162,68 @@ def test_a_rewritten_question_scores_zero(prompt, reference, correct_answer, rew
     check_rewards(0, reference, format_boxes(*rewritten_questions), prompt)
 
 
-def test_a_power_and_a_large_number_need_no_evaluation():
-    check_rewards(1, "1024", format_boxes("2^{10}", r"\frac{2048}{2}"), "Count the subsets.")
-    check_rewards(1, "2003001", format_boxes(r"1001 \cdot 2001"), "Count the pairs.")
-    check_rewards(0, "2003001", format_boxes(r"\gcd(2003001, 0)"), "Count the pairs.")
+def test_a_power_needs_no_evaluation_unless_the_prompt_has_its_base():
+    check_rewards(1, "1024", format_boxes("2^{10}"), "Count the subsets of 10 items.")
+    check_rewards(0, "1024", format_boxes("2^{10}"), "Raise 2 to the power of 10.")
+
+
+@pytest.mark.parametrize(
+    ("prompt", "reference", "answers"),
+    [
+        ("17 friends share 391 apples.", "23", ["391/17", r"\frac{391}{17}", "391:17"]),
+        ("Multiply 1234 by 5678.", "7006652", [r"1234 \times 5678", r"\gcd(7006652, 0)"]),
+        ("What is 7 factorial?", "5040", ["7!"]),
+        ("Add (1,2) and (3,4).", "(4,6)", ["(1+3, 2+4)"]),
+        ("Solve $x^2-5x+6=0$.", "2, 3", [r"\frac{5 \pm \sqrt{25-24}}{2}"]),
+    ],
+)
+def test_unevaluated_arithmetic_scores_zero(prompt, reference, answers):
+    check_rewards(1, reference, format_boxes(reference), prompt)
+    check_rewards(0, reference, format_boxes(*answers), prompt)
+
+
+@pytest.mark.parametrize(
+    ("reference", "completion"),
+    [
+        ("Yes", "Answer: Yes, or maybe not"),
+        ("Yes", "Answer: Yes, no, who knows"),
+        ("Yes", "Answer: Yes, it is impossible."),
+        ("No", "Answer: No, it is possible."),
+        ("No", "\\boxed{No}\nAnswer: Yes, it is possible."),
+        ("Alice", "\\boxed{Alice}\nAnswer: Bob wins the game."),
+        ("-2", "\\boxed{-2}\nAnswer: The value equals 2."),
+        ("1/2", "\\boxed{1/2}\nAnswer: There are 2 apples."),
+    ],
+)
+def test_a_contradicted_answer_scores_zero(reference, completion):
+    check_rewards(0, reference, [completion])
+
+
+@pytest.mark.parametrize(
+    "reference",
+    [r"4 \mathrm{~N} \cdot \mathrm{m}", r"4 \mathrm{~m\,s^{-1}}", r"4 {\rm cm}", ["4", ""]],
+)
+def test_a_compound_unit_and_an_empty_item_are_optional(tmp_path, reference):
+    environment, [problem] = load_rows(tmp_path, [{"problem": "Measure.", "answer": reference}])
+    for answer, expected in (("4", 1), ("5", 0)):
+        assert environment.score_completion(problem, f"#### {answer}").value == expected
+
+
+def test_a_denial_needs_no_subject():
+    check_rewards(1, "There are no solutions.", format_boxes(r"\text{No solutions}", "No"))
+    check_rewards(0, "There are no solutions.", format_boxes(r"\text{solutions}", "Yes"))
+
+
+def test_a_negative_power_of_a_unit_is_a_rate():
+    check_rewards(1, r"4 \mathrm{~m\,s^{-2}}", format_boxes(r"4 \text{ m/s}^2"))
+    check_rewards(0, r"4 \mathrm{~m\,s^{-2}}", format_boxes(r"4 \text{ m/s}", r"4 \text{ m s}^2"))
+
+
+def test_only_the_last_marks_are_read(monkeypatch):
+    read_line = Mock(wraps=extraction._read_line)
+    monkeypatch.setattr(extraction, "_read_line", read_line)
+    check_rewards(1, "34", ["Answer: 34\n" * 10_000])
+    assert read_line.call_count < 1000
 
 
 def test_a_conversation_is_read_like_its_text(tmp_path):

@@ -17,7 +17,7 @@ from tests.unit.environments.test_math_equivalence import disable_timeout  # noq
         ("Solve", "2x > 2, 3x < 6", "(1,2)", "x > 1, x < 2"),
         ("Solve", "x^2 + 1 < 0", r"\emptyset", r"\varnothing"),
         ("Solve", "2x + 3 = 11", "x = 4", "4 = x"),
-        ("Solve", "x = 2x - 4", "x = 4", "x = 8/2"),
+        ("Solve", "x = 2x - 4", "x = 4", "x = 4.0"),
         ("Solve", r"\frac{2}{x+1} = 1", "1", "x = 1"),
         ("Find $x$ if $y = 0$ and", "x + y = 5", "5", "x = 5 - 0 = 5"),
         ("Give", r"\int_0^1 x^2 dx", r"\frac13", r"\int_0^1 x^2 dx = \frac{1}{3}"),

@@ -27,10 +27,8 @@ _CHOICE = re.compile(r"\( ?([A-Za-z]) ?\)|([A-Za-z])\)?")
 _EQUALS = re.compile(r"(?<![<>!])=|\\approx")
 _RELATION = re.compile(r"[<>≠∈]|!=|\\(?:[lgn]e|[lg]t|in)(?![a-z])")
 _OR = re.compile(r",? or | \( ?or (?=[^()]*\)$)")
-_POWER = re.compile(r"-?\d+ ?(?:\^(?:\d|\{ ?-?\d+ ?\})|!)")
-_ARITHMETIC = re.compile(r"(?:[-+*/^!(){}\d., ]|\\(?:frac|cdot|times|binom))+")
-# Models leave a number of this size as a product or a difference of powers.
-_MIN_UNEVALUATED_NUMBER = 10**6
+_POWER = re.compile(r"-?(\d+) ?(?:\^(?:\d|\{ ?-?\d+ ?\})|!)")
+_ARITHMETIC = re.compile(r"[\d)}] ?(?:[-+*^]|\\(?:cdot|times|div))[ ({]*\d|\d!|sqrt|binom")
 _SYMBOL = re.compile(r"\d+(?:\.\d+)?|\\[a-zA-Z]+|[-a-zA-Z^!|/(]")
 # A factor of 1, a sign of multiplication, or a parenthesis that LaTeX would not need.
 _NO_SYMBOL = re.compile(
@@ -63,7 +61,8 @@ class _Comparison:
     def is_correct(self, answer: str) -> bool:
         actual, values = self._parse(answer), self._reference.values
         if self._reference.type is ReferenceType.YES_OR_NO:
-            is_same_text = normalize_text(actual.text) == normalize_text(values[1].text)
+            texts = values[1].text, re.sub("^There (?:is|are) ", "", values[1].text)
+            is_same_text = normalize_text(actual.text) in map(normalize_text, texts)
             return is_same_text or references.parse_verdict(actual.text) == values[0].text
         if choice := prompts.split_listed_choice(actual.text, self._prompt):
             is_label = re.fullmatch(r"\(?[A-Z]\)?", values[0].text)
@@ -166,8 +165,8 @@ class _Comparison:
     def _is_result(self, expected: Value, actual: Value) -> bool:
         if normalize_text(expected.expression) == normalize_text(actual.expression):
             return self._is_same_value(expected, actual)
-        is_exact = not _LONG_DECIMAL.fullmatch(expected.expression)
-        if expected.literal and is_exact and not _is_evaluated(expected.literal.number, actual):
+        exact = None if _LONG_DECIMAL.fullmatch(expected.expression) else expected.literal
+        if exact and not _is_evaluated(exact.number, actual, self._prompt):
             return False
         return self._is_same_value(expected, actual) and self._has_required_form(expected, actual)
 
@@ -223,6 +222,9 @@ class _Comparison:
         return all((each.literal, each.is_percentage) != form for each in given)
 
     def _is_rewritten_question(self, reference: str, answer: str) -> bool:
+        is_collection = re.search("[,&]", reference) is not None
+        if is_collection and _ARITHMETIC.search(answer) and not _ARITHMETIC.search(reference):
+            return True
         symbols = _list_symbols(reference)
         if _list_symbols(answer) == symbols:
             return False
@@ -266,13 +268,12 @@ def _split_alternatives(text: str) -> list[str]:
     return [*items[:-1], items[-1][:-1]] if re.search(r"\( ?or [^()]*\)$", text) else items
 
 
-def _is_evaluated(number: Fraction, actual: Value) -> bool:
+def _is_evaluated(number: Fraction, actual: Value, prompt: str) -> bool:
     """Whether `actual` has a form that may answer the numeric reference `number`."""
-    if actual.literal or re.fullmatch(r"\d+ ?: ?\d+", actual.expression):
-        return True
-    is_large = max(abs(number.numerator), number.denominator) >= _MIN_UNEVALUATED_NUMBER
-    text = rewrite_as_latex(actual.expression).strip()
-    return bool(parse_literal(text) or (_ARITHMETIC if is_large else _POWER).fullmatch(text))
+    text = rewrite_as_latex(actual.expression.replace(":", "/")).strip()
+    if literal := actual.literal or parse_literal(text):
+        return literal.notation is not Notation.UNREDUCED_FRACTION or number.denominator > 1
+    return bool((power := _POWER.fullmatch(text)) and power[1] not in re.findall(r"\d+", prompt))
 
 
 def _is_decimal(value: Value) -> bool:

@@ -18,8 +18,10 @@ _LINE = re.compile(
 _SECTION_NUMBER = re.compile(r"\d(?:\.\d)?[.):]|\d+(?:\.\d+)*[.):]? [A-Z][a-z].*")
 _STATED_NUMBER = re.compile(r"\banswer (?:is|should be)[ :$*]+(\d[\d.,]*)")
 _DENIAL = re.compile(r"\b(?:no|not|or)\b")
-_DIGITS = re.compile(r"\d+(?:[.,]\d+)*")
+_DIGITS = re.compile(r"(?:(?<!\S)-)?\d+(?:[.,]\d+)*")
 _MAX_ASSIGNMENT_LENGTH = 40
+# Earlier marks are not read, which bounds the time for a completion that repeats itself.
+_MAX_MARK_COUNT = 200
 _ASSIGNMENT = re.compile(
     r"(?<![\w\\])(?P<name>(?:[a-zA-Z]|[A-Z]{2,3}|\\[a-z]+)(?:_\w|_\{\w+\}|\(\w+\))?)"
     r"[ &$]*=(?:[\s$*]|\\[(\[,;$])*\Z"
@@ -48,14 +50,14 @@ def extract_answer(text: str, *, is_solution: bool = False) -> str | None:
     text = _TAGS.sub(_convert_tags, _QUOTED_MARKER.sub('""', text))
     answer, end = _join_marks(text, _list_boxes(text))
     lines: list[_Mark] = []
-    for match in _LINE.finditer(text, end):
+    for match in list(_LINE.finditer(text, end))[-_MAX_MARK_COUNT:]:
         line, has_label = _read_line(text, match)
         previous = lines[-1].content if lines else answer
         if not line.content or (previous and is_solution and not match["hashes"]):
             continue
         if not (has_label and previous and _is_remark(line.content, previous)):
             is_repeated = lines and _is_remark(previous, line.content)
-            lines = [line] if is_repeated else [*lines[-MAX_ANSWER_LENGTH:], line]
+            lines = [line] if is_repeated else [*lines, line]
     if lines:
         answer, end = _join_marks(text, lines)
     # A statement in the middle of a sentence marks no answer, but it may withdraw one.
@@ -74,7 +76,7 @@ def _convert_tags(match: re.Match[str]) -> str:
 
 def _list_boxes(text: str) -> list[_Mark]:
     boxes = []
-    for match in BOX.finditer(text):
+    for match in list(BOX.finditer(text))[-_MAX_MARK_COUNT:]:
         content, end = match["digits"] or "", match.end()
         if not content:
             content, end = _read_group(text, end)
@@ -115,11 +117,13 @@ def _read_line(text: str, match: re.Match[str]) -> tuple[_Mark, bool]:
 
 
 def _is_remark(line: str, previous_answer: str) -> bool:
-    """Whether `line` is prose that has no other number than those of `previous_answer`."""
-    word_count = len(WORD.findall(remove_formatting(line)))
-    previous_numbers = _collect_numbers(previous_answer)
+    """Whether `line` is prose that repeats `previous_answer`, or has no value to replace it."""
+    word_count = len(WORD.findall(line := remove_formatting(line)))
+    numbers, previous_numbers = _collect_numbers(line), _collect_numbers(previous_answer)
     is_prose = word_count > 1 or bool(word_count and previous_numbers and line.endswith("."))
-    return is_prose and not _DENIAL.search(line) and _collect_numbers(line) <= previous_numbers
+    if not previous_numbers and remove_label(previous_answer).lower() not in line.lower():
+        return False
+    return is_prose and not _DENIAL.search(line) and numbers in (set(), previous_numbers)
 
 
 def _collect_numbers(text: str) -> set[str]:

@@ -16,7 +16,8 @@ from rollex.environments.math_problems.latex import FUNCTION_NAME
 MAX_ANSWER_LENGTH = 1000
 PERCENT = r"\%"
 TEXT_COMMAND = re.compile(
-    r"\\(?:text(?:bf|it|rm|sc|normal)?|mathrm|mathbf|boldsymbol|mbox)\s*\{([^{}]*)\}"
+    r"(?:\\(?:text(?:bf|it|rm|sc|normal)?|math(?:rm|bf)|boldsymbol|mbox)\s*\{|\{\\rm\b)"
+    r"((?:[^{}]|(?<=\^)\{-?\d\})*)\}"
 )
 # Letters that are no LaTeX name and, with a vowel after the first, no product of variables.
 WORD = re.compile(
@@ -37,7 +38,7 @@ _REWRITES = [
     (re.compile(pattern), replacement)
     for pattern, replacement in (
         # A completion keeps the stop string that ended it.
-        (r"</\w+>[\s.]*$", ""),
+        (r"(?:</\w+>|<\|\w+\|>|(?<=\.) I hope it is correct)[\s.]*$", ""),
         (r"^\s*(?:\\?#){4}|`|[\u2705\u2713\u2714\ufe0f]+[\s*]*$", " "),
         # A matrix row's extra spacing.
         (r"(?<=\\\\)\[-?[\d.]+ ?(?:pt|e[mx]|[cm]m)\]", " "),
@@ -50,7 +51,7 @@ _REWRITES = [
         ("≤|<=", r"\\le "),
         ("≥|>=", r"\\ge "),
         (r"\\[dt]binom", r"\\binom"),
-        (r"(?<![\w)])\*\*|\*\*(?![\w(])", ""),
+        (r"(?<![\w)])\*\*|\*\*(?![\w(])|^ ?[*_]+|(?<![\^_])[*_]+(?=\.? ?$)", ""),
         (r"\^\{ ?\\circ ?\}|°|\\degree", r"^\\circ"),
         (r"^ ?(\\frac\{\d+)\^\\circ(\}\{\d+\}) ?$", r"\1\2^\\circ"),
         (r" ?(?:\\?%|\b(?i:per ?cent)\b)", r"\\%"),

@@ -31,7 +31,11 @@ _DAMAGED_COMMAND = re.compile(
 _INTEGER = re.compile(r"0|-?[1-9][0-9]{0,99}")
 _DECIMAL_COMMA_NUMBER = re.compile(r"[-+]?\d{1,3}\.\d{3}(?:(?:\.\d{3})*,\d+|(?:\.\d{3})+)")
 _STYLED_LABEL = re.compile(r"\$?\\(?:text|math)[a-z]* ?\{ ?\([A-E]\)")
-_VERDICT = re.compile(r"(?i)(yes|no)(?:$|[,.!;:] |(?<=no) such )(?!.*\b(?:yes|or no|no$|but)\b)")
+_VERDICT = re.compile(
+    r"""(?ix) (yes|no) (?:$|[,.!;:]\ |(?<=no)\ such\ )
+    (?! (?<=yes..)it\ is\ (?:im|not\ )possible | (?<=no..)it\ is\ possible )
+    (?!.*\b(?:yes|or\ not?|no(?!\ (?!is\b)\w)|but|maybe|perhaps)\b)"""
+)
 # A reference may state its verdict as a sentence.
 _AFFIRMATION = re.compile(r"There exists an? |It is possible\b")
 _DENIAL = re.compile(
@@ -133,7 +137,7 @@ def _read_text(field: object) -> str:
         field = json.loads(field)
     if isinstance(field, list) and field:
         # Several items are either spellings of one value, or all required.
-        return " or ".join(map(_read_text, field))
+        return " or ".join(filter(None, map(_read_text, field)))
     if isinstance(field, int | float | Decimal) and not isinstance(field, bool):
         if not Decimal(field).is_finite():
             raise ValueError(f"the answer is {field}; expected a finite number")

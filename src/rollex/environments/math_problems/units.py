@@ -32,6 +32,8 @@ _REWRITES = [
     (re.compile(pattern), replacement)
     for pattern, replacement in (
         (r"\bmph\b", "mile/h"),
+        (r"(?<=\w) (?:\\cdot +)?(\w+) ?\^\{?-(?:1|(\d))\}?", r"/\1^\2"),
+        (r"(?<=\w) \\cdot |\^(?![\d{])", " "),
         (r"\b(?:kph|kmh)\b", "km/h"),
         (r" ?(?:/|\bper\b|\b(?:an?|each|every)(?= \w)) ?", " / "),
         (r" ?(?:\^\{?2\}?|²)", " ^2"),

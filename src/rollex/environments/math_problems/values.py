@@ -16,8 +16,9 @@ from rollex.environments.math_problems.prompts import is_variable
 from rollex.environments.math_problems.units import CURRENCY_SIGNS, SCALES, Unit, parse_unit
 
 # The label of an `Answer:` line.
-LABEL = r"""(?ix: [^\w\n\u274c]{0,8}? (?:[a-z]+,\ |(?:so|thus)\ )? (?:(?:the|my)\ )?
-    (?:(?:final|correct)\ )? answer [*}]* (?:\ is\b:?|\ ?:) [*}]* )"""
+LABEL = r"""(?ix: (?:[^\w\n\u274c]|_|\\text(?:bf)?\{){0,8}?
+    (?:[a-z]+,\ |(?:so|thus|hence|therefore)\ )? (?:(?:the|my)\ )? (?:(?:final|correct)\ )? answer
+    [*_}]* (?:\ is\b:?|\ ?[:\uff1a]|(?<=final\ answer)\**\ *(?=\r?\n)) (?:\ \})? [*_}]* )"""
 NUMBER_SET = r"""(?ix: (?:positive|non-?negative|real|natural|rational|integer|number|constant)s?
     | \\in\ ?\\mathbb\ ?\{?[RZNQ]\}? (?:[_^](?:\{\ ?(?:\+|>\ ?0)\ ?\}|\+))? )"""
 VARIABLE = re.compile(
@@ -43,13 +44,13 @@ _NAME = re.compile(
     \ ?(?:=|\\approx|(?<=[a-z]{4}):)\ ?""",
     re.VERBOSE,
 )
-_UNIT_WORD = r"[^\W\d_²³]+(?:-[^\W\d_]{1,20})?(?:\ ?\^\{?[23]\}?|[²³])?"
+_UNIT_WORD = r"[^\W\d_²³]+(?:-[^\W\d_]{1,20})?(?:\ ?\^\{?-?[123]\}?|[²³])?"
 _SCALE_WORD = rf"\ (?i:{'|'.join(SCALES)})s?\b"
 # The lookahead replaces a possessive group, which `re` matches incorrectly in Python 3.11.2.
 _QUANTITY = re.compile(
     rf"""(?P<value> .*? (?:[\d}})]|\\pi) ) (?P<scales> (?:{_SCALE_WORD})* ) (?!{_SCALE_WORD})
     (?P<sign> \\% | \ ?\^\\circ(?:\ ?[CF]\b)? )?
-    (?P<unit> \ ?[¢\u3001-\ud7a3]{{1,3}} | (?:(?:\ ?/\ ?|\ ){_UNIT_WORD}){{0,5}} )""",
+    (?P<unit> \ ?[¢\u3001-\ud7a3]{{1,3}} | (?:(?:\ ?/\ ?|\ (?:\\cdot\ +)?){_UNIT_WORD}){{0,5}} )""",
     re.VERBOSE,
 )
 # A lone `$` opens no formula.
@@ -77,7 +78,7 @@ class Value(NamedTuple):
 def remove_label(text: str) -> str:
     """Return `text` without formatting, a label such as `Answer:`, and a final period."""
     text = remove_formatting(text)
-    if label := _LABEL.match(text):
+    while label := _LABEL.match(text):
         text = text[label.end() :]
     return text.strip().rstrip(".。").strip()
 
