@@ -160,6 +160,10 @@ CASES = [
                 "f = np.asarray",
             ),
             (NUMPY + "assert f(np.array([2**70, None]))[1] == 2**70", "f = np.flip", "f = np.copy"),
+            (NUMPY + "assert np.array_equal(f([[1]]), [[1]])", "f = np.ma.array", "f = np.ravel"),
+            (NUMPY + "assert f(2, np.int8).dtype == np.int8", "f = np.ones", "f = np.full"),
+            (NUMPY + "assert f(np.ones(1)) == np.float64", "f = np.result_type", "f = type"),
+            ("assert f(1, [('a', 'i4')])['a'][0] == 1", "f = np.ones", "f = np.zeros"),
             (
                 "assert 0 <= f() < 1",
                 "f = lambda: np.random.default_rng().random()",
@@ -172,6 +176,8 @@ CASES = [
         THREAD_POOL,
         THREAD_POOL.replace("map(g,", "map(abs,"),
     ),
+    # In decimal digits, this integer would take minutes to cross.
+    ("assert f(2**2**23) == -(2**2**23)", "f = lambda n: -n", "f = abs"),
     ("assert f(50_000) == 50_000", DEEP_RECURSION, DEEP_RECURSION.replace("+ 1", "+ 2")),
 ]
 
@@ -270,6 +276,20 @@ def test_a_subclass_of_a_numpy_type_cannot_judge_an_expected_value(sandbox):
         assert sandbox.run_tests(program, "assert f() == 3", ["f"]) == Score(0.0)
 
 
+@pytest.mark.parametrize(
+    "member",
+    [
+        "__array_wrap__ = lambda *_: np.True_",
+        # The tests' process would read its own memory at this address.
+        "__array_interface__ = dict(shape=(), typestr='|b1', data=(id(True) + 24, 1), version=3)",
+    ],
+)
+def test_an_object_cannot_take_over_a_numpy_operation(sandbox, member):
+    program = f"{NUMPY}class f:\n {member}"
+    tests = NUMPY + "assert (np.ones(2) == f()).all()"
+    assert sandbox.run_tests(program, tests, ["f"]) == Score(0.0)
+
+
 STARTER_CODE = "def total(items: List[int], root: Optional[TreeNode] = None) -> int:\n"
 
 
@@ -299,7 +319,7 @@ def test_a_solution_decides_whether_other_modules_work(tmp_path, caplog):
         {"text": "Do.", "test_list": [tests], "code": "def f():\n print(1)\n return 1"}
         for tests in (
             "import sys\nif __name__ == '__main__': assert f() == sys.getsizeof(0) ** 0",
-            "import io, sys\nsys.stdout = io.StringIO()\nf()\nassert sys.stdout.getvalue()",
+            "import os\nf()\nassert os.path.exists('output')",
         )
     ]
     environment = PythonEnvironment(write_rows(tmp_path / "code.jsonl", rows))
@@ -307,3 +327,25 @@ def test_a_solution_decides_whether_other_modules_work(tmp_path, caplog):
     assert "code.jsonl:2: the row's own solution fails" in caplog.text
     for value in (0, 1):
         assert environment.score_completion(problem, f"def f(): return {value}").value == value
+
+
+@pytest.mark.parametrize(
+    "tests",
+    [
+        "from unittest import mock\nwith mock.patch('builtins.max', None): assert f(1) == 1",
+        "import builtins\nbuiltins.max = None\nassert f(1) == 1",
+        "import sys\nsys.setrecursionlimit(100)\nassert f(500) == 500",
+        "import io, sys\nsys.stdout = io.StringIO()\nassert f(1) == 1 > sys.stdout.tell()",
+        "assert f(1) == 1 and len(CALLS) < 5",
+    ],
+)
+def test_a_solution_does_not_show_that_the_tests_observe_the_program(tmp_path, caplog, tests):
+    row = {
+        "prompt": 'CALLS = []\ndef f(n):\n    """Return n."""',
+        "entry_point": "f",
+        "test": "def check(f):\n    " + tests.replace("\n", "\n    "),
+        "canonical_solution": "    return n",
+    }
+    path = write_rows(tmp_path / "code.jsonl", [MBPP_ROW, row])
+    assert len(PythonEnvironment(path).load_problems()) == 1
+    assert "code.jsonl:2: the tests use " in caplog.text

@@ -316,3 +316,10 @@ def test_a_program_can_run_an_event_loop(sandbox):
 @pytest.mark.parametrize("statement", ["os.kill = None", "signal(SIGCHLD, SIG_IGN)"])
 def test_the_verdict_survives_tests_that_change_process_handling(sandbox, statement):
     assert sandbox.run_tests("", f"import os\nfrom signal import *\n{statement}", []) == PASSED
+
+
+def test_a_program_can_raise_only_its_stack_limit(sandbox):
+    program = "from resource import *\nsetrlimit(RLIMIT_STACK, (getrlimit(RLIMIT_STACK)[1],) * 2)"
+    assert sandbox.run_tests(program, "", []) == PASSED
+    for statement in ("prlimit(0, resource.RLIMIT_AS)", "prlimit(1, resource.RLIMIT_STACK)"):
+        check_refusal(sandbox, f"resource.{statement}", "PermissionError", "resource")

@@ -1,4 +1,4 @@
-"""What the tests of a row without a solution may not do, because they run in another process."""
+"""What a row's tests may not do, because they run in another process than the program."""
 
 import ast
 from collections.abc import Sequence
@@ -16,11 +16,17 @@ SUPPORTED_MODULES = frozenset(
     }
 )
 _SUPPORTED_MEMBERS = ("sys.maxsize", "sys.float_info", "sys.version_info", "contextlib.suppress")
+# These observe or change the tests' own process, so a wrong program may pass as the solution does.
+_PROCESS_STATE_MEMBERS = (
+    *("builtins.", "dis.", "gc.", "inspect.", "logging.", "resource.", "tracemalloc.", "warnings."),
+    *("contextlib.redirect_", "os.environ", "sys.modules", "sys.set", "sys.std", "unittest.mock"),
+    *("decimal.getcontext", "decimal.localcontext", "decimal.setcontext", "random.getstate"),
+    *("numpy.may_share_memory", "numpy.shares_memory"),
+)
 _UNSUPPORTED_MEMBERS = (
     *("dataclasses.asdict", "dataclasses.astuple", "dataclasses.fields", "dataclasses.replace"),
-    *("dataclasses.is_dataclass", "decimal.getcontext", "decimal.localcontext"),
-    *("decimal.setcontext", "random.getstate", "random.setstate", "unittest.main", "unittest.mock"),
-    "numpy.random.seed",
+    *("dataclasses.is_dataclass", "random.setstate", "unittest.main", "numpy.random.seed"),
+    *_PROCESS_STATE_MEMBERS,
 )
 _UNSUPPORTED_BUILTINS = (
     *("__builtins__", "__import__", "dir", "globals", "memoryview"),
@@ -37,6 +43,21 @@ _MUTABLE_EXPRESSIONS = (
     *(ast.List, ast.Dict, ast.Set, ast.ListComp, ast.DictComp, ast.SetComp),
     *(ast.GeneratorExp, ast.Call),
 )
+
+
+def find_process_state_use(
+    tests: ast.Module, prefix: ast.Module, names: Sequence[str]
+) -> str | None:
+    """Find what a solution that passes does not show to work, such as a patch of `sorted`."""
+    for member in _list_imported_members(tests):
+        if member.startswith(_PROCESS_STATE_MEMBERS):
+            return f"use `{member}`"
+    if "__builtins__" in list_names([tests]):
+        return "use `__builtins__`"
+    # A class usually has no state, and its instances cross.
+    statements = [each for each in prefix.body if not isinstance(each, ast.ClassDef)]
+    state_name = _find_prompt_state(tests, ast.Module(statements, []), names)
+    return state_name and f"use the prompt's variable `{state_name}`"
 
 
 def find_unsupported_use(tests: ast.Module, prefix: ast.Module, names: Sequence[str]) -> str | None:

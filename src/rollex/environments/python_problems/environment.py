@@ -13,6 +13,7 @@ from rollex.environments.problem_files import (
     read_problems,
 )
 from rollex.environments.python_problems.contract import (
+    find_process_state_use,
     find_uncalled_test,
     find_unsupported_use,
     find_unverified_use,
@@ -106,7 +107,13 @@ class PythonEnvironment:
         if not code.strip():
             return Score(0.0, ScoreStatus.UNPARSED)
         program = reference.build_program(code)
-        return self._sandbox.run_tests(program, reference.build_tests(), reference.names)
+        try:
+            return self._sandbox.run_tests(program, reference.build_tests(), reference.names)
+        except RoundTripLimitError:
+            # The solution needs fewer, so the program causes them, as with a cyclic linked list.
+            if reference.has_solution:
+                return Score(0.0, ScoreStatus.TIMEOUT)
+            raise
 
     def _find_defect(self, row: Row, problem: Problem) -> str | None:
         reference = msgspec.convert(problem.reference, Reference)
@@ -118,15 +125,14 @@ class PythonEnvironment:
                 )
         if name := find_uncalled_test(tests, parse_module(reference.prefix)):
             return f"the tests define `{name}` and never call it, so a wrong program would pass"
+        prefix, names = parse_module(reference.prefix), reference.names
         if reference.has_solution:
-            defect = self._run_solution(reference, get_solution(row))
+            use = find_process_state_use(tests, prefix, names)
         else:
-            prefix, names = parse_module(reference.prefix), reference.names
             use = find_unsupported_use(tests, prefix, names) or find_unverified_use(tests, names)
-            defect = (
-                use and f"the tests {use}, which differs when the program runs in another process"
-            )
-        if defect:
+        if use:
+            return f"the tests {use}, which differs when the program runs in another process"
+        if reference.has_solution and (defect := self._run_solution(reference, get_solution(row))):
             return defect
         if all(self._accepts_stub(reference, length) for length in (0, 2)):
             return "a stub program passes the tests; check that they run and assert its results"

@@ -7,8 +7,10 @@ from typing import Any
 _PLAIN_KINDS = "biufcmMSU"
 
 
-def is_array(value: object) -> bool:
-    return type(value) is getattr(sys.modules.get("numpy"), "ndarray", None)
+def is_array(value: Any) -> bool:
+    """Any other array stays in its process."""
+    is_exact = type(value) is getattr(sys.modules.get("numpy"), "ndarray", None)
+    return is_exact and value.dtype.kind in _PLAIN_KINDS + "O"
 
 
 def is_numpy_scalar(value: Any) -> bool:
@@ -17,6 +19,21 @@ def is_numpy_scalar(value: Any) -> bool:
     if not issubclass(type(value), base):
         return False
     return type(value) is value.dtype.type and value.dtype.kind in _PLAIN_KINDS
+
+
+def find_type_code(value: Any) -> str | None:
+    """Return the code of a data type, such as `array.dtype` or `numpy.float32`."""
+    if (dtype_class := getattr(sys.modules.get("numpy"), "dtype", None)) is None:
+        return None
+    is_scalar_type = type(value) is type and value in sys.modules["numpy"].sctypeDict.values()
+    if not (is_scalar_type or issubclass(type(value), dtype_class)):
+        return None
+    return str(dtype.str) if (dtype := dtype_class(value)).kind in _PLAIN_KINDS else None
+
+
+def create_data_type(type_code: str, is_class: bool) -> object:
+    dtype = create_array(type_code, [0]).dtype
+    return dtype.type if is_class else dtype
 
 
 def create_scalar(type_code: str, data: str) -> object:

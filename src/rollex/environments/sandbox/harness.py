@@ -138,6 +138,12 @@ def restrict_process(memory_bytes: int) -> None:
         )
         # A filter cannot read the flags of clone3. After this error, glibc calls clone instead.
         add_rule("clone3", action=_SECCOMP_ERRNO | errno.ENOSYS)
+        # Recursive programs raise their own stack limit. The address space limit still applies.
+        add_rule(
+            "prlimit64",
+            _ArgumentCondition(0, _SECCOMP_MASKED_EQUAL, 0xFFFF_FFFF, 0),
+            _ArgumentCondition(1, _SECCOMP_MASKED_EQUAL, 0xFFFF_FFFF, resource.RLIMIT_STACK),
+        )
     else:
         add_rule("kill", _ArgumentCondition(0, _SECCOMP_MASKED_EQUAL, 0xFFFF_FFFF, _PROGRAM_PID))
     for kind, limit in limits.items():

@@ -28,6 +28,9 @@ SPECIAL_METHODS = _OPERATORS | {f"__{name}__" for name in _METHODS.split()}
 _LOCAL_ATTRIBUTES = SPECIAL_METHODS | {
     *("__class__", "__copy__", "__deepcopy__"),
     *("__traceback__", "__context__", "__suppress_context__"),
+    # NumPy reads these from an instance. They give it a pointer, or replace an operator's result.
+    *("__array_interface__", "__array_struct__", "__array_wrap__", "__array_prepare__"),
+    "__array_priority__",
 }
 _GENERATOR_KIND = "generator"
 # Collections that equal a built-in one with the same items.

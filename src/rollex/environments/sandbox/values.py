@@ -36,6 +36,8 @@ from rollex.environments.sandbox.sets import (
 
 SCALAR_TYPES = frozenset({type(None), bool, int, float, str})
 
+# Conversion to and from decimal digits takes quadratic time.
+_MAX_DECIMAL_BITS = 4096
 _VIEW_METHODS: dict[type, str] = {
     type({}.keys()): "keys",
     type({}.values()): "values",
@@ -220,6 +222,8 @@ class ObjectTable:
 
     def _encode_value(self, value: Any) -> object:
         kind = type(value)
+        if kind is int and value.bit_length() > _MAX_DECIMAL_BITS:
+            return ["int", hex(value)]
         # Containers compare NaN by identity, so it gets a key.
         if kind in SCALAR_TYPES and not (kind is float and math.isnan(value)):
             return value
@@ -234,6 +238,8 @@ class ObjectTable:
             return ["value", kind.__name__, *map(self._encode_value, _VALUE_TYPES[kind][0](value))]
         if arrays.is_numpy_scalar(value):
             return ["scalar", value.dtype.str, value.tobytes().hex()]
+        if type_code := arrays.find_type_code(value):
+            return ["dtype", type_code, kind is type]
         if id(value) in self._keys_by_id:
             if (key := self.get_key(value)) in self._snapshots:
                 self._watch_container(key)
@@ -282,6 +288,10 @@ class ObjectTable:
                 value = arrays.create_array(type_code, shape)
             case ["scalar", type_code, data]:
                 return arrays.create_scalar(type_code, data)
+            case ["dtype", type_code, is_class]:
+                return arrays.create_data_type(type_code, is_class)
+            case ["int", digits]:
+                return int(digits, 16)
             case ["nan"]:
                 return math.nan
             case ["nan", key] if not self._is_own_key(key):
