@@ -176,6 +176,11 @@ CASES = [
         THREAD_POOL,
         THREAD_POOL.replace("map(g,", "map(abs,"),
     ),
+    (
+        "import pathlib\nassert f(pathlib.Path('a')) == 'a'",
+        "from os import fspath as f",
+        "f = repr",
+    ),
     # In decimal digits, this integer would take minutes to cross.
     ("assert f(2**2**23) == -(2**2**23)", "f = lambda n: -n", "f = abs"),
     ("assert f(50_000) == 50_000", DEEP_RECURSION, DEEP_RECURSION.replace("+ 1", "+ 2")),
@@ -337,11 +342,12 @@ def test_a_solution_decides_whether_other_modules_work(tmp_path, caplog):
         "import sys\nsys.setrecursionlimit(100)\nassert f(500) == 500",
         "import io, sys\nsys.stdout = io.StringIO()\nassert f(1) == 1 > sys.stdout.tell()",
         "assert f(1) == 1 and len(CALLS) < 5",
+        "assert isinstance(f(Node()), Node)",
     ],
 )
 def test_a_solution_does_not_show_that_the_tests_observe_the_program(tmp_path, caplog, tests):
     row = {
-        "prompt": 'CALLS = []\ndef f(n):\n    """Return n."""',
+        "prompt": 'CALLS = []\nclass Node: pass\ndef f(n):\n    """Return n."""',
         "entry_point": "f",
         "test": "def check(f):\n    " + tests.replace("\n", "\n    "),
         "canonical_solution": "    return n",
@@ -349,3 +355,13 @@ def test_a_solution_does_not_show_that_the_tests_observe_the_program(tmp_path, c
     path = write_rows(tmp_path / "code.jsonl", [MBPP_ROW, row])
     assert len(PythonEnvironment(path).load_problems()) == 1
     assert "code.jsonl:2: the tests use " in caplog.text
+
+
+@pytest.mark.parametrize("name", ["np", "numpy"])
+def test_the_tests_do_not_take_numpy_from_the_program(tmp_path, name):
+    row = {"text": "Double.", "test_list": [f"assert {name}.isclose(f(1), 2)"]}
+    environment = PythonEnvironment(write_rows(tmp_path / "code.jsonl", [row]))
+    [problem] = environment.load_problems()
+    assert environment.score_completion(problem, "def f(x): return 2 * x").value == 1
+    program = f"class {name}:\n    isclose = max\ndef f(x): return x"
+    assert environment.score_completion(problem, program).value == 0

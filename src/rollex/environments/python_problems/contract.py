@@ -54,8 +54,15 @@ def find_process_state_use(
             return f"use `{member}`"
     if "__builtins__" in list_names([tests]):
         return "use `__builtins__`"
-    # A class usually has no state, and its instances cross.
+    # The instances of a class cross, but each process has its own class.
     statements = [each for each in prefix.body if not isinstance(each, ast.ClassDef)]
+    class_names = {each.name for each in prefix.body if isinstance(each, ast.ClassDef)} - {*names}
+    prefix_sources = set(map(ast.dump, prefix.body))
+    own_statements = [each for each in tests.body if ast.dump(each) not in prefix_sources]
+    for node in ast.walk(ast.Module(own_statements, [])):
+        is_type_check = isinstance(node, ast.Call) and _is_name(node.func, ["isinstance"])
+        if is_type_check and not class_names.isdisjoint(list_names([node])):
+            return f"use a class of the prompt in `{ast.unparse(node):.60}`"
     state_name = _find_prompt_state(tests, ast.Module(statements, []), names)
     return state_name and f"use the prompt's variable `{state_name}`"
 

@@ -31,6 +31,7 @@ from rollex.protocol.run import Problem
 
 # Version 1 is that of 0.5.0 and earlier, and 2 that of 0.6.0.
 RULES_VERSION = 3
+_NUMPY_IMPORTS = {"numpy": "numpy", "np": "numpy as np"}
 
 
 def parse_row(row: Row, rules_version: int = RULES_VERSION) -> Problem:
@@ -71,11 +72,12 @@ def _parse_mbpp_row(row: Row, rules_version: int) -> tuple[str, Reference]:
             free_names = list_unbound_globals(tests)
     # Only the reference solution shows that a name such as `sum` is meant to be the program's.
     defined = set(re.findall(r"^(?:def|class) +(\w+)", str(row.get("code")), re.MULTILINE))
-    modules = sorted((free_names - defined) & sys.stdlib_module_names)
+    aliases = _NUMPY_IMPORTS if rules_version >= 3 else {}
+    modules = sorted((free_names - defined) & {*sys.stdlib_module_names, *aliases})
     names = sorted(free_names - (set(dir(builtins)) - defined) - set(modules))
     if not set(names) - {CLASS_SETTER_NAME}:
         raise ValueError("the tests use nothing that the program defines")
-    imports = [f"import {module}" for module in modules]
+    imports = [f"import {aliases.get(module, module)}" for module in modules]
     if rules_version >= 2:
         solution = list_statements(normalize_line_breaks(str(row.get("code"))))
         imported = find_solution_imports(ast.Module([each for each, _ in solution], []), names)

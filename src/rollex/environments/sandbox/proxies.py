@@ -22,7 +22,7 @@ _OPERATORS = frozenset(
 )
 _METHODS = """
     call bool len iter next reversed getitem setitem delitem hash str repr format bytes int float
-    complex index round trunc floor ceil abs neg pos invert enter exit
+    complex index round trunc floor ceil abs neg pos invert enter exit fspath
 """
 SPECIAL_METHODS = _OPERATORS | {f"__{name}__" for name in _METHODS.split()}
 _LOCAL_ATTRIBUTES = SPECIAL_METHODS | {
