@@ -20,7 +20,7 @@ would give every such row the plain reward, but a program could then read or pat
 - NumPy reads `__array_wrap__` and `__array_interface__` from an instance, and a proxy forwarded them. The first let any program pass `(f() == expected).all()`. The second made the
   tests' process read its own memory at the program's address. Both are now local.
 - A solution that passes does not show that a test observes the program. With `mock.patch("builtins.max")`, a recursion limit or a call counter in the prompt, a wrong program passed too. Such rows are skipped again.
-- A cyclic linked list got no score instead of 0. With a solution it is a timeout again. Without one, it cannot be told from tests that make a million calls.
+- A cyclic linked list got no score instead of 0. Across the boundary it cannot be told from tests that make a million calls. A last attempt in one process can, and only its failure is trusted.
 - Integers crossed as decimal digits, in quadratic time, which made the solutions of two HumanEval+ rows time out. Large ones now cross in hexadecimal.
 
 **Costs.** A row without a solution whose tests make a million calls now loads, and each of its samples takes 50 s per attempt before it is dropped. Under root, a program that calls `clone`

@@ -1,7 +1,5 @@
 """Rewards of `python` that depend on the boundary between its two processes."""
 
-import contextlib
-
 import pytest
 
 from rollex.environments.interface import Score, ScoreStatus
@@ -9,7 +7,6 @@ from rollex.environments.python_problems import PythonEnvironment
 from rollex.environments.python_problems.rows import parse_row
 from rollex.environments.sandbox import Sandbox, SandboxError, SandboxLimits
 from rollex.environments.sandbox.sets import create_frozenset
-from tests.support.known_issues import mark_known_issue
 from tests.support.problems import MBPP_ROW, requires_sandbox, write_rows
 from tests.unit.environments.test_python_plain_execution import execute_plainly
 
@@ -282,7 +279,7 @@ def test_a_program_cannot_report_round_trips(sandbox):
 
 
 @pytest.mark.parametrize(
-    "tests", ["for i in range(10**9): assert f(i)", "i = 0\nwhile i < 10**9: i = f(i)"]
+    "tests", ["for i in range(10**6 * 3): assert f(i)", "i = 0\nwhile i < 10**6 * 3: i = f(i)"]
 )
 def test_tests_whose_round_trips_use_up_the_time_give_no_score(sandbox, monkeypatch, tests):
     monkeypatch.setattr("rollex.environments.sandbox.runner._MAX_TOTAL_TIME_S", 10.0)
@@ -291,21 +288,18 @@ def test_tests_whose_round_trips_use_up_the_time_give_no_score(sandbox, monkeypa
 
 
 @pytest.mark.parametrize(
-    "has_solution",
-    [True, pytest.param(False, marks=mark_known_issue("the tests may need that many calls"))],
+    ("tests", "status"),
+    [
+        ("node = Node()\nwhile node: node = node.next", ScoreStatus.TIMEOUT),
+        ("for i in range(10**6): assert Node().next\nassert not Node().next", ScoreStatus.SCORED),
+    ],
 )
-def test_a_program_that_makes_the_tests_loop_scores_0(tmp_path, monkeypatch, has_solution):
-    program = "class Node:\n    next = property(lambda self: {})"
-    tests = "node, count = Node(), 0\nwhile node: node, count = node.next, count + 1"
-    row = {"text": "Link.", "test_list": [tests, "assert count == 1 and Node().next is None"]}
-    row["code"] = program.format("None") * has_solution
-    environment = PythonEnvironment(write_rows(tmp_path / "code.jsonl", [row]))
-    [problem] = environment.load_problems()
-    monkeypatch.setattr("rollex.environments.sandbox.runner._MAX_TOTAL_TIME_S", 3.0)
-    score = None
-    with contextlib.suppress(SandboxError):
-        score = environment.score_completion(problem, program.format("self"))
-    assert score == Score(0.0, ScoreStatus.TIMEOUT)
+def test_a_wrong_program_scores_0_although_round_trips_use_up_the_time(
+    sandbox, monkeypatch, tests, status
+):
+    monkeypatch.setattr("rollex.environments.sandbox.runner._MAX_TOTAL_TIME_S", 10.0)
+    program = "class Node:\n    next = property(lambda self: self)"
+    assert sandbox.run_tests(program, tests, ["Node"]) == Score(0.0, status)
 
 
 @pytest.mark.parametrize("rules_version", [1, 2, 3])

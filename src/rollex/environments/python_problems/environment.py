@@ -107,13 +107,7 @@ class PythonEnvironment:
         if not code.strip():
             return Score(0.0, ScoreStatus.UNPARSED)
         program = reference.build_program(code)
-        try:
-            return self._sandbox.run_tests(program, reference.build_tests(), reference.names)
-        except RoundTripLimitError:
-            # The solution needs fewer, so the program causes them, as with a cyclic linked list.
-            if reference.has_solution:
-                return Score(0.0, ScoreStatus.TIMEOUT)
-            raise
+        return self._sandbox.run_tests(program, reference.build_tests(), reference.names)
 
     def _find_defect(self, row: Row, problem: Problem) -> str | None:
         reference = msgspec.convert(problem.reference, Reference)

@@ -33,6 +33,12 @@ _EXIT_FAILED, _EXIT_INCONCLUSIVE, _EXIT_KILLED = 65, 66, 67
 _SCORES = {64: Score(1.0), _EXIT_FAILED: Score(0.0), _EXIT_INCONCLUSIVE: Score(0.0)}
 # For all attempts, with their waits for a processor. The runner kills a scorer after 60 s.
 _MAX_TOTAL_TIME_S = 50.0
+# For one more attempt without round trips, if those have used up `_MAX_TOTAL_TIME_S`.
+_MAX_ONE_PROCESS_TIME_S = 7.0
+_ONE_PROCESS_PROGRAM = """
+exec({program!r})
+exec({tests!r}, {{name: globals()[name] for name in {names!r}}} | {{"__name__": "__main__"}})
+"""
 # Each round trip between the two processes extends the timeout by this.
 _ROUND_TRIP_ALLOWANCE_S = 0.00025
 _MAX_PROGRESS_BYTES = 4096
@@ -103,17 +109,28 @@ class Sandbox:
 
     def run_tests(self, program: str, tests: str, names: Sequence[str]) -> Score:
         """Score 1 if `tests` runs to its end, with `names` bound to those of `program`."""
-        return self.measure_tests(program, tests, names)[0]
+        try:
+            return self.measure_tests(program, tests, names)[0]
+        except RoundTripLimitError:
+            # In one process a program can fake a pass, so only a failure there is a verdict.
+            source = _ONE_PROCESS_PROGRAM.format(program=program, tests=tests, names=list(names))
+            score, _ = self.measure_tests(source, "", [], _MAX_ONE_PROCESS_TIME_S)
+            if score.value:
+                raise
+            return score
 
-    def measure_tests(self, program: str, tests: str, names: Sequence[str]) -> tuple[Score, int]:
-        """Return the score of `run_tests`, and the number of round trips unless it timed out."""
+    def measure_tests(
+        self, program: str, tests: str, names: Sequence[str], max_time_s: float | None = None
+    ) -> tuple[Score, int]:
+        """Return the score in two processes, and the number of round trips unless it timed out."""
+        max_time_s = max_time_s or _MAX_TOTAL_TIME_S
         try:
             request = json.dumps([program, tests, names, True]).encode()
-            attempt = _run_command(self._command, request, self._timeout_s, _MAX_TOTAL_TIME_S)
+            attempt = _run_command(self._command, request, self._timeout_s, max_time_s)
             if attempt.exit_code == _EXIT_INCONCLUSIVE:
                 request = json.dumps([program, tests, names, False]).encode()
                 attempt = _run_command(
-                    self._command, request, self._timeout_s, _MAX_TOTAL_TIME_S - attempt.elapsed_s
+                    self._command, request, self._timeout_s, max_time_s - attempt.elapsed_s
                 )
         except subprocess.TimeoutExpired:
             return Score(0.0, ScoreStatus.TIMEOUT), 0
