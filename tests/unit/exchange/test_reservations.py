@@ -39,7 +39,11 @@ def test_sample_may_end_anywhere_in_its_reservations(token_counts):
 
 @pytest.mark.parametrize(
     "token_counts",
-    [{0: 51}, {0: 25, 2: 75}, {0: 75, 2: 25}, {0: 50, 1: 50}, {0: 50, 2: 51}, {0: 49, 2: 1}],
+    [
+        *({0: 51}, {0: 25, 2: 75}, {0: 75, 2: 25}, {0: 50, 1: 50}, {0: 50, 2: 51}, {0: 49, 2: 1}),
+        # A last token that is certain needs no seed.
+        {0: 101},
+    ],
 )
 def test_ledger_accepts_only_one_switch_position_for_a_lease(token_counts):
     _, volunteer, lease = lease_and_reserve({0: 50, 2: 50})

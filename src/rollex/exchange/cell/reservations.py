@@ -45,7 +45,7 @@ def check_reserved(sample: Sample, token_count: int, segments: Segments) -> None
     first = sample.reservations[0]
     if not segments and token_count <= first.token_count:
         return
-    if truncate_segments(sample.reservations, token_count) != (segments or None):
+    if truncate_segments(sample.reservations, token_count) != segments:
         reserved = [(segment.version, segment.token_count) for segment in sample.reservations]
         raise RefusedError(
             Reason.WRONG_WEIGHTS,
