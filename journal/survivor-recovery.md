@@ -29,7 +29,10 @@ which had only cost a recovery and would now have stopped them. A marker's name 
 The store's marker does not survive a reboot, so the replica keeps the ID of the store's directory in its own.
 
 **Limits.** After a reboot, an old copy or a truncated log looks intact. A node that votes before its blob repair counts as intact while it runs.
-A node that has never joined counts as lost, so the simulator no longer erases a second disk in that moment.
+
+At first, a node that had answered its peers but not yet written to its disk also counted as lost, and the simulator was changed to match. That narrowed
+the fault model: the other two could train for days, and the loss of one of their disks then needed a recovery that drops acknowledged samples. Now each node
+of a new cluster clears its record durably before any votes. That costs one more round of probes at the first start, and the simulator's guard is as before.
 
 ## How to go on
 
@@ -47,6 +50,10 @@ A backup reads a consistent cut. A survivor gives none: its store can lag its lo
 | Undo the steps that one side lacks | A cell has deleted their payloads ([earlier attempt](bug-root-behind-another-cell.md)) |
 | End the run, and start the next from the newest complete checkpoint | Chosen, as the one rule. It loses the run's sample records, and may find no checkpoint |
 
+The first merge of cells that disagree lost bans in two ways. It dropped a forwarded ban if the cell had lost the machine's arrival, and it left a machine
+in both cells, banned in only one, if cell 0 had lost its departure. It now repeats every move that either log has seen, through the code of an ordinary move.
+It also listed an external checkpoint as released if its weights were lost, although that file could be the only copy of the model.
+
 ## `--trust-disk` keeps the run ID
 
 Making it a restore too would give one fence. But a restore drops the samples that are not yet trained on, and the first promise says that
@@ -62,5 +69,5 @@ it now costs one command. `--discard-entries` moves the whole log away instead o
 
 ## Tests
 
-tests/unit/consensus/test_two_lost_disks.py, tests/integration/replica/test_lost_disks.py and tests/integration/cluster/test_survivor_recovery.py.
+tests/unit/consensus/test_two_lost_disks.py, tests/unit/exchange/test_survivors.py, tests/integration/replica/test_lost_disks.py and tests/integration/cluster/test_survivor_recovery.py.
 The simulator removes two logs at random, and finds the planted bug `recover_from_two_lost_disks`.

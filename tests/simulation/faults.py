@@ -35,6 +35,7 @@ class FaultInjector:
             self.reset_connections,
             self.disrupt_elections,
         ]
+        self._damaged_indexes: set[int] = set()
         cluster.handle_inconsistent_log = self._discard_entries
         # Each run stresses a few kinds, which finds more than a uniform mix does.
         self._faults = world.random.sample(faults, world.random.choice([3, 6, len(faults)]))
@@ -201,6 +202,7 @@ class FaultInjector:
             # The worst that may still happen: the only intact copies are out of reach.
             self.kill_replica(node_index)
             return
+        self._damaged_indexes.add(node_index)
         self._world.counters["disk lost"] += 1
         oracle.node_with_lost_log = oracle.node_with_lost_blobs = node_index
         self.kill_replica(node_index)
@@ -211,11 +213,12 @@ class FaultInjector:
             disk.marker = None
 
     def _list_lost_nodes(self) -> set[int]:
-        """A node that has not yet joined a new cluster has an empty disk too."""
+        """A damaged disk counts until its recovery is durable."""
         self._forget_repaired_blobs()
         oracle = self._cluster.oracle
         indexes = {oracle.node_with_lost_log, oracle.node_with_lost_blobs}
-        for node_index, disk in enumerate(self._cluster.disks):
+        for node_index in self._damaged_indexes:
+            disk = self._cluster.disks[node_index]
             if not disk.image.records or disk.image.records[-1][1].has_lost_data:
                 indexes.add(node_index)
         return {index for index in indexes if index is not None} | oracle.nodes_with_removed_logs
@@ -228,6 +231,7 @@ class FaultInjector:
         if are_serving and not self._list_lost_nodes() - {node_index}:
             self._world.counters["entries discarded"] += 1
             self._cluster.oracle.node_with_lost_log = node_index
+            self._damaged_indexes.add(node_index)
             disk = self._cluster.disks[node_index]
             disk.image, disk.cached_record = Image(blobs=disk.image.blobs), None
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import secrets
 import tempfile
 from collections import Counter
 from dataclasses import dataclass
@@ -10,6 +11,7 @@ from pathlib import Path
 import msgspec
 
 from rollex.admin.backup import (
+    DEFAULT_KEPT_BACKUP_COUNT,
     READ_TIMEOUT_S,
     copy_to_backup,
     group_digests,
@@ -23,11 +25,15 @@ from rollex.cluster.config.credentials import load_cell_id
 from rollex.cluster.config.schema import Config
 from rollex.cluster.roles import REPLICA_DIRECTORY_NAME
 from rollex.exchange.backups import reduce_to_backup
+from rollex.exchange.root.backups import record_backup
+from rollex.exchange.root.state import RootState
 from rollex.exchange.state import State
 from rollex.exchange.survivors import end_incomplete_run, reconcile_survivor
 from rollex.ledger.client.cells import CellClients
 from rollex.ledger.client.replica_protocol import NodeStatus
+from rollex.protocol.commands import RecordBackup
 from rollex.protocol.errors import ConfigError, RollexError
+from rollex.protocol.records import Checkpoint
 from rollex.storage.disk import Disk
 from rollex.storage.locks import lock_directory
 
@@ -39,6 +45,7 @@ class Survivor:
     cell_index: int
     node_index: int
     silent_node_indexes: list[int]
+    silent_store_indexes: list[int]
     version: int
     ban_count: int
     worker_count: int
@@ -52,6 +59,11 @@ class SurvivorBackup:
     conflicting_cell_indexes: list[int]
     # By kind, the needed blobs that no answering store holds.
     missing_blob_counts: Counter[str]
+    # By cell, the bans that it has reported to cell 0 and that its newest log lacks.
+    lost_ban_counts: dict[int, int]
+    # Those of which a blob is missing, oldest first.
+    dropped_checkpoints: list[Checkpoint]
+    is_run_ended: bool
 
 
 async def write_survivor_backup(config: Config, clients: Clients, path: Path) -> SurvivorBackup:
@@ -68,6 +80,11 @@ async def write_survivor_backup(config: Config, clients: Clients, path: Path) ->
     if (last_index := max(state.root.remote_cells, default=0)) >= len(states):
         raise ConfigError(f"this rollex.toml does not list cell {last_index}")
     root_progress, cells = _encode_root_progress(state), config.list_cells()
+    lost_ban_counts = {
+        index: count
+        for index, known in state.root.remote_cells.items()
+        if (count := known.report.ban_count - len(states[index].cell.bans)) > 0
+    }
     conflicting_indexes = [
         index
         for index, remote in enumerate(remote_states, start=1)
@@ -80,12 +97,21 @@ async def write_survivor_backup(config: Config, clients: Clients, path: Path) ->
         later_state, _ = await _copy_cell(config, clients, 0, statuses[0])
         if _encode_root_progress(later_state) != root_progress:
             raise RollexError("the run goes on in cell 0; stop the learner and gateways first")
+    had_run, dropped = state.root.run is not None, []
     if conflicting_indexes or missing:
-        end_incomplete_run(state, remote_states, missing)
+        dropped = end_incomplete_run(state, remote_states, missing)
+    _record_own_backup(state.root)
     with lock_backup(path):
         await copy_to_backup(clients, states, path, payloads)
-    survivors = [survivor for _, survivor in copies if survivor]
-    return SurvivorBackup(states, survivors, conflicting_indexes, Counter(missing.values()))
+    return SurvivorBackup(
+        states,
+        [survivor for _, survivor in copies if survivor],
+        conflicting_indexes,
+        Counter(missing.values()),
+        lost_ban_counts,
+        dropped,
+        is_run_ended=had_run and state.root.run is None,
+    )
 
 
 async def discard_log(config: Config, clients: Clients) -> Path:
@@ -106,12 +132,22 @@ async def discard_log(config: Config, clients: Clients) -> Path:
     return path
 
 
+def _record_own_backup(root: RootState) -> None:
+    """Keep its external checkpoints needed. A backup that the survivor missed may name them too."""
+    kept_count = root.kept_backup_count or DEFAULT_KEPT_BACKUP_COUNT
+    backup_id = secrets.randbits(63)
+    for is_complete in (False, True):
+        record_backup(root, RecordBackup(backup_id, kept_count, is_complete))
+
+
 def _has_leader(nodes: list[NodeStatus | None]) -> bool:
     return any(node and node.role == "leader" for node in nodes)
 
 
 def _exclude_silent_stores(cell: CellClients, nodes: list[NodeStatus | None]) -> CellClients:
     blobs = cell.blobs
+    if all(node is None or node.is_store_silent for node in nodes) and any(nodes):
+        raise RollexError("no blob store of a cell answers; start `rollex ledger` on its nodes")
     # In descending order, because each exclusion shifts the later indexes.
     for index, node in reversed([*enumerate(nodes)]):
         if node is None or node.is_store_silent:
@@ -123,7 +159,7 @@ async def _copy_cell(
     config: Config, clients: Clients, cell_index: int, nodes: list[NodeStatus | None]
 ) -> tuple[State, Survivor | None]:
     ledger, cell_id = clients.cells[cell_index].ledger, load_cell_id(config.select_cell(cell_index))
-    indexes = [node.node_index for node in nodes if node and not node.is_store_silent]
+    indexes = [node.node_index for node in nodes if node]
     if has_leader := _has_leader(nodes):
         copy = await copy_replica(ledger, cell_id, None)
     elif found := await copy_newest_replica(ledger, cell_id, indexes):
@@ -138,8 +174,9 @@ async def _copy_cell(
     if has_leader:
         return state, None
     silent_indexes = [index for index in range(len(nodes)) if index not in indexes]
+    store_indexes = [node.node_index for node in nodes if node and node.is_store_silent]
     counts = state.cell.version, len(state.cell.bans), len(state.cell.workers)
-    return state, Survivor(cell_index, node_index, silent_indexes, *counts)
+    return state, Survivor(cell_index, node_index, silent_indexes, store_indexes, *counts)
 
 
 def _encode_root_progress(state: State) -> bytes:

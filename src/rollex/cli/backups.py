@@ -92,11 +92,16 @@ def describe_states(states: "list[State]") -> str:
     return f"{position}, {account_count} accounts, {ban_count} bans"
 
 
-def print_external_checkpoints(state: "State") -> None:
+def print_external_checkpoints(state: "State") -> int:
+    """Return their number."""
     kept_checkpoints = [kept.point.checkpoint for kept in state.root.kept_checkpoints]
-    for checkpoint in dict.fromkeys((state.root.checkpoint, *reversed(kept_checkpoints))):
-        if checkpoint is not None and isinstance(uri := checkpoint.location, str):
-            print(
-                f"The trainer's checkpoint of version {checkpoint.version} is not in the backup. "
-                f"Keep it: {format_cell(uri)}"
-            )
+    checkpoints = filter(None, dict.fromkeys((state.root.checkpoint, *reversed(kept_checkpoints))))
+    external = [
+        (each.version, uri) for each in checkpoints if isinstance(uri := each.location, str)
+    ]
+    for version, uri in external:
+        print(
+            f"The trainer's checkpoint of version {version} is not in the backup. "
+            f"Keep it: {format_cell(uri)}"
+        )
+    return len(external)

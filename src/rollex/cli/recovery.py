@@ -15,6 +15,7 @@ from rollex.cli.options import (
     choose_cell,
     load_command_config,
 )
+from rollex.cli.output import format_cell
 from rollex.cli.status import print_nodes
 
 if TYPE_CHECKING:
@@ -99,7 +100,9 @@ def _print_losses(backup: "SurvivorBackup") -> None:
             f"{each.worker_count} machines and {each.ban_count} bans."
         )
         for index in each.silent_node_indexes:
-            print(f"Node {index} or its blob store does not answer, and may hold newer data.")
+            print(f"Node {index} does not answer, and may hold newer data.")
+        for index in each.silent_store_indexes:
+            print(f"The blob store of node {index} does not answer, so its blobs count as lost.")
     print(
         "Any later versions, samples, bans, enrollments and admin commands are lost. No disk shows "
         "whether there were any: compare with the learner's log. Samples that were not yet "
@@ -109,12 +112,26 @@ def _print_losses(backup: "SurvivorBackup") -> None:
         print(f"No store holds {count} {kind}.")
     for index in backup.conflicting_cell_indexes:
         print(f"Cell {index} and cell 0 disagree, because one lacks the other's last commands.")
+    for index, count in backup.lost_ban_counts.items():
+        print(f"Cell {index} has lost at least {count} bans, which it had reported to cell 0.")
+    _print_checkpoints(backup)
+
+
+def _print_checkpoints(backup: "SurvivorBackup") -> None:
+    for checkpoint in backup.dropped_checkpoints:
+        print(f"The checkpoint of version {checkpoint.version}, or its weights, are incomplete.")
+        if isinstance(checkpoint.location, str):
+            print(f"Your trainer can still load its own file: {format_cell(checkpoint.location)}")
     root = backup.states[0].root
+    if backup.is_run_ended:
+        print("The run cannot resume, so this backup lacks its sample records and ban evidence.")
     if root.run is None:
         start = root.start_point
-        print(
-            "The run cannot resume, so this backup lacks its sample records and ban evidence. The "
-            "next run starts from "
-            + (f"its version {start.checkpoint.version}." if start else "NO CHECKPOINT.")
+        origin = (
+            f"the checkpoint of version {start.checkpoint.version}" if start else "NO CHECKPOINT"
         )
-    print_external_checkpoints(backup.states[0])
+        print(f"The next run starts from {origin}.")
+    if print_external_checkpoints(backup.states[0]):
+        print(
+            "Check that those files exist: the trainer may have deleted them after later versions."
+        )

@@ -6,7 +6,8 @@ heard from all peers, has adopted their highest term as already voted in, and ha
 new as any of theirs was. It takes that log from a leader if there is one, or else fetches it.
 
 That holds only if at most one disk has lost data. So it waits while fewer than two of those nodes
-have a disk without a known loss, unless all three are new or the newest log is a restored one.
+have a disk without a known loss, unless the newest log is a restored one. Three empty logs are a
+new cluster. Each node records that before any votes, so that a slow one never counts as lost.
 
 It then waits for its blob store, unless a peer reports that nothing commits without it. Its own
 commit index is no evidence of that: it also stops while this node is slow or cut off.
@@ -31,7 +32,7 @@ def answer_probe(state: State, probe: Probe, commit_age_ms: int) -> None:
         state.is_voter,
         commit_age_ms,
         state.log.list_term_gaps(),
-        state.has_lost_data,
+        not state.is_disk_intact,
     )
     state.send(probe.sender, reply)
 
@@ -188,13 +189,16 @@ class Recovery:
         required_count = config.quorum_size if self._is_disk_trusted else config.node_count
         if self.is_log_current or len(positions) + 1 < required_count:
             return
-        newest = max(self._state.log.last_position, *positions)
+        state = self._state
+        newest = max(state.log.last_position, *positions)
         intact_count = len(positions) + 1 - len(self.lost_node_indexes)
         # Three damaged disks are no new cluster, and usually still have their terms.
-        is_unused = newest.log_index == 0 and (self._state.term == 0 or intact_count > 0)
+        is_new = newest.log_index == 0 and (state.term == 0 or intact_count > 0)
         self.lacks_intact_quorum = not (
-            intact_count >= config.quorum_size
-            or (is_unused and not self.silent_peer_indexes)
-            or newest.is_restored_snapshot
+            is_new or intact_count >= config.quorum_size or newest.is_restored_snapshot
         )
-        self.target = None if self.lacks_intact_quorum else max(positions)
+        if is_new and not self.silent_peer_indexes:
+            state.join_new_cluster()
+            self._has_lost_data[state.node_index] = False
+        is_incomplete = is_new and bool(self.silent_peer_indexes or self.lost_node_indexes)
+        self.target = None if self.lacks_intact_quorum or is_incomplete else max(positions)

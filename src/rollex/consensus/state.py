@@ -30,6 +30,8 @@ class State:
         self.voted_for = durable.voted_for
         self.is_voter = durable.is_current
         self.has_lost_data = durable.has_lost_data and not durable.is_current
+        # `has_lost_data` as of the last confirmed write, and of the current one.
+        self._is_loss_durable = self._is_loss_pending = self.has_lost_data
         self.log = Log(durable.snapshot, durable.entries)
         self.commit_index = durable.snapshot.index
         self._loaded_commit_index = durable.commit_index
@@ -57,6 +59,11 @@ class State:
         """Unlike `commit_index`, this survives a restart. No entry up to it is ever replaced."""
         return max(self.commit_index, self._loaded_commit_index)
 
+    @property
+    def is_disk_intact(self) -> bool:
+        """Whether it has no known loss, also after a crash."""
+        return not (self.has_lost_data or self._is_loss_durable)
+
     def set_term(self, term: int, voted_for: int | None) -> None:
         self.term, self.voted_for = term, voted_for
         self._needs_write = True
@@ -66,6 +73,10 @@ class State:
     def become_voter(self) -> None:
         self.is_voter, self.has_lost_data = True, False
         self._needs_write = True
+
+    def join_new_cluster(self) -> None:
+        self._needs_write |= self.has_lost_data
+        self.has_lost_data = False
 
     def send(self, peer_index: int, message: Message) -> None:
         self.outbox.append((peer_index, message))
@@ -94,7 +105,7 @@ class State:
         self._written_index = self._pending_durable_index = log.last_index
         self._messages_after_current_write = self._messages_after_next_write
         self._messages_after_next_write = []
-        self._unwritten_chunks = None
+        self._unwritten_chunks, self._is_loss_pending = None, self.has_lost_data
         self._needs_write, self.is_writing = False, True
         self._write_started_at_ms = self.now_ms
         return write
@@ -105,6 +116,7 @@ class State:
         self.write_latency_ms = min(duration_ms, self._last_write_duration_ms)
         self._last_write_duration_ms = duration_ms
         self.durable_index = self._pending_durable_index
+        self._is_loss_durable = self._is_loss_pending
         self.outbox += self._messages_after_current_write
 
     def compact_log(self, snapshot: Snapshot) -> None:

@@ -3,6 +3,7 @@
 A moved machine gets a new worker ID. Its old record stays, for its samples and for late verdicts.
 """
 
+from collections.abc import Container
 from itertools import islice
 
 from msgspec.structs import replace
@@ -71,7 +72,7 @@ def finish_moves(state: State) -> None:
         elif not any(
             cell.workers[key].sample_ids or key in audited_ids for key in account.worker_ids
         ):
-            _transfer_account(state, account, index)
+            transfer_account(state, account, index)
         elif not is_stalled:
             moves[name] = index
         else:
@@ -141,7 +142,10 @@ def _check_move(state: State, name: str) -> None:
         raise RefusedError(Reason.CONFLICT, f"account {name!r} has had a ban, so it cannot move")
 
 
-def _transfer_account(state: State, account: Account, cell_index: int) -> None:
+def transfer_account(
+    state: State, account: Account, cell_index: int, arrived_keys: Container[bytes] = ()
+) -> None:
+    """`arrived_keys` are the machines that the other cell has from a move which a log has lost."""
     cell, root, remote = state.cell, state.root, state.root.remote_cells[cell_index]
     # The record here keeps its credit, which is listed until the other cell has the account.
     credit = account.consumed_count, account.consumed_token_count
@@ -156,9 +160,9 @@ def _transfer_account(state: State, account: Account, cell_index: int) -> None:
         )
         worker_id = remote.get_next_worker_id(cell.skipped_worker_id_count)
         identity = worker_id, worker.public_key, worker.name, account.name
-        remote.enrollments.append(
-            Enrollment(*identity, account.trusted_machine_count, account.prior_reputation, counts)
-        )
+        if worker.public_key not in arrived_keys:
+            imported = account.trusted_machine_count, account.prior_reputation
+            remote.enrollments.append(Enrollment(*identity, *imported, counts))
         root.cell_indexes_by_key[worker.public_key] = cell_index
         credit = 0, 0
     root.cell_indexes_by_account[account.name] = cell_index

@@ -10,13 +10,16 @@ from rollex.exchange.backups import reconcile_cell
 from rollex.exchange.cell.runs import end_cell_run
 from rollex.exchange.cell.state import CellState
 from rollex.exchange.cell.updates import get_run_position
-from rollex.exchange.root.state import RemoteCell, RootState
+from rollex.exchange.moves import transfer_account
+from rollex.exchange.root.state import RemoteCell
 from rollex.exchange.runs import end_run
 from rollex.exchange.state import State
 from rollex.exchange.uploads import unpin_blobs
-from rollex.protocol.cells import CellReport, Enrollment
+from rollex.protocol.cells import MIN_SKIPPED_WORKER_IDS, CellReport, ForwardedBan
 from rollex.protocol.commands import EndRun
 from rollex.protocol.errors import RefusedError
+from rollex.protocol.manifests import Manifest
+from rollex.protocol.records import OVERTAKEN_ENROLLMENT_DETAIL, BanCause, Checkpoint
 
 
 def reconcile_survivor(state: State, remote: State, index: int, gateway_urls: list[str]) -> bool:
@@ -27,6 +30,7 @@ def reconcile_survivor(state: State, remote: State, index: int, gateway_urls: li
         get_run_position(cell).progress > get_run_position(state.cell).progress
         or len(cell.workers) > known.count_workers()
         or cell.forwarded_ban_count > len(known.forwarded_bans)
+        or cell.forwarded_ban_count < known.report.forwarded_ban_count
     ):
         return False
     try:
@@ -39,48 +43,84 @@ def reconcile_survivor(state: State, remote: State, index: int, gateway_urls: li
 
 def end_incomplete_run(
     state: State, remote_states: Sequence[State], missing_digests: Container[bytes]
-) -> None:
-    """End the run in every cell, and keep only the checkpoints that need no missing blob."""
-    had_run = state.root.run is not None
-    end_run(state, EndRun(state.cell.run_id, None if had_run else state.root.start_point))
-    root = state.root
+) -> list[Checkpoint]:
+    """End the run in every cell. Return the checkpoints that are dropped for a missing blob."""
+    dropped = _end_root_run(state, missing_digests)
+    # A machine that enrolls again must not take an ID that its cell has lost.
+    state.cell.skipped_worker_id_count = max(
+        state.cell.skipped_worker_id_count, MIN_SKIPPED_WORKER_IDS
+    )
+    for index, remote in enumerate(remote_states, start=1):
+        known = state.root.remote_cells.setdefault(index, RemoteCell(CellReport(index)))
+        remote.cell = end_cell_run(remote.cell, state.cell.run_series, known.ended_batch_ids)
+        state.root.epoch = max(state.root.epoch, remote.cell.epoch)
+        pending_bans = known.forwarded_bans[remote.cell.forwarded_ban_count :]
+        _adopt_members(state, remote.cell, index)
+        _forward_bans(state, remote.cell, index, pending_bans)
+    return dropped
+
+
+def _end_root_run(state: State, missing_digests: Container[bytes]) -> list[Checkpoint]:
+    run_id, start = state.root.run and state.cell.run_id, state.root.start_point
+    end_run(state, EndRun(state.cell.run_id, None))
+    root, dropped = state.root, []
     for kept in [*root.kept_checkpoints]:
+        manifest = kept.point.manifest
         if any(digest in missing_digests for digest, _ in kept.blobs):
             root.kept_checkpoints.remove(kept)
             unpin_blobs(state.cell, kept.blobs)
-    points = [kept.point for kept in root.kept_checkpoints]
-    if had_run or (root.start_point and root.start_point not in points):
-        root.start_point = points[-1] if points else None
-    for index, remote in enumerate(remote_states, start=1):
-        known = root.remote_cells.setdefault(index, RemoteCell(CellReport(index)))
-        remote.cell = end_cell_run(remote.cell, state.cell.run_series, known.ended_batch_ids)
-        root.epoch = max(root.epoch, remote.cell.epoch)
-        _adopt_members(root, state.cell, remote.cell, index)
+            dropped.append(kept.point.checkpoint)
+        # The operator may have chosen `start` to undo the versions after it.
+        elif manifest.run_id == run_id or (start and _is_at_or_before(manifest, start.manifest)):
+            root.start_point = kept.point
+    # The trainer's file may be the only copy of the model, so it is never listed as released.
+    locations = [checkpoint.location for checkpoint in dropped]
+    root.known_checkpoint_uris = [u for u in root.known_checkpoint_uris if u not in locations]
+    return dropped
 
 
-def _adopt_members(root: RootState, host_cell: CellState, cell: CellState, index: int) -> None:
-    """Make the root's record of a cell match it. A machine that the cell lacks enrolls again."""
-    known, keys = root.remote_cells[index], cell.worker_ids_by_key
-    pending_bans = known.forwarded_bans[cell.forwarded_ban_count :]
-    cell.forwarded_ban_count = 0
-    root.remote_cells[index] = RemoteCell(
-        CellReport(index, worker_count=len(cell.workers), ban_count=len(cell.bans)),
-        known.gateway_urls,
-        forwarded_bans=[ban for ban in pending_bans if ban.public_key in keys],
-    )
+def _is_at_or_before(manifest: Manifest, other: Manifest) -> bool:
+    return manifest.run_id == other.run_id and manifest.version <= other.version
+
+
+def _adopt_members(state: State, cell: CellState, index: int) -> None:
+    """Make the root's record of a cell match it, and repeat each move that either has seen.
+
+    A machine that neither log has enrolls again.
+    """
+    root, host_cell, keys = state.root, state.cell, cell.worker_ids_by_key
+    report = CellReport(index, worker_count=len(cell.workers), ban_count=len(cell.bans))
+    root.remote_cells[index] = RemoteCell(report, root.remote_cells[index].gateway_urls)
+    root.cell_indexes_by_key = {k: i for k, i in root.cell_indexes_by_key.items() if i != index}
     for worker in cell.workers.values():
-        # The root may have lost the move of an account, which then stays in cell 0.
-        host_account = host_cell.accounts.get(worker.account)
-        if not (host_account and host_account.worker_ids):
-            root.cell_indexes_by_key.setdefault(worker.public_key, index)
-            root.cell_indexes_by_account.setdefault(worker.account, index)
-    for key in [key for key, each in root.cell_indexes_by_key.items() if each == index]:
-        if key in keys:
-            continue
-        if (old_id := host_cell.worker_ids_by_key.get(key)) is None:
-            del root.cell_indexes_by_key[key]
-            continue
-        # The cell has lost the arrival of a machine that has left cell 0.
-        moved, remote = host_cell.workers[old_id], root.remote_cells[index]
-        worker_id = remote.get_next_worker_id(host_cell.skipped_worker_id_count)
-        remote.enrollments.append(Enrollment(worker_id, key, moved.name, moved.account))
+        root.cell_indexes_by_key.setdefault(worker.public_key, index)
+        root.cell_indexes_by_account.setdefault(worker.account, index)
+    moved_ids: dict[str, list[int]] = {}
+    for worker in host_cell.workers.values():
+        if root.cell_indexes_by_account.get(worker.account) == index:
+            moved_ids.setdefault(worker.account, []).append(worker.worker_id)
+    for name, worker_ids in moved_ids.items():
+        account = host_cell.accounts[name]
+        host_cell.moved_worker_count -= len(worker_ids) - len(account.worker_ids)
+        account.worker_ids = worker_ids
+        root.moves.pop(name, None)
+        root.move_suspensions.pop(name, None)
+        transfer_account(state, account, index, keys)
+
+
+def _forward_bans(
+    state: State, cell: CellState, index: int, pending_bans: list[ForwardedBan]
+) -> None:
+    """Send the cell the bans of machines and of accounts that only cell 0 has."""
+    remote = state.root.remote_cells[index]
+    accounts_by_key = {each.public_key: each.account for each in cell.workers.values()}
+    accounts_by_key |= {each.public_key: each.account for each in remote.enrollments}
+    banned_names = {name for name, each in state.cell.accounts.items() if each.is_banned}
+    banned_names -= {name for name, each in cell.accounts.items() if each.is_banned}
+    cell.forwarded_ban_count = 0
+    remote.forwarded_bans = [ban for ban in pending_bans if ban.public_key in accounts_by_key]
+    remote.forwarded_bans += (
+        ForwardedBan(key, BanCause.OPERATOR, OVERTAKEN_ENROLLMENT_DETAIL)
+        for key, name in accounts_by_key.items()
+        if name in banned_names
+    )

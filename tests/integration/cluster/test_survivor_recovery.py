@@ -6,8 +6,10 @@ import shutil
 import pytest
 
 from rollex import connect_learner
+from rollex.admin.backup_file import read_backup
 from rollex.cluster.clients import open_clients
 from rollex.cluster.local.processes import LocalCluster
+from rollex.exchange.machine import Exchange
 from rollex.protocol.cells import get_sample_cell_index
 from rollex.protocol.queries import GetRun
 from tests.integration.cluster.test_cell_operations import wait_for_cell
@@ -159,6 +161,25 @@ async def test_run_ends_if_the_survivor_has_the_log_but_not_its_blobs(cluster, t
     assert await train_with_every_cell(cluster, 1) == (0, build_trainer_state(0).checkpoint)
     [machine] = await run_rollex_json("account", "machines", "--config", cluster.directory)
     assert machine["worker_id"] == 0
+
+
+async def test_survivor_whose_store_is_down_gives_its_log_and_records_its_backup(cluster, tmp_path):
+    await start_run(cluster, 1)
+    await run_rollex("ban", "add", "0", "--reason=test", "--config", cluster.directory)
+    await wait_for_replication(cluster)
+    await stop_front(cluster, 1)
+    await erase_two_nodes(cluster, 0)
+    await cluster.stop_process("store-2")
+
+    async def is_store_silent():
+        return (await cluster.ledger.get_node_statuses())[2].is_store_silent
+
+    await poll_until(is_store_silent)
+    path = tmp_path / "survivor.tar"
+    assert "store of node 2 does not answer" in await recover_and_restore(cluster, path, 1)
+    assert len(await run_rollex_json("ban", "list", "--config", cluster.directory)) == 1
+    with read_backup(path) as ([encoded_state], _):
+        assert Exchange.decode_snapshot(encoded_state).state.root.complete_backups
 
 
 @pytest.mark.parametrize(

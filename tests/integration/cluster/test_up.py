@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import shutil
 import signal
 import subprocess
 
@@ -12,9 +13,16 @@ import pytest
 from rollex.cluster.config.schema import load_config
 from rollex.cluster.config.writer import update_config_file
 from rollex.cluster.local.ports import PortReservations
+from rollex.cluster.local.processes import LocalCluster
 from rollex.cluster.local.supervisor import ROLLEX_COMMAND
 from rollex.cluster.trainer import connect_learner
-from tests.support.cluster import is_running, run_rollex, run_rollex_json
+from tests.support.cluster import (
+    SYNTHETIC_RUN,
+    is_running,
+    run_rollex,
+    run_rollex_json,
+    train_steps,
+)
 from tests.support.scenario import WAIT_TIMEOUT_S, poll_until
 from tests.support.waiting import wait_until
 
@@ -22,8 +30,8 @@ SMALL_STEPS = ["--set=run.min_batch_samples=32", "--set=run.max_batch_samples=32
 
 
 @contextlib.asynccontextmanager
-async def start_up(directory, *arguments):
-    """Yield the process once it has a quorum and has started its workers."""
+async def start_up(directory, *arguments, awaited_text="Add a worker"):
+    """Yield the process, by default once it has a quorum and has started its workers."""
     command = [*ROLLEX_COMMAND, "up", f"--data-dir={directory}", "--json", *arguments]
     # Under `nohup`, the process would inherit an ignored SIGHUP.
     command = ["env", "--default-signal=HUP", *command]
@@ -32,7 +40,7 @@ async def start_up(directory, *arguments):
         process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log, text=True)
     with process:
         try:
-            await wait_until(lambda: "Add a worker" in log_path.read_text(), WAIT_TIMEOUT_S)
+            await wait_until(lambda: awaited_text in log_path.read_text(), WAIT_TIMEOUT_S)
             yield process
         finally:
             print(log_path.read_text())
@@ -170,6 +178,18 @@ async def test_a_run_that_the_learner_cannot_train_ends_without_restarts(tmp_pat
     result = await run_rollex("up", "--data-dir", tmp_path, "--workers=0", flag, exit_code=2)
     assert message in result.stderr
     assert "restarting" not in result.stderr
+
+
+async def test_nodes_keep_running_for_the_recovery_from_a_survivor(tmp_path):
+    directory = tmp_path / "run"
+    async with LocalCluster(directory, overrides=SYNTHETIC_RUN) as cluster:
+        await train_steps(cluster.config_path, 0)
+        nodes = await cluster.ledger.get_node_statuses()
+    for index in {0, 1, 2} - {max(filter(None, nodes), key=lambda n: n.durable_index).node_index}:
+        shutil.rmtree(cluster.get_data_directory(f"ledger-{index}"))
+    async with start_up(directory, "--no-learner", awaited_text="--from-survivor"):
+        flags = "--from-survivor", "--output", tmp_path / "survivor.tar", "--config", directory
+        assert "with version 0" in (await run_rollex("ledger", "recover", *flags)).stdout
 
 
 async def test_an_invalid_key_is_refused_before_anything_is_written(tmp_path):

@@ -104,3 +104,29 @@ def test_new_or_restored_cluster_starts_without_a_command(is_restored):
     nodes.start(0, 1, 2)
     nodes.run_for(5000)
     assert nodes.commit(b"command")
+
+
+@pytest.mark.parametrize("has_stalled_disk", [False, True])
+@pytest.mark.parametrize("crash_after_ms", [10, 20, 30, 200, 1000])
+def test_one_lost_disk_needs_no_command_if_a_third_node_failed_in_its_first_start(
+    crash_after_ms, has_stalled_disk
+):
+    nodes = Nodes()
+    nodes.kill(0, 1, 2)
+    nodes.disks = [SimulatedDisk() for _ in range(3)]
+    nodes.stalled = {2} if has_stalled_disk else set()
+    nodes.start(0, 1, 2)
+    nodes.run_for(crash_after_ms)
+    nodes.kill(2, loses_power=True)
+    nodes.stalled.clear()
+    nodes.run_for(5000)
+    is_committed = nodes.get_leader_index() is not None and nodes.commit(b"first")
+    assert not any(node.lacks_intact_quorum for node in nodes.running.values())
+
+    nodes.kill(0)
+    erase_disk(nodes.disks[0], None)
+    nodes.start(0, 2)
+    nodes.run_for(5000)
+    assert nodes.get_leader_index() is not None
+    assert nodes.commit(b"second")
+    assert nodes.list_committed(0) == [b"first"] * is_committed + [b"second"]

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import logging
+import math
 import os
 import signal
 from collections.abc import Mapping, Sequence
@@ -32,6 +34,7 @@ from rollex.cluster.provisioning.directories import create_local_cluster
 from rollex.cluster.provisioning.keys import replace_manifest_key
 from rollex.cluster.roles import REPLICA_DIRECTORY_NAME, build_replica_options, build_store_marker
 from rollex.cluster.upgrades import check_directory_is_prepared
+from rollex.ledger.client.replica_protocol import LOST_DISKS_REASON
 from rollex.protocol.blobs import REQUIRED_COPY_COUNT
 from rollex.protocol.errors import ConfigError, RollexError, UnavailableError
 from rollex.protocol.queries import GetStatus
@@ -45,6 +48,8 @@ MAX_CONSECUTIVE_CRASHES = 5
 LOG_TAIL_LINE_COUNT = 15
 # Holds each process's own configuration file, which has its admin port.
 PROCESSES_DIRECTORY_NAME = "processes"
+
+_logger = logging.getLogger(__name__)
 
 
 class LocalCluster:
@@ -139,6 +144,12 @@ class LocalCluster:
                 return
             except UnavailableError:
                 self.check_processes()
+                if self._is_restarted and deadline_s < math.inf and await self._has_lost_disks():
+                    # The recovery reads from the running nodes.
+                    deadline_s = math.inf
+                    _logger.warning(
+                        "%s with `--config %s` while this runs", LOST_DISKS_REASON, self.directory
+                    )
                 if asyncio.get_running_loop().time() > deadline_s:
                     raise
 
@@ -240,6 +251,10 @@ class LocalCluster:
     def read_log(self, name: str) -> str:
         log_path = self.processes[name].log_path
         return log_path.read_text(errors="replace") if log_path and log_path.exists() else ""
+
+    async def _has_lost_disks(self) -> bool:
+        cells = [await cell.ledger.get_node_statuses() for cell in self.clients.cells]
+        return any(n and n.waiting_reason == LOST_DISKS_REASON for nodes in cells for n in nodes)
 
     async def _wait_for_stores(self) -> None:
         """A store registers only after the election. Until two have, `rollex status` fails."""

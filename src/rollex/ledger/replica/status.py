@@ -65,6 +65,9 @@ def _describe_store(core: ReplicaCore) -> str | None:
 
 
 def _describe_recovery(recovery: Recovery, connected_peer_indexes: Collection[int]) -> str:
+    if recovery.target is None and not recovery.silent_peer_indexes:
+        names = _join_indexes(recovery.lost_node_indexes)
+        return f"a new cluster needs a first write to the disk of node {names}"
     if recovery.target is None:
         indexes = recovery.silent_peer_indexes
         return (
