@@ -39,7 +39,19 @@ factor, as in any GRPO, and it bounds the advantage. The last row is exact, but 
 | The set's mean for all | 0.553 | 0.121 | -0.310 | 11.2°, 12.6°, 15.3° | 1.27 |
 
 The first part alone understates the effect of length by a sixth, but invents none. A prior penalizes all that is visible of a hard problem, and so
-pushes toward lengths that are never trained on. So a split group gets the prior by default only if context is enabled.
+pushes toward lengths that are never trained on. So a split group gets the prior by default only if context is enabled,
+or if a sample is alone in its baseline, where its advantage would always be 0. That exception, with `--drop-late --group-count 1000`:
+
+| Group size | Prior if alone | True 0.5 | 0 | -0.5 | Variance for 0 |
+|---|---|---|---|---|---|
+| 8 | No | 0.404 | 0.001 | -0.395 | 1.11 |
+| 8 | **Yes** | 0.425 | 0.017 | -0.384 | 1.10 |
+| 4 | No | 0.408 | -0.004 | -0.407 | 3.04 |
+| 4 | **Yes** | 0.463 | 0.040 | -0.374 | 2.80 |
+| 2 | No | 0.415 | 0.007 | -0.401 | 11.12 |
+| 2 | **Yes** | 0.534 | 0.102 | -0.331 | 6.70 |
+
+With groups of 8 and 4 the mean error is about the same. With groups of 2 it is 1.6 times larger, for 40% less variance. Without the exception, a fleet whose groups mostly deliver one member would hardly learn.
 
 **Cost.** The last members of a split group no longer use the whole group. In the model, `whole_group_share` falls from 31% to 21%, from 58% to 54%, and from 92.7% to 92.2%.
 
@@ -75,5 +87,6 @@ and `arithmetic` 93.8%, 92.4% and 94.0%. The weight of the prior was not tuned. 
 ## No signal
 
 The alarm follows rewards, not advantages: with a prior, a run whose problems are each always right or always wrong has advantages, and nothing to learn.
+For the same reason, a single member that differs from its prior is a signal only in a step that has no group with several rewards.
 A fixed count of steps would fire by chance on steps of two groups, so it also needs 256 samples or 20 steps. The ledger does not know why a sample ended,
 and a correct `arithmetic` answer has exactly `max_tokens` tokens, so truncation is named only for rewards that are not high.

@@ -308,3 +308,26 @@ async def test_the_admin_port_has_the_metrics_of_the_whole_cluster(cluster):
     text = await wait_for_metric(cluster, "rollex_cluster_has_quorum 1.0")
     assert "rollex_cluster_version 1.0" in text
     assert f'rollex_cluster_samples{{state="consumed"}} {BATCH_SAMPLE_COUNT}.0' in text
+
+
+async def test_notice_names_the_cause_until_rewards_carry_a_signal(page, tmp_path, monkeypatch):
+    install_plugins(tmp_path / "plugins", monkeypatch)
+    environment = {"name": "scaled", "options": {"scale": 0}}
+    async with open_cluster(tmp_path / "cluster", **{"run.environment": environment}) as cluster:
+        await page.goto(
+            f"{await start_dashboard(cluster)}#token={load_admin_token(cluster.config)}"
+        )
+        await train_steps(cluster.config_path, 0)
+        await start_worker(cluster, "laptop", "ana")
+
+        async def train_until_notice(is_expected):
+            await train_steps(cluster.config_path, 1)
+            text = await page.locator("#notice").text_content()
+            return ("every reward is 0: all answers are wrong" in text) == is_expected
+
+        await poll_until(lambda: train_until_notice(True))
+        await run_rollex(
+            "run", "change", "environment_options.scale=1", "--config", cluster.directory
+        )
+        await poll_until(lambda: train_until_notice(False))
+        await wait_for_metric(cluster, "rollex_cluster_has_reward_signal 1.0")

@@ -64,8 +64,9 @@ async def test_advantage_does_not_depend_on_when_its_sample_ends(settings, early
     assert advantages == pytest.approx([advantages[0]] * 3)
 
 
-async def test_single_early_member_is_compared_with_the_earlier_rewards():
-    samples = await seal_parts(await create_harness(), [1.0] * 4, [[0], [1, 2, 3]])
+@pytest.mark.parametrize("settings", [{}, {"max_context_lag": None}])
+async def test_single_early_member_is_compared_with_the_earlier_rewards(settings):
+    samples = await seal_parts(await create_harness(**settings), [1.0] * 4, [[0], [1, 2, 3]])
     # The rewards are 1, and twice those of the earlier step, whose mean is 0.25.
     baseline = samples[0].baseline
     assert (baseline.count, baseline.prior_count, baseline.mean) == (3, 2, pytest.approx(0.5))
@@ -73,12 +74,32 @@ async def test_single_early_member_is_compared_with_the_earlier_rewards():
 
 
 @pytest.mark.parametrize(
-    "settings", [{"earlier_rewards": ()}, {"max_context_lag": None}], ids=["step 0", "no context"]
+    ("settings", "first_advantage"),
+    [({"earlier_rewards": ()}, 0), ({"max_context_lag": None}, 1)],
+    ids=["step 0", "no context"],
 )
-async def test_split_group_without_a_prior_is_compared_with_its_first_part(settings):
+async def test_split_group_without_a_prior_is_compared_with_its_first_part(
+    settings, first_advantage
+):
     harness = await create_harness(**settings)
     samples = await seal_parts(harness, [1.0, 0.0, 1.0, 0.0], [[0], [1, 2, 3]])
-    assert [sample.advantage for sample in samples] == pytest.approx([0, -1, 0, -1], abs=1e-4)
+    expected = [first_advantage, -1, 0, -1]
+    assert [sample.advantage for sample in samples] == pytest.approx(expected, abs=1e-4)
+
+
+@pytest.mark.parametrize("settings", [{}, {"max_context_lag": None}])
+@pytest.mark.parametrize("has_whole_groups", [False, True])
+async def test_single_members_are_a_signal_only_if_no_group_compares_rewards(
+    settings, has_whole_groups
+):
+    """Each problem is always right or always wrong, which only a group can show."""
+    harness = await create_harness(**settings)
+    for step in range(4):
+        await seal_rewards(harness, harness.lease_tasks(GROUP_SIZE)[:1], [float(step % 2)])
+        if has_whole_groups:
+            await seal_rewards(harness, harness.lease_tasks(GROUP_SIZE), [1.0] * GROUP_SIZE)
+        await harness.publish_version()
+    assert harness.state.signal_gap.step_count == (4 if has_whole_groups else 0)
 
 
 async def test_whole_group_is_compared_only_with_itself_by_default():

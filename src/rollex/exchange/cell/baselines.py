@@ -73,13 +73,16 @@ def _compute_split_baselines(
     }
     companions = add_rewards(first_part.consumed, rewards.values())
     settings, baselines = state.settings, {}
-    # Without context, late members are lost. A prior would then reward length on hard problems.
-    trains_late_members = settings.context_lag_limit > settings.max_lag
+    # Without context, late members are lost, and a prior rewards length on hard problems. So only
+    # a sample that has no companion, and otherwise no gradient, gets it then.
+    sufficient_count = len(group.holder_ids)
+    if settings.context_lag_limit <= settings.max_lag:
+        sufficient_count = min(sufficient_count, 2)
     for sample in members:
         is_included = sample.task_id in rewards and rewards[sample.task_id] == sample.reward
         statistics = companions if is_included else add_rewards(companions, [sample.reward])
-        has_prior = settings.baseline is BaselineKind.PROBLEM_SET or (
-            trains_late_members and statistics.count < len(group.holder_ids)
+        has_prior = (
+            settings.baseline is BaselineKind.PROBLEM_SET or statistics.count < sufficient_count
         )
         baselines[sample.sample_id] = _build_baseline(
             statistics, prior if has_prior else _NO_REWARDS

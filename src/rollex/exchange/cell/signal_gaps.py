@@ -4,10 +4,10 @@ from collections import Counter
 
 from msgspec.structs import replace
 
-from rollex.exchange.cell.state import CellState, Group
+from rollex.exchange.cell.state import CellState, Group, OpenStep
 from rollex.protocol.batches import BatchContents
 from rollex.protocol.rewards import SignalGap
-from rollex.protocol.samples import Sample
+from rollex.protocol.samples import GroupStatistics, Sample
 
 # Rewards that differ by less, such as 0.1 + 0.2 and 0.3, give advantages of under 0.001.
 _MIN_VARIANCE = 1e-18
@@ -28,10 +28,10 @@ def record_signal(
         step.zero_signal_count += sum(sample.reward == statistics.mean for sample in members)
     if step.has_signal:
         return
-    # With equal rewards in every group, a prior only tells hard problems from easy ones.
-    if statistics.count == 1:
-        statistics = baselines.get(members[0].sample_id, statistics)
-    step.has_signal = statistics.squared_deviation_sum > _MIN_VARIANCE * statistics.count
+    if statistics.count > 1:
+        step.has_compared_group, step.has_signal = True, _has_variance(statistics)
+    elif baseline := baselines.get(members[0].sample_id):
+        step.has_prior_signal |= _has_variance(baseline)
     if not step.has_signal:
         _extend_gap(
             state.signal_gap, members, (group.sampling or state.settings.sampling).max_tokens
@@ -40,7 +40,7 @@ def record_signal(
 
 def end_signal_step(state: CellState) -> None:
     step = state.step
-    if step.has_signal:
+    if _has_step_signal(step):
         state.signal_gap = SignalGap(earlier_mean_reward=step.reward_sum / sum(step.lag_counts))
         state.score_status_counts_at_signal = dict(state.totals.score_status_counts)
     else:
@@ -53,6 +53,15 @@ def describe_signal_gap(state: CellState) -> SignalGap:
     counts = Counter(state.totals.score_status_counts)
     counts.subtract(state.score_status_counts_at_signal)
     return replace(state.signal_gap, score_status_counts=dict(+counts))
+
+
+def _has_variance(statistics: GroupStatistics) -> bool:
+    return statistics.squared_deviation_sum > _MIN_VARIANCE * statistics.count
+
+
+def _has_step_signal(step: OpenStep) -> bool:
+    """With equal rewards in every group, a prior only tells hard problems from easy ones."""
+    return step.has_signal or (step.has_prior_signal and not step.has_compared_group)
 
 
 def _extend_gap(gap: SignalGap, samples: list[Sample], max_tokens: int) -> None:
