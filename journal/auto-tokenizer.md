@@ -8,6 +8,9 @@ then give other IDs, as did 1 of 200 GSM8K rows. Adding the missing keys one by 
 
 **Choice.** `AutoTokenizer` itself, on a temporary directory with only the files that the fingerprint covers, and without the keys that name code or paths.
 
+A comparison over more layouts found four more differences: templates in `additional_chat_templates/`, `fix_mistral_regex`, which needs `config.json`,
+`sanitize_control_tokens`, which applies only if `apply_chat_template` itself tokenizes, and an indented first tag after the macro that fixes the date.
+
 **Stored runs.** Their pending samples and ban evidence have the old prompts, so new ones would fail honest workers' audits.
 
 | Option | Result |

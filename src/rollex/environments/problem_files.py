@@ -195,9 +195,22 @@ def _read_parquet(path: str, data: bytes, allows_repeated_keys: bool) -> Any:
                 continue
             table = table.set_column(index, field.name, column)
         row_type = pyarrow.struct(table.schema)
-        return [_widen_floats(row, row_type) for row in table.to_pylist()]
+        return [_drop_call_padding(_widen_floats(row, row_type)) for row in table.to_pylist()]
     except (pyarrow.ArrowException, OSError, ValueError) as error:
         raise ProblemFileError(f"cannot read {path} as Parquet: {error}") from error
+
+
+def _drop_call_padding(value: Any, is_in_call: bool = False) -> Any:
+    """Parquet gives each tool call the arguments of all others as nulls, which a template shows."""
+    if isinstance(value, list):
+        return [_drop_call_padding(item, is_in_call) for item in value]
+    if not isinstance(value, dict):
+        return value
+    return {
+        key: _drop_call_padding(item, is_in_call or key == "tool_calls")
+        for key, item in value.items()
+        if item is not None or not is_in_call
+    }
 
 
 def _widen_floats(value: Any, arrow_type: Any) -> Any:

@@ -7,7 +7,7 @@ import msgspec
 
 _CONVERSATION_PREFIX = "rollex-conversation-1:"
 
-# It has the strings `role` and `content`. Other keys, such as `tool_calls`, are for the template.
+# It has the string `role`, and the string `content` or `tool_calls`. The template gets every key.
 Message = dict[str, Any]
 
 
@@ -17,13 +17,16 @@ def parse_messages(value: object) -> list[Message]:
     for index, fields in enumerate(msgspec.convert(value, list[Message])):
         # Parquet fills the keys that only some messages have with nulls.
         message = {key: item for key, item in fields.items() if item is not None}
-        if message.get("tool_calls"):
-            message.setdefault("content", "")
+        defaults = {"content": ""} if message.get("tool_calls") else {}
         for key in ("role", "content"):
-            if not isinstance(message.get(key), str):
+            if not isinstance((defaults | message).get(key), str):
                 raise ValueError(f"message {index} has no string `{key}`")
         messages.append(message)
     return messages
+
+
+def get_content(message: Message) -> str:
+    return str(message.get("content", ""))
 
 
 def encode_conversation(messages: Sequence[Message]) -> str:

@@ -22,7 +22,12 @@ from rollex.environments.problem_files import (
 )
 from rollex.plugins import load_entry_point
 from rollex.protocol.errors import ConfigError
-from rollex.protocol.prompts import decode_conversation, encode_conversation, parse_messages
+from rollex.protocol.prompts import (
+    decode_conversation,
+    encode_conversation,
+    get_content,
+    parse_messages,
+)
 from rollex.protocol.reasoning import strip_reasoning
 from rollex.protocol.run import Problem
 
@@ -166,13 +171,15 @@ def _parse_messages(value: list[object]) -> list[dict[str, Any]]:
         messages = parse_messages(value)
     except ValueError as error:
         raise ValueError(f"the prompt is not a list of role and content: {error}") from error
-    if not any(message["content"].strip() for message in messages):
+    if not any(get_content(message).strip() for message in messages):
         raise ValueError("the prompt has no content")
-    return [m | {"content": normalize_line_breaks(m["content"])} for m in messages]
+    for message in filter(get_content, messages):
+        message["content"] = normalize_line_breaks(message["content"])
+    return messages
 
 
 def _join_messages(prompt: str) -> str:
-    return "\n".join(message["content"] for message in decode_conversation(prompt))
+    return "\n".join(map(get_content, decode_conversation(prompt)))
 
 
 def _merge_fields(row: Row) -> Row:

@@ -21,12 +21,12 @@ from huggingface_hub.errors import HfHubHTTPError, HFValidationError, OfflineMod
 from huggingface_hub.utils import disable_progress_bars
 
 from rollex.policies.huggingface.tokenizer import (
-    EXTRA_FILE_NAMES,
+    EXTRA_FILE_PATTERNS,
     load_auto_tokenizer,
     load_plain_tokenizer,
 )
 from rollex.protocol.errors import RollexError, UnavailableError
-from rollex.protocol.prompts import Message, decode_conversation
+from rollex.protocol.prompts import Message, decode_conversation, get_content
 from rollex.protocol.reasoning import is_delimiter_token
 
 _END_MARKER = "\ue000"
@@ -36,7 +36,6 @@ _FILE_NAMES = (
     "tokenizer.json",
     "tokenizer_config.json",
     "chat_template.jinja",
-    *EXTRA_FILE_NAMES,
 )
 _CODE_SELECTING_KEYS = ("auto_map", "custom_pipelines", "quantization_config")
 _PERMANENT_STATUSES = (
@@ -53,7 +52,10 @@ _FLOAT_TAG = "__float__"
 # An architecture without position embeddings may have neither key, and then has no limit.
 _CONTEXT_LENGTH_KEYS = ("max_position_embeddings", "max_seq_len")
 # Some chat templates insert today's date, which would make machines disagree on the prompt.
-_FIXED_DATE_MACRO = "{% macro strftime_now(pattern) %}1 January 2025{% endmacro +%}"
+# Jinja drops the final line break, and then strips an indented first tag as it does without this.
+_FIXED_DATE_MACRO = "{% macro strftime_now(pattern) %}1 January 2025{% endmacro %}\n"
+# Without `use_auto_tokenizer`, that indentation is part of the prompts.
+_PLAIN_FIXED_DATE_MACRO = _FIXED_DATE_MACRO.replace(" %}\n", " +%}")
 
 
 class ModelFiles:
@@ -67,13 +69,15 @@ class ModelFiles:
         chat_template_kwargs: dict[str, Any] | None = None,
     ) -> None:
         self._chat_template_kwargs = chat_template_kwargs or {}
+        self._date_macro = _FIXED_DATE_MACRO if use_auto_tokenizer else _PLAIN_FIXED_DATE_MACRO
         # Set if the files come from the cache because the Hub is unavailable.
         self.outage: UnavailableError | None = None
         try:
             directory = Path(model)
             if not directory.is_dir():
                 directory, self.outage = _download_files(model, revision)
-            contents = _read_files(directory)
+            plain_contents = _read_files(directory, _FILE_NAMES)
+            contents = plain_contents | _read_files(directory, EXTRA_FILE_PATTERNS)
             config = _parse_json(contents["config.json"])
             config_stop_ids = _list_stop_ids(config) | _list_stop_ids(
                 config.get("text_config") or {}
@@ -94,9 +98,11 @@ class ModelFiles:
         except (OSError, ValueError) as error:
             raise self.outage or RollexError(f"cannot load model {model!r}: {error}") from error
         self.contents = contents
-        unused_names = () if use_auto_tokenizer else EXTRA_FILE_NAMES
-        used = {name: text for name, text in contents.items() if name not in unused_names}
-        self.digest = blake3(json.dumps(used).encode()).digest()
+        used_contents = contents if use_auto_tokenizer else plain_contents
+        self.digest = blake3(json.dumps(used_contents).encode()).digest()
+        self.has_chat_template = bool(
+            self.tokenizer.chat_template or self._chat_template_kwargs.get("chat_template")
+        )
         stop_ids = _list_stop_ids(generation_config) | {self.tokenizer.eos_token_id} - {None}
         self.stop_ids: set[int] = stop_ids | config_stop_ids
         self.config_only_stop_ids = config_stop_ids - stop_ids
@@ -140,39 +146,43 @@ class ModelFiles:
 
     def encode_prompt(self, prompt: str, *, use_chat_template: bool) -> list[int]:
         messages = decode_conversation(prompt)
-        if not (use_chat_template and self.tokenizer.chat_template):
-            if any(message.get("tool_calls") for message in messages):
-                raise ValueError("the prompt has tool_calls, which only a chat template can render")
-            return list(
-                self.tokenizer.encode("\n\n".join(message["content"] for message in messages))
-            )
-        return list(self.tokenizer.encode(self._render_chat(messages), add_special_tokens=False))
+        if use_chat_template and self.has_chat_template:
+            return list(self._apply_chat_template(messages, tokenize=True))
+        if any(message.get("tool_calls") for message in messages):
+            raise ValueError("the prompt has tool_calls, which only a chat template can render")
+        return list(self.tokenizer.encode("\n\n".join(map(get_content, messages))))
 
     def render_prompt_end(self, prompt: str, *, use_chat_template: bool) -> str:
         """Return what the chat template writes after the last message, or else that message."""
         messages = decode_conversation(prompt)
-        content: str = messages[-1]["content"]
-        if not (use_chat_template and self.tokenizer.chat_template):
+        content = get_content(messages[-1])
+        is_continued = self._chat_template_kwargs.get("continue_final_message")
+        if is_continued or not (use_chat_template and self.has_chat_template):
             return content
         # The content could also occur in the template's own text.
         marked = [*messages[:-1], messages[-1] | {"content": content + _END_MARKER}]
-        return self._render_chat(marked).rpartition(_END_MARKER)[2]
+        text = self._apply_chat_template(marked, tokenize=False, sanitize_control_tokens=False)
+        return str(text).rpartition(_END_MARKER)[2]
 
-    def _render_chat(self, messages: list[Message]) -> str:
-        text = self.tokenizer.apply_chat_template(
-            messages,
-            add_generation_prompt=True,
-            tokenize=False,
-            chat_template=_FIXED_DATE_MACRO
-            + self.tokenizer.get_chat_template(tools=self._chat_template_kwargs.get("tools")),
-            **self._chat_template_kwargs,
+    def _apply_chat_template(self, messages: list[Message], **overrides: bool) -> Any:
+        options = self._chat_template_kwargs
+        template = self.tokenizer.get_chat_template(
+            options.get("chat_template"), options.get("tools")
         )
-        return str(text)
+        defaults = {"add_generation_prompt": not options.get("continue_final_message")}
+        fixed = {"chat_template": self._date_macro + template, "return_dict": False}
+        return self.tokenizer.apply_chat_template(
+            messages, **defaults | options | fixed | overrides
+        )
 
 
-def _read_files(directory: Path) -> dict[str, str]:
-    paths = [directory / name for name in _FILE_NAMES]
-    return {path.name: path.read_text(encoding="utf-8") for path in paths if path.exists()}
+def _read_files(directory: Path, patterns: tuple[str, ...]) -> dict[str, str]:
+    return {
+        path.relative_to(directory).as_posix(): path.read_text(encoding="utf-8")
+        for pattern in patterns
+        for path in sorted(directory.glob(pattern), key=str)
+        if path.exists()
+    }
 
 
 def _download_files(model: str, revision: str | None) -> tuple[Path, UnavailableError | None]:
@@ -181,7 +191,8 @@ def _download_files(model: str, revision: str | None) -> tuple[Path, Unavailable
     Raise `UnavailableError` if a retry may succeed.
     """
     message = f"cannot load model {model!r} from the Hub"
-    download = partial(snapshot_download, model, revision=revision, allow_patterns=[*_FILE_NAMES])
+    patterns = [*_FILE_NAMES, *EXTRA_FILE_PATTERNS]
+    download = partial(snapshot_download, model, revision=revision, allow_patterns=patterns)
     cached_path = None
     with contextlib.suppress(OSError):
         cached_path = download(local_files_only=True)

@@ -19,6 +19,7 @@ from rollex.policies.huggingface.replay import (
     check_architecture,
     compute_uncached_logits,
 )
+from rollex.policies.huggingface.tokenizer import write_files
 from rollex.policies.interface import Agreement, Comparison, Decoder, GenerationRequest, Replay
 from rollex.policies.stepwise import decode_requests
 from rollex.policies.tolerant import (
@@ -132,9 +133,7 @@ class HuggingFacePolicy:
         end_ids = self.encode_prompt(prompt)[-_PROMPT_END_TOKEN_COUNT:]
         prompt_end, indentation = self._decode_text(end_ids), ""
         # SentencePiece drops the first space of a text, which after a line break is indentation.
-        if prompt.endswith("\n") and not (
-            self._use_chat_template and self.files.tokenizer.chat_template
-        ):
+        if prompt.endswith("\n") and not (self._use_chat_template and self.files.has_chat_template):
             first_ids = generation.token_ids[:1].tolist()
             joined = self._decode_text(end_ids + first_ids)
             indentation = " " * (joined == f"{prompt_end} {self._decode_text(first_ids)}")
@@ -147,8 +146,7 @@ class HuggingFacePolicy:
 
     def copy_model_files(self, directory: Path) -> None:
         """Write what `from_pretrained` needs beside the weights."""
-        for name, text in self.files.contents.items():
-            (directory / name).write_text(text, encoding="utf-8")
+        write_files(directory, self.files.contents)
 
     def compute_fingerprint(self) -> bytes:
         """Covers what must agree exactly. A minor release may change an architecture's formulas."""

@@ -10,8 +10,14 @@ import transformers
 from tokenizers import Tokenizer
 
 # Only `AutoTokenizer` reads these.
-EXTRA_FILE_NAMES = ("special_tokens_map.json", "added_tokens.json")
-_COPIED_FILE_NAMES = ("tokenizer.json", "chat_template.jinja", "added_tokens.json")
+EXTRA_FILE_PATTERNS = (
+    "special_tokens_map.json",
+    "added_tokens.json",
+    "additional_chat_templates/*.jinja",
+)
+_COPIED_FILE_NAME = re.compile(r"tokenizer\.json|added_tokens\.json|.*\.jinja")
+# Whether `fix_mistral_regex` applies depends on these keys of config.json.
+_MODEL_CONFIG_KEYS = ("model_type", "transformers_version")
 _SETTINGS_FILE_NAMES = ("tokenizer_config.json", "special_tokens_map.json")
 # These keys name code, or files outside the ones that the fingerprint covers.
 _DROPPED_KEY = re.compile(r"_.*|auto_map|init_inputs|vocab|merges|.*_(file|files|path)")
@@ -23,7 +29,9 @@ def load_auto_tokenizer(contents: dict[str, str], config: Any) -> Any:
     """Return what `AutoTokenizer` gives for these files and the model's `config`."""
     if "tokenizer.json" not in contents:
         raise KeyError("tokenizer.json")
-    files = {name: contents[name] for name in _COPIED_FILE_NAMES if name in contents}
+    files = {name: text for name, text in contents.items() if _COPIED_FILE_NAME.fullmatch(name)}
+    model_config = json.loads(contents["config.json"])
+    files["config.json"] = json.dumps({key: model_config.get(key) for key in _MODEL_CONFIG_KEYS})
     class_names = [getattr(config, "tokenizer_class", None)]
     for name in filter(contents.__contains__, _SETTINGS_FILE_NAMES):
         settings = json.loads(contents[name])
@@ -34,11 +42,16 @@ def load_auto_tokenizer(contents: dict[str, str], config: Any) -> Any:
         if not _TOKENIZER_CLASS_NAME.fullmatch(str(class_name)):
             raise ValueError(f"tokenizer_class {class_name!r} is not a tokenizer")
     with tempfile.TemporaryDirectory() as directory:
-        for name, text in files.items():
-            Path(directory, name).write_text(text, encoding="utf-8")
+        write_files(Path(directory), files)
         return transformers.AutoTokenizer.from_pretrained(
             directory, config=config, trust_remote_code=False, local_files_only=True
         )
+
+
+def write_files(directory: Path, contents: dict[str, str]) -> None:
+    for name, text in contents.items():
+        (directory / name).parent.mkdir(exist_ok=True)
+        (directory / name).write_text(text, encoding="utf-8")
 
 
 def load_plain_tokenizer(contents: dict[str, str]) -> Any:
