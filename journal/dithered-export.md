@@ -27,4 +27,8 @@ log-probability on the trainer's.
 The thresholds are a table of 262,139 integers from BLAKE3, with an offset from the tensor's name. They are added to the float32 bits before truncation, so a value on the grid is exact, and version 0 is the pretrained model.
 
 **Frozen parameters.** Only tensors with `requires_grad` were converted, so a model with a merged LoRA adapter was written in float32. Now every floating-point parameter is.
-A merge in bfloat16 would itself round to nearest, so the error for an unmerged adapter asks for a float32 base.
+
+**LoRA.** The first advice was `merge_and_unload()` on a float32 base. But `from_pretrained` loads bfloat16 by default, and a merge there rounds to nearest with no error.
+On SmolLM2-135M-Instruct, after three Adam steps at 1e-5 of a rank-8 adapter on one text, that export carried 0.04 of the update. `export_weights` now merges a float32 copy itself, which carried 1.05.
+A model that its caller has merged cannot be told from a pretrained one, so a model with only 16-bit parameters gets a warning.
+A merge for each layer would need no copy, but would repeat `peft`'s handling of saved modules and nested adapters.

@@ -66,8 +66,51 @@ def test_unmerged_adapter_is_refused_with_the_remedy(tmp_path):
     model = create_policy(tmp_path).files.create_model()
     attention = model.model.layers[0].self_attn
     attention.q_proj = torch.nn.ModuleDict({"base_layer": attention.q_proj})
-    with pytest.raises(ValueError, match="merge_and_unload"):
+    with pytest.raises(ValueError, match="get_peft_model"):
         huggingface.export_weights(model)
+
+
+def add_adapters(model, **options):
+    peft = pytest.importorskip("peft")
+    return peft.get_peft_model(model, peft.LoraConfig(**{"target_modules": "all-linear"} | options))
+
+
+@pytest.mark.parametrize("options", [{}, {"use_dora": True}, {"modules_to_save": ["norm"]}])
+def test_small_update_of_an_adapter_on_a_bfloat16_base_arrives(tmp_path, options):
+    base = create_pretrained_model(tmp_path)
+    names, initial = [name for name, _ in base.named_parameters()], list_values(base)
+    model = add_adapters(base.bfloat16(), **options)
+    for name, parameter in model.named_parameters():
+        if "lora_B" in name:
+            parameter.data.normal_(std=1e-4)
+    trainer_values = list_values(model)
+    tensors = safetensors.load(huggingface.export_weights(torch.compile(model)))
+    assert torch.equal(list_values(model), trainer_values)
+    assert {name: each.dtype for name, each in tensors.items()} == dict.fromkeys(
+        names, torch.bfloat16
+    )
+    exported_update = torch.cat([tensors[name].double().flatten() for name in names]) - initial
+    update = list_values(model.float().merge_and_unload()) - initial
+    assert exported_update @ update / (update @ update) == pytest.approx(1, abs=0.1)
+
+
+@pytest.mark.filterwarnings("ignore:.*tie")
+@pytest.mark.parametrize("module_name", ["lm_head", "embed_tokens"])
+def test_adapter_of_a_tied_parameter_is_refused(tmp_path, module_name):
+    """A merge would add its update to the other layer too."""
+    model = add_adapters(create_pretrained_model(tmp_path), target_modules=[module_name])
+    with pytest.raises(ValueError, match=f"{module_name}.* is tied"):
+        huggingface.export_weights(model)
+
+
+def test_model_without_float32_parameters_gives_one_warning(tmp_path, caplog):
+    export._warn_of_rounded_parameters.cache_clear()
+    model = create_pretrained_model(tmp_path)
+    huggingface.export_weights(model)
+    assert "16-bit" not in caplog.text
+    for _ in range(2):
+        huggingface.export_weights(model.bfloat16())
+    assert caplog.text.count("16-bit") == 1
 
 
 @pytest.mark.parametrize("model_type", ["llama", "gpt_neox"])
@@ -80,3 +123,26 @@ def test_learner_calls_leave_the_state_of_the_process_unchanged(tmp_path, model_
     policy.compute_fingerprint()
     assert os.environ == environment
     assert torch.equal(torch.get_rng_state(), random_state)
+
+
+class ShiftTuner(torch.nn.Module):
+    """The part of a `peft` tuner that the export uses, for installations without `peft`."""
+
+    def __init__(self, model):
+        super().__init__()
+        self.model = model
+
+    def merge_and_unload(self):
+        for parameter in self.model.parameters():
+            parameter.data *= 1 + 2**-12
+        return self.model
+
+
+def test_merge_is_computed_in_a_float32_copy(tmp_path):
+    model = create_pretrained_model(tmp_path).bfloat16()
+    expected = huggingface.export_weights(
+        ShiftTuner(create_pretrained_model(tmp_path)).merge_and_unload()
+    )
+    initial = huggingface.export_weights(model)
+    assert huggingface.export_weights(ShiftTuner(model)) == expected != initial
+    assert huggingface.export_weights(model) == initial

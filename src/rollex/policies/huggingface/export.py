@@ -1,6 +1,10 @@
 """Converts a trainer's model to the safetensors file of a version."""
 
+import copy
+import logging
 import math
+from collections import Counter
+from collections.abc import Callable
 from functools import cache
 from typing import Any
 
@@ -14,6 +18,10 @@ from rollex.policies.huggingface.network import list_state
 # A prime, so that no row length makes two rows of a matrix share their thresholds.
 _DITHER_LENGTH = 262_139
 _FLOAT32_FRACTION_BITS = 23
+# The name of a parameter to which `peft` adds an adapter contains this.
+_ADAPTED_NAME_PART = ".base_layer."
+
+_logger = logging.getLogger(__name__)
 
 
 def export_weights(model: Any, dtype: Any = torch.bfloat16, *, use_dither: bool = True) -> bytes:
@@ -23,19 +31,21 @@ def export_weights(model: Any, dtype: Any = torch.bfloat16, *, use_dither: bool 
     below half a grid step. With `use_dither`, each element has its own fixed threshold, which
     makes the rounding unbiased (journal/dithered-export.md).
 
-    For a model that FSDP2 has sharded, every rank must make this call.
+    The adapters of a `PeftModel` are merged. For a model that FSDP2 has sharded, every rank must
+    make this call.
     """
     # Skip wrappers such as DistributedDataParallel and `torch.compile`, which prefix every name.
-    model = next(
-        (module for module in model.modules() if isinstance(module, transformers.PreTrainedModel)),
-        model,
-    )
+    if tuner := _find_module(model, lambda module: hasattr(type(module), "merge_and_unload")):
+        model = _merge_adapters(tuner)
+    model = _find_module(model, lambda m: isinstance(m, transformers.PreTrainedModel)) or model
     state = list_state(model)
-    if adapted_name := next((name for name in state if ".base_layer." in name), None):
+    if adapted_name := next((name for name in state if _ADAPTED_NAME_PART in name), None):
         raise ValueError(
-            f"parameter {adapted_name!r} has an adapter that workers cannot load; keep the base "
-            "model in float32, and export `copy.deepcopy(model).merge_and_unload()`"
+            f"parameter {adapted_name!r} has an adapter that workers cannot load; add adapters "
+            "with `peft.get_peft_model`, and export the model that it returns"
         )
+    if use_dither and all(each.element_size() < 4 for each in model.parameters()):
+        _warn_of_rounded_parameters()
     tensors = {}
     for name, source in state.items():
         tensor = source.detach()
@@ -49,6 +59,36 @@ def export_weights(model: Any, dtype: Any = torch.bfloat16, *, use_dither: bool 
         tensors[name] = tensor.cpu().contiguous()
     data: bytes = safetensors.torch.save(tensors)
     return data
+
+
+def _find_module(model: Any, condition: Callable[[Any], bool]) -> Any:
+    return next(filter(condition, model.modules()), None)
+
+
+def _merge_adapters(tuner: Any) -> Any:
+    """Return a merged float32 copy on the CPU. In bfloat16, a merge would round to nearest."""
+    parameters = list(tuner.named_parameters(remove_duplicate=False))
+    use_counts = Counter(id(parameter) for _, parameter in parameters)
+    copies: dict[int, Any] = {}
+    for name, parameter in parameters:
+        is_tied = use_counts[id(parameter)] > 1
+        if _ADAPTED_NAME_PART in name and (is_tied or not parameter.is_floating_point()):
+            raise ValueError(
+                f"parameter {name!r} is {'tied' if is_tied else 'quantized'}, so a merge of its "
+                "adapter would give workers another model; adapt only untied floating-point layers"
+            )
+        values = parameter.detach().to("cpu", torch.float32, copy=True)
+        copies[id(parameter)] = torch.nn.Parameter(values, requires_grad=False)
+    # `deepcopy` takes an object whose ID is in `copies` from there.
+    return copy.deepcopy(tuner, copies).cpu().merge_and_unload()
+
+
+@cache
+def _warn_of_rounded_parameters() -> None:
+    _logger.warning(
+        "export_weights got only 16-bit parameters, which have already lost most of a small "
+        "update; pass dtype=torch.float32 to from_pretrained, or export a PeftModel unmerged"
+    )
 
 
 def round_with_dither(tensor: Any, dtype: Any, name: str) -> Any:
