@@ -21,7 +21,7 @@ would give every such row the plain reward, but a program could then read or pat
   tests' process read its own memory at the program's address. Both are now local.
 - A solution that passes does not show that a test observes the program. With `mock.patch("builtins.max")`, a recursion limit or a call counter in the prompt, a wrong program passed too. Such rows are skipped again.
 - A cyclic linked list got no score instead of 0. Across the boundary it cannot be told from tests that make a million calls. A last attempt in one process can, and only its failure is trusted.
-- Integers crossed as decimal digits, in quadratic time, which made the solutions of two HumanEval+ rows time out. Large ones now cross in hexadecimal.
+- Integers crossed as decimal digits, in quadratic time, which made the solution of HumanEval+ row 83 time out. Large ones now cross in hexadecimal.
 
 **Costs.** A row without a solution whose tests make a million calls now loads, and each of its samples takes 50 s per attempt before it is dropped. Under root, a program that calls `clone`
 itself can exceed the thread limit for 0.1 s. A stored run keeps rows that no program passes: they give reward 0, as they did.
