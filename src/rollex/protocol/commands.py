@@ -212,7 +212,7 @@ class Certainty(IntEnum):
     REPRODUCIBLE = 0
     # As after a timeout. A host is not outvoted for such a result, nor by it.
     VARIABLE = 1
-    # The scorer has no true score, as a judge model has none, so one vote decides.
+    # The scorer has no true score, as a judge model has none. Two such scores count as equal.
     SUBJECTIVE = 2
 
 

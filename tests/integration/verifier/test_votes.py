@@ -178,12 +178,13 @@ async def test_host_whose_weights_are_not_the_ledgers_exits_without_a_vote():
 
 
 @pytest.mark.parametrize(("has_true_score", "expected_rewards"), [(True, {0, 1}), (False, {0.5})])
-async def test_only_a_scorer_without_a_true_score_gets_one_vote(
-    monkeypatch, has_true_score, expected_rewards
+@pytest.mark.parametrize("is_reported_as_subjective", [False, True])
+async def test_first_score_counts_only_for_a_scorer_without_a_true_score(
+    monkeypatch, has_true_score, expected_rewards, is_reported_as_subjective
 ):
     monkeypatch.setattr(SyntheticEnvironment, "is_deterministic", False)
     monkeypatch.setattr(SyntheticEnvironment, "has_true_score", has_true_score, raising=False)
-    scores = [Score(0.5, has_true_value=has_true_score)]
+    scores = [Score(0.5, has_true_value=has_true_score and not is_reported_as_subjective)]
     async with open_memory_cluster() as cluster, run_host(cluster, "a", "abc", scores=scores):
         await (volunteer := cluster.add_volunteer()).submit_samples()
         await wait_until(lambda: not scores)

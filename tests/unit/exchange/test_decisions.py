@@ -12,7 +12,8 @@ PASS, FAIL, DOUBTFUL, ERROR = Outcome
 TRUE_SCORE, FAULTY_HOST = 1.0, "a"
 # An audit is a rescore whose claim is true, or for a forgery too high.
 CLAIMS = [None, 0.0, TRUE_SCORE, 2.0]
-ARBITRARY_VOTES = [*product([PASS, FAIL], [0.0, 1.0, 2.0]), (DOUBTFUL, 0.0), (ERROR, 0.0)]
+ARBITRARY_RESULTS = product([PASS, FAIL], [0.0, 1.0, 2.0], Certainty)
+ARBITRARY_VOTES = [*ARBITRARY_RESULTS, (DOUBTFUL, 0.0), (ERROR, 0.0)]
 
 
 def get_true_result(claim):
@@ -52,7 +53,8 @@ def test_decision_is_true_unless_the_faulty_host_first_confirms_a_false_claim(
     assert decided
     for votes, decision in decided:
         if (decision.outcome, decision.reward) != get_true_result(claim):
-            assert decision == Vote(FAULTY_HOST, PASS, claim) and excluded_host != FAULTY_HOST
+            assert (decision.host, decision.outcome, decision.reward) == (FAULTY_HOST, PASS, claim)
+            assert excluded_host != FAULTY_HOST
             others = [vote for vote in votes if vote.outcome is not ERROR and vote != decision]
             assert all(vote.host == excluded_host and vote.outcome is not FAIL for vote in others)
 
@@ -91,7 +93,9 @@ def test_true_claim_takes_one_vote_also_after_another_hosts_errors(host_count):
 
 
 @pytest.mark.parametrize("certainty", Certainty)
-def test_only_a_subjective_score_needs_no_claim_and_no_second_vote(certainty):
+@pytest.mark.parametrize("is_subjective", [False, True])
+def test_only_a_subjective_scorer_needs_no_claim_and_no_second_vote(certainty, is_subjective):
     vote = Vote("a", PASS, 0.3, certainty)
-    expected = vote if certainty is Certainty.SUBJECTIVE else NoDecision.PENDING
-    assert decide_check(None, [vote], 3) == decide_check(0.9, [vote], 3) == expected
+    expected = vote if is_subjective and certainty is Certainty.SUBJECTIVE else NoDecision.PENDING
+    for claim in (None, 0.9):
+        assert decide_check(claim, [vote], 3, None, is_subjective) == expected

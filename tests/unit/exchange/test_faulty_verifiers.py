@@ -118,6 +118,29 @@ def test_score_without_an_equal_claim_is_the_one_on_which_two_hosts_agree(claim)
     assert scenario.verification.excluded_host == FIRST
 
 
+@pytest.mark.parametrize("claim", [None, 1.0])
+def test_host_that_alone_reports_a_score_as_subjective_sets_no_reward(claim):
+    scenario = Scenario(False, "abc", claim)
+    for _ in range(2):
+        scenario.cast_vote(FIRST, PASS, -7.0, certainty=Certainty.SUBJECTIVE)
+        for host in (SECOND, THIRD):
+            scenario.take_and_vote(host, PASS, 1.0)
+        assert scenario.reward == 1.0
+        scenario.sample = scenario.submit_sample()
+
+
+def test_one_vote_decides_for_a_scorer_that_two_hosts_have_reported_as_subjective():
+    scenario = Scenario(False, "abc")
+    scenario.cast_vote(FIRST, PASS, 0.3, certainty=Certainty.SUBJECTIVE)
+    scenario.take_and_vote(SECOND, PASS, 0.4, certainty=Certainty.SUBJECTIVE)
+    assert scenario.reward == 0.3
+    for encoded_environment, expected_reward in ((b"", 0.5), (b"another scorer", None)):
+        scenario.sample = scenario.submit_sample()
+        scenario.state.samples[scenario.sample.sample_id].encoded_environment = encoded_environment
+        scenario.take_and_vote(THIRD, PASS, 0.5, certainty=Certainty.SUBJECTIVE)
+        assert scenario.reward == expected_reward
+
+
 @each_kind
 def test_lenient_host_does_not_protect_a_forger_that_another_has_found(is_audit):
     scenario = Scenario(is_audit, "abc")

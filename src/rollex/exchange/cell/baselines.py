@@ -29,10 +29,10 @@ def add_baselines(
     state: CellState, batch: BatchContents, parts: list[tuple[Group, list[Sample]]]
 ) -> None:
     """Fill `batch.baselines` and `batch.set_rewards`, given the members of each of its groups."""
-    set_stops = [indexes.stop for indexes in get_run(state).list_set_ranges()]
+    set_stops = list_set_stops(state)
     has_prior = state.settings.baseline is BaselineKind.PROBLEM_SET
     for group, members in parts:
-        key = _build_key(bisect_right(set_stops, group.problem_index), group.encoded_environment)
+        key = build_scorer_key(set_stops, group)
         statistics = batch.statistics[group.group_id]
         if group.first_part is None and is_split(group, statistics):
             verified = members + list_other_members(state, group, members)
@@ -93,6 +93,15 @@ def _compute_split_baselines(
 def _build_baseline(statistics: GroupStatistics, prior: GroupStatistics) -> Baseline:
     merged = merge_statistics(statistics, prior)
     return Baseline(merged.count, merged.mean, merged.squared_deviation_sum, prior.count)
+
+
+def list_set_stops(state: CellState) -> list[int]:
+    return [indexes.stop for indexes in get_run(state).list_set_ranges()]
+
+
+def build_scorer_key(set_stops: list[int], task: Group | Sample) -> str:
+    """Identify the problem set of `task`, with the environment that scores it."""
+    return _build_key(bisect_right(set_stops, task.problem_index), task.encoded_environment)
 
 
 @lru_cache(maxsize=512)

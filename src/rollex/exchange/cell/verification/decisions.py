@@ -13,7 +13,6 @@ from rollex.protocol.limits import SCORE_TOLERANCE
 # A host abstains with this many errors.
 MAX_ERROR_COUNT = 3
 _PASS, _FAIL, _ERROR = Outcome.PASS, Outcome.FAIL, Outcome.ERROR
-_SUBJECTIVE = Certainty.SUBJECTIVE
 
 
 class NoDecision(Enum):
@@ -22,20 +21,26 @@ class NoDecision(Enum):
 
 
 def decide_check(
-    claim: float | None, votes: Sequence[Vote], host_count: int, excluded_host: str | None = None
+    claim: float | None,
+    votes: Sequence[Vote],
+    host_count: int,
+    excluded_host: str | None = None,
+    is_subjective: bool = False,
 ) -> Vote | NoDecision:
     """Return the vote that decides the check, if there is one.
 
     `votes` are in log order, and have none of a host after it is in `list_voted_hosts`.
-    `host_count` counts the cell's voters, online or not.
+    `host_count` counts the cell's voters, online or not. `is_subjective` is set once two hosts have
+    agreed that the scorer has no true score; a faulty host can report that of any scorer.
     """
     results: list[Vote] = []
     is_contested = False
     for vote in votes:
         if vote.outcome is _PASS or vote.outcome is _FAIL:
-            is_subjective = vote.outcome is _PASS and vote.certainty is _SUBJECTIVE
-            is_first = not is_contested and vote.host != excluded_host
-            if host_count == 1 or (is_first and (is_subjective or is_claim_confirmed(claim, vote))):
+            suffices = is_claim_confirmed(claim, vote) or (
+                is_subjective and is_subjective_score(vote)
+            )
+            if host_count == 1 or (suffices and not is_contested and vote.host != excluded_host):
                 return vote
             for earlier in results:
                 if are_equal_results(earlier, vote):
@@ -56,7 +61,13 @@ def is_claim_confirmed(claim: float | None, vote: Vote) -> bool:
     )
 
 
+def is_subjective_score(vote: Vote) -> bool:
+    return vote.outcome is _PASS and vote.certainty is Certainty.SUBJECTIVE
+
+
 def are_equal_results(first: Vote, second: Vote) -> bool:
+    if is_subjective_score(first) and is_subjective_score(second):
+        return True
     return first.outcome is second.outcome and abs(first.reward - second.reward) <= SCORE_TOLERANCE
 
 

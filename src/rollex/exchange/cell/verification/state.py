@@ -118,6 +118,8 @@ class VerificationState(Struct):
     voters: dict[str, Voter] = {}
     retired_hosts: dict[str, None] = {}
     excluded_host: str | None = None
+    # By `build_scorer_key`, the scorers that two hosts have reported to have no true score.
+    subjective_scorer_keys: dict[str, None] = {}
     verifiers: dict[int, Verifier] = {}
     # The last `sequence` of each verifier that has timed out or exited, oldest first.
     ended_verifier_sequences: dict[int, int] = {}

@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from rollex.exchange.blobs import BlobState
 from rollex.exchange.cell.accounts import get_worker
+from rollex.exchange.cell.baselines import build_scorer_key, list_set_stops
 from rollex.exchange.cell.state import CellState, increment_count
 from rollex.exchange.cell.verification import outcomes
 from rollex.exchange.cell.verification.audits import start_requested_audit, suspect_worker
@@ -14,7 +15,12 @@ from rollex.exchange.cell.verification.checks import (
     remove_check,
     update_queue,
 )
-from rollex.exchange.cell.verification.decisions import NoDecision, decide_check, list_voted_hosts
+from rollex.exchange.cell.verification.decisions import (
+    NoDecision,
+    decide_check,
+    is_subjective_score,
+    list_voted_hosts,
+)
 from rollex.exchange.cell.verification.delays import record_audit_latency
 from rollex.exchange.cell.verification.state import Assignments, Check, Vote
 from rollex.exchange.cell.verification.timeouts import remove_verifier
@@ -118,7 +124,14 @@ def _apply_votes(
     verification = state.verification
     claim = None if check.is_suspected else check.claim
     host_count = len(verification.voters) or 1
-    decision = decide_check(claim, check.votes, host_count, verification.excluded_host)
+    is_subjective = False
+    if subjective_count := sum(map(is_subjective_score, check.votes)):
+        key = build_scorer_key(list_set_stops(state), get_check_sample(state, sample_id, check))
+        if subjective_count > 1:
+            verification.subjective_scorer_keys[key] = None
+        is_subjective = key in verification.subjective_scorer_keys
+    excluded_host = verification.excluded_host
+    decision = decide_check(claim, check.votes, host_count, excluded_host, is_subjective)
     if decision is NoDecision.UNDECIDED:
         outcomes.end_undecided_check(state, is_audit, sample_id, UndecidedCause.NO_AGREEMENT)
     elif isinstance(decision, Vote):
