@@ -86,7 +86,26 @@ def test_backlog_of_assigned_or_unclaimed_rescores_stops_admission(has_first_vot
     for _ in range(40):
         harness.advance_time(1)
         harness.take_checks()
+        harness.take_checks(0, 0, 2, host="other")
     assert harness.verification.is_behind
+
+
+@pytest.mark.parametrize("worker_count", [1, 8])
+def test_workers_without_claims_stop_no_other_worker_while_a_second_host_is_down(worker_count):
+    harness = Harness()
+    honest, *others = volunteers = [harness.add_volunteer() for _ in range(1 + worker_count)]
+    for _ in range(40):
+        for volunteer in others:
+            volunteer.claimed_score = None
+            for lease in volunteer.request_grant(64).leases:
+                volunteer.submit(lease)
+        harness.report_verdicts(harness.take_checks(peers=["other"]).rescores, False)
+        harness.advance_time(1)
+        for volunteer in volunteers:
+            volunteer.request_grant(0)
+    honest.submit_samples(1)
+    harness.rescore_all()
+    assert [sample.worker_id for sample in harness.consume()] == [honest.worker_id]
 
 
 def test_cell_without_verifiers_does_not_lease_expired_tasks_again():

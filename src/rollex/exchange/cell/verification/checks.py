@@ -61,7 +61,7 @@ def update_queue(state: CellState, is_audit: bool, sample_id: int, check: Check)
             is_disputed = True
     hosts = tuple(sorted(voted_hosts)), tuple(sorted(failed_hosts))
     key = QueueKey(check.kind, is_disputed, *hosts, len(check.exits), tuple(holder_ids))
-    if is_disputed or failed_hosts or (holder_ids and not is_leased):
+    if is_disputed or voted_hosts or failed_hosts or (holder_ids and not is_leased):
         state.verification.delayed_checks.setdefault(CheckId(is_audit, sample_id), state.time_ms)
     if is_leased or key != check.queue_key:
         _dequeue_check(state, is_audit, sample_id, check)

@@ -70,7 +70,13 @@ def _has_backlog(state: CellState) -> bool:
         if any(_iterate_older_ids(get_first_vote_queue(state, is_audit), cutoff_ms)):
             return True
     held = (each.assignments[False].assigned_at_ms for each in verification.verifiers.values())
-    queued = (queue for key, queue in verification.queues[False].items() if not key.is_disputed)
+    hosts = {each.host for each in verification.verifiers.values()}
+    # Workers that omit their claims must not stop the others while a second host is down.
+    queued = (
+        queue
+        for key, queue in verification.queues[False].items()
+        if not key.is_disputed and hosts.difference(key.voted_hosts)
+    )
     worker_ids, limit = set(), min(state.online_worker_count // 2, _MAX_DELAYED_WORKERS)
     for times_ms in chain(held, queued):
         for check in map(verification.rescores.get, _iterate_older_ids(times_ms, cutoff_ms)):

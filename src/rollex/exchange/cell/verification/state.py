@@ -130,7 +130,7 @@ class VerificationState(Struct):
     queues: list[dict[QueueKey, dict[int, int]]] = field(default_factory=lambda: [{}, {}])
     # By worker ID, its checks with `is_suspected`. None of its samples is verified.
     suspicions: dict[int, list[CheckId]] = {}
-    # The checks that have had a dispute, an error or an expired lease, with the time of the first.
+    # The checks that have had a vote, an exit or an expired lease, with the time of the first.
     delayed_checks: dict[CheckId, int] = {}
     # By worker ID.
     undecided_checks: dict[int, UndecidedChecks] = {}
