@@ -18,7 +18,7 @@ from rollex.exchange.cell import (
     updates,
 )
 from rollex.exchange.cell.state import CellState, get_run
-from rollex.exchange.cell.verification import assignments, voters, votes
+from rollex.exchange.cell.verification import assignments, votes
 from rollex.exchange.root import batches as root_batches
 from rollex.exchange.root import cells, evidence, invites, learner
 from rollex.exchange.root.state import RootState
@@ -121,7 +121,7 @@ _CELL_HANDLERS: _Handlers[CellState] = {
     commands.TakeChecks: assignments.take_checks,
     commands.ReportVerdicts: votes.report_verdicts,
     commands.RetireVoter: votes.retire_voter,
-    commands.ClearVoter: voters.clear_voter,
+    commands.ClearVoter: votes.clear_voter,
     commands.ClaimSamples: claims.claim_samples,
     commands.AddBan: bans.add_ban,
     commands.FenceCommands: lambda _state, _command: None,

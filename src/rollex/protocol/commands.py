@@ -581,13 +581,13 @@ class ResumeInvites(Command[int]):
 
 
 class RetireVoter(Command[None]):
-    """Removes `host` from the cell's voters, with its pending votes, and refuses its commands."""
+    """Removes `host` from the cell's voters and refuses its commands. Pending votes restart."""
 
     host: str
 
 
 class ClearVoter(Command[None]):
-    """Ends the exclusion or the retirement of `host`, and resets its counts of disagreements."""
+    """Ends the exclusion or retirement of `host`, and resets its counts. Pending votes restart."""
 
     host: str
 

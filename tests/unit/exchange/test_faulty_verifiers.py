@@ -208,22 +208,33 @@ def test_standby_replaces_a_host_that_polls_and_makes_no_progress(is_audit):
 
 @each_kind
 @pytest.mark.parametrize("retired_host", "ab")
-def test_retired_host_loses_its_vote_and_is_not_awaited(is_audit, retired_host):
+@pytest.mark.parametrize("outcome", [PASS, FAIL])
+def test_retired_host_is_not_awaited_and_the_other_votes_again(is_audit, retired_host, outcome):
     scenario = Scenario(is_audit)
     scenario.cast_vote(FIRST, FAIL)
     scenario.apply(RetireVoter(retired_host))
     check_invariants(scenario.state)
-    assert bool(scenario.state.bans) == (retired_host == SECOND)
-    if retired_host == FIRST:
-        assert scenario.verification.suspicions
-        scenario.take_and_vote(SECOND, PASS)
-        assert scenario.sample_state is SampleState.VERIFIED
+    assert scenario.verification.suspicions and not scenario.state.bans
+    scenario.take_and_vote(FIRST if retired_host == SECOND else SECOND, outcome)
+    expected_state = SampleState.VERIFIED if outcome is PASS else SampleState.EXCLUDED
+    assert scenario.sample_state is expected_state
     with pytest.raises(RefusedError, match=Reason.FORBIDDEN):
         scenario.take_samples(retired_host)
     assert len(scenario.status.voters) == 1
     scenario.apply(ClearVoter(retired_host))
     scenario.take_samples(retired_host)
     assert len(scenario.status.voters) == 2
+
+
+@each_kind
+def test_vote_from_before_a_repair_does_not_agree_with_the_next_faulty_host(is_audit):
+    scenario = Scenario(is_audit, "abc")
+    scenario.cast_vote(FIRST, FAIL)
+    scenario.apply(ClearVoter(FIRST))
+    for host, outcome in ((SECOND, FAIL), (FIRST, PASS), (THIRD, PASS)):
+        assert scenario.verification.suspicions
+        scenario.take_and_vote(host, outcome)
+    assert scenario.sample_state is SampleState.VERIFIED
 
 
 @pytest.mark.parametrize("command_type", [RetireVoter, ClearVoter])

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from rollex.exchange.cell.state import CellState
 from rollex.exchange.cell.verification.decisions import are_equal_results
 from rollex.exchange.cell.verification.state import Vote, Voter
-from rollex.protocol.commands import Certainty, ClearVoter, Outcome, TakeChecks
+from rollex.protocol.commands import Certainty, Outcome, TakeChecks
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import VoterStatus
 
@@ -28,17 +28,6 @@ def register_voters(state: CellState, command: TakeChecks) -> None:
         if host not in voters and host not in state.verification.retired_hosts:
             voters[host] = Voter()
     voters[command.host].is_standby = command.is_standby
-
-
-def clear_voter(state: CellState, command: ClearVoter) -> None:
-    """A retired host becomes a voter again with the next poll that names it."""
-    verification, host = state.verification, command.host
-    check_known_host(state, host)
-    verification.retired_hosts.pop(host, None)
-    if (voter := verification.voters.get(host)) is not None:
-        voter.outvoted_count = voter.unresolved_count = 0
-    if verification.excluded_host == host:
-        verification.excluded_host = None
 
 
 def record_disagreements(state: CellState, votes: Sequence[Vote], decision: Vote | None) -> None:

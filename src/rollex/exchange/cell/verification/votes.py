@@ -22,16 +22,15 @@ from rollex.exchange.cell.verification.decisions import (
     list_voted_hosts,
 )
 from rollex.exchange.cell.verification.delays import record_audit_latency
-from rollex.exchange.cell.verification.state import Assignments, Check, Vote
+from rollex.exchange.cell.verification.state import Assignments, Check, Vote, Voter
 from rollex.exchange.cell.verification.timeouts import remove_verifier
 from rollex.exchange.cell.verification.voters import (
     check_known_host,
     check_not_retired,
     record_disagreements,
 )
-from rollex.protocol.commands import Outcome, ReportVerdicts, RetireVoter, Verdict
+from rollex.protocol.commands import ClearVoter, Outcome, ReportVerdicts, RetireVoter, Verdict
 from rollex.protocol.errors import Reason, RefusedError
-from rollex.protocol.limits import SAMPLES_PER_SHORT_COMMAND
 from rollex.protocol.records import UndecidedCause
 from rollex.protocol.samples import Sample
 
@@ -92,17 +91,28 @@ def retire_voter(state: CellState, command: RetireVoter) -> None:
         verification.excluded_host = None
     for verifier_id in [k for k, each in verification.verifiers.items() if each.host == host]:
         remove_verifier(state, verifier_id, has_crashed=False)
-    voted_checks = [
-        (is_audit, sample_id, check)
-        for is_audit in (False, True)
-        for sample_id, check in verification.get_checks(is_audit).items()
-        if check.votes
-    ]
-    for _, _, check in voted_checks:
-        check.votes = tuple(vote for vote in check.votes if vote.host != host)
-    for is_audit, sample_id, check in voted_checks:
-        if verification.get_checks(is_audit).get(sample_id) is check:
-            _apply_votes(state, is_audit, sample_id, check, SAMPLES_PER_SHORT_COMMAND)
+    _restart_votes(state)
+
+
+def clear_voter(state: CellState, command: ClearVoter) -> None:
+    """A retired host becomes a voter again with the next poll that names it."""
+    verification, host = state.verification, command.host
+    check_known_host(state, host)
+    verification.retired_hosts.pop(host, None)
+    if (voter := verification.voters.get(host)) is not None:
+        verification.voters[host] = Voter(voter.is_standby)
+    if verification.excluded_host == host:
+        verification.excluded_host = None
+    _restart_votes(state)
+
+
+def _restart_votes(state: CellState) -> None:
+    """A vote from before a host's repair must not decide later, as under a smaller quorum."""
+    for is_audit in (False, True):
+        for sample_id, check in list(state.verification.get_checks(is_audit).items()):
+            if check.votes:
+                check.votes = ()
+                _continue_check(state, is_audit, sample_id, check)
 
 
 def _add_vote(state: CellState, command: ReportVerdicts, verdict: Verdict, check: Check) -> None:
@@ -123,7 +133,7 @@ def _apply_votes(
 ) -> None:
     verification = state.verification
     claim = None if check.is_suspected else check.claim
-    host_count = len(verification.voters) or 1
+    host_count = len(verification.voters)
     is_subjective = False
     if subjective_count := sum(map(is_subjective_score, check.votes)):
         key = build_scorer_key(list_set_stops(state), get_check_sample(state, sample_id, check))
@@ -142,7 +152,12 @@ def _apply_votes(
             outcomes.pass_audit(state, sample_id, check)
         else:
             outcomes.pass_rescore(state, sample_id, check, decision.reward, decision.detail)
-    elif is_audit or check.is_suspected or outcomes.find_unsealed_sample(state, sample_id):
+    else:
+        _continue_check(state, is_audit, sample_id, check)
+
+
+def _continue_check(state: CellState, is_audit: bool, sample_id: int, check: Check) -> None:
+    if is_audit or check.is_suspected or outcomes.find_unsealed_sample(state, sample_id):
         update_queue(state, is_audit, sample_id, check)
     elif not is_check_assigned(state, is_audit, sample_id):
         remove_check(state, is_audit, sample_id)
