@@ -207,6 +207,16 @@ def test_standby_replaces_a_host_that_polls_and_makes_no_progress(is_audit):
 
 
 @each_kind
+def test_standby_replaces_a_host_until_it_reports_something_other_than_an_error(is_audit):
+    scenario = Scenario(is_audit, "ab", standby_hosts="b")
+    others = [scenario.submit_sample(scenario.add_volunteer()) for _ in range(3)]
+    scenario.cast_vote(FIRST, ERROR)
+    assert others[0] in scenario.take_samples(SECOND, 2)
+    scenario.cast_votes(FIRST, scenario.take_samples(FIRST, 1), is_audit)
+    assert others[2] not in scenario.take_samples(SECOND)
+
+
+@each_kind
 @pytest.mark.parametrize("retired_host", "ab")
 @pytest.mark.parametrize("outcome", [PASS, FAIL])
 def test_retired_host_is_not_awaited_and_the_other_votes_again(is_audit, retired_host, outcome):

@@ -158,18 +158,21 @@ def _find_cutoff_ms(state: CellState, verifier_id: int, is_audit: bool, key: Que
         has_expired_lease = len(assignments.renewed_at_ms) < len(assignments.assigned_at_ms)
         return has_expired_lease and state.time_ms - assignments.last_progress_ms > CHECK_LEASE_MS
 
+    needs_standby = all(
+        voters[each.host].is_standby or each.assignments[is_audit].is_failing or is_stalled(each)
+        for each in candidates.values()
+    )
+
     def rank_verifier(each: Verifier) -> tuple[bool, int, bool, bool]:
         return (
             is_stalled(each),
             key.failed_hosts.count(each.host),
             each.host == state.verification.excluded_host,
-            voters[each.host].is_standby and not key.is_disputed,
+            voters[each.host].is_standby and not (key.is_disputed or needs_standby),
         )
 
-    if voters[verifier.host].is_standby and key == FIRST_VOTE_KEYS[key.kind]:
-        regular = (each for each in candidates.values() if not voters[each.host].is_standby)
-        if not all(map(is_stalled, regular)):
-            return -math.inf
+    if voters[verifier.host].is_standby and key == FIRST_VOTE_KEYS[key.kind] and not needs_standby:
+        return -math.inf
     rank = rank_verifier(verifier)
     is_best = not any(rank) or rank == min(map(rank_verifier, candidates.values()))
     return math.inf if is_best else state.time_ms - CHECK_LEASE_MS

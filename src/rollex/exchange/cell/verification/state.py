@@ -99,6 +99,8 @@ class Assignments(Struct):
     last_ids: list[int] = []
     # When it last renewed one, reported one other than as an error, or took one while it had none.
     last_progress_ms: int = 0
+    # Whether the last one that it reported was an error.
+    is_failing: bool = False
 
 
 class Verifier(Struct):

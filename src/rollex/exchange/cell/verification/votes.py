@@ -56,7 +56,8 @@ def report_verdicts(state: CellState, command: ReportVerdicts) -> None:
         assignments = own_assignments[is_audit]
         assignments.renewed_at_ms.pop(sample_id, None)
         assigned_at_ms = assignments.assigned_at_ms.pop(sample_id, None)
-        if verdict.outcome is not _ERROR:
+        assignments.is_failing = is_error = verdict.outcome is _ERROR
+        if not is_error:
             assignments.last_progress_ms = state.time_ms
         elif assigned_at_ms is None:
             continue
