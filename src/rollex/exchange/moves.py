@@ -4,7 +4,7 @@ A moved machine gets a new worker ID. Its old record stays, for its samples and 
 """
 
 from collections.abc import Container
-from itertools import islice
+from itertools import chain, islice
 
 from msgspec.structs import replace
 
@@ -44,7 +44,7 @@ def begin_moves(state: State, command: MoveAccounts) -> None:
 
 
 def finish_moves(state: State) -> None:
-    """Transfer the accounts that have no live sample and no pending audit left.
+    """Transfer the accounts that have no live sample and no pending check left.
 
     A ban cancels a move. A destination that is down suspends it, and so does a stalled step, which
     may be waiting for the stopped machines.
@@ -53,8 +53,8 @@ def finish_moves(state: State) -> None:
     usable_cells = find_usable_cells(state.root, cell.time_ms)
     stall_ms = max(_STALLED_STEP_FACTOR * cell.step_duration_ms, _MIN_STALLED_STEP_MS)
     is_stalled = cell.time_ms - cell.step.started_at_ms >= stall_ms
-    audits = cell.verification.audits.values() if moves else ()
-    audited_ids = {check.worker_id for check in audits}.union(cell.verification.suspicions)
+    checks = chain(cell.verification.audits.values(), cell.verification.rescores.values())
+    checked_ids = {check.worker_id for check in checks} if moves else ()
     for name in list(islice(moves, _MOVES_PER_TICK)):
         index, account = moves.pop(name), cell.accounts[name]
         suspension = state.root.move_suspensions.get(name)
@@ -70,7 +70,7 @@ def finish_moves(state: State) -> None:
         elif index not in usable_cells:
             _suspend_move(state, name, index)
         elif not any(
-            cell.workers[key].sample_ids or key in audited_ids for key in account.worker_ids
+            cell.workers[key].sample_ids or key in checked_ids for key in account.worker_ids
         ):
             transfer_account(state, account, index)
         elif not is_stalled:

@@ -111,6 +111,24 @@ def test_move_waits_for_the_audit_of_an_expired_sample():
     assert cells.state.moved_worker_count == 1
 
 
+def test_move_waits_for_a_rescore_that_may_still_vote_for_a_ban():
+    cells = TwoCells()
+    cells.advance_time(5)
+    cells.import_account("lab", 1)
+    cells.add_volunteer(account="lab").submit_samples(1)
+    rescores = cells.take_checks(peers=["other"]).rescores
+    cells.publish(cells.settings.context_lag_limit + 1)
+    cells.reconcile_cell()
+    assert cells.state.state_counts[SampleState.EXPIRED] == 1
+
+    cells.apply(commands.MoveAccounts(["lab"], 1))
+    cells.reconcile_cell()
+    assert cells.state.moved_worker_count == 0
+    cells.report_verdicts(rescores, False)
+    cells.reconcile_cell()
+    assert cells.state.moved_worker_count == 1
+
+
 @pytest.mark.parametrize("is_outage", [False, True])
 def test_audit_outlives_an_outage_of_its_cell_and_keeps_the_trust(is_outage):
     cells = TwoCells()
