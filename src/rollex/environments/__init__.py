@@ -27,6 +27,8 @@ def bind_scorer(environment: Environment) -> Scorer:
     def score_completion(problem: Problem, completion: str, get_text: Callable[[], str]) -> Score:
         keywords = {"final_text": get_text()} if takes_final_text else {}
         score = environment.score_completion(problem, completion, **keywords)
-        return score if has_true_score else replace(score, has_true_value=False)
+        if not has_true_score:
+            score = replace(score, has_true_value=False)
+        return score if environment.is_deterministic else replace(score, is_reproducible=False)
 
     return score_completion

@@ -105,10 +105,7 @@ class MixEnvironment:
     ) -> Score:
         name = problem.reference[0]
         text = strip_reasoning(completion) if final_text is None else final_text
-        score = self._scorers[name](_unwrap_problem(problem), completion, lambda: text)
-        if self._environments[name].is_deterministic:
-            return score
-        return msgspec.structs.replace(score, is_reproducible=False)
+        return self._scorers[name](_unwrap_problem(problem), completion, lambda: text)
 
     def _get_inner_mixes(self) -> dict[str, "MixEnvironment"]:
         environments = self._environments.items()

@@ -29,7 +29,6 @@ class Capabilities(Struct):
     """The reply to `Setup`."""
 
     batch_size: int
-    is_scoring_deterministic: bool
     runs_code: bool
     is_stepwise: bool
     can_switch_versions: bool

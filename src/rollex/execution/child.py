@@ -132,7 +132,6 @@ def serve_requests(frames: Iterator[bytes], replies: BinaryIO) -> None:
         return
     capabilities = calls.Capabilities(
         policy.batch_size,
-        is_scoring_deterministic=environment is not None and environment.is_deterministic,
         runs_code=environment is not None and environment.runs_code,
         is_stepwise=isinstance(policy, StepwisePolicy),
         can_switch_versions=can_switch_versions(policy),

@@ -194,12 +194,8 @@ class Engine:
         )
         if texts is not None:
             completion, get_final_text = texts[0], partial(str, texts[1])
-        if job.encoded_environment:
-            score = _load_scorer(job.encoded_environment)(job.problem, completion, get_final_text)
-            # Workers have only the environment of the signed description, so no claim convicts.
-            score = replace(score, is_reproducible=False)
-        else:
-            score = self._scorer(job.problem, completion, get_final_text)
+        scorer = _load_scorer(job.encoded_environment) if job.encoded_environment else self._scorer
+        score = scorer(job.problem, completion, get_final_text)
         if has_other_text:
             score = replace(score, is_reproducible=False)
         # NaN fails this comparison too.

@@ -31,7 +31,6 @@ class InlineRunner:
         self._engine = Engine(policy, environment, sampling)
         self.slot_count = slot_count
         self.batch_size = batch_size or policy.batch_size
-        self.is_scoring_deterministic = environment.is_deterministic
         self.progress = DecodeProgress()
         self._weights: dict[int, Weights] = {}
 

@@ -114,8 +114,6 @@ class GenerationRunner(BaseRunner, Protocol):
 class Runner(BaseRunner, Protocol):
     """A verifier's runner."""
 
-    is_scoring_deterministic: bool
-
     async def score_payloads(
         self, jobs: Sequence[Job], payloads: Sequence[bytes]
     ) -> Sequence[Score | Failure]: ...

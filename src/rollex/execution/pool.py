@@ -135,7 +135,6 @@ class ProcessRunner:
     ) -> None:
         self.slot_count = options.slot_count
         self.batch_size = options.batch_size or capabilities.batch_size
-        self.is_scoring_deterministic = capabilities.is_scoring_deterministic
         self.runs_code = capabilities.runs_code
         self.is_stepwise = capabilities.is_stepwise
         self._options = options

@@ -41,10 +41,7 @@ async def rescore_samples(
     is_evidence: bool = False,
 ) -> list[Verdict]:
     scores = await runner.score_payloads(_create_jobs(problems, samples, is_evidence), payloads)
-    return [
-        _create_score_verdict(sample, payload, score, runner.is_scoring_deterministic)
-        for sample, payload, score in zip(samples, payloads, scores, strict=True)
-    ]
+    return [_create_score_verdict(*each) for each in zip(samples, payloads, scores, strict=True)]
 
 
 async def reexecute_samples(
@@ -116,9 +113,7 @@ async def repeat_checks(
     return results
 
 
-def _create_score_verdict(
-    sample: Sample, payload: bytes, score: Score | Failure, is_deterministic: bool
-) -> Verdict:
+def _create_score_verdict(sample: Sample, payload: bytes, score: Score | Failure) -> Verdict:
     if isinstance(score, Failure):
         outcome = Outcome.DOUBTFUL if score.is_impossible else Outcome.ERROR
         return create_verdict(sample, False, outcome, score.detail)
@@ -127,10 +122,13 @@ def _create_score_verdict(
     verdict = Verdict(sample.sample_id, False, Outcome.PASS, float(score.value), score.status.value)
     if not score.has_true_value:
         verdict.certainty = Certainty.SUBJECTIVE
-    elif not (is_deterministic and score.is_exact):
+    elif not score.is_exact:
         verdict.certainty = Certainty.VARIABLE
     elif (claim := decode_accepted_payload(payload)).score is not None and (
-        claim.is_score_reproducible and claim.score - score.value > SCORE_TOLERANCE
+        claim.is_score_reproducible
+        and claim.score - score.value > SCORE_TOLERANCE
+        # Workers have only the environment of the signed description.
+        and not sample.encoded_environment
     ):
         verdict.outcome, verdict.evidence = Outcome.FAIL, sample
         verdict.detail = f"the claimed score is {claim.score}; the true score is {score.value}"

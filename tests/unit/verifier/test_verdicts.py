@@ -1,13 +1,18 @@
 """Only a reproducible overclaim or a clear mismatch is a failure."""
 
 from contextlib import nullcontext
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec import msgpack
+from msgspec.structs import replace
 
+from rollex.environments import bind_scorer
 from rollex.environments.arithmetic import ArithmeticEnvironment
 from rollex.environments.interface import Score, ScoreStatus
 from rollex.environments.math_problems.environment import RULES_VERSION, MathEnvironment
+from rollex.environments.synthetic import SyntheticEnvironment
 from rollex.execution.inline import InlineRunner
 from rollex.execution.interface import Failure, Job
 from rollex.policies.interface import Agreement, Comparison
@@ -22,7 +27,7 @@ from rollex.protocol.payloads import (
     decode_payload,
     encode_payload,
 )
-from rollex.protocol.run import Problem, SamplingParameters
+from rollex.protocol.run import PluginSpec, Problem, SamplingParameters
 from rollex.protocol.samples import Sample
 from rollex.verifier.verdicts import reexecute_samples, rescore_samples
 from tests.support.plugins import ScriptedPolicy, create_job
@@ -32,9 +37,8 @@ PROBLEMS = [Problem("prompt")]
 
 
 class ScriptedRunner:
-    def __init__(self, results, is_scoring_deterministic=True):
+    def __init__(self, results):
         self.results = iter(results)
-        self.is_scoring_deterministic = is_scoring_deterministic
 
     async def score_payloads(self, jobs, payloads):
         return [next(self.results)]
@@ -66,12 +70,32 @@ RESCORES = {
 @pytest.mark.parametrize("is_deterministic", [True, False])
 async def test_rescore(name, is_deterministic):
     claimed, score, outcome, reward, certainty = RESCORES[name]
-    runner = ScriptedRunner([score], is_deterministic)
+    environment = SimpleNamespace(
+        is_deterministic=is_deterministic,
+        has_true_score=True,
+        score_completion=lambda problem, completion: score,
+    )
+    result = bind_scorer(environment)(PROBLEMS[0], "", str) if isinstance(score, Score) else score
+    runner = ScriptedRunner([result])
     [verdict] = await rescore_samples(runner, PROBLEMS, [SAMPLE], [create_payload(claimed)])
     if not is_deterministic and outcome is not Outcome.ERROR:
         outcome, certainty = Outcome.PASS, max(certainty, VARIABLE)
     assert (verdict.outcome, verdict.reward, verdict.certainty) == (outcome, reward, certainty)
     assert (verdict.evidence == SAMPLE) == (outcome is Outcome.FAIL)
+
+
+@pytest.mark.parametrize(
+    ("is_deterministic", "certainty"), [(True, REPRODUCIBLE), (False, SUBJECTIVE)]
+)
+async def test_changed_reward_can_outvote_a_host_and_bans_no_worker(
+    monkeypatch, is_deterministic, certainty
+):
+    monkeypatch.setattr(SyntheticEnvironment, "is_deterministic", is_deterministic)
+    spec = PluginSpec("synthetic", {"problem_count": 1 + is_deterministic})
+    sample = replace(SAMPLE, encoded_environment=msgpack.encode(spec))
+    runner = InlineRunner(ScriptedPolicy(["1"]), ArithmeticEnvironment(), SamplingParameters())
+    [verdict] = await rescore_samples(runner, PROBLEMS, [sample], [create_payload(1.0)])
+    assert (verdict.outcome, verdict.reward, verdict.certainty) == (Outcome.PASS, 0, certainty)
 
 
 async def test_claim_of_a_worker_whose_scorer_timed_out_never_fails(monkeypatch):
