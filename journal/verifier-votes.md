@@ -73,5 +73,5 @@ The `collusion` workload meets every criterion before and after. Both runs are *
 ## What remains
 
 - A faulty host that votes first can confirm a false claim. Its share of audits then catches no forger, until it is outvoted in a dispute.
-- A host that only abstains is never outvoted. With two hosts, its doubts drop samples, and status counts them as undecided without naming it.
+- A host that only abstains, or whose wrong scores are not reproducible, is never outvoted. With two hosts, it drops samples, and status only counts its unconfirmed votes.
 - A rescore that was pending at the upgrade has no recorded claim, so it takes two votes. Its earlier attempts name no host and are discarded; its suspicion stays.

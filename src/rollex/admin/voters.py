@@ -14,13 +14,16 @@ def describe_tolerance(status: Status) -> str:
     """`status` is that of one cell."""
     count, usable_count = len(status.voters), count_usable_voters(status)
     if count == 1:
-        return "one verifier host, so no verifier fault is tolerated"
-    if usable_count > 2:
-        text = "one faulty host is outvoted"
-    elif usable_count == 2:
-        text = "a faulty host is detected, but the disputed samples are lost"
-    else:
+        return "one verifier host, so no verifier fault is tolerated; start standbys, or add hosts"
+    if usable_count < 2:
         text = "bans and scores without a claim may wait"
+    elif any(voter.is_excluded for voter in status.voters):
+        text = "no second faulty host is tolerated"
+    elif usable_count > 2:
+        text = "one faulty host is outvoted"
+    else:
+        outcome = "are lost" if count == 2 else "wait for a third, and can stop training"
+        text = f"a faulty host is detected, but the disputed samples {outcome}"
     if usable_count == count:
         return f"{count} verifier hosts, so {text}"
     return f"{usable_count} of {count} verifier hosts are online and not outvoted, so {text}"
@@ -32,6 +35,7 @@ def describe_voters(status: Status) -> str | None:
             "standby": voter.is_standby,
             "offline": not voter.is_online,
             "outvoted": voter.is_excluded,
+            f"{voter.unconfirmed_count} votes unconfirmed": voter.unconfirmed_count,
         }
         text = ", ".join(note for note, applies in notes.items() if applies)
         return f"{voter.host} ({text})" if text else voter.host
@@ -41,9 +45,12 @@ def describe_voters(status: Status) -> str | None:
 
 def describe_blocked_checks(status: Status) -> str:
     hosts = ", ".join(voter.host for voter in status.voters if not voter.is_online)
+    prefix = f"{status.blocked_check_count} checks wait for the vote of a verifier host that is"
+    if not hosts:
+        return f"{prefix} outvoted; repair it, and then run `rollex verifier clear HOST`"
     return (
-        f"{status.blocked_check_count} checks wait for the vote of a verifier host that is offline "
-        f"({hosts}); start it, or run `rollex verifier retire HOST`"
+        f"{prefix} offline ({hosts}); start it, or add another host and then run "
+        "`rollex verifier retire HOST`. A host that is left alone is trusted"
     )
 
 

@@ -4,9 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from rollex.admin.status import CellStatus, ClusterStatus
+from rollex.admin.voters import describe_blocked_checks, describe_voters
 from rollex.dashboard.metrics import ClusterCollector
+from rollex.protocol.commands import Certainty, Outcome
 from rollex.protocol.queries import GetStatus, VoterStatus
 from tests.support.exchange import Harness
+from tests.support.voters import Scenario
 from tests.unit.admin.test_stalls import create_node_status
 
 SOUND = VoterStatus(0, "a", False, True, False, 0, 0)
@@ -27,6 +30,7 @@ def create_status(*voters_by_cell):
         ([SOUND] * 2, "2 verifier hosts, so a faulty host is detected"),
         ([SOUND] * 3, "one faulty host is outvoted"),
         ([SOUND, SOUND, OFFLINE], "2 of 3 verifier hosts are online"),
+        ([SOUND, SOUND, OFFLINE], "the disputed samples wait for a third"),
         ([SOUND, OFFLINE], "bans and scores without a claim may wait"),
     ],
 )
@@ -34,6 +38,25 @@ def test_status_names_the_tolerated_faults(voters, expected):
     fields = create_status(voters).to_fields()
     assert expected in fields["fault_tolerance"]
     assert fields["voter_problems"] == []
+
+
+def test_outvoted_host_uses_up_the_tolerated_fault():
+    assert "no second faulty host" in create_status([*[SOUND] * 3, OUTVOTED]).fault_tolerance
+
+
+def test_checks_that_wait_for_the_only_host_name_its_exclusion():
+    run = replace(create_status([OUTVOTED]).run, blocked_check_count=3)
+    assert "that is outvoted; repair it" in describe_blocked_checks(run)
+
+
+@pytest.mark.parametrize("hosts", ["ab", "abc"])
+@pytest.mark.parametrize("outcome", [Outcome.PASS, Outcome.DOUBTFUL])
+def test_host_whose_votes_cannot_exclude_it_is_named(hosts, outcome):
+    scenario = Scenario(False, hosts)
+    scenario.cast_vote("a", outcome, 0.0, certainty=Certainty.VARIABLE)
+    for host in hosts[1:]:
+        scenario.take_and_vote(host, Outcome.PASS, certainty=Certainty.VARIABLE)
+    assert describe_voters(scenario.status) == ", ".join(["a (1 votes unconfirmed)", *hosts[1:]])
 
 
 def test_outvoted_host_is_named_with_its_cell_in_status_and_metrics():

@@ -87,6 +87,7 @@ class Voter(Struct):
     is_standby: bool = False
     outvoted_count: int = 0
     unresolved_count: int = 0
+    unconfirmed_count: int = 0
 
 
 class Assignments(Struct):
