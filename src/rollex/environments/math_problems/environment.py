@@ -91,10 +91,11 @@ class MathEnvironment:
         if _has_current_rules(stored[0]):
             return self.load_problems()
         for name, weight in self._weights.items():
-            if weight and not _has_inputs(stored[0], name):
+            key = "answer" if name == CORRECTNESS else "columns"
+            if weight and key not in stored[0].reference:
                 raise ConfigError(
                     f"rewards.{name} would change the references, which needs a new problem set: "
-                    f"the stored problems have no {_get_input_key(name)}"
+                    f"the stored problems have no {key}"
                 )
         logger.warning("using the problems that another release stored, not %s", self._path)
         return stored
@@ -115,7 +116,7 @@ class MathEnvironment:
             for name, function in self._functions.items()
         }
         score = Score(0.0)
-        if CORRECTNESS in self._weights and _has_inputs(problem, CORRECTNESS):
+        if CORRECTNESS in self._weights and "answer" in problem.reference:
             text = strip_reasoning(completion) if final_text is None else final_text
             score = self._check_answer(problem, text)
             values[CORRECTNESS] = score.value
@@ -156,14 +157,6 @@ class MathEnvironment:
 
 def _has_current_rules(problem: Problem) -> bool:
     return bool(problem.reference["rules_version"] == RULES_VERSION)
-
-
-def _get_input_key(reward_name: str) -> str:
-    return "answer" if reward_name == CORRECTNESS else "columns"
-
-
-def _has_inputs(problem: Problem, reward_name: str) -> bool:
-    return _get_input_key(reward_name) in problem.reference
 
 
 def _parse_messages(value: list[object]) -> list[dict[str, Any]]:

@@ -228,7 +228,14 @@ class _Comparison:
         return self.is_equal(expected, sides[-1])
 
     def _list_requests(self) -> list[Any]:
-        return _list_requested_expressions(self._prompt, self._is_real)
+        """Return the prompt's formulas with a variable that stand alone, as in "Find $x^2$"."""
+        expressions = []
+        for text in filter(_NAMING_FORMULA.fullmatch, list_formulas(self._prompt)):
+            # The parser raises `Exception` for text that is no expression.
+            with contextlib.suppress(Exception):
+                expression = parse_expression(normalize_expression(text), self._is_real)
+                expressions.append(expression.doit())
+        return expressions
 
     def _is_unsolved(self, left_side: Any) -> bool:
         """Whether an equation such as `2x = 14` constrains its one variable without giving it."""
@@ -428,16 +435,6 @@ def _rename_arguments(equation: Any, function_value: Any) -> Any:
     if not (isinstance(equation, sympy.Eq) and are_variables and is_unambiguous):
         return equation
     return sympy.Eq(*(side.xreplace(names) for side in equation.args), evaluate=False)
-
-
-def _list_requested_expressions(prompt: str, is_real: bool) -> list[Any]:
-    """Return the formulas with a variable that stand alone in the prompt, as in "Find $x^2$"."""
-    expressions = []
-    for text in filter(_NAMING_FORMULA.fullmatch, list_formulas(prompt)):
-        # The parser raises `Exception` for text that is no expression.
-        with contextlib.suppress(Exception):
-            expressions.append(parse_expression(normalize_expression(text), is_real).doit())
-    return expressions
 
 
 def _compute_factor(expected: Any, actual: Any) -> Any:
