@@ -2,6 +2,9 @@
 
 import pytest
 
+from rollex.environments.math_problems.rewards import call_reward
+from rollex.protocol.run import Problem
+from tests.support.known_issues import mark_known_issue
 from tests.unit.environments.test_math_context import check_rewards, format_boxes
 from tests.unit.environments.test_math_equivalence import disable_timeout  # noqa: F401
 
@@ -248,3 +251,20 @@ def test_a_label_has_no_hedge(expected, label):
 def test_spellings_of_a_notation_are_equal(reference, correct_answers, wrong_answers):
     check_rewards(1, reference, format_boxes(*correct_answers))
     check_rewards(0, reference, format_boxes(*wrong_answers))
+
+
+@mark_known_issue("a sentence repeats an answer if both have the same digits")
+def test_answer_sentence_with_another_value_replaces_the_box():
+    check_rewards(0, r"\sqrt{2}", ["\\boxed{\\sqrt2}\nAnswer: the value is 2"])
+
+
+def test_async_reward_function_that_exits_is_a_scorer_error():
+    async def compute_reward(completions, **_):
+        if completions == ["exit"]:
+            raise SystemExit
+        return [1]
+
+    problem = Problem("?", {"columns": {}, "is_conversation": False})
+    with pytest.raises(RuntimeError, match="SystemExit"):
+        call_reward(compute_reward, problem, "exit")
+    assert call_reward(compute_reward, problem, "other") == 1

@@ -20,9 +20,18 @@ def call_reward(function: Any, problem: Problem, completion: str) -> float | Non
         arguments["completions"] = [Message(role="assistant", content=completion)]
     values = function(**{name: [value] for name, value in arguments.items()})
     if inspect.iscoroutine(values):
-        values = asyncio.run_coroutine_threadsafe(values, _start_event_loop(os.getpid())).result()
+        loop = _start_event_loop(os.getpid())
+        values = asyncio.run_coroutine_threadsafe(_await_reward(values), loop).result()
     (value,) = values
     return None if value is None else float(value)
+
+
+async def _await_reward(coroutine: Any) -> Any:
+    """These exceptions would end the loop's thread, and leave every later call waiting."""
+    try:
+        return await coroutine
+    except (SystemExit, KeyboardInterrupt) as error:
+        raise RuntimeError(f"the reward function raised {error!r}") from error
 
 
 @cache
