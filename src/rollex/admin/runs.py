@@ -98,8 +98,8 @@ async def export_weights(
             partial_path.write_bytes(weights.buffer)
         else:
             partial_path.mkdir()
-            copy_model_files(partial_path)
             (partial_path / "model.safetensors").write_bytes(weights.buffer)
+            copy_model_files(partial_path)
     return version
 
 

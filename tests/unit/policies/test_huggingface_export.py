@@ -146,3 +146,15 @@ def test_merge_is_computed_in_a_float32_copy(tmp_path):
     initial = huggingface.export_weights(model)
     assert huggingface.export_weights(ShiftTuner(model)) == expected != initial
     assert huggingface.export_weights(model) == initial
+
+
+@pytest.mark.parametrize("key", ["dtype", "torch_dtype"])
+@pytest.mark.parametrize("dtype", [*DTYPES, torch.float32])
+def test_exported_directory_loads_without_another_rounding(tmp_path, key, dtype):
+    policy = create_policy(tmp_path, intermediate_size=32, **{key: "bfloat16"})
+    model = policy.files.create_model()
+    (directory := tmp_path / "export").mkdir()
+    (directory / "model.safetensors").write_bytes(huggingface.export_weights(model, dtype))
+    policy.copy_model_files(directory)
+    loaded = export.transformers.AutoModelForCausalLM.from_pretrained(directory)
+    assert torch.equal(list_values(loaded), export_values(model, dtype=dtype))

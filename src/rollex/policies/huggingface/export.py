@@ -1,11 +1,13 @@
 """Converts a trainer's model to the safetensors file of a version."""
 
 import copy
+import json
 import logging
 import math
 from collections import Counter
 from collections.abc import Callable
 from functools import cache
+from pathlib import Path
 from typing import Any
 
 import safetensors.torch
@@ -20,6 +22,8 @@ _DITHER_LENGTH = 262_139
 _FLOAT32_FRACTION_BITS = 23
 # The name of a parameter to which `peft` adds an adapter contains this.
 _ADAPTED_NAME_PART = ".base_layer."
+# By the name in a safetensors file.
+_CONFIG_DTYPES = {"F16": "float16", "BF16": "bfloat16"}
 
 _logger = logging.getLogger(__name__)
 
@@ -59,6 +63,22 @@ def export_weights(model: Any, dtype: Any = torch.bfloat16, *, use_dither: bool 
         tensors[name] = tensor.cpu().contiguous()
     data: bytes = safetensors.torch.save(tensors)
     return data
+
+
+def correct_config_dtype(config_path: Path, weights_path: Path) -> None:
+    """`from_pretrained` rounds the weights to the configured type, which would undo the dither."""
+    with safetensors.safe_open(weights_path, "pt") as file:
+        # Buffers may have another type than the parameters, which have the most elements.
+        slices = map(file.get_slice, file.keys())
+        largest = max(slices, key=lambda each: math.prod(each.get_shape()))
+        dtype = _CONFIG_DTYPES.get(largest.get_dtype(), "float32")
+
+    def replace_dtype(table: dict[str, Any]) -> dict[str, Any]:
+        return table | {key: dtype for key in ("dtype", "torch_dtype") if key in table}
+
+    text = config_path.read_text(encoding="utf-8")
+    if (config := json.loads(text, object_hook=replace_dtype)) != json.loads(text):
+        config_path.write_text(json.dumps(config, indent=2), encoding="utf-8")
 
 
 def _find_module(model: Any, condition: Callable[[Any], bool]) -> Any:

@@ -12,6 +12,7 @@ from blake3 import blake3
 from msgspec.structs import replace
 
 from rollex.policies.huggingface.decoder import HuggingFaceDecoder
+from rollex.policies.huggingface.export import correct_config_dtype
 from rollex.policies.huggingface.model_files import ModelFiles
 from rollex.policies.huggingface.network import PADDED_MODEL_TYPES, Network
 from rollex.policies.huggingface.replay import (
@@ -147,6 +148,8 @@ class HuggingFacePolicy:
     def copy_model_files(self, directory: Path) -> None:
         """Write what `from_pretrained` needs beside the weights."""
         write_files(directory, self.files.contents)
+        if (directory / "model.safetensors").exists():
+            correct_config_dtype(directory / "config.json", directory / "model.safetensors")
 
     def compute_fingerprint(self) -> bytes:
         """Covers what must agree exactly. A minor release may change an architecture's formulas."""
