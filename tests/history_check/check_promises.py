@@ -21,7 +21,7 @@ from pathlib import Path
 import uvloop
 from checker import check_history, load_history
 from cluster import ScenarioTimeoutError, wait_until
-from faults import FAULT_WEIGHTS, OPERATOR_ACTIONS, FaultInjector, Fleet
+from faults import FAULT_WEIGHTS, OPERATOR_ACTIONS, POWER_LOSSES, FaultInjector, Fleet
 from mutations import list_mutation_results
 from scenario import Scenario
 
@@ -101,20 +101,22 @@ def choose_lag_overrides():
 
 async def change_run(scenario, fleet, injector, kind):
     async with fleet.operator_lock:
-        await scenario.read_all_records()
         if kind == "add_cell":
+            await scenario.read_all_records()
             await scenario.add_cell()
             await injector.copy_disks()
             return
         if kind == "restore":
             while not scenario.backups:
                 await scenario.create_backup()
+            await scenario.read_acknowledged_records()
             await scenario.restore_backup(random.choice(scenario.backups[-2:]))
             await injector.copy_disks()
             return
     if kind == "new_run":
         cluster = scenario.cluster
         names = [name for name in cluster.roles if name.split("-")[1] == "1"]
+        await scenario.read_acknowledged_records()
         with (
             injector.record_fault("partition cell 1 during run new"),
             cluster.block_links(cluster.list_boundary_links(names)),
@@ -136,6 +138,7 @@ async def change_run(scenario, fleet, injector, kind):
     await asyncio.sleep(1)
     version = (await scenario.read_status()).checkpoint_version
     async with fleet.operator_lock:
+        await scenario.read_acknowledged_records()
         is_ended_first = kind == "end_then_from_version"
         await scenario.start_new_run("--from-version", version, is_ended_first=is_ended_first)
     if not scenario.restarts_trainer:
@@ -151,6 +154,7 @@ async def record_history(arguments, directory):
     base_port = int(os.environ.get("PORT_BASE", 10000))
     scenario = Scenario(directory, base_port, arguments.cells, run_settings, trainer_options)
     scenario.cluster.set_cell_count(arguments.cells - arguments.run_changes.count("add_cell"))
+    scenario.cluster.has_undo_journals = any(name in arguments.faults for name in POWER_LOSSES)
     if arguments.profile == "changing_lag":
         scenario.choose_overrides = choose_lag_overrides
     async with scenario:
@@ -173,6 +177,7 @@ async def record_history(arguments, directory):
         scenario.start_trainer()
         await asyncio.sleep(4)
         tasks = [scenario.start_task(fleet.maintain_workers())]
+        tasks.append(scenario.start_task(scenario.run_shipped_worker()))
         for cell_index in range(len(scenario.cells)):
             scenario.start_task(scenario.observe_cell(cell_index))
         await scenario.wait_for_versions(4)

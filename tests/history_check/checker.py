@@ -15,13 +15,25 @@ from functools import cached_property
 from itertools import accumulate, pairwise
 
 import msgspec
+from baselines import check_baselines
 from blake3 import blake3
+from reservations import check_reservations
+from votes import (
+    MAX_ERROR_COUNT,
+    QUORUM,
+    check_honest_bans,
+    check_votes,
+    find_quorum_time,
+    index_votes,
+    is_confirmed_by_faulty_host,
+    is_confirming,
+)
 
 SAMPLE_IDS_PER_CELL, WORKER_IDS_PER_CELL = 10**13, 10**8
 LIVE_STATES = {"acknowledged", "verified", "claimed"}
 AUDIT_GRACE_VERSIONS = 4
-# Two hosts decide a disputed check, and a host abstains with its third error.
-QUORUM, MAX_ERROR_COUNT = 2, 3
+# The samples of this many acknowledgements before a power loss must be read after it.
+POWER_LOSS_READ_COUNT = 2000
 # After a change of run, processes of the earlier run may exit within this time.
 RUN_CHANGE_EXIT_S = 60.0
 FAULT_DIAGNOSIS = re.compile(
@@ -158,6 +170,16 @@ class History:
 
     def is_near_fault(self, at_time, grace_s):
         return any(f["started_at"] < at_time < f["time"] + grace_s for f in self.events["fault"])
+
+    def was_faulty(self, host, start, end):
+        """Whether a fault made the verifier `host` return wrong results between the times."""
+        return any(
+            fault["description"].startswith(f"verifier_fault {host} ")
+            and re.search("_score_|false_match", fault["description"])
+            and fault["started_at"] < end
+            and start < fault["time"]
+            for fault in self.events["fault"]
+        )
 
     def list_command_names(self, command):
         if "name" in command:
@@ -411,6 +433,26 @@ class History:
                     if sample_id in run.acknowledged_at:
                         self.report_violation("P1a", f"{reveal} is acknowledged after {event}")
 
+    def check_full_reads(self):
+        """Each change of run follows a read of all that its run had acknowledged by then."""
+        changes = sorted(self.events["restore"] + self.events["new_run"], key=lambda e: e["time"])
+        for previous, change in pairwise([{"time": -math.inf}, *changes]):
+            start, end = previous["time"], change["invoked_at"]
+            reads = [event for event in self.events["full_read"] if start < event["time"] < end]
+            if not reads:
+                self.report_violation("unread_sample", f"no full read precedes {change}")
+                continue
+            run = self.runs[reads[-1]["run_id"]]
+            read_ids = run.list_read_ids(-math.inf, end)
+            unread_ids = run.acknowledged_at.keys() - read_ids
+            self.counts["acknowledged_during_run_change"] += len(unread_ids)
+            if due_ids := [
+                key for key in unread_ids if run.acknowledged_at[key] < reads[-1]["time"]
+            ]:
+                self.report_violation(
+                    "unread_sample", f"{due_ids[:5]} are not read before {change}"
+                )
+
     def is_rank_count_refusal(self, error):
         """A version without a checkpoint is recomputed only with the rank count that it had."""
         rank_counts = {
@@ -475,6 +517,8 @@ class Run:
         for event in self.events["report_invoked"]:
             for sample_id, *verdict in event["verdicts"]:
                 self.verdicts[sample_id].append((event["time"], *verdict))
+        self.votes = index_votes(self.events["report_invoked"])
+        self.returned_votes = index_votes(self.events["report_returned"])
         self.commits = group_events(self.events["commit_returned"], "step", "index")
         secrets = [bytes.fromhex(event["secret"]) for event in self.events["run_secret"]]
         self.secret = next(iter(secrets), None)
@@ -507,9 +551,12 @@ class Run:
             *(self.check_duplicate_refusals, self.check_ban_reports, self.check_weight_exports),
             *(self.check_suspicions, self.check_inconclusive_audits, self.check_kept_trust),
             *(self.check_final_state, self.check_restore, self.check_audits_before_moves),
+            *(self.check_power_losses, self.check_observations),
             *(self.measure_bans, self.measure_steps),
         ):
             check()
+        check_reservations(self)
+        check_votes(self)
 
     def check_replays(self):
         """After a change of the rank count, the ranks' parts of a batch together replay it."""
@@ -557,7 +604,8 @@ class Run:
     def build_lineage(self):
         """Follow `parent_chain` from the newest observed version back to version 0."""
         history = self.history
-        observed = self.events["announcement"] + self.events["final_read"]
+        observed = self.events["announcement"] + self.events["observation"]
+        observed += self.events["final_read"]
         versions = {(event["version"], event["weights_hash"]) for event in observed}
         for event in self.events["publish_returned"] + self.events["session"]:
             versions.add((event["version"], compute_weights_hash(event["chain"])))
@@ -621,14 +669,17 @@ class Run:
             prompt = f"problem {reveal['problem_index']}"
             if (sample["provenance"], sample["prompt"]) != (expected, prompt):
                 self.report_violation("P2a", f"{sample} differs from {reveal}")
-            if sample["reward"] != reveal["reward"] or reveal["forgery_kind"] == "score":
-                self.report_violation("V4", f"{sample} has an unverified score")
             if self.find_verdict_time(sample_id, False) > batch["time"]:
                 self.report_violation("P2a", f"{sample} was sealed before a passed rescore")
             if any(v[4] == "no payload" and v[0] < call["time"] for v in self.verdicts[sample_id]):
                 self.report_violation("P1a", f"a verifier found no payload of unconsumed {sample}")
             is_audited = self.find_verdict_time(sample_id, True) < batch["time"]
-            if sample["is_reexecuted"] and (reveal["forgery_kind"] or not is_audited):
+            # An audit does not check the claimed score.
+            is_forged = reveal["forgery_kind"] not in (None, "score")
+            if sample["is_reexecuted"] and is_forged and is_audited:
+                is_audited = is_confirmed_by_faulty_host(self, reveal, True)
+                self.counts["forgeries_that_a_faulty_host_passed"] += is_audited
+            if sample["is_reexecuted"] and not is_audited:
                 self.report_violation("P4d", f"{sample} did not pass a verifier's audit")
             if sample_id in call["withheld_ids"] and not is_audited:
                 self.report_violation("V25", f"{sample} was withheld, and not re-executed")
@@ -647,11 +698,7 @@ class Run:
         inherited_ids = {
             s["group"][0] for k, (_, s, _) in self.trained.items() if k not in self.seals
         }
-        for _, sample, _ in self.trained.values():
-            if (group_id := sample["group"][0]) in parts and group_id not in inherited_ids:
-                self.check_advantage(sample, min(count for _, _, count, _ in parts[group_id]))
-            else:
-                self.check_advantage(sample, None)
+        check_baselines(self, inherited_ids)
         for group_id, group in parts.items():
             size = sum(map(len, group.values()))
             for (step, _, count, mean), members in group.items():
@@ -664,31 +711,6 @@ class Run:
                     same_step = [m for key, each in group.items() if key[0] == step for m in each]
                     if all(can_wait for _, can_wait in same_step) and not history.has_disk_limit:
                         self.report_violation("R20", f"group {group_id}: {dict(group)}")
-
-    def check_advantage(self, sample, first_count):
-        """`first_count` is the number of members that were known at the group's first seal.
-
-        It is None if that seal is not in this run's history.
-        """
-        (_, count, mean), reward = sample["group"], sample["reward"]
-        # Rewards are 0 or 1, so the mean determines the standard deviation.
-        variance = max(0, mean - mean**2)
-        baseline_count, baseline_mean, squared_sum, prior_count = sample["baseline"]
-        if (baseline_count, baseline_mean, prior_count) != (count, mean, 0):
-            # Only a split group has another baseline: its first part, the sample and a prior.
-            group_size = self.history.settings["group_size"]
-            first_count = group_size - 1 if first_count is None else first_count
-            is_split = first_count < group_size
-            member_count = baseline_count - prior_count
-            if not (is_split and 0 < member_count <= first_count + 1 and 0 <= baseline_mean <= 1):
-                self.report_violation("R19", f"{sample}; its first part had {first_count} members")
-            count, mean, variance = baseline_count, baseline_mean, squared_sum / baseline_count
-        advantage = (reward - mean) / (math.sqrt(variance) + 1e-6)
-        # A regenerated sample's reward is not in its group's baseline, so it needs a bound.
-        advantage = max(-math.sqrt(count), min(advantage, math.sqrt(count)))
-        self.counts["rewards_outside_the_baseline"] += abs(reward - mean) == 1
-        if abs(advantage - sample["advantage"]) > 1e-4:
-            self.report_violation("R19", f"{sample}; expected advantage {advantage}")
 
     def draw_uniform(self, sample_id, purpose=b"audit"):
         """The documents say "a keyed hash of the sample's ID"; this follows cell/state.py."""
@@ -862,13 +884,19 @@ class Run:
             name, margin = reveal["name"], AUDIT_GRACE_VERSIONS * is_audit
             self.counts["true_suspicions" if reveal["forgery_kind"] else "false_suspicions"] += 1
             causes = [t for t in history.ban_causes[name] if t > reveal["leased_at"] - 15]
-            end = min([self.find_verdict_time(sample_id, is_audit, ("pass", "doubtful")), *causes])
+            # A confirmation that may precede the mismatch has ended the check.
+            votes = self.votes[sample_id, is_audit]
+            is_late = any(v.time < start and is_confirming(v, reveal, is_audit) for v in votes)
+            end = start if is_late else min([find_quorum_time(votes), *causes])
             for invoked_at, returned_at, sealed in seals[name]:
+                # The check outlives its sample, unless the disk limit evicts its weights.
+                stale_at = returned_at if history.has_disk_limit else start
                 is_pending = start < invoked_at and returned_at < end
-                if is_pending and not self.possible_window.is_stale(reveal, returned_at, margin):
+                if is_pending and not self.possible_window.is_stale(reveal, stale_at, margin):
                     self.report_violation("suspicion_hold", f"{sealed} is sealed during {event}")
             expected_kinds = ("tokens", "version") if is_audit else ("score",)
             is_proof = reveal["forgery_kind"] in expected_kinds and start < end_time - 20
+            is_proof &= not is_confirmed_by_faulty_host(self, reveal, is_audit)
             if is_proof and not causes and name not in unbanned_names:
                 unbanned_names.add(name)
                 detail = f"no ban follows {self.verdicts[sample_id]} of {reveal}"
@@ -1029,6 +1057,44 @@ class Run:
             return "doubtful" in outcomes or outcomes.count("error") >= 3
         return state in LIVE_STATES and sample_id not in read["unreadable_ids"]
 
+    def report_lost_sample(self, sample_id, read, detail):
+        """It is also P1c if `read` is among those after a power loss."""
+        self.report_violation("P1a", detail)
+        for loss in self.events["power_loss"]:
+            is_in_cell = loss["cell"] == sample_id // SAMPLE_IDS_PER_CELL
+            if is_in_cell and loss["started_at"] < read["time"] < loss["time"]:
+                self.report_violation("P1c", detail)
+
+    def list_read_ids(self, start, end):
+        """Return the acknowledged samples that were read between the times, and after that."""
+        return {
+            sample_id
+            for read in self.events["sample_read"]
+            if start < read["invoked_at"] and read["time"] < end
+            for sample_id, _ in read["records"]
+            if self.acknowledged_at.get(sample_id, math.inf) < read["invoked_at"]
+        }
+
+    def check_power_losses(self):
+        """A loss shows in the reads after it, or as a sample ID that is given out again."""
+        for loss in self.events["power_loss"]:
+            due_ids = [
+                key
+                for key, at_time in self.acknowledged_at.items()
+                if at_time < loss["started_at"] and key // SAMPLE_IDS_PER_CELL == loss["cell"]
+            ][-POWER_LOSS_READ_COUNT:]
+            self.counts["power_losses"] += 1
+            self.counts["acknowledged_within_2_s_of_a_power_loss"] += sum(
+                self.acknowledged_at[key] > loss["started_at"] - 2 for key in due_ids
+            )
+            if unread_ids := {*due_ids} - self.list_read_ids(loss["started_at"], loss["time"]):
+                self.report_violation(
+                    "unread_sample", f"{[*unread_ids][:5]} are not read in {loss}"
+                )
+        for sample_id, reveals in group_events(self.events["reveal"], "sample_id").items():
+            if len(reveals) > 1:
+                self.report_violation("P1a", f"sample {sample_id} has several reveals: {reveals}")
+
     def check_reads(self):
         self.key_counts = Counter((e["task_id"], e["seed"]) for e in self.reveals.values())
         self.records, read_times = {}, {}
@@ -1037,14 +1103,14 @@ class Run:
                 previous = self.records.get(sample_id)
                 if not (record and record["state"] not in ("leased", "committed", "abandoned")):
                     if self.acknowledged_at.get(sample_id, math.inf) < read["invoked_at"]:
-                        self.report_violation("P1a", f"sample {sample_id} reads as {record}")
+                        detail = f"sample {sample_id} reads as {record}"
+                        self.report_lost_sample(sample_id, read, detail)
                     continue
                 self.counts["sample_reads"] += 1
                 run, reveal = self.find_reveal(sample_id, record["digest"])
                 if reveal is None or not self.is_state_justified(run, reveal, record, read):
-                    self.report_violation(
-                        "P1a", f"{sample_id} at {read['time']}: {record} {reveal}"
-                    )
+                    detail = f"{sample_id} at {read['time']}: {record} {reveal}"
+                    self.report_lost_sample(sample_id, read, detail)
                     continue
                 if previous and previous["state"] not in LIVE_STATES:
                     is_later = read_times[sample_id] < read["invoked_at"]
@@ -1135,7 +1201,13 @@ class Run:
                     if acknowledged_at < outage["time"]:
                         self.report_violation("P5a", f"{reveal} is acknowledged in {outage}")
         retryable = "unavailable", "rate_limited", "not_committed", "banned", "unknown_session"
+        unreserved_ids = {event["sample_id"] for event in self.events["unreserved_reveal"]}
         for event in self.events["refusal"]:
+            # A repeat of such a reveal may arrive after the release of its lease.
+            is_expected = event["reason"] in ("wrong_weights", "unknown_lease")
+            if is_expected and event["sample_id"] in unreserved_ids:
+                self.counts["refusals_of_unreserved_reveals"] += 1
+                continue
             is_retry = self.acknowledged_at.get(event["sample_id"], math.inf) < event["time"]
             if is_retry and event["reason"] not in retryable:
                 self.report_violation("L2", f"the retry of an acknowledged sample got {event}")
@@ -1144,7 +1216,9 @@ class Run:
 
     def check_duplicate_refusals(self):
         """A `duplicate` refusal needs another reveal of the task, or failures that closed it."""
-        leases = {lease[0]: lease for event in self.events["grant"] for lease in event["leases"]}
+        leases = {
+            lease[0]: lease[:3] for event in self.events["grant"] for lease in event["leases"]
+        }
         lease_counts = Counter(task_id for _, task_id, _ in leases.values())
         failed_indexes = {event["problem_index"] for event in self.events["failed_lease"]}
         reveals = group_events(self.reveals.values(), "task_id")
@@ -1178,7 +1252,7 @@ class Run:
                 self.report_violation("O38", f"the export is not on the lineage: {event}")
 
     def check_versions(self):
-        connection_versions = {}
+        connection_versions, worker_versions = {}, {}
         for event in self.events["announcement"]:
             version, connection = event["version"], (event["name"], event["connected_at"])
             if event["manifest_run_id"] != self.run_id:
@@ -1187,7 +1261,28 @@ class Run:
                 self.report_violation("P3b", f"announced version {version} is not on the lineage")
             if version < connection_versions.get(connection, -1):
                 self.report_violation("P3a", f"the version decreased on one connection: {event}")
+            if connection not in connection_versions and event["name"] in worker_versions:
+                self.counts["reconnections"] += 1
+                # docs/protocol.md tells a worker to ignore these; see `check_observations`.
+                self.counts["reconnections_to_older_version"] += (
+                    version < worker_versions[event["name"]]
+                )
             connection_versions[connection] = version
+            worker_versions[event["name"]] = max(version, worker_versions.get(event["name"], 0))
+
+    def check_observations(self):
+        """P3a for the shipped worker, across its connections and processes."""
+        for (_, stage), events in group_events(self.events["observation"], "name", "stage").items():
+            self.counts[f"versions_{stage}"] += len(events)
+            self.counts[f"restarts_between_versions_{stage}"] += sum(
+                first["process_id"] != second["process_id"] for first, second in pairwise(events)
+            )
+            for first, second in pairwise(events):
+                if second["version"] < first["version"]:
+                    self.report_violation("P3a", f"{second} follows {first}")
+            for event in events:
+                if self.weights_hashes.get(event["version"]) != event["weights_hash"]:
+                    self.report_violation("P3b", f"{event} is not on the lineage")
 
     def check_sessions(self):
         published = [event for event in self.events["publish_returned"] if not event["is_replay"]]
@@ -1402,6 +1497,8 @@ def check_history(events):
     for run in history.runs.values():
         run.check_run()
     history.check_bans()
+    check_honest_bans(history)
+    history.check_full_reads()
     history.check_account_lifts()
     history.check_checkpoints()
     history.check_progress()

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -76,8 +77,9 @@ class Cluster:
                         self.ports[target], is_recorded, record_event, call_times, failing_hosts
                     )
         self.processes, self.listeners = {}, []
-        # Later processes use this environment's release.
         self.python_path = Path(sys.executable)
+        # If True, servers start with the undo journal that a power loss needs.
+        self.has_undo_journals = False
         import_paths = [directory / "plugins", HARNESS_DIRECTORY, os.environ.get("PYTHONPATH")]
         self.environment = os.environ | {
             "PYTHONPATH": os.pathsep.join(map(str, filter(None, import_paths))),
@@ -118,6 +120,13 @@ class Cluster:
 
     def get_node_directory(self, cell_index, node_index):
         return self.directory / "data" / f"ledger-{3 * cell_index + node_index}"
+
+    def get_journal_directory(self, cell_index, node_index):
+        return self.get_node_directory(cell_index, node_index).with_suffix(".undo")
+
+    def delete_journal(self, cell_index, node_index):
+        """Call after replacing files of a stopped node. All its writes then count as synced."""
+        shutil.rmtree(self.get_journal_directory(cell_index, node_index), ignore_errors=True)
 
     def get_marker_directory(self, cell_index, node_index):
         """No disk fault copies or restores it. Deleting it simulates a reboot."""
@@ -199,10 +208,13 @@ class Cluster:
     def start_roles(self, *names):
         for name in names:
             if name not in self.processes:
-                role, _, index = parse_name(name)
+                role, cell_index, index = parse_name(name)
                 arguments = ["ledger", role, "--index", index] if name in self.servers else [role]
-                config_path = self.get_config_path(name)
-                self.spawn_process(name, [self.rollex_path, *arguments, "--config", config_path])
+                program, config_path = [self.rollex_path], self.get_config_path(name)
+                if self.has_undo_journals and name in self.servers:
+                    program = [self.python_path, HARNESS_DIRECTORY / "journaled_server.py"]
+                    program.append(self.get_node_directory(cell_index, index))
+                self.spawn_process(name, [*program, *arguments, "--config", config_path])
 
     def signal_processes(self, signal_number, *names):
         """Signal the process groups that `spawn_process` created, by their IDs."""

@@ -13,6 +13,8 @@ from proxy import DelayRule, Shaper
 from scenario import OPERATOR, WORKER_IDS_PER_CELL
 
 from rollex import RollexError
+from rollex.bench.faults.power_loss import drop_unsynced_changes
+from rollex.bench.roles.conditions import NodeConditions
 
 FAULT_WEIGHTS = {
     "kill_node": 3,
@@ -28,12 +30,19 @@ FAULT_WEIGHTS = {
     "interrupt_trainer": 4,
     "delay_command": 5,
     "delay_failed_verdict": 2,
-    "recover_with_trusted_disks": 1,
+    "recover_with_trusted_disks": 2,
+    "lose_power": 2,
     "isolate_verifier_from_stores": 1,
     "isolate_leader_from_root": 1,
     "corrupt_verifier": 5,
+    "bias_verifier": 3,
     "restart_verifier_repeatedly": 1,
 }
+POWER_LOSSES = "recover_with_trusted_disks", "lose_power"
+# Syncs take this long just before a power loss, so that some writes are always unsynced.
+SLOW_SYNC_MS = 100
+# After a power loss, this many of a cell's latest acknowledged samples are read.
+RECENT_SAMPLE_COUNT = 10_000
 # Versions must advance during these faults, so no other fault overlaps with them.
 EXCLUSIVE_FAULTS = {"isolate_verifier_from_stores", "isolate_leader_from_root"}
 RUN_CHANGE_FAULTS = {"kill_node", "isolate_node", "pause_process", "slow_down_links"}
@@ -60,6 +69,12 @@ VERIFIER_FAULTS = {
     "score_error_rate": [0.3, 1],
     "audit_delay_s": [0.5, 8],
     "score_delay_s": [0.05, 1],
+}
+# Wrong results that the self-test cannot show: none of its problems has an odd index.
+VERIFIER_BIASES = {
+    "full_score_prompt_suffixes": ["13579"],
+    "zero_score_prompt_suffixes": ["13579"],
+    "false_match_rate": [1],
 }
 FORGERY_KINDS = ["score", "tokens", "tokens", "version", "doubtful"]
 
@@ -138,18 +153,24 @@ class FaultInjector:
         mode = random.choice(["kill", "isolate"])
         await self.disable_temporarily(mode, random.sample(names, random.randint(1, 2)), 8)
 
-    async def corrupt_verifier(self):
+    async def corrupt_verifier(self, faults=VERIFIER_FAULTS):
         """One verifier is wrong, failing or slow. No other fault kills or pauses its peers."""
         names = self.cluster.list_names("verifier", random.randrange(self.cluster.cell_count))
         if not self.are_available(names):
             return
-        name, (key, values) = random.choice(names), random.choice(list(VERIFIER_FAULTS.items()))
+        name, (key, values) = random.choice(names), random.choice(list(faults.items()))
         value = random.choice(values)
         with (
             self.record_fault(f"verifier_fault {name} {key}={value}", names),
             self.cluster.inject_verifier_fault(name, **{key: value}),
         ):
             await sleep_randomly(4, 15)
+        if random.random() < 0.7:
+            arguments = "verifier", "clear", name, "--cell", parse_name(name)[1]
+            await self.scenario.run_operator_command("clear", *arguments, timeout_s=10)
+
+    async def bias_verifier(self):
+        await self.corrupt_verifier(VERIFIER_BIASES)
 
     async def restart_verifier_repeatedly(self):
         names = [random.choice(self.cluster.list_names("verifier"))]
@@ -179,6 +200,7 @@ class FaultInjector:
         with self.record_fault(f"disk_{mode}", reserved_names):
             async with self.disable_processes("kill", names):
                 await sleep_randomly(0.3, 3)
+                self.cluster.delete_journal(cell_index, node_index)
                 part = "store" if mode.endswith("store") else ""
                 if not part:
                     marker_directory = self.cluster.get_marker_directory(cell_index, node_index)
@@ -271,8 +293,51 @@ class FaultInjector:
                 await sleep_randomly(2, 7)
                 self.scenario.record_event("outage", cell=cell_index, started_at=started_at)
 
+    async def drop_unsynced_writes(self, cell_index, node_indexes):
+        """Kill the nodes, undo their unsynced writes and delete their markers. Return the time."""
+        cluster = self.cluster
+        directories = [cluster.get_node_directory(cell_index, index) for index in node_indexes]
+        paths = [cluster.directory / f"{each.name}.conditions" for each in directories]
+        conditions = [NodeConditions.open_file(path) for path in paths]
+        for each in conditions:
+            each.fsync_ms = random.choice([0, SLOW_SYNC_MS, SLOW_SYNC_MS])
+        await sleep_randomly(0.5, 1.5)
+        await cluster.kill_processes(*list_node_processes(cell_index, *node_indexes))
+        # The servers' children may exit after them.
+        await asyncio.sleep(0.3)
+        killed_at = time.monotonic()
+        for node_index, each in zip(node_indexes, conditions, strict=True):
+            each.fsync_ms = 0
+            journal_directory = cluster.get_journal_directory(cell_index, node_index)
+            await asyncio.to_thread(drop_unsynced_changes, journal_directory)
+            shutil.rmtree(cluster.get_marker_directory(cell_index, node_index), ignore_errors=True)
+        return killed_at
+
+    async def read_after_power_loss(self, cell_index, killed_at):
+        scenario = self.scenario
+        run_id = await scenario.read_run_id(cell_index, timeout_s=120)
+        sample_ids = scenario.acknowledged_ids[run_id, cell_index][-RECENT_SAMPLE_COUNT:]
+        await scenario.read_many_records(cell_index, run_id, sorted(set(sample_ids)))
+        scenario.record_event("power_loss", run_id=run_id, cell=cell_index, started_at=killed_at)
+
+    async def lose_power(self):
+        """One, two or all nodes of a cell lose their unsynced writes, and all return."""
+        cell_index = random.randrange(self.cluster.cell_count)
+        reserved_names = [*list_node_processes(cell_index, 0, 1, 2), f"disk-{cell_index}"]
+        if not self.are_available(reserved_names):
+            return
+        node_indexes = random.sample(range(3), random.choice([1, 2, 3, 3]))
+        with self.record_fault(f"power_loss {node_indexes}", reserved_names):
+            killed_at = await self.drop_unsynced_writes(cell_index, node_indexes)
+            await sleep_randomly(0, 3)
+            if len(node_indexes) > 1:
+                self.scenario.record_event("outage", cell=cell_index, started_at=killed_at)
+            self.cluster.start_roles(*list_node_processes(cell_index, *node_indexes))
+            await self.scenario.wait_for_repair([cell_index])
+            await self.read_after_power_loss(cell_index, killed_at)
+
     async def recover_with_trusted_disks(self):
-        """All three nodes reboot, and two resume with `--trust-disk` before the third returns."""
+        """P1c: all nodes lose power, and two resume with `--trust-disk` and answer reads alone."""
         cluster, cell_index = self.cluster, random.randrange(self.cluster.cell_count)
         names = list_node_processes(cell_index, 0, 1, 2)
         reserved_names = [*names, f"disk-{cell_index}"]
@@ -287,12 +352,13 @@ class FaultInjector:
             return any(node and node.role == "leader" for node in nodes)
 
         with self.record_fault("trust_disk", reserved_names):
-            async with self.disable_processes("kill", names):
-                for node_index in range(3):
-                    shutil.rmtree(cluster.get_marker_directory(cell_index, node_index))
-                cluster.start_roles(*list_node_processes(cell_index, *node_indexes))
-                await wait_until(has_leader, "a leader after --trust-disk", interval_s=0.5)
-                await sleep_randomly(1, 5)
+            killed_at = await self.drop_unsynced_writes(cell_index, range(3))
+            self.scenario.record_event("outage", cell=cell_index, started_at=killed_at)
+            cluster.start_roles(*list_node_processes(cell_index, *node_indexes))
+            await wait_until(has_leader, "a leader after --trust-disk", interval_s=0.5)
+            await self.read_after_power_loss(cell_index, killed_at)
+            await sleep_randomly(1, 5)
+            cluster.start_roles(*names)
             await self.scenario.wait_for_repair([cell_index])
 
     async def measure_progress(self, description, links, cell_index):
@@ -408,6 +474,9 @@ class Fleet:
             honest_sample_count=random.choice([0, 30, 100]),
             generation_s=self.generation_s * random.choice([0.5, 1, 1, 2]),
             late_reveal_rate=random.choice([0, 0, 0.02]),
+            contradiction_rate=random.choice([0, 0, 0.1]),
+            no_claim_rate=random.choice([0, 0, 0.2]),
+            zero_claim_rate=random.choice([0, 0, 0.05]),
             **self.worker_options,
         )
 

@@ -2,12 +2,14 @@
 
 import math
 
+from baselines import compute_baseline, count_group_rewards
 from checker import (
     SAMPLE_IDS_PER_CELL,
     WORKER_IDS_PER_CELL,
     History,
     check_history,
 )
+from reservations import compute_keys_digest, count_tokens, derive_keys
 
 
 class MutationBuilder:
@@ -28,6 +30,8 @@ class MutationBuilder:
             if key < SAMPLE_IDS_PER_CELL
             and not run.seals[key][2]["is_reexecuted"]
             and not run.reveals[key]["forgery_kind"]
+            and run.reveals[key]["claim"] == run.reveals[key]["reward"]
+            and len(run.votes[key, False]) == 1
             and not self.history.ban_causes[run.reveals[key]["name"]]
             and not run.possible_window.is_stale(run.reveals[key], math.inf)
             and run.key_counts[run.reveals[key]["task_id"], run.reveals[key]["seed"]] == 1
@@ -36,7 +40,7 @@ class MutationBuilder:
         self.reveal = run.reveals[self.sample_id]
 
     def create_event(self, kind, at_time, **fields):
-        identity = {"run_id": self.run.run_id, "name": self.reveal["name"]}
+        identity = {"run_id": self.run.run_id, "name": self.reveal["name"], "host": "host"}
         return {"kind": kind, "time": at_time, "invoked_at": at_time, **identity, **fields}
 
     def replace_event(self, event, **fields):
@@ -70,6 +74,28 @@ class MutationBuilder:
 
     def plant_lost_sample(self):
         return "P1a", *self.add_read(None)
+
+    def plant_sample_lost_with_power(self):
+        fields = {"cell": 0, "started_at": self.end_time - 1}
+        loss = self.create_event("power_loss", self.end_time + 1, **fields)
+        return "P1c", [], [loss, *self.add_read(None)[1]]
+
+    def plant_reissued_sample_id(self):
+        return "P1a", [], [self.reveal | {"digest": "00", "time": self.reveal["time"] - 1e-6}]
+
+    def plant_unread_sample_after_power_loss(self):
+        fields = {"cell": 0, "started_at": self.end_time - 1}
+        return "unread_sample", [], [self.create_event("power_loss", self.end_time, **fields)]
+
+    def plant_unread_sample_before_run_change(self):
+        read = next(iter(self.history.events["full_read"]))
+        run = self.history.runs[read["run_id"]]
+        sample_id = max(
+            key for key, at_time in run.acknowledged_at.items() if at_time < read["time"]
+        )
+        reads = run.events["sample_read"]
+        added = [e | {"records": [r for r in e["records"] if r[0] != sample_id]} for e in reads]
+        return "unread_sample", reads, added
 
     def plant_other_payload(self):
         return "P1a", *self.add_read("consumed", digest="00")
@@ -134,6 +160,45 @@ class MutationBuilder:
         fields = {"version": version, "weights_hash": self.run.weights_hashes[version]}
         return "P3a", [], [event | fields | {"time": self.end_time}]
 
+    def add_older_observation(self, stage):
+        """The shipped worker restarts, and goes back by one version."""
+        event = next(e for e in reversed(self.events["observation"]) if e["stage"] == stage)
+        version = event["version"] - 1
+        fields = {"version": version, "weights_hash": self.run.weights_hashes[version]}
+        return "P3a", [], [event | fields | {"time": self.end_time, "process_id": 0}]
+
+    def plant_older_latest_version(self):
+        return self.add_older_observation("accepted")
+
+    def plant_older_installed_version(self):
+        return self.add_older_observation("installed")
+
+    def plant_forked_installation(self):
+        event = next(iter(self.events["observation"]))
+        return "P3b", *self.replace_event(event, weights_hash="00")
+
+    def plant_seed_of_unreserved_token(self):
+        """A lease has the keys of one more token than it reserves."""
+        event = next(e for e in self.events["grant"] if e["leases"][0][5] == 1)
+        lease, *others = event["leases"]
+        digest = compute_keys_digest(derive_keys(self.run.secret, lease[1], lease[3], 2))
+        return "early_seed", *self.replace_event(event, leases=[[*lease[:6], digest], *others])
+
+    def plant_seeds_before_request(self):
+        event = next(iter(self.events["reserved"]))
+        return "early_seed", *self.replace_event(
+            event, time=self.events["reservation"][0]["time"] - 1
+        )
+
+    def plant_changed_reservation(self):
+        request = next(e for e in self.events["reservation"] if e["is_contradiction"])
+        rows = [[request["sample_id"], count_tokens(request["segments"]), ""]]
+        return "reservation", [], [self.create_event("reserved", self.end_time, rows=rows)]
+
+    def plant_acknowledged_unreserved_reveal(self):
+        fields = {"sample_id": next(iter(self.events["unreserved_reveal"]))["sample_id"]}
+        return "reservation", [], [self.create_event("acknowledged", self.end_time, **fields)]
+
     def plant_forked_version(self):
         event = self.events["announcement"][0]
         return "P3b", *self.replace_event(event, weights_hash="00")
@@ -187,6 +252,51 @@ class MutationBuilder:
     def plant_claimed_score(self):
         return "V4", *self.replace_event(self.reveal, reward=1 - self.reveal["reward"])
 
+    def plant_false_claim_of_sound_host(self):
+        """The claim and the reward agree, and the host that confirmed them had no fault."""
+        faults = [e for e in self.history.events["fault"] if "verifier_fault" in e["description"]]
+        _, removed, added = self.plant_claimed_score()
+        return "V4", removed + faults, added
+
+    def add_verifier_fault(self):
+        host = self.run.votes[self.sample_id, False][0].host
+        fields = {"description": f"verifier_fault {host} full_score_rate=1", "names": ()}
+        return self.create_event("fault", self.batch["time"], started_at=0, **fields)
+
+    def plant_wrong_reward_without_false_claim(self):
+        """A faulty host's only vote sets a reward that the worker did not claim."""
+        reward = 1 - self.reveal["reward"]
+        removed, added = self.replace_event(self.reveal, reward=reward, claim=reward)
+        return "V4", removed, [*added, self.add_verifier_fault()]
+
+    def plant_one_vote_without_claim(self):
+        return "vote_quorum", *self.replace_event(self.reveal, claim=None)
+
+    def plant_one_vote_against_mismatch(self):
+        verdicts = [[self.sample_id, False, "suspected", 0.0]]
+        event = self.create_event("report_returned", self.reveal["time"], verdicts=verdicts)
+        return "vote_quorum", [], [event]
+
+    def plant_seal_after_one_refutation(self):
+        """One pass does not end the hold of a vote for a ban."""
+        at_time, key = self.reveal["time"], self.sample_id
+        added = [
+            self.create_event("report_invoked", at_time + offset, verdicts=[verdict], host=host)
+            for host, offset, verdict in (
+                ("first", -1e-6, [key, True, "suspected", 0.0, ""]),
+                ("second", 1e-6, [key, True, "pass", 0.0, ""]),
+            )
+        ]
+        return "suspicion_hold", [], added + self.plant_seal_during_suspicion()[2]
+
+    def plant_honest_ban_after_lifted_ban(self):
+        """An earlier ban by the operator is no cause for a ban by a check."""
+        forger_names = {e["name"] for e in self.history.events["reveal"] if e["forgery_kind"]}
+        names, causes = self.history.names_by_key, self.history.ban_causes
+        key = next(key for key, name in names.items() if causes[name] and name not in forger_names)
+        bans = [[key, 1, False, "generation_mismatch"]]
+        return "P4d", [], [self.create_event("ban_read", self.end_time, cell=99, bans=bans)]
+
     def plant_skipped_floor_audit(self):
         sample_id = next(key for key in self.sealed_ids if self.run.draw_uniform(key) < 0.05)
         return "V5", *self.remove_verdicts({sample_id}, True)
@@ -204,6 +314,32 @@ class MutationBuilder:
 
     def plant_wrong_advantage(self):
         return "R19", *self.replace_sample(advantage=9.0)
+
+    def replace_baseline(self, batch, sample, rewards, prior=None):
+        """The advantage agrees with the new baseline."""
+        count, mean, squared_sum, _ = baseline = compute_baseline(rewards, prior)
+        advantage = (sample["reward"] - mean) / (math.sqrt(max(0, squared_sum) / count) + 1e-6)
+        fields = {"baseline": baseline, "advantage": advantage}
+        samples = [each | fields if each is sample else each for each in batch["samples"]]
+        return "R19", *self.replace_event(batch, samples=samples)
+
+    def plant_wrong_baseline_of_split_group(self):
+        batch, _, sample = next(s for s in self.run.seals.values() if s[2]["group"][1] == 2)
+        count, total = count_group_rewards(sample)
+        return self.replace_baseline(batch, sample, (count, (total + 1) % 3))
+
+    def plant_late_member_with_whole_group(self):
+        """A late member is compared with all verified members, which its length selects."""
+        batch, _, sample = next(
+            seal
+            for seal in self.run.seals.values()
+            if seal[2]["baseline"][0] - seal[2]["baseline"][3] < seal[2]["group"][1]
+        )
+        return self.replace_baseline(batch, sample, count_group_rewards(sample))
+
+    def plant_unexpected_prior(self):
+        rewards = count_group_rewards(self.sample)
+        return self.replace_baseline(self.batch, self.sample, rewards, (0.123, 0.1))
 
     def plant_missing_export_row(self):
         return "O36", *self.replace_event(self.final, export=self.final["export"][1:])
@@ -295,7 +431,8 @@ class MutationBuilder:
     def plant_refused_first_reveal(self):
         run_id = next(key for key, run in self.history.runs.items() if not run.parent)
         fields = {"run_id": run_id, "reason": "duplicate", "detail": "", "sample_id": -1}
-        grant = self.create_event("grant", self.end_time, run_id=run_id, leases=[[-1, -1, -1]])
+        lease = [-1, -1, -1, 0, 0, 1, ""]
+        grant = self.create_event("grant", self.end_time, run_id=run_id, leases=[lease])
         return "L49", [], [grant, self.create_event("refusal", self.end_time, **fields)]
 
     def plant_seal_during_suspicion(self):

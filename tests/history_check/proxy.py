@@ -90,7 +90,7 @@ class CommandRecorder:
             record_event("audits_assigned", run_id=run_id, **fields)
         elif command[0] == "ReportVerdicts":
             verdicts = self.count_votes(command, run_id)
-            fields = {"verdicts": [each[:3] for each in verdicts], "host": command[1]}
+            fields = {"verdicts": [each[:4] for each in verdicts], "host": command[1]}
             record_event("report_returned", run_id=run_id, **fields)
             for verdict in verdicts:
                 if verdict[2] == "suspected":

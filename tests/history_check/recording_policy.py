@@ -98,7 +98,8 @@ class FaultyEnvironment(SyntheticEnvironment):
             time.sleep(delay_s)
         if draw_fault("score_error_rate"):
             raise RuntimeError("injected scorer error")
-        if draw_fault("full_score_rate"):
+        suffixes = tuple(read_fault_value("full_score_prompt_suffixes") or ())
+        if draw_fault("full_score_rate") or problem.prompt.endswith(suffixes):
             return Score(1.0)
         suffixes = tuple(read_fault_value("zero_score_prompt_suffixes") or ())
         if draw_fault("zero_score_rate") or problem.prompt.endswith(suffixes):

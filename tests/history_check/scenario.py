@@ -7,17 +7,19 @@ that `rollex sample show` would print one at a time.
 import asyncio
 import contextlib
 import csv
+import itertools
 import json
 import random
 import shutil
 import struct
 import time
 from collections import Counter, defaultdict
+from functools import partial
 
 import aiohttp
 import msgspec
 from blake3 import blake3
-from cluster import HARNESS_DIRECTORY, OBSERVER, Cluster, wait_until
+from cluster import HARNESS_DIRECTORY, OBSERVER, Cluster, parse_name, wait_until
 from worker import TOKEN_COUNT, Worker
 
 from rollex import RollexError
@@ -25,6 +27,7 @@ from rollex.admin.listing import list_all
 from rollex.cluster.clients import open_clients
 from rollex.cluster.config.schema import load_config
 from rollex.ledger.client.samples import read_samples
+from rollex.protocol.errors import UnavailableError
 from rollex.protocol.queries import (
     GetCellUpdate,
     GetPosition,
@@ -36,7 +39,8 @@ from rollex.protocol.queries import (
 )
 
 SAMPLE_IDS_PER_CELL, WORKER_IDS_PER_CELL = 10**13, 10**8
-OPERATOR = "operator-0-0"
+OPERATOR, SHIPPED_WORKER = "operator-0-0", "worker-0-0"
+READ_SIZE = 2048
 DEFAULT_RUN_SETTINGS = {
     "policy": {"name": "recording", "options": {"audit_duration_s": 0.02}},
     "environment": {"name": "faulty", "options": {"problem_count": 256}},
@@ -181,6 +185,18 @@ class Scenario:
         while pending := [task for task in tasks if task.cancel()]:
             await asyncio.wait(pending, timeout=0.5)
 
+    async def run_shipped_worker(self):
+        """Kill and restart it at random times, with the same data directory."""
+        command = [self.cluster.python_path, HARNESS_DIRECTORY / "shipped_worker.py", "worker"]
+        command += ["--invite", self.invite, "--data-dir", "data/worker", "--cores", 1]
+        command += ["--dedicated", "--no-peers", "--no-serve-weights"]
+        while True:
+            self.cluster.spawn_process(SHIPPED_WORKER, command)
+            try:
+                await asyncio.sleep(random.uniform(10, 50))
+            finally:
+                await self.cluster.kill_processes(SHIPPED_WORKER)
+
     async def import_accounts(self, reputations):
         """Return the invite code of each account in `reputations`."""
         rows = [f"{name},1000,{reputation}\n" for name, reputation in reputations.items()]
@@ -218,6 +234,7 @@ class Scenario:
                     if "--discard-entries" in log_tail:
                         arguments = "ledger", "recover", "--discard-entries", "--index", name[-1]
                         await cluster.run_command(*arguments, source=name, is_checked=False)
+                        cluster.delete_journal(*parse_name(name)[1:])
                     if name in cluster.roles:
                         cluster.start_roles(name)
             if self.restarts_trainer and not self.list_trainers():
@@ -416,6 +433,7 @@ class Scenario:
         for cell_index in range(cluster.cell_count):
             for node_index in range(3):
                 shutil.rmtree(cluster.get_node_directory(cell_index, node_index))
+                cluster.delete_journal(cell_index, node_index)
             flags = ["--index", random.randrange(3), "--cell", cell_index, *run_flags]
             stdout = (await cluster.run_command("backup", "restore", backup["path"], *flags))[1]
             run_flags = run_flags or [w for w in stdout.split() if w.startswith("--run-id=")]
@@ -464,13 +482,51 @@ class Scenario:
 
     # Final reads.
 
+    async def read_many_records(self, cell_index, run_id, sample_ids):
+        """Repeat each read until it succeeds, since a fault may be in progress."""
+
+        async def try_read(chunk):
+            with contextlib.suppress(UnavailableError):
+                await self.read_records(cell_index, run_id, chunk)
+                return True
+            return False
+
+        for start in range(0, len(sample_ids), READ_SIZE):
+            chunk = list(sample_ids[start : start + READ_SIZE])
+            await wait_until(partial(try_read, chunk), f"a read from sample {chunk[0]} on", 120)
+
     async def read_all_records(self):
         run_id = await self.read_run_id()
         for cell_index in range(len(self.cells)):
             last_id = (await self.read_status(cell_index)).last_sample_id
-            for start in range(cell_index * SAMPLE_IDS_PER_CELL + 1, last_id + 1, 2048):
-                sample_ids = list(range(start, min(start + 2048, last_id + 1)))
-                await self.read_records(cell_index, run_id, sample_ids)
+            sample_ids = range(cell_index * SAMPLE_IDS_PER_CELL + 1, last_id + 1)
+            await self.read_many_records(cell_index, run_id, sample_ids)
+
+    async def read_acknowledged_records(self):
+        """Return at a time at which each acknowledged sample has been read since then.
+
+        Workers withhold their reveals only during the last, short reads.
+        """
+        run_id = await self.read_run_id()
+        id_lists = [self.acknowledged_ids[run_id, index] for index in range(len(self.cells))]
+        read_counts = [*map(len, id_lists)]
+        await self.read_all_records()
+        try:
+            for round_index in itertools.count():
+                if read_counts == [*map(len, id_lists)]:
+                    break
+                for worker in self.workers if round_index else ():
+                    worker.is_withholding_reveals = True
+                for index, sample_ids in enumerate(id_lists):
+                    unread_ids, read_counts[index] = (
+                        sample_ids[read_counts[index] :],
+                        len(sample_ids),
+                    )
+                    await self.read_many_records(index, run_id, sorted(set(unread_ids)))
+        finally:
+            for worker in self.workers:
+                worker.is_withholding_reveals = False
+        self.record_event("full_read", run_id=run_id)
 
     async def finish_run(self):
         """Let the trainer publish its step, stop the workers, and read the final state."""

@@ -1,7 +1,4 @@
-"""A worker that follows docs/protocol.md, version 3. It imports nothing from rollex.
-
-Before an upgrade, it falls back to version 2, which has no reservations.
-"""
+"""A worker that follows docs/protocol.md, version 3. It imports nothing from rollex."""
 
 import asyncio
 import base64
@@ -15,6 +12,7 @@ import numpy as np
 from blake3 import blake3
 from msgspec.msgpack import decode, encode
 from nacl.signing import SigningKey, VerifyKey
+from reservations import compute_keys_digest, count_tokens, truncate_segments
 
 TOKEN_COUNT = 32
 COMMITMENT_PREFIX = b"rollex/1/commitment\0"
@@ -23,6 +21,8 @@ RESEND_TIMEOUT_S = 2.5
 SILENCE_TIMEOUT_S = 5.0
 # The share of the leases on faulty problems that a worker releases with `is_failure`.
 FAULTY_PROBLEM_FAILURE_RATE = 0.6
+# With its seeds known, a lease requests or reveals other segments, after a delay that spans faults.
+CONTRADICTIONS, MAX_CONTRADICTION_DELAY_S = ("reservation", "reveal"), 3.0
 
 # The documents do not define the `synthetic` policy; this part follows policies/synthetic.py.
 _POOL_SIZE = 65536 + 131072
@@ -55,16 +55,26 @@ class Submission:
 
     def __init__(self, lease, duration_s):
         self.lease, self.stage = lease, "generating"
-        # The versions of all its tokens once they are requested, and how many are reserved.
-        self.segments, self.reserved_count = None, (*lease, TOKEN_COUNT)[7]
+        # The versions of all its tokens once they are planned, and the unanswered reservations.
+        self.segments, self.requests, self.is_request_sent = None, [], False
+        # None, or one of `CONTRADICTIONS`.
+        self.contradiction = self.unreserved_segments = None
         self.leased_at = self.sent_at = time.monotonic()
         self.due_at, self.is_recorded = self.leased_at + duration_s, False
         # If False, the next `hello` omits the lease, and the sample is submitted nevertheless.
         self.is_held, self.is_failing = True, False
 
     @property
-    def lacks_seeds(self):
-        return self.reserved_count < sum(count for _, count in self.segments or ())
+    def is_request_contradicting(self):
+        """Whether the first of `requests` differs from `segments`."""
+        request = self.requests[0]
+        return request != truncate_segments(self.segments, count_tokens(request))
+
+    def finish_request(self):
+        del self.requests[0]
+        self.is_request_sent = False
+        if self.requests and self.is_request_contradicting:
+            self.due_at = time.monotonic() + random.uniform(0, MAX_CONTRADICTION_DELAY_S)
 
 
 class Worker:
@@ -81,6 +91,10 @@ class Worker:
         self.honest_sample_count = options.get("honest_sample_count", 0)
         self.generation_s = options.get("generation_s", 0.4)
         self.late_reveal_rate = options.get("late_reveal_rate", 0.0)
+        self.contradiction_rate = options.get("contradiction_rate", 0.0)
+        # These shares of its samples claim no score, and claim 0 whatever their score is.
+        self.no_claim_rate = options.get("no_claim_rate", 0.0)
+        self.zero_claim_rate = options.get("zero_claim_rate", 0.0)
         # A problem is faulty if this divides its index. None means that no problem is.
         self.faulty_problem_interval = options.get("faulty_problem_interval")
         self.is_reconnect_due = False
@@ -89,7 +103,7 @@ class Worker:
         self.run_id = self.worker_id = self.account = self.socket = self.wait_reason = None
         self.is_banned = self.is_withholding_reveals = False
         self.acknowledged_count, self.version, self.connection_index = 0, -1, 0
-        self.submissions, self.protocol_version = {}, 3
+        self.submissions = {}
         record_event("worker", name=name, public_key=self.public_key.hex())
 
     def open_document(self, type_name, document):
@@ -116,7 +130,7 @@ class Worker:
                 self.connected_at = time.monotonic()
                 async with asyncio.timeout(3):
                     self.socket = await self.http_session.ws_connect(
-                        f"{random.choice(self.urls)}/v{self.protocol_version}/session",
+                        f"{random.choice(self.urls)}/v3/session",
                         timeout=aiohttp.ClientWSTimeout(ws_close=0.2),
                     )
                 try:
@@ -127,8 +141,6 @@ class Worker:
                         await self.run_session()
                 finally:
                     await self.socket.close()
-            except aiohttp.WSServerHandshakeError as error:
-                self.protocol_version = 2 if error.status == 426 else self.protocol_version
             except (aiohttp.ClientError, OSError, TimeoutError):
                 pass
             await asyncio.sleep(random.uniform(0.02, min(2.0, 0.2 + 0.3 * failure_count)))
@@ -142,8 +154,6 @@ class Worker:
 
     async def perform_handshake(self):
         message = await self.receive_message()
-        if message[:2] == ["refusal", "unsupported_format"]:
-            self.protocol_version = 3
         if message[0] != "challenge":
             return False
         nonce, run = message[1], self.open_document(b"RunDescription", message[2])
@@ -205,9 +215,13 @@ class Worker:
 
     def handle_grant(self, leases, cancelled_ids, wait_reason, _version=None, reserved=()):
         self.wait_reason = wait_reason
+        if reserved:
+            rows = [[key, count, compute_keys_digest(keys)] for key, _, count, keys in reserved]
+            self.record_worker_event("reserved", rows=rows)
         for sample_id, _, token_count, _ in reserved:
-            if sample_id in self.submissions:
-                self.submissions[sample_id].reserved_count = token_count
+            submission = self.submissions.get(sample_id)
+            if submission and token_count in map(count_tokens, submission.requests[:1]):
+                submission.finish_request()
         for lease in leases:
             if lease[0] > self.last_sample_id:
                 self.last_sample_id = lease[0]
@@ -216,11 +230,14 @@ class Worker:
                 if self.faulty_problem_interval and lease[2] % self.faulty_problem_interval == 0:
                     self.plan_faulty_lease(submission)
         if leases:
-            self.record_worker_event("grant", leases=[lease[:3] for lease in leases])
+            rows = [[*lease[:5], lease[7], compute_keys_digest(lease[8])] for lease in leases]
+            self.record_worker_event("grant", leases=rows)
         # Some cancelled leases are still submitted, which races them against their reissue.
         for sample_id in cancelled_ids:
             submission = self.submissions.get(sample_id)
-            if submission is not None and (submission.lacks_seeds or random.random() < 0.5):
+            if submission and submission.is_request_sent and submission.is_request_contradicting:
+                submission.finish_request()
+            elif submission and (submission.requests or random.random() < 0.5):
                 del self.submissions[sample_id]
 
     def plan_faulty_lease(self, submission):
@@ -234,6 +251,9 @@ class Worker:
     async def release_failed_lease(self, submission):
         sample_id, _, problem_index, *_ = submission.lease
         del self.submissions[sample_id]
+        if submission.contradiction:
+            await self.socket.send_bytes(encode(["release", [sample_id], False, ""]))
+            return
         self.record_worker_event("failed_lease", sample_id=sample_id, problem_index=problem_index)
         await self.socket.send_bytes(encode(["release", [sample_id], True, "faulty problem"]))
 
@@ -267,24 +287,46 @@ class Worker:
         elif reason == "banned":
             # The submissions stay, and are sent again after a lift of the ban.
             self.is_banned = True
+        elif reason == "wrong_weights" and submission and submission.contradiction == "reveal":
+            submission.stage, submission.is_failing = "generating", True
         elif reason != "unknown_session":
             self.submissions.pop(sample_id, None)
         return sample_id is not None and reason not in ("banned", "unknown_session")
 
-    def plan_segments(self, submission):
-        version, sampling, _, first_count, *_ = (*submission.lease[4:], 1)
+    def draw_segments(self, lease, first_count):
+        """The first `first_count` tokens are on the lease's version."""
+        version, sampling = lease[4:6]
         token_count = min(TOKEN_COUNT, (sampling or {}).get("max_tokens", TOKEN_COUNT))
         versions = [v for v in range(version, self.version + 1) if v in self.weights_hashes]
         positions = range(first_count, token_count)
         versions = versions[: min(random.choice([1, 8, 8]), 1 + len(positions))]
         offsets = [0, *sorted(random.sample(positions, len(versions) - 1)), token_count]
-        submission.segments = [[v, offsets[i + 1] - offsets[i]] for i, v in enumerate(versions)]
+        return [[v, offsets[i + 1] - offsets[i]] for i, v in enumerate(versions)]
+
+    def plan_segments(self, submission):
+        lease, first_count = submission.lease, submission.lease[7]
+        segments = submission.segments = self.draw_segments(lease, first_count)
+        token_count = count_tokens(segments)
+        submission.requests = [segments] * (first_count < token_count)
+        if random.random() >= self.contradiction_rate:
+            return
+        other = self.draw_segments(lease, 1)
+        # Three different totals tell the replies apart.
+        prefix = truncate_segments(segments, token_count - 2)
+        if truncate_segments(other, token_count - 2) == prefix:
+            return
+        submission.contradiction = random.choice(CONTRADICTIONS)
+        if submission.contradiction == "reservation":
+            submission.requests[:0] = [prefix, truncate_segments(other, token_count - 1)]
+        else:
+            submission.unreserved_segments = other
 
     def finish_generation(self, submission):
         sample_id, task_id, problem_index, seed, version, _, has_changed_rewards, *_ = (
             submission.lease
         )
-        segments, prompt = submission.segments, f"problem {problem_index}"
+        segments = submission.unreserved_segments or submission.segments
+        prompt = f"problem {problem_index}"
         versions = [v for v, _ in segments]
         tokens, values, reward = generate_sample(segments, self.weights_hashes, prompt, seed)
         score, forgery_kind = reward, None
@@ -301,10 +343,11 @@ class Worker:
                 tokens, values, reward = generate_sample(segments, false_hashes, prompt, seed)
             else:
                 tokens = struct.pack("<I", 7) + tokens[4:]
-        content = [None if has_changed_rewards else score, "stop", tokens, values]
-        payload = encode([3, *content, segments if len(segments) > 1 else []])
-        if len(submission.lease) == 7:
-            payload = encode([1, *content] if len(segments) == 1 else [2, *content, segments])
+        elif random.random() < self.zero_claim_rate:
+            score = 0.0
+        if has_changed_rewards or (not forgery_kind and random.random() < self.no_claim_rate):
+            score = None
+        payload = encode([3, score, "stop", tokens, values, segments if len(segments) > 1 else []])
         digest, salt = blake3(payload).digest(), os.urandom(16)
         weights_hash = self.weights_hashes[version]
         numbers = struct.pack("<4Q", sample_id, task_id, seed, version)
@@ -317,6 +360,8 @@ class Worker:
         submission.reveal = encode(["reveal", sample_id, salt, payload, 0])
         is_late = random.random() < self.late_reveal_rate
         submission.due_at = time.monotonic() + (random.uniform(0.2, 10.0) if is_late else 0)
+        if submission.unreserved_segments:
+            submission.due_at += random.uniform(0, MAX_CONTRADICTION_DELAY_S)
         submission.fields = {
             "sample_id": sample_id,
             "task_id": task_id,
@@ -326,6 +371,7 @@ class Worker:
             "digest": digest[:8].hex(),
             "content_digest": blake3(tokens).hexdigest(8),
             "reward": reward,
+            "claim": score,
             "forgery_kind": forgery_kind,
             "leased_at": submission.leased_at,
             "is_held": submission.is_held,
@@ -341,23 +387,35 @@ class Worker:
         if not submission.is_recorded:
             submission.is_recorded = True
             identity = {"worker_id": self.worker_id, "account": self.account}
-            self.record_worker_event("reveal", **identity, **submission.fields)
+            kind = "unreserved_reveal" if submission.unreserved_segments else "reveal"
+            self.record_worker_event(kind, **identity, **submission.fields)
         submission.stage, submission.sent_at = "reveal", time.monotonic()
         await self.socket.send_bytes(submission.reveal)
+
+    def list_reservations(self):
+        """Return the reservations that are due, and record the new ones."""
+        reservations, now = [], time.monotonic()
+        for sample_id, submission in self.submissions.items():
+            if submission.requests and now >= submission.due_at:
+                reservations.append([sample_id, submission.requests[0]])
+                if not submission.is_request_sent:
+                    submission.is_request_sent = True
+                    self.record_worker_event(
+                        "reservation",
+                        sample_id=sample_id,
+                        segments=submission.requests[0],
+                        is_contradiction=submission.is_request_contradicting,
+                    )
+        return reservations
 
     async def send_demand(self):
         running_count = sum(each.stage == "generating" for each in self.submissions.values())
         count = min(self.slot_count - running_count, 3 * self.slot_count - len(self.submissions))
         version = None if self.version < 0 else self.version
-        reservations = [
-            [sample_id, each.segments]
-            for sample_id, each in self.submissions.items()
-            if each.lacks_seeds
-        ]
         # Some leases reserve all their tokens at once.
         token_count = 1 if self.last_sample_id % 4 else TOKEN_COUNT
-        demand = ["demand", version, max(0, count), self.last_sample_id, token_count, reservations]
-        demand, now = demand[: 6 if self.protocol_version == 3 else 4], time.monotonic()
+        demand = ["demand", version, max(0, count), self.last_sample_id, token_count]
+        demand, now = [*demand, self.list_reservations()], time.monotonic()
         if demand != self.last_demand or now - self.demand_sent_at > 2.0:
             self.last_demand, self.demand_sent_at = demand, now
             await self.socket.send_bytes(encode(demand))
@@ -380,7 +438,7 @@ class Worker:
                     elif now >= submission.due_at:
                         if submission.segments is None:
                             self.plan_segments(submission)
-                        if not submission.lacks_seeds:
+                        if not submission.requests:
                             self.finish_generation(submission)
                             await self.send_commit(submission)
                 elif submission.stage == "committed":
