@@ -6,10 +6,19 @@ Rewards are 0 or 1, so a set of them is a pair of counts: (all rewards, rewards 
 import math
 from collections import defaultdict
 from statistics import median
+from typing import NamedTuple
 
 PRIOR_COUNT, WINDOW_COUNT, MIN_WINDOW_SAMPLES = 2, 5, 64
 # A group's first part is fixed at most this long before the return of its first seal.
 MAX_SEAL_DURATION_S = 30
+
+
+class FirstPart(NamedTuple):
+    rewards: tuple[int, int]
+    # The samples that are known to be in it.
+    members: list[dict]
+    # The return of the group's first seal.
+    fixed_at: float
 
 
 def compute_priors(lineage):
@@ -45,54 +54,73 @@ def list_subsets(rewards):
     return {(zeros + ones, ones) for zeros in range(count - total + 1) for ones in range(total + 1)}
 
 
-def list_allowed_rewards(run, seal, group_seals):
-    """Return the sets of members' rewards that the baseline of `seal`'s sample may have.
+def list_first_parts(run, seals, offer_times):
+    """Return each possible first part of the group whose (batch, sample) pairs are `seals`.
 
-    `group_seals` are the (batch, sample) of its group, from the first seal on.
+    With several cells, a batch is prepared before its commit, and the commit may fail. So a seal
+    that returned later, or never, may have split the group, with the members that it had offered.
     """
-    (batch, sample), (first_batch, first_sample) = seal, group_seals[0]
-    first_part = count_group_rewards(first_sample)
-    if batch is first_batch:
-        return {first_part}
-    first_members = [each for own_batch, each in group_seals if own_batch is first_batch]
-    known_size = max(len(group_seals), *(each["group"][1] for _, each in group_seals))
-    is_first_part_sealed = len(first_members) == first_part[0]
-    causes = run.history.ban_causes
-    names = [run.reveals[each["sample_id"]]["name"] for each in first_members]
-    start = first_batch["time"] - MAX_SEAL_DURATION_S
+    first_batch, first_sample = seals[0]
+    members = [sample for batch, sample in seals if batch is first_batch]
+    parts = [FirstPart(count_group_rewards(first_sample), members, first_batch["time"])]
+    if run.history.settings["cell_count"] > 1:
+        samples = [sample for _, sample in seals]
+        offers = {time for s in samples for time in offer_times[s["sample_id"]]}
+        for time in (time for time in offers if time < first_batch["time"]):
+            offered = [sample for sample in samples if time in offer_times[sample["sample_id"]]]
+            if time < run.seals[offered[0]["sample_id"]][1]["time"] or offered[0] not in members:
+                least_count, least_total = len(offered), sum(s["reward"] for s in offered)
+                parts += (
+                    FirstPart((count, total), offered, first_batch["time"])
+                    for count, total in list_subsets(parts[0].rewards)
+                    if total >= least_total and count - total >= least_count - least_total
+                )
+    return parts
+
+
+def list_allowed_rewards(run, batch, sample, first_part, known_size):
+    """Return the sets of members' rewards that the baseline of `sample` may have."""
+    rewards, members, fixed_at = first_part
+    is_member, is_complete = sample in members, len(members) == rewards[0]
+    if is_member and batch["time"] == fixed_at:
+        return {rewards}
+    causes, reveal = run.history.ban_causes, run.reveals[sample["sample_id"]]
+    names = run.names_by_group[sample["group"][0]]
+    if is_complete:
+        names = [run.reveals[each["sample_id"]]["name"] for each in members]
     has_ban = any(
-        start < caused_at < batch["time"]
-        for name in (names if is_first_part_sealed else causes)
+        fixed_at - MAX_SEAL_DURATION_S < caused_at < batch["time"]
+        for name in names
         for caused_at in causes.get(name, ())
     )
-    companions = list_subsets(first_part) if has_ban else {first_part}
-    allowed = {(count + 1, total + int(sample["reward"])) for count, total in companions}
-    if not is_first_part_sealed:
+    companions, allowed = list_subsets(rewards) if has_ban else {rewards}, set()
+    if not is_member:
+        allowed |= {(count + 1, total + int(sample["reward"])) for count, total in companions}
+    is_regenerated = run.key_counts[reveal["task_id"], reveal["seed"]] > 1
+    if is_member or (not is_complete and (reveal["time"] < fixed_at or is_regenerated)):
         allowed |= companions - {(0, 0)}
-        if first_part[0] == known_size:
-            allowed.add(count_group_rewards(sample))
+    if rewards[0] == known_size and not is_complete:
+        allowed.add(count_group_rewards(sample))
     return allowed
 
 
-def check_sample(run, step, sample, allowed_rewards, prior, known_size):
+def is_baseline_allowed(run, sample, allowed_rewards, prior, known_size):
     """The sample's group has at least `known_size` members."""
-    settings, reward = run.history.settings, sample["reward"]
-    count, mean, squared_sum, prior_count = sample["baseline"]
-    member_count = count - prior_count
+    settings = run.history.settings
+    member_count = sample["baseline"][0] - sample["baseline"][3]
     contexts = {t["max_context_lag"] > t["max_lag"] for t in run.history.trainers.values()}
     has_prior = settings.get("baseline") == "problem_set"
     may_have_prior = has_prior or (any(contexts) and member_count < settings["group_size"])
     needs_prior = has_prior or (all(contexts) and member_count < known_size)
-    priors = [prior] * may_have_prior + [None] * (not needs_prior)
-    if not any(
+    return any(
         math.dist(compute_baseline(rewards, each), sample["baseline"]) < 1e-6
         for rewards in allowed_rewards
-        for each in priors
-    ):
-        detail = (
-            f"step {step}: {sample}; expected rewards {allowed_rewards} and a prior of {priors}"
-        )
-        run.report_violation("R19", detail)
+        for each in [prior] * may_have_prior + [None] * (not needs_prior)
+    )
+
+
+def check_advantage(run, sample):
+    reward, (count, mean, squared_sum, prior_count) = sample["reward"], sample["baseline"]
     advantage = (reward - mean) / (math.sqrt(squared_sum / count) + 1e-6)
     # A regenerated sample's reward is not in its group's baseline, so it needs a bound.
     advantage = max(-math.sqrt(count), min(advantage, math.sqrt(count)))
@@ -100,7 +128,7 @@ def check_sample(run, step, sample, allowed_rewards, prior, known_size):
         run.report_violation("R19", f"{sample}; expected advantage {advantage}")
     run.counts["rewards_outside_the_baseline"] += abs(reward - mean) == 1
     run.counts["baselines_with_a_prior"] += prior_count > 0
-    run.counts["baselines_of_late_members"] += member_count < sample["group"][1]
+    run.counts["baselines_without_late_members"] += count - prior_count < sample["group"][1]
 
 
 def check_baselines(run, inherited_group_ids):
@@ -108,13 +136,35 @@ def check_baselines(run, inherited_group_ids):
     priors, seals_by_group = compute_priors(run.lineage), defaultdict(list)
     for batch, _, sample in run.seals.values():
         seals_by_group[sample["group"][0]].append((batch, sample))
+        check_advantage(run, sample)
+    offer_times = defaultdict(list)
+    for call in run.events["seal_invoked"]:
+        for sample_id in {*call["sample_ids"]} - {*call["withheld_ids"]}:
+            offer_times[sample_id].append(call["time"])
     max_size = run.history.settings["group_size"]
     any_rewards = {(count, total) for count in range(1, max_size + 1) for total in range(count + 1)}
+
+    def is_consistent(seals, first_part):
+        size = max(len(seals), *(sample["group"][1] for _, sample in seals))
+        for batch, sample in seals:
+            allowed = any_rewards
+            if first_part:
+                allowed = list_allowed_rewards(run, batch, sample, first_part, size)
+            if not is_baseline_allowed(run, sample, allowed, priors.get(batch["step"]), size):
+                return False
+        return True
+
     for group_id, seals in seals_by_group.items():
         seals.sort(key=lambda seal: (seal[0]["step"], seal[0]["index"], seal[0]["rank"]))
-        known_size = max(sample["group"][1] for _, sample in seals)
-        for seal in seals:
-            is_inherited = group_id in inherited_group_ids
-            allowed = any_rewards if is_inherited else list_allowed_rewards(run, seal, seals)
-            step = seal[0]["step"]
-            check_sample(run, step, seal[1], allowed, priors.get(step), known_size)
+        is_inherited = group_id in inherited_group_ids
+        parts = [None] if is_inherited else list_first_parts(run, seals, offer_times)
+        index = next((i for i, part in enumerate(parts) if is_consistent(seals, part)), None)
+        run.counts["groups_split_by_an_uncommitted_batch"] += bool(index)
+        if index is None:
+            keys = "sample_id", "reward", "group", "baseline"
+            rows = [
+                [b["step"], b["index"], priors.get(b["step"]), *map(s.get, keys)] for b, s in seals
+            ]
+            run.report_violation(
+                "R19", f"no first part gives these (step, index, prior, {keys}): {rows}"
+            )

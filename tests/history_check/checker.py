@@ -511,6 +511,7 @@ class Run:
         self.final = next(iter(self.events["final_read"]), None)
         self.parent = self.restore and history.runs[self.restore["backup"]["run_id"]]
         self.reveals = {event["sample_id"]: event for event in self.events["reveal"]}
+        self.key_counts = Counter((e["task_id"], e["seed"]) for e in self.reveals.values())
         self.acknowledged_at, self.verdicts = {}, defaultdict(list)
         for event in self.events["acknowledged"]:
             self.acknowledged_at.setdefault(event["sample_id"], event["time"])
@@ -976,6 +977,14 @@ class Run:
         return min((self.check_ends.get(key, math.inf) for key in keys), default=math.inf)
 
     @cached_property
+    def names_by_group(self):
+        """A group has consecutive task IDs; this follows cell/state.py."""
+        names = defaultdict(set)
+        for reveal in self.reveals.values():
+            names[reveal["task_id"] // self.history.settings["group_size"]].add(reveal["name"])
+        return names
+
+    @cached_property
     def reveals_by_name(self):
         return group_events(self.reveals.values(), "name")
 
@@ -1096,7 +1105,6 @@ class Run:
                 self.report_violation("P1a", f"sample {sample_id} has several reveals: {reveals}")
 
     def check_reads(self):
-        self.key_counts = Counter((e["task_id"], e["seed"]) for e in self.reveals.values())
         self.records, read_times = {}, {}
         for read in self.events["sample_read"]:
             for sample_id, record in read["records"]:

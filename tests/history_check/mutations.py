@@ -333,7 +333,7 @@ class MutationBuilder:
         batch, _, sample = next(
             seal
             for seal in self.run.seals.values()
-            if seal[2]["baseline"][0] - seal[2]["baseline"][3] < seal[2]["group"][1]
+            if seal[2]["baseline"][0] - seal[2]["baseline"][3] == 2 < seal[2]["group"][1] - 1
         )
         return self.replace_baseline(batch, sample, count_group_rewards(sample))
 
