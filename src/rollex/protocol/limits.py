@@ -5,7 +5,8 @@ from typing import Annotated
 from msgspec import Meta
 
 MAX_TOKENS_PER_SAMPLE = 131_072
-MAX_PAYLOAD_BYTES = 8 * MAX_TOKENS_PER_SAMPLE + 256
+# The header takes up to 33 bytes, and each of `MAX_LAG` + 1 segments up to 15.
+MAX_PAYLOAD_BYTES = 8 * MAX_TOKENS_PER_SAMPLE + 1024
 MAX_MESSAGE_BYTES = MAX_PAYLOAD_BYTES + 256
 # The largest `Hello` has about 10,000 bytes. The rest is for pings during a ledger outage.
 MAX_BYTES_BEFORE_WELCOME = 32 * 1024

@@ -8,7 +8,8 @@ import numpy as np
 import pytest
 
 from rollex.protocol.errors import Reason, RefusedError
-from rollex.protocol.payloads import decode_payload, encode_payload
+from rollex.protocol.limits import MAX_LAG, MAX_PAYLOAD_BYTES, MAX_TOKENS_PER_SAMPLE
+from rollex.protocol.payloads import FinishReason, Generation, Payload, decode_payload, encode_payload
 from rollex.protocol.segments import Segment
 
 HEADERS = [b"\xc4\x08", b"\xc5\x00\x08", b"\xc6\x00\x00\x00\x08"]
@@ -77,3 +78,12 @@ def test_segments_round_trip(payload_format):
 def test_invalid_segments_are_refused(segments):
     with pytest.raises(RefusedError, match=Reason.MALFORMED):
         decode_payload(encode_segmented(segments))
+
+
+def test_longest_sample_with_the_most_segments_fits_in_a_payload():
+    segment_count = MAX_LAG + 1
+    counts = map(len, np.array_split(range(MAX_TOKENS_PER_SAMPLE), segment_count))
+    segments = tuple(Segment(2**40 + index, count) for index, count in enumerate(counts))
+    values = np.zeros(MAX_TOKENS_PER_SAMPLE, np.float32)
+    generation = Generation(values.view(np.uint32), values, FinishReason.LENGTH, segments)
+    assert len(encode_payload(Payload(generation, 0.5, False))) <= MAX_PAYLOAD_BYTES
