@@ -29,6 +29,8 @@ def count_closed_tasks_after_aging_out(usual_duration_s):
     harness.consume()
     volunteer.take_lease()
     harness.advance_time(20)
+    # This seal could have taken its sample.
+    harness.consume()
     harness.publish()
     harness.advance_time()
     assert harness.state.totals.lost_lease_counts == {"aged_out": 1}

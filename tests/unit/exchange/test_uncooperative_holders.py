@@ -3,6 +3,7 @@
 import pytest
 
 from rollex.protocol.messages import WaitReason
+from rollex.protocol.samples import SampleState
 from rollex.protocol.settings import VerificationSettings
 from tests.support.exchange import Harness, check_invariants
 
@@ -87,6 +88,8 @@ def test_long_task_is_closed_only_if_it_ages_out_on_a_second_account(is_delivere
 
     def age_out_leases():
         harness.advance_time(10)
+        # This seal could have taken their samples.
+        harness.consume()
         harness.publish()
         harness.advance_time()
 
@@ -208,3 +211,17 @@ def test_worker_that_takes_no_lease_does_not_delay_each_attempt_of_a_faulty_grou
         for lease in volunteer.request_grant(1).leases:
             volunteer.release(lease, is_failure=True)
         harness.advance_time(0.1)
+
+
+@pytest.mark.parametrize("is_leased_before_seal", [True, False])
+def test_lease_that_no_seal_could_take_is_not_lost_by_its_worker(is_leased_before_seal):
+    harness, holder, _, _ = create_fleet(1, max_lag=0)
+    lease = holder.take_lease() if is_leased_before_seal else None
+    assert harness.consume(allow_partial=True)
+    lease = lease or holder.take_lease()
+    harness.publish()
+    harness.advance_time()
+    assert harness.get_sample_state(lease) is SampleState.ABANDONED
+    assert bool(harness.state.workers[holder.worker_id].loss_rate) == is_leased_before_seal
+    assert bool(harness.state.get_group(lease.task_id).failure_counts) == is_leased_before_seal
+    check_invariants(harness.state)

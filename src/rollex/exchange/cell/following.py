@@ -138,6 +138,7 @@ def _summarize_step(state: CellState, weights_hash: bytes, metrics: dict[str, fl
     del state.step_summaries[:-_KEPT_STEP_SUMMARIES]
     older = [item for item in state.latest_metrics.items() if item[0] not in metrics]
     state.latest_metrics = dict([*older, *metrics.items()][-MAX_METRICS:])
+    state.last_id_at_final_seal = step.last_id_at_seal
     state.step = OpenStep(started_at_ms=state.time_ms)
 
 

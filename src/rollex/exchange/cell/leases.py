@@ -108,7 +108,11 @@ def expire_stale_samples(state: CellState, limit: int) -> bool:
             limit -= 1
             sample = state.samples[sample_id]
             if sample.state < ACKNOWLEDGED:
-                abandon_sample(state, sample, LeaseLoss.AGED_OUT)
+                # At `max_lag = 0`, each lease after a step's last seal is stale before the next.
+                last_usable_id = state.last_id_at_final_seal
+                had_no_seal = last_usable_id is not None and sample_id > last_usable_id
+                loss = LeaseLoss.CANCELLED if had_no_seal else LeaseLoss.AGED_OUT
+                abandon_sample(state, sample, loss)
             elif not sample.state.is_terminal:
                 _expire_acknowledged_sample(state, sample)
         if state.live_ids_by_version[version]:
