@@ -9,7 +9,13 @@ import pytest
 
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import MAX_LAG, MAX_PAYLOAD_BYTES, MAX_TOKENS_PER_SAMPLE
-from rollex.protocol.payloads import FinishReason, Generation, Payload, decode_payload, encode_payload
+from rollex.protocol.payloads import (
+    FinishReason,
+    Generation,
+    Payload,
+    decode_payload,
+    encode_payload,
+)
 from rollex.protocol.segments import Segment
 
 HEADERS = [b"\xc4\x08", b"\xc5\x00\x08", b"\xc6\x00\x00\x00\x08"]
