@@ -9,6 +9,7 @@ from itertools import chain, islice
 from msgspec.structs import replace
 
 from rollex.exchange.cell import accounts, bans, reports
+from rollex.exchange.cell.leases import abandon_sample
 from rollex.exchange.cell.sessions import end_session
 from rollex.exchange.cell.state import LeaseLoss
 from rollex.exchange.root.cells import find_usable_cells
@@ -19,6 +20,7 @@ from rollex.protocol.commands import MoveAccounts, RemoveBan
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import ListWorkers, WorkerSummary
 from rollex.protocol.records import Account, Ban
+from rollex.protocol.samples import SampleState
 
 _MOVES_PER_TICK = 256
 _STALLED_STEP_FACTOR = 4
@@ -132,6 +134,10 @@ def _end_account_sessions(state: State, name: str) -> None:
     for worker_id in cell.accounts[name].worker_ids:
         for session_id in list(cell.workers[worker_id].session_ids):
             end_session(cell, cell.sessions[session_id], LeaseLoss.CANCELLED)
+        # A lost lease stays valid for the version window, which the move would have to wait for.
+        for sample in cell.samples.find_all([*cell.workers[worker_id].sample_ids]):
+            if sample.state < SampleState.ACKNOWLEDGED:
+                abandon_sample(cell, sample, LeaseLoss.CANCELLED)
 
 
 def _check_move(state: State, name: str) -> None:

@@ -165,3 +165,19 @@ def test_volunteer_check_that_is_held_stops_blocking_without_a_new_version():
     assert harness.get_sample_state(check) is SampleState.ABANDONED
     assert get_ids(harness.consume()) == [original.sample_id]
     check_invariants(harness.state)
+
+
+def test_move_does_not_wait_for_unfinished_leases_to_age_out():
+    cells = TwoCells()
+    cells.advance_time(5)
+    cells.import_account("lab", 1)
+    volunteer = cells.add_volunteer(account="lab")
+    cells.publish()
+    cells.reconcile_cell()
+    _, committed, _ = volunteer.request_grant(3).leases
+    volunteer.commit(committed)
+    volunteer.attach([committed.sample_id])
+    volunteer.take_lease()
+    cells.apply(commands.MoveAccounts(["lab"], 1))
+    cells.reconcile_cell()
+    assert cells.state.moved_worker_count == 1
