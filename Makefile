@@ -27,9 +27,9 @@ simulate: .venv/dev-installed
 
 install: .venv/dev-installed
 
-# Adds PyTorch. Without it, `make test` skips the tests of the `huggingface` policy.
+# Adds PyTorch and PEFT. Without them, `make test` skips the tests of the `huggingface` policy.
 install-huggingface: .venv/dev-installed
-	$(PIP_INSTALL) --no-build-isolation --editable '.[huggingface]'
+	$(PIP_INSTALL) --no-build-isolation --editable '.[lora]'
 	$(BIN)/python -c 'import rollex.policies.huggingface'
 
 # The unit tests and a short run, on the lowest versions that pyproject.toml allows. It needs uv.
@@ -55,5 +55,5 @@ test-lowest: .venv/runtime-installed
 
 # Pins every dependency for all supported platforms and Python versions. It needs uv.
 lock:
-	uv pip compile --quiet --universal --python-version 3.11 --extra dev --extra huggingface \
+	uv pip compile --quiet --universal --python-version 3.11 --extra dev --extra lora \
 		--no-annotate --custom-compile-command "make lock" --output-file requirements.lock pyproject.toml
