@@ -52,3 +52,31 @@ the ledger can log, once per session and version, that *this connection* may dis
 extensions from memory, and logs the counts that it disclosed with the session's next switch or with the reveal. If that gateway is lost, the counts are unknown,
 and the leases must finish on that version or be returned; periodic bounds, for example 30 s ahead, limit that cost. A later connection can only take the logged bound, so
 reservations stay irrevocable. The worker sees the same messages, and a leader election would no longer touch its margin.
+
+## What the format still lacks
+
+A second worker, written from docs/protocol.md alone, and a reading of the planned features found these gaps. Each fits in appended fields, but a
+worker of 0.7.0 must already understand them, so they belong before its release.
+
+| Feature | Gap |
+|---|---|
+| A tokenizer and configuration stored in the run | `RunDescription` needs a key for those files. `hello` has the fingerprint and `slot_count`, but the download token comes only in `welcome`, so neither may depend on the files' content. A session's `slot_count` cannot change, which live caps need too |
+| Observations | A payload has room for 8 bytes per token of `max_tokens`, and the worker sizes its outbox by that. So observations must count toward `max_tokens`, or have a limit of their own in `sampling` |
+| Tools or template options per problem set | A lease says only `has_changed_rewards`. It would have to name the set's environment, which now affects the tokens |
+| Evaluation on one version | The ledger can reserve all tokens in the lease, but that blocks the worker's next switch for a whole sample. A lease below the worker's loaded version is returned, so an older version needs a lease kind of its own |
+| References that workers do not download | A problem needs a reference to a stored file, and so problem file format 2 |
+| New values of `wait_reason` or a refusal's `reason`, new fields in swarm messages | The shipped worker cannot parse them, and reconnects. They may go only to a worker that lists them in `hello` |
+| New keys in `sampling` | The shipped worker rightly refuses them, but reports a gateway of another operator. The minimum release must be checked before the description is decoded, and so cannot wait for `hello` |
+
+## Passing a task to a colluder
+
+A reissued task keeps its seeds, and the design assumed that a colluder gets it as rarely as its share of the workers. But reopened tasks go first, and the colluder knows when this one reopens.
+With 42 honest workers that took 38 leases a second, a second key that asked 2 ms after the release got the task 16 times of 20. The two keys took 11% of all leases.
+
+| Option, none of them built | Why it is not enough |
+|---|---|
+| New seeds for a reissued task | Every withheld sample becomes a fresh draw, with no need for a second key |
+| Exclude the account | An open invite gives each key its own account |
+| The new lease inherits the reservations | The next worker lacks the old version, or must hold its whole batch on one |
+| A secret random delay | A burst of demands covers it |
+| A secret draw per key, whose chance rises to 1 over T seconds | By calculation a key then wins with probability sqrt(2 / (r T)) at r demands a second, 4% at 300 and 5 s. Keys are free, and every reissue is later. It is the best of these, and needs a run of `home` |

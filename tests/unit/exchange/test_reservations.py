@@ -11,7 +11,9 @@ from rollex.protocol.operations import DetachSession, RevealSample
 from rollex.protocol.samples import SampleState
 from rollex.protocol.seeds import ALL_POSITIONS
 from rollex.protocol.segments import Segment
+from rollex.protocol.settings import VerificationSettings
 from tests.support.exchange import RECEIPTS, Harness, check_invariants, hash_text
+from tests.support.known_issues import mark_known_issue
 
 
 def lease_and_reserve(token_counts):
@@ -109,6 +111,18 @@ def test_reissued_task_keeps_its_noise_and_other_tasks_have_their_own():
     keys = {each.task_id: each.keys for each in leases}
     assert keys[lease.task_id] == lease.keys
     assert len(set(keys.values())) == len(keys) > 1
+
+
+@mark_known_issue("a reopened task goes to the next demand, whose time a colluder chooses")
+def test_colluder_cannot_choose_to_get_a_task_whose_seeds_it_knows():
+    harness = Harness(verification=VerificationSettings(probation_count=0))
+    pairs = [(harness.add_volunteer(), harness.add_volunteer()) for _ in range(20)]
+    passed_count = 0
+    for reader, colluder in pairs:
+        lease = reader.take_lease()
+        reader.release(lease)
+        passed_count += colluder.take_lease(token_count=1).task_id == lease.task_id
+    assert passed_count < len(pairs) / 2
 
 
 def test_only_an_acknowledged_sample_may_be_revealed_in_an_old_format():
