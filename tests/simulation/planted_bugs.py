@@ -187,6 +187,9 @@ PLANTED_BUGS = {
 # For runs with a faulty verifier host.
 PLANTED_VOTING_BUGS = {
     "one_vote_decides": PlantedBug(decisions.decide_check, "host_count == 1", "True"),
+    "host_declares_a_score_subjective": PlantedBug(
+        votes._apply_votes, "subjective_count > 1", "True"
+    ),
     "host_votes_twice": PlantedBug(
         votes._add_vote, "command.host not in list_voted_hosts(check.votes)", "True"
     ),

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from rollex.protocol.commands import Outcome, ReportVerdicts, TakeChecks, Verdict
+from rollex.protocol.commands import Certainty, Outcome, ReportVerdicts, TakeChecks, Verdict
 from rollex.protocol.errors import RefusedError
 from rollex.protocol.samples import Sample
 from tests.simulation.cluster import Cluster
@@ -61,8 +61,9 @@ def _check_sample(world: World, sample: Sample, *, is_audit: bool) -> Verdict:
 
 
 def _invent_verdict(world: World, sample: Sample, *, is_audit: bool) -> Verdict:
-    """Any outcome and score, with evidence whose re-execution would fail."""
+    """Any outcome, score and certainty, with evidence whose re-execution would fail."""
     reward = world.random.choice([0, 1, 7, compute_claim(sample, sample.payload_digest) or 0])
     evidence = replace(sample, task_id=sample.task_id + 1)
     outcome = world.random.choice(list(Outcome))
-    return Verdict(sample.sample_id, is_audit, outcome, float(reward), "ok", evidence)
+    verdict = Verdict(sample.sample_id, is_audit, outcome, float(reward), "ok", evidence)
+    return replace(verdict, certainty=world.random.choice(list(Certainty)))

@@ -278,6 +278,18 @@ def test_vote_for_a_ban_holds_every_unconsumed_sample_of_the_worker(is_audit, ou
 
 
 @each_kind
+@pytest.mark.parametrize("outcome", [PASS, DOUBTFUL, ERROR])
+def test_hold_lasts_until_the_third_host_has_voted(is_audit, outcome):
+    scenario = Scenario(is_audit, "abc")
+    submit_verified_samples(scenario, 2)
+    scenario.take_and_vote(FIRST, FAIL)
+    scenario.take_and_vote(SECOND, outcome)
+    assert not scenario.consume()
+    scenario.take_and_vote(THIRD, FAIL)
+    assert scenario.state.bans[0].excluded_count == 4
+
+
+@each_kind
 def test_vote_for_a_ban_refuses_the_commit_of_a_prepared_batch(is_audit):
     scenario = Scenario(is_audit)
     [earlier] = submit_verified_samples(scenario, 0)
