@@ -79,7 +79,7 @@ def list_released_checkpoints(state: State, _query: ListReleasedCheckpoints) -> 
 def list_suspected_workers(state: State, _query: ListSuspectedWorkers) -> list[int]:
     worker_ids = list(state.cell.verification.suspicions)
     for remote in state.root.remote_cells.values():
-        worker_ids += remote.report.suspected_worker_ids or []
+        worker_ids += remote.report.suspected_worker_ids
     return worker_ids
 
 

@@ -166,10 +166,7 @@ class Engine:
 
     def score_case(self, job: Job, completion: str) -> Score | Failure:
         try:
-            scorer = _load_scorer(job.encoded_environment) if job.encoded_environment else None
-            if (scorer := scorer or self._scorer) is None:
-                raise ValueError("the runner was started without an environment")
-            return scorer(job.problem, completion, lambda: completion)
+            return self._select_scorer(job)(job.problem, completion, lambda: completion)
         except Exception as error:
             return build_failure(error)
 
@@ -178,9 +175,12 @@ class Engine:
             return self._stepwise_policy is not None
         return self._can_switch_versions
 
-    def _score_generation(self, job: Job, generation: Generation) -> Score:
+    def _select_scorer(self, job: Job) -> Scorer:
         if self._scorer is None:
             raise ValueError("the runner was started without an environment")
+        return _load_scorer(job.encoded_environment) if job.encoded_environment else self._scorer
+
+    def _score_generation(self, job: Job, generation: Generation) -> Score:
         completion = self.policy.decode_tokens(generation)
         get_final_text = partial(self._decode_final_text, generation, completion)
         texts = self._decode_continuation(job.problem.prompt, generation, completion)
@@ -194,8 +194,7 @@ class Engine:
         )
         if texts is not None:
             completion, get_final_text = texts[0], partial(str, texts[1])
-        scorer = _load_scorer(job.encoded_environment) if job.encoded_environment else self._scorer
-        score = scorer(job.problem, completion, get_final_text)
+        score = self._select_scorer(job)(job.problem, completion, get_final_text)
         if has_other_text:
             score = replace(score, is_reproducible=False)
         # NaN fails this comparison too.

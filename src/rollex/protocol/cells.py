@@ -181,10 +181,10 @@ class CellReport(Struct):
     # The versions whose weights the cell's pending audits need.
     audit_versions: list[int] | UnsetType = UNSET
     progress: CellProgress | UnsetType = UNSET
-    # The prepared batches with a sample of a worker whose mismatch awaits confirmation.
-    suspected_batch_ids: list[BatchId] | UnsetType = UNSET
-    # The first workers with such a mismatch, for a `run new` that cannot reach the cell.
-    suspected_worker_ids: list[int] | UnsetType = UNSET
+    # The prepared batches with a sample of a worker whose ban has a pending vote.
+    suspected_batch_ids: list[BatchId] = []
+    # The first workers with such a vote, for a `run new` that cannot reach the cell.
+    suspected_worker_ids: list[int] = []
 
 
 def get_worker_cell_index(worker_id: int) -> int:

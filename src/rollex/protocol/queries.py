@@ -395,7 +395,7 @@ class HasPreparedSamples(Query[bool]):
 
 
 class ListSuspectedWorkers(Query[list[int]]):
-    """The IDs of the workers that have a mismatch which awaits confirmation.
+    """The IDs of the workers for whose ban a host has voted on a pending check.
 
     Cell 0 adds those in the last report of each other cell.
     """

@@ -1,6 +1,5 @@
 """The root's side of its exchange with the cells that have logs of their own."""
 
-from msgspec import UNSET
 from msgspec.structs import replace
 
 from rollex.exchange.root.batches import confirm_batches
@@ -41,14 +40,14 @@ def record_report(state: RootState, command: ReportCell, time_ms: int) -> dict[i
         ban_count=max(report.ban_count, known.ban_count),
         batch_ids=[],
         evidence={},
-        suspected_batch_ids=UNSET,
+        suspected_batch_ids=[],
         top_token_counts=report.top_token_counts or known.top_token_counts,
     )
     if report.progress:
         cell.progress = max(report.progress, cell.progress or report.progress)
     cell.refused_batch_ids = [
         batch_id
-        for batch_id in dict.fromkeys(cell.refused_batch_ids + (report.suspected_batch_ids or []))
+        for batch_id in dict.fromkeys(cell.refused_batch_ids + report.suspected_batch_ids)
         if _can_refuse_batch(state, index, batch_id)
     ]
     cell.ended_batch_ids = []

@@ -19,12 +19,7 @@ from rollex.exchange.cell.lifecycle import (
     set_sample_state,
     verify_sample,
 )
-from rollex.exchange.cell.state import (
-    AbortAction,
-    CellState,
-    Worker,
-    increment_count,
-)
+from rollex.exchange.cell.state import AbortAction, CellState, Worker, increment_count
 from rollex.exchange.cell.verification.checks import (
     FIRST_VOTE_KEYS,
     copy_sample,
@@ -32,12 +27,8 @@ from rollex.exchange.cell.verification.checks import (
     update_queue,
 )
 from rollex.exchange.cell.verification.state import AuditKind, Check, CheckId
-from rollex.exchange.cell.verification.trust import (
-    compute_audit_rate,
-    earn_credit,
-    forfeit_credit,
-)
-from rollex.protocol.records import Account
+from rollex.exchange.cell.verification.trust import compute_audit_rate, earn_credit
+from rollex.protocol.records import Account, Trust
 from rollex.protocol.samples import Sample
 
 # Bounds the burst of optional checks after a period in which none could run.
@@ -140,9 +131,7 @@ def start_account_probation(state: CellState, account: Account, audit_limit: int
     count = state.settings.verification.probation_count
     for worker_id in account.worker_ids:
         worker = state.workers[worker_id]
-        forfeit_credit(worker)
-        if worker.probation_remaining < count:
-            worker.probation_remaining = count
+        worker.trust, worker.probation_remaining = Trust(), max(worker.probation_remaining, count)
         if worker.probation_remaining:
             state.verification.probation_queue[worker_id] = None
     drain_probation_queue(state, sys.maxsize if audit_limit is None else audit_limit)

@@ -37,10 +37,9 @@ def decide_check(
     is_contested = False
     for vote in votes:
         if vote.outcome is _PASS or vote.outcome is _FAIL:
-            suffices = is_claim_confirmed(claim, vote) or (
-                is_subjective and is_subjective_score(vote)
-            )
-            if host_count == 1 or (suffices and not is_contested and vote.host != excluded_host):
+            is_first = not is_contested and vote.host != excluded_host
+            is_final = is_subjective and is_subjective_score(vote)
+            if host_count == 1 or (is_first and (is_final or is_claim_confirmed(claim, vote))):
                 return vote
             for earlier in results:
                 if are_equal_results(earlier, vote):

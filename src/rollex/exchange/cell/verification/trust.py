@@ -50,10 +50,6 @@ def deduct_credit_at_stake(
     trust.token_count = min(trust.token_count, remaining_token_count)
 
 
-def forfeit_credit(worker: Worker) -> None:
-    worker.trust = Trust()
-
-
 def is_above_floor(state: CellState, worker: Worker) -> bool:
     """Return whether a sample of the worker's mean length is drawn more often than the floor."""
     settings = state.settings.verification

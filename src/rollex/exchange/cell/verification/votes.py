@@ -122,7 +122,7 @@ def _add_vote(state: CellState, command: ReportVerdicts, verdict: Verdict, check
         suspect_worker(state, is_audit, get_check_sample(state, sample_id, check), check)
     elif verdict.outcome is _ERROR and not is_audit:
         increment_count(state.totals.score_status_counts, "error")
-    if not check.votes or command.host not in list_voted_hosts(check.votes):
+    if command.host not in list_voted_hosts(check.votes):
         reward = 0.0 if is_audit else verdict.reward
         vote = Vote(command.host, verdict.outcome, reward, verdict.certainty, verdict.detail)
         check.votes += (vote,)
@@ -134,14 +134,13 @@ def _apply_votes(
 ) -> None:
     verification = state.verification
     claim = None if check.is_suspected else check.claim
-    host_count = len(verification.voters)
     is_subjective = False
     if subjective_count := sum(map(is_subjective_score, check.votes)):
         key = build_scorer_key(list_set_stops(state), get_check_sample(state, sample_id, check))
         if subjective_count > 1:
             verification.subjective_scorer_keys[key] = None
         is_subjective = key in verification.subjective_scorer_keys
-    excluded_host = verification.excluded_host
+    host_count, excluded_host = len(verification.voters), verification.excluded_host
     decision = decide_check(claim, check.votes, host_count, excluded_host, is_subjective)
     if decision is NoDecision.UNDECIDED:
         outcomes.end_undecided_check(state, is_audit, sample_id, UndecidedCause.NO_AGREEMENT)
