@@ -70,6 +70,21 @@ The `collusion` workload meets every criterion before and after. Both runs are *
   of undecided audits and the migration are new, so the source grew by about 330.
 - A standby first took first votes only while no other host was online. A host that polled and hung then stopped training beside two idle standbys.
 
+## Faults that a later test found
+
+A model tester who had not written the code ran faulty plug-ins on real processes, in clusters from `rollex init`.
+
+| Fault | Before | Cause | Rule now |
+|---|---|---|---|
+| One of three hosts has an environment without `is_deterministic`, and wrong scores | 60 of 256 rewards were wrong; now none | The ledger believed one host that a score was subjective. No test varied `certainty` | Two hosts must say so once for each scorer |
+| One of two hosts is down, and one worker omits its claims | No step in 70 s; now 1 to 3 a second, against 3 without that worker | Only disputed checks had their groups replaced | Any check with a vote does, and one that no online host can take is no backlog |
+| A host votes for a ban and is repaired, and the dead other host is retired | An honest worker was banned | The old vote decided under the new quorum | `clear` and `retire` restart all votes |
+| The only regular host's scorer fails after 1.2 s | 2 steps in 45 s beside idle standbys; now 15 in 19 s | Errors counted as progress | Standbys also replace a host whose last report was an error |
+| A wrong scorer after a reward change | Found by reading: its host was never outvoted | Every such score was marked irreproducible | Only the ban is ruled out |
+| A move during the rescore of an expired sample | Found by reading: a vote for a ban held only the old ID | Moves waited only for audits and suspicions | They wait for every check |
+
+Status first blamed, in an undecided check, the host that contradicted the claim. A forger and a lenient host would then have had the sound one retired, so both are counted.
+
 ## What remains
 
 - A faulty host that votes first can confirm a false claim. Its share of audits then catches no forger, until it is outvoted in a dispute.

@@ -123,8 +123,7 @@ class VoterStatus(Struct):
     outvoted_count: int
     # The checks that ended undecided, and in which its result contradicted another host's.
     unresolved_count: int
-    # Its votes of any kind that differed from the decision, or without one from the claim. A
-    # payload can cause these, so they are no problem by themselves.
+    # The checks that did not end with its last vote, of any kind. A payload can cause these.
     unconfirmed_count: int = 0
 
 

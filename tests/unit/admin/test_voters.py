@@ -56,7 +56,9 @@ def test_host_whose_votes_cannot_exclude_it_is_named(hosts, outcome):
     scenario.cast_vote("a", outcome, 0.0, certainty=Certainty.VARIABLE)
     for host in hosts[1:]:
         scenario.take_and_vote(host, Outcome.PASS, certainty=Certainty.VARIABLE)
-    assert describe_voters(scenario.status) == ", ".join(["a (1 votes unconfirmed)", *hosts[1:]])
+    # Of two hosts, the one that agrees with the claim may be the faulty one.
+    others = "b (1 votes unconfirmed)" if hosts == "ab" else "b, c"
+    assert describe_voters(scenario.status) == f"a (1 votes unconfirmed), {others}"
 
 
 def test_outvoted_host_is_named_with_its_cell_in_status_and_metrics():

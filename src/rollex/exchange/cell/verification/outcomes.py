@@ -86,7 +86,7 @@ def end_undecided_check(
     checks = state.verification.get_checks(is_audit)
     check = checks[sample_id]
     worker, checked = state.workers[check.worker_id], get_check_sample(state, sample_id, check)
-    record_disagreements(state, check, None)
+    record_disagreements(state, check.votes, None)
     # The check stays until the end, so that none of the samples behind it is released meanwhile.
     if (sample := find_unsealed_sample(state, sample_id)) is not None:
         is_fresh = state.is_fresh(sample)

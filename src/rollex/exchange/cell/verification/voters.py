@@ -1,13 +1,13 @@
 """The cell's verifier hosts. A restart or another process of a host adds no voter."""
 
+from collections.abc import Sequence
+
 from rollex.exchange.cell.state import CellState
-from rollex.exchange.cell.verification.decisions import are_equal_results, is_claim_confirmed
-from rollex.exchange.cell.verification.state import Check, Vote, Voter
+from rollex.exchange.cell.verification.decisions import are_equal_results
+from rollex.exchange.cell.verification.state import Vote, Voter
 from rollex.protocol.commands import Certainty, Outcome, TakeChecks
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import VoterStatus
-
-_RESULT_OUTCOMES = Outcome.PASS, Outcome.FAIL
 
 
 def check_not_retired(state: CellState, host: str) -> None:
@@ -30,17 +30,20 @@ def register_voters(state: CellState, command: TakeChecks) -> None:
     voters[command.host].is_standby = command.is_standby
 
 
-def record_disagreements(state: CellState, check: Check, decision: Vote | None) -> None:
+def record_disagreements(state: CellState, votes: Sequence[Vote], decision: Vote | None) -> None:
     """Only reproducible results outvote, so that no payload can have a sound host excluded."""
-    verification, results = state.verification, []
-    for vote in check.votes:
-        if not (
-            are_equal_results(vote, decision) if decision else is_claim_confirmed(check.claim, vote)
-        ):
+    verification = state.verification
+    for vote in {vote.host: vote for vote in votes}.values():
+        if decision is None or not are_equal_results(vote, decision):
             verification.voters[vote.host].unconfirmed_count += 1
-        if vote.outcome in _RESULT_OUTCOMES and vote.certainty is Certainty.REPRODUCIBLE:
-            results.append(vote)
-    if all(are_equal_results(vote, results[0]) for vote in results[1:]):
+    if decision is not None and len(votes) <= 2:
+        return
+    results = [
+        vote
+        for vote in votes
+        if vote.outcome in (Outcome.PASS, Outcome.FAIL) and vote.certainty is Certainty.REPRODUCIBLE
+    ]
+    if all(are_equal_results(vote, results[0]) for vote in results):
         return
     if decision is None:
         for vote in results:

@@ -145,7 +145,7 @@ def _apply_votes(
     if decision is NoDecision.UNDECIDED:
         outcomes.end_undecided_check(state, is_audit, sample_id, UndecidedCause.NO_AGREEMENT)
     elif isinstance(decision, Vote):
-        record_disagreements(state, check, decision)
+        record_disagreements(state, check.votes, decision)
         if decision.outcome is _FAIL:
             _fail_check(state, is_audit, sample_id, check, decision.detail, audit_limit)
         elif is_audit:
