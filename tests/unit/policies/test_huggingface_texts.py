@@ -20,7 +20,7 @@ from tests.unit.policies.test_huggingface import create_policy, tokenizers
 
 
 class RecordingEnvironment:
-    is_deterministic = False
+    is_deterministic = True
 
     def score_completion(self, problem, completion, final_text):
         self.texts = completion, final_text
