@@ -317,7 +317,11 @@ class FaultInjector:
         scenario = self.scenario
         run_id = await scenario.read_run_id(cell_index, timeout_s=120)
         sample_ids = scenario.acknowledged_ids[run_id, cell_index][-RECENT_SAMPLE_COUNT:]
-        await scenario.read_many_records(cell_index, run_id, sorted(set(sample_ids)))
+        try:
+            await scenario.read_many_records(cell_index, run_id, sorted(set(sample_ids)))
+        except ScenarioTimeoutError as error:
+            scenario.record_event("violation", predicate="P1c", detail=str(error))
+            raise
         scenario.record_event("power_loss", run_id=run_id, cell=cell_index, started_at=killed_at)
 
     async def lose_power(self):

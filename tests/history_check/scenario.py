@@ -486,8 +486,9 @@ class Scenario:
         """Repeat each read until it succeeds, since a fault may be in progress."""
 
         async def try_read(chunk):
-            with contextlib.suppress(UnavailableError):
-                await self.read_records(cell_index, run_id, chunk)
+            # The read of a lost payload waits for as long as a store is down.
+            with contextlib.suppress(UnavailableError, TimeoutError):
+                await asyncio.wait_for(self.read_records(cell_index, run_id, chunk), 60)
                 return True
             return False
 
