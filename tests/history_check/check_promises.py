@@ -110,6 +110,8 @@ async def change_run(scenario, fleet, injector, kind):
             while not scenario.backups:
                 await scenario.create_backup()
             await scenario.read_acknowledged_records()
+            if "damage_disk" in injector.fault_names:
+                await injector.lose_two_disks()
             await scenario.restore_backup(random.choice(scenario.backups[-2:]))
             await injector.copy_disks()
             return

@@ -47,6 +47,7 @@ RECENT_SAMPLE_COUNT = 10_000
 EXCLUSIVE_FAULTS = {"isolate_verifier_from_stores", "isolate_leader_from_root"}
 RUN_CHANGE_FAULTS = {"kill_node", "isolate_node", "pause_process", "slow_down_links"}
 RUN_CHANGE_FAULTS |= {"isolate_cell", "delay_command"}
+TWO_LOST_DISKS_DURATION_S = 15
 FAILOVER_TIMEOUT_S, PROGRESS_TIMEOUT_S = 10, 20
 # Each is (one-way latency in seconds, bytes per second).
 SLOW_LINKS = [(0.05, 10**9), (0.2, 10**9), (0.5, 10**9), (0.02, 30_000), (0.02, 200_000)]
@@ -218,6 +219,25 @@ class FaultInjector:
                     await asyncio.to_thread(subprocess.run, command, check=True)
             await asyncio.sleep(3)
             await self.scenario.wait_for_repair([cell_index])
+
+    async def lose_two_disks(self):
+        """The cell must wait instead of going on from the third disk. Only a restore may follow."""
+        cluster, cell_index = self.cluster, random.randrange(self.cluster.cell_count)
+        node_indexes = random.sample(range(3), 3)
+        names = list_node_processes(cell_index, *node_indexes[: random.choice([2, 3])])
+        with self.record_fault("two_empty_disks", names):
+            for worker in self.scenario.workers:
+                worker.is_withholding_reveals = True
+            async with self.disable_processes("kill", names):
+                started_at = time.monotonic()
+                for index in node_indexes[:2]:
+                    cluster.delete_journal(cell_index, index)
+                    shutil.rmtree(cluster.get_node_directory(cell_index, index))
+                    shutil.rmtree(cluster.get_marker_directory(cell_index, index))
+            for worker in self.scenario.workers:
+                worker.is_withholding_reveals = False
+            await asyncio.sleep(TWO_LOST_DISKS_DURATION_S)
+            self.scenario.record_event("outage", cell=cell_index, started_at=started_at)
 
     async def block_temporarily(self, description, links, max_s):
         with self.record_fault(description), self.cluster.block_links(links):
