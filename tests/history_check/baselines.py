@@ -109,13 +109,16 @@ def is_baseline_allowed(run, sample, allowed_rewards, prior, known_size):
     settings = run.history.settings
     member_count = sample["baseline"][0] - sample["baseline"][3]
     contexts = {t["max_context_lag"] > t["max_lag"] for t in run.history.trainers.values()}
-    has_prior = settings.get("baseline") == "problem_set"
-    may_have_prior = has_prior or (any(contexts) and member_count < settings["group_size"])
-    needs_prior = has_prior or (all(contexts) and member_count < known_size)
+    is_alone = member_count == 1
+    may_have_prior = member_count < settings["group_size"] and (is_alone or any(contexts))
+    needs_prior = member_count < known_size and (is_alone or all(contexts))
+    priors = [prior] * may_have_prior + [None] * (not needs_prior)
+    if settings.get("baseline") == "problem_set":
+        priors = [prior]
     return any(
         math.dist(compute_baseline(rewards, each), sample["baseline"]) < 1e-6
         for rewards in allowed_rewards
-        for each in [prior] * may_have_prior + [None] * (not needs_prior)
+        for each in priors
     )
 
 
