@@ -1021,6 +1021,21 @@ class Run:
                 reveals_by_name[name] = [reveal for reveal in reveals if reveal["time"] < end]
         return reveals_by_name
 
+    def list_contradicted_ids(self):
+        """A volunteer's check and its sample are both audited if their payloads differ."""
+        if not self.history.settings.get("verification.checker_rate"):
+            return set()
+        reveals = (reveal for reveal in self.reveals.values() if len(reveal["segments"]) == 1)
+        return {
+            reveal["sample_id"]
+            for others in group_events(reveals, "task_id", "seed").values()
+            for reveal in others
+            if any(
+                e["segments"] == reveal["segments"] and e["digest"] != reveal["digest"]
+                for e in others
+            )
+        }
+
     def check_kept_trust(self):
         """An honest worker with a high reputation stays at the floor, if its account has no ban."""
         extra_ids = set()
@@ -1029,6 +1044,7 @@ class Run:
             sample_ids = event["sample_ids"]
             extra_ids.update(sample_ids[: len(sample_ids) - event.get("spare_count", 0)])
         extra_ids -= {key for event in self.events["seal_invoked"] for key in event["withheld_ids"]}
+        extra_ids -= self.list_contradicted_ids()
         for name, reveals in self.list_trusted_reveals().items():
             self.counts["trusted_workers"] += 1
             probation_end = self.find_probation_end(name)
