@@ -57,6 +57,7 @@ class SwitchForecast:
         # The manifest's estimate follows a change too slowly.
         self._step_durations_s: deque[float] = deque(maxlen=_STEP_WINDOW_SIZE)
         self._download_s = 0.0
+        self._downloaded_at = -math.inf
         self._version: int | None = None
 
     def record_manifest(self, manifest: Manifest, now: float) -> None:
@@ -74,9 +75,10 @@ class SwitchForecast:
             return
         # The first download is a whole model, which says nothing about a delta.
         if self._version is not None and version in self._announcement_times:
-            error_s = now - self._announcement_times[version] - self._download_s
+            started_at = max(self._announcement_times[version], self._downloaded_at)
+            error_s = now - started_at - self._download_s
             self._download_s += error_s / 2 if self._download_s else error_s
-        self._version = version
+        self._version, self._downloaded_at = version, now
 
     def compute_horizon(self, latency_s: float, now: float | None) -> Horizon:
         """With no `now`, return the shortest horizon, which suits any time."""
@@ -97,6 +99,9 @@ class SwitchForecast:
         distance_s = announced_at + self._download_s - now
         # A late learner may have stopped, but a late download can end at any moment.
         limit_s = step_s * _LATE_DOWNLOAD_STEP_SHARE if pending_times else step_s or math.inf
+        # A switch delays the next download, so a machine that is behind keeps its switches short.
+        if len(pending_times) > 1:
+            return limit_s
         return min(distance_s, step_s) if distance_s > 0 else min(-distance_s / 2, limit_s)
 
 
@@ -123,10 +128,6 @@ class Reserver:
     @property
     def has_partial_leases(self) -> bool:
         return bool(self._partial)
-
-    @property
-    def is_awaiting_seeds(self) -> bool:
-        return bool(self._unconfirmed)
 
     def count_first_tokens(self, latency_s: float, now: float, *, starts_now: bool) -> int:
         """Return how many tokens a new lease should reserve."""

@@ -99,7 +99,8 @@ class Scheduler:
         self.demander = Demander(self._reserver.list_requests, self._count_first_tokens)
         # Set once the worker is stopping and no lease is left.
         self.drained = asyncio.Event()
-        # Clear while no lease or seed is missing and no sample is unacknowledged.
+        # Clear while no lease is missing and no sample is unacknowledged. Seeds do not count, or
+        # all of a lost gateway's workers would reconnect at once.
         self.needs_gateway = asyncio.Event()
 
     @property
@@ -293,7 +294,7 @@ class Scheduler:
             has_new_reservations=has_new_reservations,
         )
         self._has_updated.set()
-        if idle_reason or count or self._submitter.entries or self._reserver.is_awaiting_seeds:
+        if idle_reason or count or self._submitter.entries:
             self.needs_gateway.set()
         else:
             self.needs_gateway.clear()

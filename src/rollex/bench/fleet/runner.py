@@ -43,7 +43,10 @@ class SleepingRunner:
         await self._loop.unload_weights(min_version)
 
     def update_job(self, job: Job) -> None:
-        self._engine.end_call()
+        sequence, seeds = self.progress.sequences.get(job.sample_id), job.position_seeds
+        # A new reservation changes nothing in the engine until its seeds arrive.
+        if sequence and seeds and seeds.token_count > sequence.token_limit:
+            self._engine.end_call()
         self._loop.update_job(job)
 
     async def generate_payloads(self, jobs: Sequence[Job]) -> Sequence[Output | Failure]:
