@@ -129,6 +129,15 @@ class Reserver:
     def has_partial_leases(self) -> bool:
         return bool(self._partial)
 
+    @property
+    def is_out_of_seeds(self) -> bool:
+        """Whether a running lease has used all the seeds that it has."""
+        return any(
+            (seeds := assignment.job.position_seeds) is not None
+            and self._progress.estimate_token_count(sample_id) >= seeds.token_count
+            for sample_id, assignment in self._unconfirmed.items()
+        )
+
     def count_first_tokens(self, latency_s: float, now: float, *, starts_now: bool) -> int:
         """Return how many tokens a new lease should reserve."""
         if not self._runner.is_stepwise:

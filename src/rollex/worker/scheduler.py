@@ -99,8 +99,8 @@ class Scheduler:
         self.demander = Demander(self._reserver.list_requests, self._count_first_tokens)
         # Set once the worker is stopping and no lease is left.
         self.drained = asyncio.Event()
-        # Clear while no lease is missing and no sample is unacknowledged. Seeds do not count, or
-        # all of a lost gateway's workers would reconnect at once.
+        # Clear while no lease is missing and no sample is unacknowledged. Seeds count only once
+        # they have run out, or all of a lost gateway's workers would reconnect at once.
         self.needs_gateway = asyncio.Event()
 
     @property
@@ -294,7 +294,7 @@ class Scheduler:
             has_new_reservations=has_new_reservations,
         )
         self._has_updated.set()
-        if idle_reason or count or self._submitter.entries:
+        if idle_reason or count or self._submitter.entries or self._reserver.is_out_of_seeds:
             self.needs_gateway.set()
         else:
             self.needs_gateway.clear()
