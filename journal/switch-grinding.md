@@ -47,4 +47,4 @@ candidates independent. It does bound them at one per version, so it could win f
 A grinder's mean advantage is its gain. By calculation, a gain of 0.5 reaches 4.5 standard errors after 81 samples. I did not build that test. It cannot justify
 a ban, an honest slow worker's surviving samples are short and so have other rewards, and a grinder that selects on anything but the reward passes it.
 
-So grinding stays limited only by the grinder's compute within the version window. The threat model states the worst case.
+[Token reservations](token-reservations.md) have since removed the choice. The script that gave the table above is in commit cdf4fa4.
