@@ -215,6 +215,8 @@ class History:
                 ]
                 end = min(later_times, default=math.inf) if command["code"] else command["time"]
                 self.lifts[name].append((command["invoked_at"], end))
+        # `verifier clear` discards the votes on pending checks.
+        clears = [(command["invoked_at"], command["time"]) for command in commands["clear"]]
         for run in self.runs.values():
             for sample_id, verdicts in run.verdicts.items():
                 for verdict_time, _, outcome, *_ in verdicts:
@@ -222,8 +224,12 @@ class History:
                         self.ban_causes[run.reveals[sample_id]["name"]].append(verdict_time)
             for event in run.events["failure_returned"]:
                 reveal = run.reveals[event["sample_id"]]
+                votes = run.votes.get((event["sample_id"], event["is_audit"]))
+                first_time = votes[0].time if votes else event["time"]
                 if self.may_be_lifted(reveal["name"], reveal["leased_at"] - 1, event["time"]):
                     self.counts["failed_verdicts_near_a_lift"] += 1
+                elif find_overlap(clears, first_time, event["time"]) is not None:
+                    self.counts["failed_verdicts_near_a_clear"] += 1
                 else:
                     add_catch(reveal["name"], event, "verdict", event["worker_id"])
         for event in self.events["refusal"]:
