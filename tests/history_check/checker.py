@@ -331,11 +331,11 @@ class History:
             if not event["has_progress"]:
                 self.report_violation("B14", f"no new version during: {event['description']}")
 
-    def may_have_moved(self, name):
+    def may_have_moved(self, name, before=math.inf):
         return any(
             name in self.names_by_account[account]
             for command in self.events["command"]
-            if command["action"] == "move"
+            if command["action"] == "move" and command["invoked_at"] < before
             for account in command["arguments"][4:]
         )
 
@@ -1270,6 +1270,9 @@ class Run:
             may_be_closed = problem_index in failed_indexes or lease_counts[task_id] >= max_attempts
             # A ban abandons the worker's leases, and a restored task has earlier failures.
             is_abandoned = self.history.ban_causes[event["name"]]
+            # So does a move, in the cell that the account leaves.
+            is_moving = self.history.may_have_moved(event["name"], event["time"])
+            is_abandoned = is_abandoned or (is_moving and sample_id < SAMPLE_IDS_PER_CELL)
             if not (has_winner or may_be_closed or is_abandoned or self.parent):
                 self.report_violation("L49", f"task {task_id} has no other reveal: {event}")
 
