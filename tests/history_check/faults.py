@@ -41,7 +41,7 @@ FAULT_WEIGHTS = {
 POWER_LOSSES = "recover_with_trusted_disks", "lose_power"
 # Syncs take this long just before a power loss, so that some writes are always unsynced.
 SLOW_SYNC_MS = 100
-# After a power loss, this many of a cell's latest acknowledged samples are read.
+# After a power loss, this many samples that were acknowledged before it are read, and all since.
 RECENT_SAMPLE_COUNT = 10_000
 # Versions must advance during these faults, so no other fault overlaps with them.
 EXCLUSIVE_FAULTS = {"isolate_verifier_from_stores", "isolate_leader_from_root"}
@@ -95,6 +95,8 @@ class FaultInjector:
         self.reserved_names = set()
         # Each of these begins one of the next episodes.
         self.required_fault_names = []
+        # By (run_id, cell_index), the number of acknowledgements before the last power loss.
+        self.acknowledged_counts = {}
 
     @contextlib.contextmanager
     def record_fault(self, description, names=()):
@@ -326,6 +328,9 @@ class FaultInjector:
         # The servers' children may exit after them.
         await asyncio.sleep(0.3)
         killed_at = time.monotonic()
+        for key, sample_ids in self.scenario.acknowledged_ids.items():
+            if key[1] == cell_index:
+                self.acknowledged_counts[key] = len(sample_ids)
         for node_index, each in zip(node_indexes, conditions, strict=True):
             each.fsync_ms = 0
             journal_directory = cluster.get_journal_directory(cell_index, node_index)
@@ -336,7 +341,9 @@ class FaultInjector:
     async def read_after_power_loss(self, cell_index, killed_at):
         scenario = self.scenario
         run_id = await scenario.read_run_id(cell_index, timeout_s=120)
-        sample_ids = scenario.acknowledged_ids[run_id, cell_index][-RECENT_SAMPLE_COUNT:]
+        # Acknowledgements go on if only one node has lost power.
+        start = max(0, self.acknowledged_counts.get((run_id, cell_index), 0) - RECENT_SAMPLE_COUNT)
+        sample_ids = scenario.acknowledged_ids[run_id, cell_index][start:]
         try:
             await scenario.read_many_records(cell_index, run_id, sorted(set(sample_ids)))
         except ScenarioTimeoutError as error:
