@@ -78,6 +78,7 @@ Reports (a) to (d) were of documented behavior, so the predicate was corrected a
 - (c) The new missing claims made a volunteer's check differ from its sample, which has both audited. With equal tokens, those audits are wasted.
 - (d) Since 20e75ab1 a move ends its account's leases at once. Their refusal says `duplicate`, although the task is still open.
   That exception first covered any later refusal, and the histories above were checked with it. It was then limited to leases that overlap the move.
+  A history with only moves (seed 701, 21,306 acknowledgements, 15 moved workers) passes with that, and has 18 reports without it.
 - (e) The harness read a cell's last 10,000 samples after one node's power loss, but 25,199 had been acknowledged since. So 1,968 earlier ones were read only later,
   and none was lost. It now counts back from the power loss, and the trial was repeated.
 
