@@ -75,3 +75,10 @@ One run each on a quiet 32-core machine, beside other runs on separate cores. Th
 
 The target was a loss of at most 0.01. `home` meets it. `reasoning` loses 0.011 on average, of which context and suspension explain 0.005; two short runs cannot tell those apart.
 Two earlier runs on 7 cores each were void, at 0.826 and 0.823.
+
+On a busy machine with 10 cores, one run each: `exhaustion` passed at 0.937. `collusion` met every criterion at 0.924, with 1.5% suspended, but was void for a scheduling delay of 53 ms.
+
+## A move that waited for unfinished leases
+
+Seed 11 of the cell simulator failed its liveness check at 5d00138d. Every account of cell 0 was moving, so nobody supplied samples. The moves waited for 11 unfinished leases to go stale,
+which needs steps. Since 20e75ab1 a move ends its account's unfinished leases, and seeds 0 to 199 pass.
