@@ -95,12 +95,8 @@ def _read_group(text: str, start: int) -> tuple[str, int]:
 
 def _read_line(text: str, match: re.Match[str]) -> tuple[_Mark, bool]:
     """Return a line's answer, which is empty for a heading, and whether a label marks it."""
-    line = (
-        match["content"]
-        .rstrip("# \t\r")
-        .rpartition("####")[2]
-        .lstrip('" \t')[: MAX_ANSWER_LENGTH + 1]
-    )
+    content = match["content"].rstrip("# \t\r").rpartition("####")[2]
+    line = content.lstrip('" \t')[: MAX_ANSWER_LENGTH + 1]
     following = text[match.end() : match.end() + 2 * MAX_ANSWER_LENGTH].lstrip()
     if not remove_label(line) or not remove_label(f"{line.rstrip(':* ')}:"):
         # Below a bare label, the answer is the next paragraph.
