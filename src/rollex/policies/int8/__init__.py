@@ -1,0 +1,1 @@
+"""A bit-exact int8 language model as a `Policy`: docs/engine.md."""
