@@ -38,6 +38,20 @@ def export_weights(model: Any, dtype: Any = torch.bfloat16, *, use_dither: bool 
     The adapters of a `PeftModel` are merged. For a model that FSDP2 has sharded, every rank must
     make this call.
     """
+    tensors = {}
+    for name, source in collect_state(model, warns_of_rounding=use_dither).items():
+        tensor = gather_tensor(source)
+        if isinstance(source, torch.nn.Parameter) and tensor.is_floating_point():
+            is_lossy = torch.finfo(dtype).eps > max(torch.finfo(tensor.dtype).eps, 2**-23)
+            is_dithered = use_dither and is_lossy
+            tensor = round_with_dither(tensor, dtype, name) if is_dithered else tensor.to(dtype)
+        tensors[name] = tensor.cpu().contiguous()
+    data: bytes = safetensors.torch.save(tensors)
+    return data
+
+
+def collect_state(model: Any, *, warns_of_rounding: bool = True) -> dict[str, Any]:
+    """Return the tensors of the `PreTrainedModel` in `model`, with its adapters merged."""
     # Skip wrappers such as DistributedDataParallel and `torch.compile`, which prefix every name.
     if tuner := _find_module(model, lambda module: hasattr(type(module), "merge_and_unload")):
         model = _merge_adapters(tuner)
@@ -48,21 +62,16 @@ def export_weights(model: Any, dtype: Any = torch.bfloat16, *, use_dither: bool 
             f"parameter {adapted_name!r} has an adapter that workers cannot load; add adapters "
             "with `peft.get_peft_model`, and export the model that it returns"
         )
-    if use_dither and all(each.element_size() < 4 for each in model.parameters()):
+    if warns_of_rounding and all(each.element_size() < 4 for each in model.parameters()):
         _warn_of_rounded_parameters()
-    tensors = {}
-    for name, source in state.items():
-        tensor = source.detach()
-        # Some builds of PyTorch have no `torch.distributed`, and so no `DTensor` to test for.
-        if hasattr(tensor, "full_tensor"):
-            tensor = tensor.full_tensor()
-        if isinstance(source, torch.nn.Parameter) and tensor.is_floating_point():
-            is_lossy = torch.finfo(dtype).eps > max(torch.finfo(tensor.dtype).eps, 2**-23)
-            is_dithered = use_dither and is_lossy
-            tensor = round_with_dither(tensor, dtype, name) if is_dithered else tensor.to(dtype)
-        tensors[name] = tensor.cpu().contiguous()
-    data: bytes = safetensors.torch.save(tensors)
-    return data
+    return state
+
+
+def gather_tensor(source: Any) -> Any:
+    """Return all values of `source`. If it is sharded, every rank must make this call."""
+    tensor = source.detach()
+    # Some builds of PyTorch have no `torch.distributed`, and so no `DTensor` to test for.
+    return tensor.full_tensor() if hasattr(tensor, "full_tensor") else tensor
 
 
 def correct_config_dtype(config_path: Path, weights_path: Path) -> None:

@@ -1,9 +1,10 @@
-"""Converts a trainer's parameters to a version's safetensors file, and back."""
+"""Converts a trainer's parameters to a version's file, and back. Only the former needs PyTorch."""
 
 from collections.abc import Callable, Iterator
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from rollex.policies.int8.architecture import BLOCK_SIZE, Architecture
 from rollex.policies.int8.arithmetic import MIN_MAGNITUDE, F, Floats, rotate_rows
@@ -46,24 +47,46 @@ def list_sources(architecture: Architecture) -> dict[str, dict[str, int]]:
     return {name: parts for name, parts in sources.items() if name in names}
 
 
+def export_model(architecture: Architecture, model: Any) -> bytes:
+    """Return a version's file for a model of `transformers`, wrapped, adapted or sharded."""
+    from rollex.policies.huggingface.export import collect_state, gather_tensor
+
+    state = collect_state(model)
+    expected = {part for parts in list_sources(architecture).values() for part in parts}
+    if name := min(expected ^ state.keys(), default=None):
+        raise ValueError(
+            f"the model {'lacks' if name in expected else 'has an extra'} parameter {name!r}, so "
+            "it is not the one that the run's config.json describes"
+        )
+    return quantize_parameters(architecture, lambda name: gather_tensor(state[name]))
+
+
 def quantize_parameters(architecture: Architecture, read_parameter: Callable[[str], Any]) -> bytes:
-    """Return a version's file. `read_parameter` takes a name of `transformers`.
+    """Return a version's file. `read_parameter` maps a name of `transformers` to an array.
 
     The file is a function of the parameters alone, so a resumed trainer exports the same bytes.
     """
-    tensors: Tensors = {}
-    matrices = architecture.list_matrices()
-    for name, parts in list_sources(architecture).items():
-        values = np.concatenate([read_parameter(part) for part in parts], dtype=F)
-        if name in matrices:
-            tensors[name], tensors[f"{name}.scale"] = _quantize_matrix(values)
-        else:
-            tensors[name] = values
-    if architecture.has_qkv_bias:
-        tensors.update(_compute_key_offsets(architecture, tensors))
+    import torch
+
     buffer = create_file(architecture)
-    for name, values in view_tensors(architecture, buffer).items():
-        values[:] = tensors[name]
+    tensors = view_tensors(architecture, buffer)
+    for name, parts in list_sources(architecture).items():
+        start = 0
+        for part, row_count in parts.items():
+            values = torch.as_tensor(read_parameter(part)).detach()
+            rows = slice(start, start := start + row_count)
+            target = tensors[name][rows]
+            if values.shape != target.shape:
+                raise ValueError(
+                    f"parameter {part!r} has the shape {tuple(values.shape)}; the run's "
+                    f"config.json gives {target.shape}"
+                )
+            if target.ndim == 2:
+                _quantize_matrix(values, target, tensors[f"{name}.scale"][rows])
+            else:
+                target[:] = values.cpu().float().numpy()
+    if architecture.has_qkv_bias:
+        _write_key_offsets(architecture, tensors)
     return bytes(buffer)
 
 
@@ -80,26 +103,33 @@ def dequantize_parameters(
         yield from zip(parts, np.split(values, stops[:-1]), strict=True)
 
 
-def _quantize_matrix(values: Floats) -> tuple[Any, Floats]:
-    integers, scales = np.empty(values.shape, np.int8), np.empty(len(values), F)
-    for start in range(0, len(values), 64):
-        rows = slice(start, start + 64)
-        rotated = rotate_rows(values[rows]) * F(1 / BLOCK_SIZE)
-        bits = (np.maximum(np.abs(rotated).max(-1), MIN_MAGNITUDE) / F(127)).view(np.int32)
-        scales[rows] = ((bits >> _DROPPED_SCALE_BITS) + 1 << _DROPPED_SCALE_BITS).view(F)
-        integers[rows] = np.rint(rotated / scales[rows, None])
-    return integers, scales
+def _quantize_matrix(values: Any, integers: NDArray[np.int8], scales: Floats) -> None:
+    """Each row's scale follows its largest value, so no weight is ever clipped."""
+    import torch
+
+    # Apple's GPUs have no float64, in which a rotation is exact for nearly all weights.
+    values = values.cpu() if values.is_mps else values
+    rotation = torch.from_numpy(rotate_rows(np.eye(BLOCK_SIZE)) / BLOCK_SIZE).to(values.device)
+    row_count = max(1, (2**18 if values.is_cpu else 2**24) // values.shape[1])
+    for start in range(0, len(values), row_count):
+        rows = slice(start, start + row_count)
+        blocks = values[rows].double().reshape(-1, BLOCK_SIZE)
+        rotated = (blocks @ rotation).float().view(-1, values.shape[1])
+        maxima = rotated.abs().amax(-1, keepdim=True).clamp(min=float(MIN_MAGNITUDE))
+        bits = (maxima * (1 / 127)).view(torch.int32)
+        rounded = ((bits >> _DROPPED_SCALE_BITS) + 1 << _DROPPED_SCALE_BITS).view(torch.float32)
+        # NaN and infinity stay in the scale, where the check before publication finds them.
+        scales[rows] = rounded.where(maxima.isfinite(), maxima)[:, 0].cpu().numpy()
+        torch.from_numpy(integers[rows]).copy_(rotated.div_(rounded).round_().to(torch.int8))
 
 
-def _compute_key_offsets(architecture: Architecture, tensors: Tensors) -> Tensors:
+def _write_key_offsets(architecture: Architecture, tensors: Tensors) -> None:
     table = build_rope_table(architecture, _OFFSET_POSITION_COUNT)
     sums = np.rint(table * F(2**20)).astype(np.int64).sum(1)
     cosine, sine = (sums / (2**20 * _OFFSET_POSITION_COUNT)).astype(F)
-    offsets = {}
     for layer in range(architecture.layer_count):
         heads = tensors[f"{layer}.qkv.bias"].reshape(-1, architecture.head_size)
         keys = heads[architecture.head_count : -architecture.kv_head_count]
         first, second = np.split(keys, 2, -1)
         halves = first * cosine - second * sine, second * cosine + first * sine
-        offsets[f"{layer}.key_offset"] = np.concatenate(halves, -1).ravel()
-    return offsets
+        tensors[f"{layer}.key_offset"][:] = np.concatenate(halves, -1).ravel()

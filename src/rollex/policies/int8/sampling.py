@@ -22,6 +22,8 @@ ATANH_COEFFICIENTS = F(2), F(2 / 3), F(2 / 5), F(2 / 7)
 # The float32 nearest to sqrt(1 / 2), which centers a logarithm's mantissa on 1.
 SQRT_HALF_BITS = 0x3F3504F3
 HASH_MULTIPLIERS = np.uint32(0x85EBCA6B), np.uint32(0xC2B2AE35)
+# It keeps the scale of the logits finite.
+_MIN_TEMPERATURE = 2.0**-30
 
 
 def derive_noise_keys(seeds: ArrayLike, positions: ArrayLike) -> NDArray[np.uint64]:
@@ -37,7 +39,7 @@ def create_draws(
     seeds: ArrayLike, positions: ArrayLike, samplings: Sequence[SamplingParameters]
 ) -> Draws:
     """Each argument has one element per output row. `positions` count generated tokens."""
-    temperatures = np.array([sampling.temperature for sampling in samplings], F)
+    temperatures = np.array([max(each.temperature, _MIN_TEMPERATURE) for each in samplings], F)
     top_ps = np.array([sampling.top_p for sampling in samplings], np.float64)
     return Draws(derive_noise_keys(seeds, positions), LOG2_E / temperatures, top_ps)
 
