@@ -57,6 +57,7 @@ of the 7,288, `1001(2002)`, so the count is now 24. Refusing every power loses n
 Allowing large products whose factors are not in the prompt would have been defeated by `+ 0`.
 
 An `Answer:` sentence after a box without digits never replaced it, so `\boxed{No}` and then "Answer: Yes, it is possible." scored for No. It must now repeat the box.
+A sentence also counted as a repeat if it had the box's digits, so `\boxed{\sqrt2}` survived "Answer: the value is 2". Whole formulas are compared now, which changes no extracted answer of the 9,036 outputs.
 20,000 bare `Answer:` lines took 11 s to read, hence the limit on marks.
 
 ## Cost

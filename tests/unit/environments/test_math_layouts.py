@@ -4,7 +4,6 @@ import pytest
 
 from rollex.environments.math_problems.rewards import call_reward
 from rollex.protocol.run import Problem
-from tests.support.known_issues import mark_known_issue
 from tests.unit.environments.test_math_context import check_rewards, format_boxes
 from tests.unit.environments.test_math_equivalence import disable_timeout  # noqa: F401
 
@@ -253,9 +252,23 @@ def test_spellings_of_a_notation_are_equal(reference, correct_answers, wrong_ans
     check_rewards(0, reference, format_boxes(*wrong_answers))
 
 
-@mark_known_issue("a sentence repeats an answer if both have the same digits")
-def test_answer_sentence_with_another_value_replaces_the_box():
-    check_rewards(0, r"\sqrt{2}", ["\\boxed{\\sqrt2}\nAnswer: the value is 2"])
+@pytest.mark.parametrize("template", ["Answer: the value is {}", "All in all the answer is {}."])
+@pytest.mark.parametrize(
+    ("expected", "box", "value"),
+    [
+        (0, r"\sqrt2", "2"),
+        (0, "2", r"2\pi"),
+        (0, "x + 2", "2"),
+        (0, r"\frac{1}{2}", "2/1"),
+        (0, "2^3", "3^2"),
+        (0, "5!", "5"),
+        (1, r"\frac{1}{2}", "1/2"),
+        (1, r"2\sqrt{3}", r"2 \sqrt3"),
+        (1, "x = 1250", "1,250.00 dollars"),
+    ],
+)
+def test_a_sentence_keeps_the_box_only_with_the_same_formula(template, expected, box, value):
+    check_rewards(expected, box, [f"\\boxed{{{box}}}\n{template.format(value)}"])
 
 
 def test_async_reward_function_that_exits_is_a_scorer_error():

@@ -4,7 +4,7 @@ import re
 from typing import NamedTuple
 
 from rollex.environments.math_problems.notation import MAX_ANSWER_LENGTH, WORD, remove_formatting
-from rollex.environments.math_problems.values import LABEL, remove_label
+from rollex.environments.math_problems.values import LABEL, list_values, remove_label
 
 # TeX needs no braces around an argument of one character.
 BOX = re.compile(r"\\(?:boxed|fbox|framebox)(?:\s*\{| +(?P<digits>\d+))")
@@ -16,9 +16,8 @@ _LINE = re.compile(
     rf"(?m)(?:(?<!#)(?P<hashes>####)(?!#)|(?:^|(?<=[.!>] )|(?<=>))(?!#### ){LABEL})(?P<content>.*)"
 )
 _SECTION_NUMBER = re.compile(r"\d(?:\.\d)?[.):]|\d+(?:\.\d+)*[.):]? [A-Z][a-z].*")
-_STATED_NUMBER = re.compile(r"\banswer (?:is|should be)[ :$*]+(\d[\d.,]*)")
+_STATED_NUMBER = re.compile(r"\banswer (?:is|should be)[ :$*]+(\d.{0,99})")
 _DENIAL = re.compile(r"\b(?:no|not|or)\b")
-_DIGITS = re.compile(r"(?:(?<!\S)-)?\d+(?:[.,]\d+)*")
 _MAX_ASSIGNMENT_LENGTH = 40
 # Earlier marks are not read, which bounds the time for a completion that repeats itself.
 _MAX_MARK_COUNT = 200
@@ -56,13 +55,12 @@ def extract_answer(text: str, *, is_solution: bool = False) -> str | None:
         if not line.content or (previous and is_solution and not match["hashes"]):
             continue
         if not (has_label and previous and _is_remark(line.content, previous)):
-            is_repeated = lines and _is_remark(previous, line.content)
-            lines = [line] if is_repeated else [*lines, line]
+            lines = [line] if _is_remark(previous, line.content) else [*lines, line]
     if lines:
         answer, end = _join_marks(text, lines)
     # A statement in the middle of a sentence marks no answer, but it may withdraw one.
-    stated_numbers = _collect_numbers(" ".join(_STATED_NUMBER.findall(text, end)))
-    if not is_solution and not stated_numbers <= _collect_numbers(answer):
+    stated = {each for rest in _STATED_NUMBER.findall(text, end) for each in list_values(rest)[:1]}
+    if not is_solution and not stated <= set(list_values(answer)):
         return None
     return answer if 0 < len(answer) <= MAX_ANSWER_LENGTH else None
 
@@ -115,15 +113,11 @@ def _read_line(text: str, match: re.Match[str]) -> tuple[_Mark, bool]:
 def _is_remark(line: str, previous_answer: str) -> bool:
     """Whether `line` is prose that repeats `previous_answer`, or has no value to replace it."""
     word_count = len(WORD.findall(line := remove_formatting(line)))
-    numbers, previous_numbers = _collect_numbers(line), _collect_numbers(previous_answer)
-    is_prose = word_count > 1 or bool(word_count and previous_numbers and line.endswith("."))
-    if not previous_numbers and remove_label(previous_answer).lower() not in line.lower():
+    values, previous_values = set(list_values(line)), set(list_values(previous_answer))
+    is_prose = word_count > 1 or bool(word_count and previous_values and line.endswith("."))
+    if not previous_values and remove_label(previous_answer).lower() not in line.lower():
         return False
-    return is_prose and not _DENIAL.search(line) and numbers in (set(), previous_numbers)
-
-
-def _collect_numbers(text: str) -> set[str]:
-    return {re.sub(r",|\.0+$", "", digits) for digits in _DIGITS.findall(remove_formatting(text))}
+    return is_prose and not _DENIAL.search(line) and values in (set(), previous_values)
 
 
 def _join_marks(text: str, marks: list[_Mark]) -> tuple[str, int]:

@@ -27,6 +27,8 @@ VARIABLE = re.compile(
 )
 
 _LABEL = re.compile(LABEL)
+# A word, punctuation, or the left side of an equation.
+_PROSE = re.compile(r"(?<!\S)\(?[a-zA-Z'/-]{2,}(?![\w(])|[,.;:](?: |$)|\*\*|[^ =]* ?=")
 # It names only variables and their sets, so it adds no value.
 _QUANTIFIER = re.compile(
     rf"""(?x) ,?\ ? (?:\bfor(?:\ (?:all|any|every|each|some))?\b|\\forall\b|\bwhere\b)
@@ -155,3 +157,9 @@ def _is_product(value: str, letters: str, phrase: str, context: str) -> bool:
     if VARIABLE.search(right_side) or (is_single_letter and not right_side[-1:].isdigit()):
         return True
     return all(is_variable(letter, context) for letter in letters)
+
+
+def list_values(text: str) -> list[object]:
+    """Return each whole formula of `text` that has a digit, as a number if it is a literal."""
+    parts = filter(re.compile(r"\d").search, map(str.strip, _PROSE.split(remove_formatting(text))))
+    return [(parse_literal(part) or [re.sub("[ {}]", "", part)])[0] for part in parts]
