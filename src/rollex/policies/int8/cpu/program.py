@@ -54,6 +54,13 @@ def count_scratch_bytes(architecture: Architecture) -> int:
     return matmul.SCRATCH_HEADER_BYTES + max(block_bytes, logit_bytes, attention.SCRATCH_BYTES)
 
 
+def count_array_bytes(architecture: Architecture, row_count: int) -> int:
+    """Return an upper bound of the memory that the arrays of a step's program commit."""
+    widths = [max(shape) for name, shape in architecture.list_matrices().items() if name[0] == "0"]
+    logit_count = min(row_count, MAX_LOGIT_ROW_COUNT) * architecture.vocabulary_size
+    return 4 * (3 * row_count * max(widths) + logit_count)
+
+
 class ProgramBuilder:
     """Owns the arrays that programs refer to. A program is valid until the next one is built."""
 
