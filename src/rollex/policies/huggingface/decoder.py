@@ -1,6 +1,6 @@
 """Continuous batching: a prompt is processed by itself, and its rows then join the others."""
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from rollex.policies.huggingface.cache import BatchCache
 from rollex.policies.huggingface.network import Network
 from rollex.policies.interface import GenerationRequest
-from rollex.policies.tolerant import Logits, choose_token, has_stop_string
+from rollex.policies.tolerant import Logits, choose_token
 from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import FinishReason, Generation
 from rollex.protocol.seeds import ALL_POSITIONS, PositionSeeds
@@ -53,19 +53,17 @@ class _Batch:
 
 
 class HuggingFaceDecoder:
-    """`encode_request` returns a prompt's token IDs and the maximum length of its completion."""
+    """`encode_request` and `is_stopped` are like the methods of `TextPolicy`."""
 
     def __init__(
         self,
         network: Network,
         encode_request: Callable[[GenerationRequest], tuple[list[int], int]],
-        stop_ids: Collection[int],
-        decode_text: Callable[[list[int]], str],
+        is_stopped: Callable[[GenerationRequest, list[int]], bool],
     ) -> None:
         self._network = network
         self._encode_request = encode_request
-        self._stop_ids = stop_ids
-        self._decode_text = decode_text
+        self._is_request_stopped = is_stopped
         self._sequences: dict[int, _Sequence] = {}
         # At most one if the network can pad.
         self._batches: list[_Batch] = []
@@ -118,10 +116,7 @@ class HuggingFaceDecoder:
         return generations
 
     def _is_stopped(self, sequence: _Sequence) -> bool:
-        token_ids = sequence.token_ids
-        return token_ids[-1] in self._stop_ids or has_stop_string(
-            sequence.request.sampling.stop, self._decode_text, token_ids, len(token_ids)
-        )
+        return self._is_request_stopped(sequence.request, sequence.token_ids)
 
     def _drop_ended_rows(self, batch: _Batch) -> bool:
         """Return whether any row is left."""

@@ -8,6 +8,7 @@ import contextlib
 import copy
 import json
 import sys
+from collections.abc import Sequence
 from functools import partial
 from http import HTTPStatus
 from pathlib import Path
@@ -26,10 +27,9 @@ from rollex.policies.huggingface.tokenizer import (
     load_plain_tokenizer,
 )
 from rollex.protocol.errors import RollexError, UnavailableError
-from rollex.protocol.prompts import Message, decode_conversation, get_content
+from rollex.protocol.prompts import Message
 from rollex.protocol.reasoning import is_delimiter_token
 
-_END_MARKER = "\ue000"
 _FILE_NAMES = (
     "config.json",
     "generation_config.json",
@@ -68,7 +68,7 @@ class ModelFiles:
         use_auto_tokenizer: bool = True,
         chat_template_kwargs: dict[str, Any] | None = None,
     ) -> None:
-        self._chat_template_kwargs = chat_template_kwargs or {}
+        self.chat_template_kwargs = chat_template_kwargs or {}
         self._date_macro = _FIXED_DATE_MACRO if use_auto_tokenizer else _PLAIN_FIXED_DATE_MACRO
         # Set if the files come from the cache because the Hub is unavailable.
         self.outage: UnavailableError | None = None
@@ -101,7 +101,7 @@ class ModelFiles:
         used_contents = contents if use_auto_tokenizer else plain_contents
         self.digest = blake3(json.dumps(used_contents).encode()).digest()
         self.has_chat_template = bool(
-            self.tokenizer.chat_template or self._chat_template_kwargs.get("chat_template")
+            self.tokenizer.chat_template or self.chat_template_kwargs.get("chat_template")
         )
         stop_ids = _list_stop_ids(generation_config) | {self.tokenizer.eos_token_id} - {None}
         self.stop_ids: set[int] = stop_ids | config_stop_ids
@@ -144,36 +144,31 @@ class ModelFiles:
             self.config, dtype=torch.float32, trust_remote_code=False
         ).eval()
 
-    def encode_prompt(self, prompt: str, *, use_chat_template: bool) -> list[int]:
-        messages = decode_conversation(prompt)
-        if use_chat_template and self.has_chat_template:
-            return list(self._apply_chat_template(messages, tokenize=True))
-        if any(message.get("tool_calls") for message in messages):
-            raise ValueError("the prompt has tool_calls, which only a chat template can render")
-        return list(self.tokenizer.encode("\n\n".join(map(get_content, messages))))
+    def encode_text(self, text: str) -> list[int]:
+        return list(self.tokenizer.encode(text))
 
-    def render_prompt_end(self, prompt: str, *, use_chat_template: bool) -> str:
-        """Return what the chat template writes after the last message, or else that message."""
-        messages = decode_conversation(prompt)
-        content = get_content(messages[-1])
-        is_continued = self._chat_template_kwargs.get("continue_final_message")
-        if is_continued or not (use_chat_template and self.has_chat_template):
-            return content
-        # The content could also occur in the template's own text.
-        marked = [*messages[:-1], messages[-1] | {"content": content + _END_MARKER}]
-        text = self._apply_chat_template(marked, tokenize=False, sanitize_control_tokens=False)
-        return str(text).rpartition(_END_MARKER)[2]
+    def encode_messages(self, messages: list[Message]) -> list[int]:
+        return list(self._apply_chat_template(messages, tokenize=True))
 
-    def _apply_chat_template(self, messages: list[Message], **overrides: bool) -> Any:
-        options = self._chat_template_kwargs
+    def render_messages(self, messages: list[Message]) -> str:
+        text = self._apply_chat_template(messages, tokenize=False, sanitize_control_tokens=False)
+        return str(text)
+
+    def decode_text(self, token_ids: Sequence[int], skips_special_tokens: bool = False) -> str:
+        return str(self.tokenizer.decode(token_ids, skip_special_tokens=skips_special_tokens))
+
+    def build_template_options(self) -> dict[str, Any]:
+        """Return the arguments of `apply_chat_template`, with the text of the chosen template."""
+        options = self.chat_template_kwargs
         template = self.tokenizer.get_chat_template(
             options.get("chat_template"), options.get("tools")
         )
         defaults = {"add_generation_prompt": not options.get("continue_final_message")}
-        fixed = {"chat_template": self._date_macro + template, "return_dict": False}
-        return self.tokenizer.apply_chat_template(
-            messages, **defaults | options | fixed | overrides
-        )
+        return defaults | options | {"chat_template": self._date_macro + template}
+
+    def _apply_chat_template(self, messages: list[Message], **overrides: bool) -> Any:
+        options = self.build_template_options() | {"return_dict": False} | overrides
+        return self.tokenizer.apply_chat_template(messages, **options)
 
 
 def _read_files(directory: Path, patterns: tuple[str, ...]) -> dict[str, str]:

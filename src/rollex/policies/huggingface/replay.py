@@ -130,7 +130,7 @@ def _audit_probes(network: Network, weights: Weights, tolerance: Tolerance) -> l
     requests = [
         GenerationRequest("", seed, SamplingParameters()) for seed in range(len(_PROBE_LENGTHS))
     ]
-    decoder = HuggingFaceDecoder(network, encode_request, stop_ids=(), decode_text=str)
+    decoder = HuggingFaceDecoder(network, encode_request, is_stopped=lambda *_: False)
     with network.use_weights(weights):
         generations = decode_requests(decoder, weights, requests)
     comparisons = []
