@@ -49,7 +49,8 @@ def load_plugin(group: str, spec: PluginSpec) -> Any:
     try:
         return factory(**spec.options)
     except (TypeError, ValueError) as error:
-        raise PluginError(f"{label} refuses the options {spec.options}: {error}") from error
+        options = {key: value for key, value in spec.options.items() if type(value) is not bytes}
+        raise PluginError(f"{label} refuses the options {options}: {error}") from error
 
 
 def _join_names(names: set[str]) -> str:

@@ -262,11 +262,11 @@ def group_digests(sizes: dict[bytes, int]) -> Iterator[list[bytes]]:
 
 
 async def _list_public_digests(clients: Clients, state: State) -> set[bytes]:
-    """Return the blobs that workers download: the weights and the public problems."""
+    """Return the blobs that workers download: the weights and the run's public files."""
     digests = set[bytes]()
     if (run := state.cell.run) is None:
         return digests
-    for file in (run.description.problems, *(added.prompts for added in run.list_additions())):
+    for file in run.list_public_files():
         index = await create_file_source(clients).fetch_index(file.index_digest)
         digests.update([file.index_digest], index.list_digests(range(index.chunk_count)))
     for pinned in (*state.root.artifacts, *state.root.evidence_artifacts.values()):

@@ -26,6 +26,7 @@ from rollex.protocol.signing import compute_commitment, verify_commitment
 from rollex.verifier.verdicts import reexecute_samples, rescore_samples
 from rollex.weights.cache.storage import SharedMemoryStorage
 from rollex.weights.cache.store import WeightStore
+from rollex.weights.files import attach_policy_file
 
 
 async def reproduce_ban(clients: Clients, worker_id: int) -> Verdict:
@@ -49,7 +50,8 @@ async def reproduce_ban(clients: Clients, worker_id: int) -> Verdict:
             "run.retention.disk_limit_mb, those of the oldest bans are deleted"
         )
     problems = (await fetch_problems(clients, view)).problems
-    runner = await ProcessRunner.start(run.policy, run.environment, run.sampling, PoolOptions())
+    policy = (await attach_policy_file(create_file_source(clients), run)).policy
+    runner = await ProcessRunner.start(policy, run.environment, run.sampling, PoolOptions())
     try:
         if await runner.compute_fingerprint() != run.fingerprint:
             raise RollexError("this machine fails the policy's self-test, so it cannot judge a ban")

@@ -6,6 +6,7 @@ import logging
 import os
 import tempfile
 from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -19,11 +20,12 @@ from rollex.ledger.client.staging import pin_artifacts, pin_restart_point
 from rollex.policies import load_policy
 from rollex.protocol.commands import EndRun
 from rollex.protocol.errors import Reason, RefusedError, RollexError, UnavailableError
+from rollex.protocol.manifests import Weights
 from rollex.protocol.queries import GetRun, ListRestartPoints, RestartPoints, RunView
 from rollex.protocol.records import RestartPoint
 from rollex.storage.disk import Disk
 from rollex.weights.cache.routes import find_cheapest_route
-from rollex.weights.files import fetch_weights
+from rollex.weights.files import fetch_file, fetch_weights
 
 _logger = logging.getLogger(__name__)
 
@@ -91,22 +93,28 @@ async def export_weights(
         manifest = view.manifest
     manifest = replace(manifest, artifacts=find_cheapest_route(manifest, version, (), {}))
     async with pin_artifacts(clients.ledger, manifest.artifacts, ADMIN_TIMEOUT_S):
-        copy_model_files = None if is_file else _load_model_file_copier(restart_points)
+        write_model = None if is_file else await _load_model_writer(clients, restart_points)
         weights = await fetch_weights(create_file_source(clients), manifest, version)
     with _create_output(path) as partial_path:
-        if copy_model_files is None:
+        if write_model is None:
             partial_path.write_bytes(weights.buffer)
         else:
             partial_path.mkdir()
-            (partial_path / "model.safetensors").write_bytes(weights.buffer)
-            copy_model_files(partial_path)
+            write_model(partial_path, weights)
     return version
 
 
-def _load_model_file_copier(restart_points: RestartPoints) -> Callable[[Path], None]:
-    name, policy = restart_points.policy.name, load_policy(restart_points.policy)
-    copier: Callable[[Path], None] | None = getattr(policy, "copy_model_files", None)
-    if copier is None:
+async def _load_model_writer(
+    clients: Clients, restart_points: RestartPoints
+) -> Callable[[Path, Weights], None]:
+    spec = restart_points.policy
+    if file := restart_points.policy_file:
+        spec = spec.add_policy_file(await fetch_file(create_file_source(clients), file))
+    name, policy = spec.name, load_policy(spec)
+    writer: Callable[[Path, Weights], None] | None = getattr(policy, "write_model", None)
+    if writer is None and (copy_model_files := getattr(policy, "copy_model_files", None)):
+        writer = partial(_write_unchanged_weights, copy_model_files)
+    if writer is None:
         raise RollexError(f"policy {name!r} has no model files; name a .safetensors file")
     if not restart_points.fingerprint:
         _logger.warning("0.5.0 ended the run, so the model files cannot be compared with its own")
@@ -115,7 +123,14 @@ def _load_model_file_copier(restart_points: RestartPoints) -> Callable[[Path], N
             f"the fingerprint of policy {name!r} on this machine is not the run's; use the run's "
             "model files and library releases, or name a .safetensors file"
         )
-    return copier
+    return writer
+
+
+def _write_unchanged_weights(
+    copy_model_files: Callable[[Path], None], directory: Path, weights: Weights
+) -> None:
+    (directory / "model.safetensors").write_bytes(weights.buffer)
+    copy_model_files(directory)
 
 
 async def _fetch_restart_points(clients: Clients) -> tuple[RunView | None, RestartPoints]:

@@ -26,6 +26,7 @@ from rollex.protocol.queries import ReadSamples, RunView, WorkerSummary
 from rollex.protocol.samples import Sample
 from rollex.protocol.segments import Segment
 from rollex.weights.cache.sources import BlobSource
+from rollex.weights.files import attach_policy_file
 
 # Files can be gigabytes, but are read a few chunks at a time.
 _CHUNK_TIMEOUT_S = 60.0
@@ -95,8 +96,9 @@ class SampleReporter:
     @classmethod
     async def open(cls, clients: Clients) -> Self:
         view = await get_run_view(clients.ledger)
+        run = await attach_policy_file(create_file_source(clients), view.run.description)
         try:
-            policy = await asyncio.to_thread(load_policy, view.run.description.policy)
+            policy = await asyncio.to_thread(load_policy, run.policy)
         except PluginError as error:
             _logger.warning("completions are shown as token IDs only: %s", error)
             policy = None

@@ -8,6 +8,7 @@ from platformdirs import user_data_path
 
 from rollex.cli.options import JsonOption, limit_text
 from rollex.cli.output import print_json, print_table
+from rollex.protocol.devices import DeviceKind
 from rollex.protocol.limits import MAX_NAME_LENGTH
 
 DEFAULT_WORKER_DIRECTORY = user_data_path("rollex", appauthor=False) / "worker"
@@ -46,10 +47,17 @@ def run_worker(
     ] = None,
     threads_per_slot: Annotated[
         int | None,
-        typer.Option(min=1, help="Cores of each generating process. Default: 1."),
+        typer.Option(min=1, help="Cores of each process. Default: all for int8 models, else 1."),
     ] = None,
     batch_size: Annotated[
         int | None, typer.Option(min=1, help="Samples per process at once. Default: the policy's.")
+    ] = None,
+    device: Annotated[
+        DeviceKind | None,
+        typer.Option(help="Where int8 models run. Default: auto, a GPU if one is usable."),
+    ] = None,
+    max_gpu_memory_mb: Annotated[
+        int | None, typer.Option(min=1, help="Cap on GPU memory. Default: what is free.")
     ] = None,
     max_disk_mb: Annotated[
         int | None, typer.Option(min=1, help="Cap on weights and unsent samples. Default: 20000.")

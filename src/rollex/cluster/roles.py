@@ -253,9 +253,18 @@ def run_verifier_process(config: Config, create_runner: RunnerFactory | None = N
     }
     options = build_verifier_options(config, directory / "weights")
     core_count = count_usable_cores() // (_CORES_PER_STANDBY_SLOT if options.is_standby else 1)
-    pool_options = PoolOptions(slot_count=config.verifier.process_count or max(1, core_count))
+    verifier = config.verifier
+    core_count = verifier.core_count or max(1, core_count)
 
     async def start_processes(run: RunDescription) -> "Runner":
+        process_count = verifier.process_count or (1 if run.is_threaded else core_count)
+        pool_options = PoolOptions(
+            slot_count=process_count,
+            thread_count=max(1, core_count // process_count) if run.is_threaded else 1,
+            device=verifier.device,
+            max_memory_bytes=verifier.max_memory_mb and verifier.max_memory_mb * 10**6,
+            max_gpu_memory_bytes=verifier.max_gpu_memory_mb and verifier.max_gpu_memory_mb * 10**6,
+        )
         return await ProcessRunner.start(
             run.policy, run.environment, run.sampling, pool_options, run.fingerprint
         )

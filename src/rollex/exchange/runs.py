@@ -44,6 +44,7 @@ def list_restart_points(state: State, _query: ListRestartPoints) -> RestartPoint
         other_points,
         fingerprint,
         root.ancestor_run_ids,
+        root.policy_file,
     )
 
 
@@ -125,6 +126,7 @@ def end_run(state: State, command: EndRun) -> None:
         state.cell = end_cell_run(cell, series)
         for kept in root.kept_checkpoints:
             pin_blobs(state.cell, kept.blobs)
+        pin_blobs(state.cell, root.policy_file_blobs)
         for backup_id in running_backup_ids:
             # It pins nothing, but marks the backup as running.
             state.cell.stagings[backup_id] = Staging(cell.time_ms, is_reader=True)
@@ -154,6 +156,8 @@ def end_run(state: State, command: EndRun) -> None:
             ended_run_id=command.run_id,
             ended_fingerprint=root.run.description.fingerprint,
             ended_learner_tokens=list_ended_tokens(root),
+            policy_file=root.policy_file,
+            policy_file_blobs=root.policy_file_blobs,
         )
     state.root.start_point = start
 

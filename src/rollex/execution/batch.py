@@ -5,7 +5,7 @@ from collections.abc import Collection, Mapping
 from msgspec.structs import replace
 
 from rollex.execution.interface import Failure, Output, TokenLimit, build_failure
-from rollex.policies.interface import Decoder, GenerationRequest, Policy
+from rollex.policies.interface import BoundedDecoder, Decoder, GenerationRequest, Policy
 from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import Generation, Payload, encode_payload
 from rollex.protocol.seeds import ALL_POSITIONS, PositionSeeds
@@ -17,6 +17,7 @@ class ContinuousBatch:
 
     def __init__(self, decoder: Decoder, weights: Weights) -> None:
         self._decoder = decoder
+        self._bounded_decoder = decoder if isinstance(decoder, BoundedDecoder) else None
         self._version = weights.version
         # Of each running sequence, the segments before the current version.
         self._segments: dict[int, Segments] = {}
@@ -27,9 +28,16 @@ class ContinuousBatch:
 
     @property
     def can_decode(self) -> bool:
-        """Whether any sequence is below its limit."""
-        count_tokens = self._decoder.count_tokens
-        return any(count_tokens(key) < limit for key, limit in self._token_limits.items())
+        """Whether any sequence is below its limit, and does not wait for memory."""
+        count_tokens, waiting_ids = self._decoder.count_tokens, self.list_waiting_ids()
+        limits = self._token_limits.items()
+        return any(count_tokens(key) < limit and key not in waiting_ids for key, limit in limits)
+
+    def list_waiting_ids(self) -> list[int]:
+        return self._bounded_decoder.list_waiting_ids() if self._bounded_decoder else []
+
+    def estimate_capacity(self) -> int | None:
+        return self._bounded_decoder.estimate_capacity() if self._bounded_decoder else None
 
     def count_tokens(self) -> dict[int, int]:
         running = {key: self._decoder.count_tokens(key) for key in self._segments}

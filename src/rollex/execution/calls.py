@@ -9,6 +9,7 @@ from typing import Generic, TypeVar
 from msgspec import Struct, msgpack
 
 from rollex.execution.interface import Failure, Job, TokenLimit
+from rollex.policies.interface import EngineOptions
 from rollex.protocol.run import PluginSpec, SamplingParameters
 from rollex.weights.cache.memory import BufferHandle
 
@@ -23,6 +24,8 @@ class Setup(Struct):
     fingerprint: bytes | None = None
     # If set, a policy that has an `outage` and another fingerprint is unavailable.
     run_fingerprint: bytes | None = None
+    # None for a child that only scores.
+    engine: EngineOptions | None = None
 
 
 class Capabilities(Struct):
@@ -33,6 +36,8 @@ class Capabilities(Struct):
     is_stepwise: bool
     can_switch_versions: bool
     fingerprint: bytes
+    # Empty unless the policy is a `ThreadedPolicy` that has started its engine.
+    device_name: str
 
 
 class WeightsReference(Struct):

@@ -16,7 +16,7 @@ from rollex.execution import calls
 from rollex.execution.engine import Engine, load_job_environment
 from rollex.execution.interface import Failure, build_failure
 from rollex.policies import load_policy
-from rollex.policies.interface import StepwisePolicy, can_switch_versions
+from rollex.policies.interface import StepwisePolicy, ThreadedPolicy, can_switch_versions
 from rollex.protocol.errors import RollexError, UnavailableError
 from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import decode_payload
@@ -67,6 +67,8 @@ class _Server:
                 Failure(f"the weights are missing: {error}", is_machine_fault=True)
             ] * reply_count
         if isinstance(request, calls.VerifyPayloads):
+            # An unfinished replay, as of a prefix, holds its attention cache.
+            self._check_segment = None
             return self._engine.verify_payloads(weights, request.jobs, request.payloads)
         if isinstance(request, calls.DecodeSteps):
             changes = request.kept_ids, request.added, request.limits
@@ -119,6 +121,9 @@ def serve_requests(frames: Iterator[bytes], replies: BinaryIO) -> None:
         _write_replies(replies, [Failure(str(error))])
         return
     try:
+        device_name = ""
+        if setup.engine is not None and isinstance(policy, ThreadedPolicy):
+            device_name = policy.start_engine(setup.engine, setup.sampling)
         fingerprint = policy.compute_fingerprint()
     except Exception as error:
         detail = build_failure(error).detail
@@ -136,6 +141,7 @@ def serve_requests(frames: Iterator[bytes], replies: BinaryIO) -> None:
         is_stepwise=isinstance(policy, StepwisePolicy),
         can_switch_versions=can_switch_versions(policy),
         fingerprint=fingerprint,
+        device_name=device_name,
     )
     _write_replies(replies, [capabilities])
     # The parent compares them too, but not after a start that was cancelled.

@@ -58,6 +58,11 @@ class DecodeLoop:
         # The jobs of a failed call, until one of them fails alone or all have ended.
         self._suspect_ids: set[int] = set()
         self._max_suspect_batch_size = 0
+        # Running jobs that wait for memory. Those that hold it may wait for the next version, so
+        # these keep no version loaded.
+        self._blocked_ids: set[int] = set()
+        # How many jobs the engine's memory holds, if it has said so.
+        self.capacity: int | None = None
         self._call_lock = asyncio.Lock()
         self._has_dropped_weights = asyncio.Event()
         self._decode_task: asyncio.Task[None] | None = None
@@ -117,8 +122,9 @@ class DecodeLoop:
             # Nobody needs the current call, which may be long.
             self._decode_task.cancel()
             self._decode_task = None
+        was_blocked, self._blocked_ids = bool(self._blocked_ids), set()
         self._drop_retired_weights()
-        if self._waiting:
+        if self._waiting or was_blocked:
             self._resume_decoding()
 
     def _resume_decoding(self) -> None:
@@ -155,6 +161,8 @@ class DecodeLoop:
         if not (versions := {key for key in self._weights if key < self._min_version}):
             return
         for sample_id, run in self._list_next_runs().items():
+            if sample_id in self._blocked_ids:
+                continue
             job = self._running.get(sample_id) or self._waiting[sample_id]
             versions -= {each.version for each in job.reservations if each.version >= run.version}
         for version in versions:
@@ -175,7 +183,9 @@ class DecodeLoop:
         versions = {
             run.version
             for sample_id, run in runs.items()
-            if run.has_seeds and (can_admit or sample_id in self._running)
+            if run.has_seeds
+            and (can_admit or sample_id in self._running)
+            and sample_id not in self._blocked_ids
         }
         return min(versions & self._weights.keys(), default=None)
 
@@ -201,9 +211,14 @@ class DecodeLoop:
                 limits[sample_id] = TokenLimit(limit, self._running[sample_id].position_seeds)
             sequence.token_limit, sequence.call_started_at = limit, started_at
         steps = await self._engine.decode_steps(self._weights[version], kept_ids, added, limits)
+        self._blocked_ids = set()
         if isinstance(steps, Failure):
             self._isolate_failure(steps, len(sequences))
             return []
+        self.capacity = steps.capacity or self.capacity
+        # A job that was cancelled during the call frees its memory in the next one.
+        if steps.waiting_ids and sequences.keys() <= self._running.keys():
+            self._blocked_ids = set(steps.waiting_ids)
         added_count = 0
         for sample_id, token_count in steps.token_counts.items():
             sequence = sequences[sample_id]

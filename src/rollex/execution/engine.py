@@ -103,7 +103,8 @@ class Engine:
                 results |= self._batch.decode_step()
                 if time.monotonic() >= deadline:
                     break
-            return DecodedSteps(results, self._batch.count_tokens())
+            memory_state = self._batch.list_waiting_ids(), self._batch.estimate_capacity()
+            return DecodedSteps(results, self._batch.count_tokens(), *memory_state)
         except Exception as error:
             self._batch = None
             return build_failure(error)

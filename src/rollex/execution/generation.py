@@ -6,11 +6,12 @@ from collections.abc import Sequence
 from typing import Self
 
 import msgspec
+from msgspec.structs import replace
 
 from rollex.execution import calls
 from rollex.execution.decode_loop import DecodeLoop
 from rollex.execution.interface import DecodedSteps, Failure, Job, Output, TokenLimit
-from rollex.execution.pool import ChildPool, PoolOptions, run_call, run_jobs
+from rollex.execution.pool import ChildPool, PoolOptions, choose_batch_size, run_call, run_jobs
 from rollex.execution.progress import DecodeProgress
 from rollex.protocol.manifests import Weights
 from rollex.protocol.run import PluginSpec, SamplingParameters
@@ -67,15 +68,21 @@ class ProcessGenerationRunner:
         self, pools: list[ChildPool], capabilities: calls.Capabilities, options: PoolOptions
     ) -> None:
         self.runs_code = capabilities.runs_code
+        self.device_name = capabilities.device_name
         self.is_stepwise = capabilities.can_switch_versions
-        engine_batch_size = options.batch_size or capabilities.batch_size
+        engine_batch_size = self._engine_batch_size = choose_batch_size(capabilities, options)
         self.batch_size = 1 if self.is_stepwise else engine_batch_size
-        self.slot_count = len(pools) * engine_batch_size // self.batch_size
         self._pools = pools
-        self._scorers = ChildPool(pools[0].setup, child_count=1, thread_count=1)
+        self._scorers = ChildPool(replace(pools[0].setup, engine=None), 1, thread_count=1)
         self.progress = DecodeProgress()
         engines = [_ProcessEngine(pool, self._scorers, options) for pool in pools]
         self._loops = [DecodeLoop(engine, self.progress) for engine in engines]
+
+    @property
+    def slot_count(self) -> int:
+        """It falls while the engines' memory holds fewer sequences than a batch."""
+        size = self._engine_batch_size
+        return sum(min(size, loop.capacity or size) for loop in self._loops) // self.batch_size
 
     @classmethod
     async def start(
@@ -87,7 +94,8 @@ class ProcessGenerationRunner:
         run_fingerprint: bytes | None = None,
     ) -> Self:
         """Start the engines, or raise `PluginError`. With no `environment`, nothing is scored."""
-        setup = calls.Setup(policy, environment, sampling, run_fingerprint=run_fingerprint)
+        engine = options.build_engine_options()
+        setup = calls.Setup(policy, environment, sampling, None, run_fingerprint, engine)
         pools = [ChildPool(setup, 1, options.thread_count) for _ in range(options.slot_count)]
         return cls(pools, await ChildPool.start_children(pools), options)
 

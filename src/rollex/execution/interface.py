@@ -72,6 +72,9 @@ class DecodedSteps(Struct):
 
     results: dict[int, Output | Failure]
     token_counts: dict[int, int]
+    # The results of the methods of a `BoundedDecoder`.
+    waiting_ids: list[int] = []
+    capacity: int | None = None
 
 
 class BaseRunner(Protocol):
@@ -81,10 +84,12 @@ class BaseRunner(Protocol):
     Cancelling a call frees its slot. Payloads are in the format of `encode_payload`.
     """
 
-    slot_count: int
     batch_size: int
     # Whether the policy is a `StepwisePolicy`, whose weights may be updated in place.
     is_stepwise: bool
+
+    @property
+    def slot_count(self) -> int: ...
 
     async def compute_fingerprint(self) -> bytes: ...
 

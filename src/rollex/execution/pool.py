@@ -9,6 +9,7 @@ from functools import partial
 from typing import Self, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from rollex.environments.interface import Score
 from rollex.execution import calls
@@ -21,7 +22,8 @@ from rollex.execution.process import (
 )
 from rollex.execution.replay import replay_segments
 from rollex.plugins import PluginError, PluginProcessError
-from rollex.policies.interface import Comparison
+from rollex.policies.interface import Comparison, EngineOptions
+from rollex.protocol.devices import DeviceKind
 from rollex.protocol.manifests import Weights
 from rollex.protocol.run import PluginSpec, SamplingParameters
 from rollex.protocol.segments import Segment
@@ -50,6 +52,28 @@ class PoolOptions(msgspec.Struct, frozen=True):
     score_timeout_s: float = 60.0
     # `score_payloads` starts with this timeout, and raises it as slow scores require.
     min_rescore_timeout_s: float = 3.0
+    # These three are for a `ThreadedPolicy`. With no `device`, the children only score.
+    device: DeviceKind | None = DeviceKind.AUTO
+    # For all children together.
+    max_memory_bytes: int | None = None
+    max_gpu_memory_bytes: int | None = None
+
+    def build_engine_options(self) -> EngineOptions | None:
+        if self.device is None:
+            return None
+        return EngineOptions(
+            device=self.device,
+            thread_count=self.thread_count,
+            batch_size=self.batch_size,
+            max_memory_bytes=self.max_memory_bytes,
+            max_gpu_memory_bytes=self.max_gpu_memory_bytes,
+            process_count=self.slot_count,
+        )
+
+
+def choose_batch_size(capabilities: calls.Capabilities, options: PoolOptions) -> int:
+    """An engine has already fitted `options.batch_size` to its memory."""
+    return (None if capabilities.device_name else options.batch_size) or capabilities.batch_size
 
 
 class ChildPool:
@@ -134,14 +158,15 @@ class ProcessRunner:
         self, pool: ChildPool, capabilities: calls.Capabilities, options: PoolOptions
     ) -> None:
         self.slot_count = options.slot_count
-        self.batch_size = options.batch_size or capabilities.batch_size
+        self.batch_size = choose_batch_size(capabilities, options)
         self.runs_code = capabilities.runs_code
+        self.device_name = capabilities.device_name
         self.is_stepwise = capabilities.is_stepwise
         self._options = options
         self._pool = pool
         self._rescore_timeout_s = options.min_rescore_timeout_s
         self._runs_code_by_environment = {b"": self.runs_code}
-        self._probe = ChildProcess(pool.setup, options.thread_count)
+        self._probe = ChildProcess(replace(pool.setup, engine=None), options.thread_count)
         self._probe_task: asyncio.Task[None] | None = None
 
     @classmethod
@@ -154,7 +179,8 @@ class ProcessRunner:
         run_fingerprint: bytes | None = None,
     ) -> Self:
         """Start the children, or raise `PluginError`. With no `environment`, nothing is scored."""
-        setup = calls.Setup(policy, environment, sampling, run_fingerprint=run_fingerprint)
+        engine = options.build_engine_options()
+        setup = calls.Setup(policy, environment, sampling, None, run_fingerprint, engine)
         pool = ChildPool(setup, options.slot_count, options.thread_count)
         return cls(pool, await ChildPool.start_children([pool]), options)
 

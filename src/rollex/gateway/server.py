@@ -26,7 +26,12 @@ from rollex.gateway.isolation import IsolationMonitor
 from rollex.gateway.listener import mark_authenticated, serve_with_accept_queue
 from rollex.gateway.overload import RETRY_AFTER_S, compute_worker_limit, measure_loop_lag_s
 from rollex.gateway.screening import Screening
-from rollex.gateway.session import attach_worker, authenticate_worker, serve_worker
+from rollex.gateway.session import (
+    attach_worker,
+    authenticate_worker,
+    is_token_request,
+    serve_worker,
+)
 from rollex.gateway.weights import WeightService, WeightServiceOptions
 from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.cells import CellClients
@@ -261,6 +266,8 @@ class _Gateway:
             source = blake3(compute_source(request.remote or "").encode(), key=self._source_key)
             welcome = await attach_worker(context, channel, hello, source.digest(_SOURCE_BYTES))
             mark_authenticated(request)
+            if is_token_request(context, hello):
+                return
             gateway_urls = self._options.gateway_urls
             if len(gateway_urls) > 1:
                 channel.send_message(GatewayList(list(gateway_urls[:MAX_LISTED_GATEWAYS])))

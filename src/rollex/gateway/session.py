@@ -51,13 +51,18 @@ async def authenticate_worker(context: GatewayContext, channel: Channel) -> Hell
     if not isinstance(hello, Hello):
         raise RefusedError(Reason.UNAUTHENTICATED, "the first message must be hello")
     verify_challenge(VerifyKey(hello.public_key), context.run.run_id, nonce, hello.signature)
-    if hello.fingerprint != context.run.fingerprint:
+    if hello.fingerprint != context.run.fingerprint and not is_token_request(context, hello):
         raise RefusedError(
             Reason.SELF_TEST_FAILED,
             f"this machine computes fingerprint {hello.fingerprint.hex()}, not "
             f"{context.run.fingerprint.hex()}, so its samples would not verify; it is not banned",
         )
     return hello
+
+
+def is_token_request(context: GatewayContext, hello: Hello) -> bool:
+    """Without the policy's file, a worker cannot compute its fingerprint."""
+    return context.run.policy_file is not None and not hello.fingerprint
 
 
 async def attach_worker(

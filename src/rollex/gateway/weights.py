@@ -60,7 +60,8 @@ class WeightService:
 
     def list_files(self, run: RunDescription, manifest: Manifest) -> None:
         """Serve the run's current files however many unknown ones are being requested."""
-        files = [run.problems, *manifest.added_problems, *(a.file for a in manifest.artifacts)]
+        files = [*run.list_files(), *manifest.added_problems]
+        files += (artifact.file for artifact in manifest.artifacts)
         self._cache.listed_digests = {file.index_digest for file in files}
 
     def create_token(self, worker_id: int) -> str:

@@ -16,7 +16,13 @@ from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.ledger.client.staging import Uploader, submit_with_uploads
 from rollex.policies import load_policy
-from rollex.policies.interface import Policy, ValidatingPolicy, check_sampling
+from rollex.policies.interface import (
+    Policy,
+    StoringPolicy,
+    ThreadedPolicy,
+    ValidatingPolicy,
+    check_sampling,
+)
 from rollex.protocol.blobs import Upload, compute_digest
 from rollex.protocol.commands import (
     AddCheckpoint,
@@ -82,6 +88,7 @@ class Publisher:
         weights = await load_weights(0, initial.weights)
         await asyncio.to_thread(self._check_weights, weights)
         fingerprint = await asyncio.to_thread(self._policy.compute_fingerprint)
+        policy_file_content = await asyncio.to_thread(self._create_policy_file)
         sets = await asyncio.to_thread(describe_problem_sets, settings.environment, problems)
         set_sizes = [problem_set.problem_count for problem_set in sets]
         cases = await create_scoring_cases(settings.environment, problems, set_sizes)
@@ -93,6 +100,10 @@ class Publisher:
             public_file, private_file, uploads = await store_problems(
                 uploader, problems, is_private=settings.keep_references_private
             )
+            policy_file, policy_uploads = None, list[Upload]()
+            if policy_file_content is not None:
+                stored = await store_file(uploader.put_public, policy_file_content)
+                policy_file, policy_uploads = stored
             description = RunDescription(
                 secrets.token_bytes(16),
                 settings.policy,
@@ -100,13 +111,16 @@ class Publisher:
                 settings.sampling,
                 fingerprint,
                 public_file,
+                policy_file,
+                is_threaded=isinstance(self._policy, ThreadedPolicy),
             )
             problems_hash = compute_digest(encode_problems(problems))
             run = Run(description, private_file, problems_hash, len(problems), sets, cases)
             publication = await self._store_version(
                 uploader, self._store_snapshot(uploader, weights), weights, initial
             )
-            return CreateRun(run, uploads, settings, secrets.token_bytes(32), publication, start)
+            secret = secrets.token_bytes(32)
+            return CreateRun(run, uploads, settings, secret, publication, start, policy_uploads)
 
         await self._submit_with_uploads(build_command)
         return weights
@@ -181,6 +195,10 @@ class Publisher:
     @cached_property
     def _policy(self) -> Policy:
         return load_policy(self._policy_spec)
+
+    def _create_policy_file(self) -> bytes | None:
+        policy = self._policy
+        return policy.create_policy_file() if isinstance(policy, StoringPolicy) else None
 
     def _check_weights(self, weights: Weights) -> None:
         if isinstance(self._policy, ValidatingPolicy):

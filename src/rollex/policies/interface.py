@@ -8,6 +8,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from rollex.protocol.devices import DeviceKind
 from rollex.protocol.errors import ConfigError
 from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import Generation
@@ -44,6 +45,19 @@ class Comparison(Struct, frozen=True):
 
     agreement: Agreement
     detail: str = ""
+
+
+class EngineOptions(Struct, frozen=True, kw_only=True):
+    """The limits that a machine sets for a `ThreadedPolicy`. None leaves one to the policy."""
+
+    device: DeviceKind = DeviceKind.AUTO
+    thread_count: int = 1
+    batch_size: int | None = None
+    # Of the host, including the buffer of the weights.
+    max_memory_bytes: int | None = None
+    max_gpu_memory_bytes: int | None = None
+    # The engines that share these limits and that buffer.
+    process_count: int = 1
 
 
 class Policy(Protocol):
@@ -110,6 +124,17 @@ class Decoder(Protocol):
         """Extend the sequences by any number of tokens. Remove and return those that have ended."""
 
 
+@runtime_checkable
+class BoundedDecoder(Protocol):
+    """For a `Decoder` in which a sequence may have to wait for memory before its first token."""
+
+    def list_waiting_ids(self) -> list[int]:
+        """Return the sequences that cannot start until another one leaves."""
+
+    def estimate_capacity(self) -> int | None:
+        """Return how many sequences like the present ones fit, or None if there are none."""
+
+
 class Replay(Protocol):
     """The re-execution of one untrusted generation, from its first token on."""
 
@@ -131,6 +156,27 @@ class StepwisePolicy(Protocol):
     def create_decoder(self) -> Decoder: ...
 
     def start_replay(self, request: GenerationRequest, generation: Generation) -> Replay: ...
+
+
+@runtime_checkable
+class ThreadedPolicy(Protocol):
+    """For a policy that uses a machine best from one process, with all threads or with a GPU."""
+
+    def start_engine(self, options: EngineOptions, sampling: SamplingParameters) -> str:
+        """Return the device's name, or raise `RollexError`. It may set `batch_size`.
+
+        A process that generates or audits calls it first. One that only scores never does.
+        """
+
+
+@runtime_checkable
+class StoringPolicy(Protocol):
+    """For a policy with data, such as a tokenizer, that only the learner's machine needs to have.
+
+    The run stores the file. Every other role passes it to the constructor as `policy_file`.
+    """
+
+    def create_policy_file(self) -> bytes: ...
 
 
 @runtime_checkable
@@ -195,5 +241,5 @@ def check_sampling(policy: Policy, sampling: SamplingParameters) -> None:
         if is_used and name not in getattr(policy, "sampling_options", ()):
             raise ConfigError(
                 f"run.policy does not implement the sampling parameter {name}; "
-                "of the built-in policies, only 'huggingface' does"
+                "of the built-in policies, only 'int8' and 'huggingface' do"
             )

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from functools import lru_cache, partial
+from pathlib import Path
 from typing import Any, Protocol
 
 import jinja2
@@ -136,6 +137,12 @@ class TextPolicy:
     def _decode_with_delimiters(self, generation: Generation) -> str:
         is_text = ~np.isin(generation.token_ids, list(self._tokenizer.control_ids))
         return self._tokenizer.decode_text(generation.token_ids[is_text].tolist())
+
+
+def write_files(directory: Path, contents: dict[str, str]) -> None:
+    for name, text in contents.items():
+        (directory / name).parent.mkdir(exist_ok=True)
+        (directory / name).write_text(text, encoding="utf-8")
 
 
 def _encode_prompt(tokenizer: ChatTokenizer, uses_chat_template: bool, prompt: str) -> list[int]:

@@ -281,6 +281,7 @@ class CreateRun(Command[None]):
     publication: Publication
     # What version 0 was built from. It must be the start that the operator has chosen last.
     start: RestartPoint | None = None
+    policy_file_uploads: list[Upload] = []
 
 
 class Resumption(Struct):

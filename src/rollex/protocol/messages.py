@@ -53,6 +53,8 @@ class Hello(Message):
     `session_id` is random and lasts for one worker process. `held_sample_ids` lists the leases
     that it has not finished submitting; the session's other leases are reopened.
     `connection_index` increases with each `Hello` of the session, so that a delayed one is refused.
+    With an empty `fingerprint`, the worker gets only `Welcome`, whose token lets it download the
+    policy's file.
     """
 
     public_key: PublicKey

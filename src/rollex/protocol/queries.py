@@ -11,7 +11,7 @@ from rollex.protocol.commands import build_union_decoder
 from rollex.protocol.decoding import decode_message
 from rollex.protocol.history import HistoryPoint
 from rollex.protocol.limits import MAX_SAMPLES_PER_COMMAND, Natural
-from rollex.protocol.manifests import Artifact, Manifest
+from rollex.protocol.manifests import Artifact, Manifest, StoredFile
 from rollex.protocol.messages import Credit, Refusal, WaitReason
 from rollex.protocol.records import (
     Account,
@@ -271,6 +271,8 @@ class RestartPoints(Struct):
     fingerprint: bytes = b""
     # The ended runs from which `start` can descend. b"" stands for those that 0.5.0 ended.
     ancestor_run_ids: tuple[bytes, ...] = ()
+    # That of `policy` in its run.
+    policy_file: StoredFile | None = None
 
 
 class ListRestartPoints(Query[RestartPoints]):

@@ -21,7 +21,8 @@ from rollex.protocol.samples import Sample
 class RunDescription(Struct, frozen=True):
     """What a worker needs to know about the run. It never changes.
 
-    `problems` is a file in the format of `encode_problems`.
+    `problems` is a file in the format of `encode_problems`. `policy_file` is that of a
+    `StoringPolicy`, and `is_threaded` says that the policy is a `ThreadedPolicy`.
     """
 
     run_id: bytes
@@ -30,6 +31,11 @@ class RunDescription(Struct, frozen=True):
     sampling: SamplingParameters
     fingerprint: bytes
     problems: StoredFile
+    policy_file: StoredFile | None = None
+    is_threaded: bool = False
+
+    def list_files(self) -> list[StoredFile]:
+        return [file for file in (self.problems, self.policy_file) if file is not None]
 
 
 class Run(Struct, frozen=True):
@@ -46,6 +52,15 @@ class Run(Struct, frozen=True):
 
     def list_additions(self) -> list[AddedProblems]:
         return [each.added for each in self.problem_sets if each.added is not None]
+
+    def list_public_files(self) -> list[StoredFile]:
+        """Return the files that workers download, apart from the weights."""
+        return self.description.list_files() + [added.prompts for added in self.list_additions()]
+
+    def list_files(self) -> list[StoredFile]:
+        """Return each file once that stays until the run ends."""
+        private_files = [self.problems, *(added.problems for added in self.list_additions())]
+        return list(dict.fromkeys(self.list_public_files() + private_files))
 
     def list_set_ranges(self) -> list[range]:
         """Return the problem indexes of each set. Without sets, all problems form one range."""

@@ -30,6 +30,10 @@ class PluginSpec(Struct, frozen=True, forbid_unknown_fields=True):
     name: str
     options: dict[str, Any] = field(default_factory=dict)
 
+    def add_policy_file(self, content: bytes) -> "PluginSpec":
+        """Return the spec with which a role loads a policy that has stored `content`."""
+        return PluginSpec(self.name, self.options | {"policy_file": content})
+
 
 class SamplingParameters(Struct, frozen=True, forbid_unknown_fields=True):
     max_tokens: MaxTokens = 23

@@ -37,6 +37,7 @@ from rollex.verifier.slots import SplitBatchError, VerifierSlots
 from rollex.verifier.verdicts import MachineFaultError, WrongResultError, create_verdict
 from rollex.verifier.weights import VerifierWeights
 from rollex.weights.cache.sources import BlobSource
+from rollex.weights.files import attach_policy_file
 
 logger = logging.getLogger(__name__)
 
@@ -85,9 +86,9 @@ async def run_verifier(
     root_blobs = root_blobs or blobs
     async with aclosing(watch_run(ledger)) as views:
         view = await anext(views)
-        runner = await create_runner(view.run.description)
+        source = BlobSource(partial(root_blobs.get_blobs, is_bulk=True))
+        runner = await create_runner(await attach_policy_file(source, view.run.description))
         try:
-            source = BlobSource(partial(root_blobs.get_blobs, is_bulk=True))
             stored = await StoredProblems.fetch_all(ledger, source, view.run)
             self_test = SelfTest(
                 runner, stored.problems, view.run, tests_cases=options.tests_scoring_cases

@@ -4,8 +4,11 @@ from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import TypeAlias
 
+from msgspec.structs import replace
+
 from rollex.protocol.blobs import Upload, compute_digest
 from rollex.protocol.manifests import Manifest, StoredFile, Weights
+from rollex.protocol.records import RunDescription
 from rollex.weights.cache.download import Download
 from rollex.weights.cache.sources import FileSource
 from rollex.weights.cache.storage import MemoryStorage
@@ -49,6 +52,14 @@ async def fetch_file(source: FileSource, stored_file: StoredFile) -> bytes:
     download = Download(stored_file.index_digest, index)
     await source.complete_download(download)
     return bytes(download.buffer)
+
+
+async def attach_policy_file(source: FileSource, description: RunDescription) -> RunDescription:
+    """Return `description` with a `policy` that loads on any machine."""
+    if description.policy_file is None:
+        return description
+    content = await fetch_file(source, description.policy_file)
+    return replace(description, policy=description.policy.add_policy_file(content))
 
 
 async def fetch_weights(source: FileSource, manifest: Manifest, version: int) -> Weights:

@@ -15,6 +15,7 @@ from rollex.worker.events import Observer
 from rollex.worker.link import Link
 from rollex.worker.options import WorkerOptions
 from rollex.worker.participant import Machine, Participant
+from rollex.worker.policy_file import PolicyFileLoader, RequestToken
 from rollex.worker.session import Session
 from rollex.worker.trust import OperatorTrust
 from rollex.worker.upload_pacer import UploadPacer
@@ -54,6 +55,7 @@ class Worker:
         upload_pacer = upload_pacer or UploadPacer()
         self._machine = Machine(key, trust, options, disk, create_follower, observer, upload_pacer)
         self._create_runner = create_runner
+        self._policy_file_loader = PolicyFileLoader(self._machine)
         self._session = Session(invite, trust, key, options, link, observer, self._join_run)
         self._task_group = asyncio.TaskGroup()
         self._runner: GenerationRunner | None = None
@@ -86,6 +88,7 @@ class Worker:
         except ExceptionGroup as errors:
             raise errors.exceptions[0] from errors.exceptions[0].__cause__
         finally:
+            await self._policy_file_loader.close()
             if self._runner is not None:
                 await self._runner.close()
 
@@ -118,10 +121,13 @@ class Worker:
             await self._participant.drain()
         self.stop()
 
-    async def _join_run(self, description: RunDescription) -> Participant:
+    async def _join_run(
+        self, description: RunDescription, request_token: RequestToken
+    ) -> Participant:
         if self._participant is None:
             self._machine.observer.on_run_described(description)
-            self._runner = await self._create_runner(description)
+            complete = await self._policy_file_loader.attach_file(description, request_token)
+            self._runner = await self._create_runner(complete)
             fingerprint = await run_self_test(self._runner, description)
             self._participant = Participant(
                 self._machine, description, self._runner, fingerprint, self._task_group

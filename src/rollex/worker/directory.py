@@ -29,6 +29,8 @@ OUTBOX_FLUSH_INTERVAL_S = 0.5
 _CHECKSUM_BYTES = 16
 _SUBMISSION_NAME = re.compile(r"rollex-([0-9a-f]+)-\d+\.sample")
 _PROBLEMS_NAME = re.compile(r"rollex-[0-9a-f]{64}\.problems")
+_POLICY_FILE_NAME = "rollex.policy"
+_policy_file_decoder = msgspec.msgpack.Decoder(tuple[StoredFile, bytes])
 _submission_decoder = msgspec.msgpack.Decoder(Submission)
 _version_decoder: "msgspec.msgpack.Decoder[int]" = msgspec.msgpack.Decoder(Natural)
 _trust_decoder = msgspec.msgpack.Decoder(TrustState)
@@ -130,6 +132,13 @@ class DirectoryDisk:
                 if _PROBLEMS_NAME.fullmatch(path.name):
                     path.unlink()
 
+    def load_policy_file(self, file: StoredFile) -> bytes | None:
+        return read_policy_file(self._directory, file)
+
+    def save_policy_file(self, file: StoredFile, data: bytes) -> None:
+        with self._tolerate_write_error():
+            (self._directory / _POLICY_FILE_NAME).write_bytes(encode_record((file, data)))
+
     def _get_trust_path(self, operator_key: bytes) -> Path:
         return self._directory / f"rollex-{operator_key.hex()}.trust"
 
@@ -152,6 +161,11 @@ class DirectoryDisk:
             self._has_write_failed = True
         else:
             self._has_write_failed = False
+
+
+def read_policy_file(directory: Path, file: StoredFile) -> bytes | None:
+    record = _read_record(directory / _POLICY_FILE_NAME, _policy_file_decoder)
+    return record[1] if record and record[0] == file else None
 
 
 def _read_record(path: Path, decoder: "msgspec.msgpack.Decoder[T]") -> T | None:

@@ -41,6 +41,11 @@ class WorkerDisk(Protocol):
 
     def delete_other_problems(self, kept_files: Sequence[StoredFile]) -> None: ...
 
+    def load_policy_file(self, file: StoredFile) -> bytes | None: ...
+
+    def save_policy_file(self, file: StoredFile, data: bytes) -> None:
+        """Cache the downloaded content of `file` in place of any other."""
+
 
 class MemoryDisk:
     """A `WorkerDisk` for one run that outlives a `Worker` but not its process.
@@ -51,6 +56,7 @@ class MemoryDisk:
     def __init__(self, problem_sets: dict[StoredFile, Sequence[Problem]] | None = None) -> None:
         self.highest_version = 0
         self._trust_states: dict[bytes, TrustState] = {}
+        self._policy_files: dict[StoredFile, bytes] = {}
         self.submissions: dict[int, Submission] = {}
         self._problem_sets = {} if problem_sets is None else problem_sets
 
@@ -82,3 +88,9 @@ class MemoryDisk:
 
     def delete_other_problems(self, kept_files: Sequence[StoredFile]) -> None:
         """Other workers may still use them."""
+
+    def load_policy_file(self, file: StoredFile) -> bytes | None:
+        return self._policy_files.get(file)
+
+    def save_policy_file(self, file: StoredFile, data: bytes) -> None:
+        self._policy_files = {file: data}

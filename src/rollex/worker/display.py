@@ -36,6 +36,8 @@ def list_status_fields(status: Status) -> list[tuple[str, str]]:
     fields = [("Now", status.activity + (f" (idle for {status.idle_s:.0f} s)" if is_idle else ""))]
     if status.task_name is not None:
         fields.append(("Run", status.task_name))
+    if status.engine is not None:
+        fields.append(("Engine", status.engine))
     if status.account is not None:
         fields.append(("Account", f"{status.account}, worker {status.worker_id}"))
     if credit := status.credit:

@@ -10,12 +10,14 @@ import time
 from collections.abc import Awaitable, Callable
 from importlib import metadata
 
+from msgspec import msgpack
 from nacl.signing import SigningKey
 
 from rollex.protocol.errors import Reason, UnavailableError
 from rollex.protocol.invites import InviteCode
 from rollex.protocol.messages import (
     GatewayList,
+    GatewayMessage,
     Goodbye,
     Grant,
     Hello,
@@ -24,7 +26,7 @@ from rollex.protocol.messages import (
 )
 from rollex.protocol.records import RunDescription
 from rollex.protocol.signing import sign_challenge
-from rollex.worker.channel import Channel
+from rollex.worker.channel import Channel, receive_message
 from rollex.worker.events import Observer
 from rollex.worker.gateway_policy import GatewayPolicy
 from rollex.worker.handover import Handover
@@ -32,14 +34,20 @@ from rollex.worker.handshake import Handshake, connect_gateway, convert_refusal,
 from rollex.worker.link import Link, RetryAfterError
 from rollex.worker.options import WorkerOptions
 from rollex.worker.participant import Participant
+from rollex.worker.policy_file import RequestToken
 from rollex.worker.submitter import draw_retry_after
 from rollex.worker.trust import OperatorTrust
 
 # A challenge that is older than this, after slow preparation, is replaced by a new connection's.
 MAX_CHALLENGE_AGE_S = 1.0
 WELCOME_TIMEOUT_S = 2.0
+TOKEN_TIMEOUT_S = 20.0
 GOODBYE_TIMEOUT_S = 2.0
 _RELEASE = metadata.version("rollex")
+
+
+class _RedirectedError(Exception):
+    """The worker belongs to another cell, whose gateways are now the ranked ones."""
 
 
 class Session:
@@ -53,7 +61,7 @@ class Session:
         options: WorkerOptions,
         link: Link,
         observer: Observer,
-        join_run: Callable[[RunDescription], Awaitable[Participant]],
+        join_run: Callable[[RunDescription, RequestToken], Awaitable[Participant]],
     ) -> None:
         self._invite = invite
         self._trust = trust
@@ -161,8 +169,14 @@ class Session:
 
     async def _use_gateway(self, handshake: Handshake) -> None:
         challenged_at, self._round_trip_s = time.monotonic(), handshake.round_trip_s
+
+        async def request_token() -> tuple[str, str]:
+            nonlocal challenged_at
+            challenged_at = -math.inf
+            return handshake.gateway_url, await self._request_token(handshake)
+
         try:
-            participant = self._participant = await self._join_run(handshake.run)
+            participant = self._participant = await self._join_run(handshake.run, request_token)
             if time.monotonic() - challenged_at > MAX_CHALLENGE_AGE_S:
                 return
             async with asyncio.timeout(None) as deadline:
@@ -177,19 +191,33 @@ class Session:
                     self._next_handshake = self._handover.detach_channel()
                     participant.detach_channel()
                     channel.stop_watchdog()
+        except _RedirectedError:
+            return
         finally:
             await handshake.connection.close()
 
-    def _build_hello(self, participant: Participant, handshake: Handshake) -> Hello:
+    async def _request_token(self, handshake: Handshake) -> str:
+        handshake.connection.send(msgpack.encode(self._build_hello(None, handshake)))
+        async with asyncio.timeout(TOKEN_TIMEOUT_S):
+            reply = await receive_message(handshake.connection)
+        return self._expect_welcome(reply).download_token
+
+    def _expect_welcome(self, reply: GatewayMessage) -> Welcome:
+        if isinstance(reply, Refusal) and self._policy.handle_redirection(reply.gateway_urls):
+            raise _RedirectedError
+        return expect_message(reply, Welcome)
+
+    def _build_hello(self, participant: Participant | None, handshake: Handshake) -> Hello:
+        """With no `participant`, it asks only for a download token."""
         return Hello(
             public_key=bytes(self._key.verify_key),
             signature=sign_challenge(self._key, handshake.run.run_id, handshake.nonce),
             session_id=self._session_id,
             invite_token=self._invite.token,
             name=self._options.name,
-            fingerprint=participant.fingerprint,
-            slot_count=participant.slot_count,
-            held_sample_ids=participant.list_held_sample_ids(),
+            fingerprint=participant.fingerprint if participant else b"",
+            slot_count=participant.slot_count if participant else 1,
+            held_sample_ids=participant.list_held_sample_ids() if participant else [],
             release=_RELEASE,
             connection_index=next(self._connection_indexes),
         )
@@ -197,10 +225,7 @@ class Session:
     async def _serve_channel(
         self, gateway_url: str, channel: Channel, participant: Participant
     ) -> None:
-        reply = await channel.receive()
-        if isinstance(reply, Refusal) and self._policy.handle_redirection(reply.gateway_urls):
-            return
-        welcome = expect_message(reply, Welcome)
+        welcome = self._expect_welcome(await channel.receive())
         self._channel = channel
         self._observer.on_connected(gateway_url, welcome)
         participant.attach_channel(gateway_url, channel, welcome)

@@ -7,6 +7,8 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta, Struct, field
 
+from rollex.execution.pool import PoolOptions
+from rollex.protocol.devices import DeviceKind
 from rollex.protocol.errors import ConfigError
 from rollex.protocol.limits import DEFAULT_WORKER_NAME, Name
 from rollex.subprocesses import count_usable_cores
@@ -17,16 +19,22 @@ from rollex.worker.hours import parse_hours
 SETTINGS_FILE_NAME = "settings.json"
 _RESET_ADVICE = "pass --reset-settings, with every limit that should hold"
 
+# What the programs of the worker, one engine and one scorer take, apart from the engine's arrays.
+_PROCESS_MEMORY_MB = 600
+
 _Count = Annotated[int, Meta(ge=1)]
 
 
 class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     name: Name = DEFAULT_WORKER_NAME
     cores: _Count = field(default_factory=lambda: max(1, count_usable_cores() // 2))
-    # More threads use less memory and finish a sample sooner, but eight give under half the tokens
-    # of eight processes. Raise it if samples go stale: journal/continuous-batching.md.
-    threads_per_slot: _Count = 1
+    # The default is all cores for a threaded policy such as `int8`, and otherwise 1. There, more
+    # threads use less memory and finish a sample sooner, but eight give under half the tokens of
+    # eight processes. Raise it if samples go stale: journal/continuous-batching.md.
+    threads_per_slot: _Count | None = None
     batch_size: _Count | None = None
+    device: DeviceKind = DeviceKind.AUTO
+    max_gpu_memory_mb: _Count | None = None
     max_disk_mb: _Count = 20_000
     max_memory_mb: _Count | None = None
     # Covers samples and, with `serve_weights`, uploads to other volunteers.
@@ -41,12 +49,24 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     max_owner_load: _Count | None = None
 
     def __post_init__(self) -> None:
-        if self.threads_per_slot > self.cores:
+        if (self.threads_per_slot or 1) > self.cores:
             raise ConfigError(
                 f"--threads-per-slot {self.threads_per_slot} exceeds --cores {self.cores}"
             )
         if self.hours is not None:
             parse_hours(self.hours)
+
+    def build_pool_options(self, *, is_threaded: bool) -> PoolOptions:
+        thread_count = self.threads_per_slot or (self.cores if is_threaded else 1)
+        max_mb, max_gpu_mb = self.max_memory_mb, self.max_gpu_memory_mb
+        return PoolOptions(
+            slot_count=self.cores // thread_count,
+            batch_size=self.batch_size,
+            thread_count=thread_count,
+            device=self.device,
+            max_memory_bytes=max_mb and max(1, max_mb - _PROCESS_MEMORY_MB) * 10**6,
+            max_gpu_memory_bytes=max_gpu_mb and max_gpu_mb * 10**6,
+        )
 
     @property
     def max_upload_bytes_per_s(self) -> float | None:

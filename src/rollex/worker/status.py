@@ -8,6 +8,8 @@ from collections.abc import Callable, Sequence
 
 from msgspec import Struct
 
+from rollex.execution.interface import BaseRunner
+from rollex.execution.pool import PoolOptions
 from rollex.protocol.errors import Reason
 from rollex.protocol.manifests import Manifest, Weights
 from rollex.protocol.messages import Credit, Refusal, WaitReason, Welcome
@@ -69,6 +71,7 @@ class Status(Struct):
     credit: dict[str, int | None] | None = None
     warnings: list[str] = []
     task_name: str | None = None
+    engine: str | None = None
     newest_version: int | None = None
     installed_version: int | None = None
     generating_count: int = 0
@@ -78,6 +81,14 @@ class Status(Struct):
     # By `Reason` and by `LeaseEnd`.
     refused: dict[str, Loss] = {}
     dropped: dict[str, Loss] = {}
+
+
+def describe_engine(runner: BaseRunner, options: PoolOptions) -> str:
+    device_name = getattr(runner, "device_name", "") or "cpu"
+    return (
+        f"{device_name}; processes: {options.slot_count}, threads in each: {options.thread_count}, "
+        f"samples at once: {runner.slot_count * runner.batch_size}"
+    )
 
 
 class StatusTracker(Observer):
@@ -113,6 +124,10 @@ class StatusTracker(Observer):
         if reason != self._pause_reason:
             logger.info("%s", f"paused; {reason}" if reason else "resumed")
         self._pause_reason = reason
+
+    def set_engine(self, description: str) -> None:
+        self._status.engine = description
+        logger.info("engine: %s", description)
 
     def mark_stopped(self) -> None:
         self._pause_reason = None

@@ -19,7 +19,6 @@ from rich.console import Console
 
 from rollex.execution.generation import ProcessGenerationRunner
 from rollex.execution.interface import GenerationRunner
-from rollex.execution.pool import PoolOptions
 from rollex.plugins import PluginError, PolicyUnavailableError
 from rollex.protocol.errors import ConfigError
 from rollex.protocol.invites import InviteCode
@@ -54,7 +53,7 @@ from rollex.worker.settings import (
     resolve_settings,
     save_flags,
 )
-from rollex.worker.status import StatusTracker
+from rollex.worker.status import StatusTracker, describe_engine
 from rollex.worker.trust import OperatorTrust
 from rollex.worker.weights import FollowerOptions, WeightFollower
 
@@ -81,16 +80,11 @@ RunnerStarter = Callable[[Settings, RunDescription], Awaitable[GenerationRunner]
 
 async def start_runner(settings: Settings, description: RunDescription) -> ProcessGenerationRunner:
     """Start the run's plug-ins. Without a usable environment, samples go out unscored."""
-    pool_options = PoolOptions(
-        slot_count=settings.cores // settings.threads_per_slot,
-        batch_size=settings.batch_size,
-        thread_count=settings.threads_per_slot,
-    )
     start = partial(
         ProcessGenerationRunner.start,
         description.policy,
         sampling=description.sampling,
-        options=pool_options,
+        options=settings.build_pool_options(is_threaded=description.is_threaded),
         run_fingerprint=description.fingerprint,
     )
     try:
@@ -172,6 +166,7 @@ class _Volunteer:
         self._directory = directory
         self._settings = settings
         self._runner: GenerationRunner | None = None
+        self._is_threaded = False
         self._worker: Worker | None = None
         self._exit_requested = asyncio.Event()
         self._pause_policy = PausePolicy(directory, settings)
@@ -232,7 +227,7 @@ class _Volunteer:
             self._build_worker_options(),
             link=link,
             disk=disk,
-            create_runner=self._create_runner,
+            create_runner=partial(self._create_runner, tracker),
             create_follower=partial(self._create_follower, tracker),
             observer=tracker,
             trust=self._trust,
@@ -261,8 +256,13 @@ class _Volunteer:
                 task.cancel()
             await asyncio.wait(tasks)
 
-    async def _create_runner(self, description: RunDescription) -> GenerationRunner:
+    async def _create_runner(
+        self, tracker: StatusTracker, description: RunDescription
+    ) -> GenerationRunner:
+        self._is_threaded = description.is_threaded
         self._runner = await self._start_runner(self._settings, description)
+        options = self._settings.build_pool_options(is_threaded=self._is_threaded)
+        tracker.set_engine(describe_engine(self._runner, options))
         return self._runner
 
     async def _apply_pauses(
@@ -292,8 +292,9 @@ class _Volunteer:
     def _reduce_memory(self, error: _MemoryLimitError) -> None:
         """Halve the processes, or else the batch and its attention cache, until the next start."""
         settings, runner = self._settings, self._runner
-        if settings.cores >= 2 * settings.threads_per_slot:
-            self._settings = replace(settings, threads_per_slot=2 * settings.threads_per_slot)
+        thread_count = settings.build_pool_options(is_threaded=self._is_threaded).thread_count
+        if settings.cores >= 2 * thread_count:
+            self._settings = replace(settings, threads_per_slot=2 * thread_count)
         elif runner is not None and (batch_size := runner.slot_count * runner.batch_size) > 1:
             self._settings = replace(settings, batch_size=batch_size // 2)
         else:

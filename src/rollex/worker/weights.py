@@ -95,7 +95,10 @@ class WeightFollower:
             try:
                 await asyncio.wait([peering])
             finally:
-                await self._transport.close()
+                await self.close()
+
+    async def close(self) -> None:
+        await self._transport.close()
 
     def connect(self, gateway_url: str, token: str, send: Callable[[SwarmRequest], None]) -> None:
         """Use a new connection and its download token. `send` must neither block nor raise."""

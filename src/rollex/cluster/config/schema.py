@@ -14,6 +14,7 @@ from msgspec import Meta, Struct
 
 from rollex.learner.builtin.options import LearnerOptions
 from rollex.protocol.cells import MAX_CELL_COUNT
+from rollex.protocol.devices import DeviceKind
 from rollex.protocol.errors import ConfigError, RollexError
 from rollex.protocol.messages import MAX_LISTED_GATEWAYS
 from rollex.protocol.settings import RunSettings
@@ -132,6 +133,12 @@ class VerifierConfig(_Table, frozen=True):
     voter: Voter = Voter()
     # Whether the self-test includes the scores that the learner stored with the problems.
     tests_scoring_cases: bool = True
+    # The cores to use. The default is all of them, or a quarter on a standby.
+    core_count: _ProcessCount | None = None
+    # These three are for the audits of a threaded policy, such as `int8`.
+    device: DeviceKind = DeviceKind.AUTO
+    max_memory_mb: Annotated[int, Meta(ge=1)] | None = None
+    max_gpu_memory_mb: Annotated[int, Meta(ge=1)] | None = None
 
 
 class DashboardConfig(_Table, frozen=True):

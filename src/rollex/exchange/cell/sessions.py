@@ -41,6 +41,7 @@ def attach_session(
     _record_connection(worker, operation)
     if session is None:
         session = _open_session(state, worker, operation)
+    set_slot_count(state, session, operation.slot_count)
     renew_session(state, session)
     worker.release = operation.release
 
@@ -85,6 +86,12 @@ def set_session_version(state: CellState, session: Session, version: int | None)
     if version is not None:
         increment_count(state.session_counts_by_version, version)
     session.version = version
+
+
+def set_slot_count(state: CellState, session: Session, slot_count: int) -> None:
+    state.slot_count += slot_count - session.slot_count
+    session.slot_count = slot_count
+    record_session(state.workers[session.worker_id], session)
 
 
 def release_leases(state: CellState, operation: ReleaseLeases) -> None:
@@ -158,13 +165,11 @@ def _open_session(state: CellState, worker: Worker, operation: AttachSession) ->
                 "delete identity.json on each copy and join again with an invite",
             )
         end_session(state, least_recent, LeaseLoss.RELEASED)
-    session = Session(operation.session_id, worker.worker_id, operation.slot_count, state.time_ms)
+    session = Session(operation.session_id, worker.worker_id, 0, state.time_ms)
     state.sessions[session.session_id] = session
     index_session(state, session)
     state.online_worker_count += not worker.session_ids
     worker.session_ids.append(session.session_id)
-    state.slot_count += session.slot_count
-    record_session(worker, session)
     return session
 
 

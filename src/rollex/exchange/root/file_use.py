@@ -36,7 +36,7 @@ def measure_file_use(root: RootState, stagings: Collection[Staging] = ()) -> Fil
     held_bytes += sum(dict(root.checkpoint_blobs).values())
     return FileUse(
         required_bytes=add_blobs([root.checkpoint_blobs, *window_blobs])
-        + _count_problem_bytes(root),
+        + _count_run_file_bytes(root),
         route_bytes=add_blobs(pinned.blobs for pinned in artifacts.find_checkpoint_route(root)),
         kept_bytes=add_blobs(kept.blobs for kept in root.kept_checkpoints),
         protected_bytes=add_blobs(protected_blobs),
@@ -60,9 +60,7 @@ def count_window_versions(root: RootState) -> int:
     return root.settings.context_lag_limit + AUDIT_GRACE_VERSIONS
 
 
-def _count_problem_bytes(root: RootState) -> int:
-    if (run := root.run) is None:
-        return 0
-    files = {run.problems, run.description.problems}
-    files.update(*((added.problems, added.prompts) for added in run.list_additions()))
-    return sum(file.size for file in files)
+def _count_run_file_bytes(root: RootState) -> int:
+    if root.run is None:
+        return sum(dict(root.policy_file_blobs).values())
+    return sum(file.size for file in root.run.list_files())

@@ -13,7 +13,7 @@ from rollex.protocol.cells import (
     ForwardedBan,
 )
 from rollex.protocol.errors import Reason, RefusedError
-from rollex.protocol.manifests import Artifact
+from rollex.protocol.manifests import Artifact, StoredFile
 from rollex.protocol.records import Checkpoint, DiskReservation, Invite, RestartPoint, Run
 from rollex.protocol.rewards import SetRewards
 from rollex.protocol.samples import GroupStatistics
@@ -180,6 +180,9 @@ class RootState(Struct):
     copied_backup_ids: list[int] = []
     # The ended runs from which `start_point` can descend. b"" stands for those that 0.5.0 ended.
     ancestor_run_ids: tuple[bytes, ...] = (b"",)
+    # Of the run or, until the next one is created, of the last run, whose checkpoints need it.
+    policy_file: StoredFile | None = None
+    policy_file_blobs: BlobList = []
 
     def is_account_stopped(self, name: str) -> bool:
         suspension = self.move_suspensions.get(name)

@@ -17,10 +17,9 @@ from rollex.policies.huggingface.replay import (
     check_architecture,
     compute_uncached_logits,
 )
-from rollex.policies.huggingface.tokenizer import write_files
 from rollex.policies.interface import Agreement, Comparison, Decoder, GenerationRequest, Replay
 from rollex.policies.stepwise import decode_requests
-from rollex.policies.text import TextPolicy
+from rollex.policies.text import TextPolicy, write_files
 from rollex.policies.tolerant import (
     Logits,
     Tolerance,

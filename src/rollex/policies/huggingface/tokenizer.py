@@ -9,6 +9,8 @@ from typing import Any
 import transformers
 from tokenizers import Tokenizer
 
+from rollex.policies.text import write_files
+
 # Only `AutoTokenizer` reads these.
 EXTRA_FILE_PATTERNS = (
     "special_tokens_map.json",
@@ -46,12 +48,6 @@ def load_auto_tokenizer(contents: dict[str, str], config: Any) -> Any:
         return transformers.AutoTokenizer.from_pretrained(
             directory, config=config, trust_remote_code=False, local_files_only=True
         )
-
-
-def write_files(directory: Path, contents: dict[str, str]) -> None:
-    for name, text in contents.items():
-        (directory / name).parent.mkdir(exist_ok=True)
-        (directory / name).write_text(text, encoding="utf-8")
 
 
 def load_plain_tokenizer(contents: dict[str, str]) -> Any:

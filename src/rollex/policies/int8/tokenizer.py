@@ -1,0 +1,117 @@
+"""A tokenizer and chat template that need neither `transformers` nor PyTorch.
+
+`model_file.py` fills a `TokenizerSpec` from what `AutoTokenizer` has built, and compares the two.
+"""
+
+import json
+from collections.abc import Sequence
+from functools import cached_property
+from typing import Any, NoReturn
+
+import jinja2
+import jinja2.ext
+import tokenizers
+from jinja2.sandbox import ImmutableSandboxedEnvironment
+from msgspec import Struct
+
+from rollex.protocol.prompts import Message
+
+# Marks where the template's rendering of the final message ends.
+_END_TAG = "ROLLEX_END_OF_MESSAGE"
+# The keys under which a message may have its reasoning, in order of precedence.
+_REASONING_KEYS = ("reasoning_content", "thinking", "reasoning")
+
+
+class TokenizerSpec(Struct, frozen=True):
+    # In the format of tokenizer.json.
+    definition: str
+    splits_special_tokens: bool
+    # Empty if prompts are plain text.
+    chat_template: str
+    # The template's variables apart from `messages`.
+    template_variables: dict[str, Any]
+    stop_ids: list[int]
+    control_ids: list[int]
+
+
+class StoredTokenizer:
+    """A `ChatTokenizer`."""
+
+    def __init__(self, spec: TokenizerSpec) -> None:
+        self._chat_template = spec.chat_template
+        self.has_chat_template = bool(spec.chat_template)
+        self.chat_template_kwargs = spec.template_variables
+        self.stop_ids, self.control_ids = set(spec.stop_ids), set(spec.control_ids)
+        self._tokenizer = tokenizers.Tokenizer.from_str(spec.definition)
+        self._tokenizer.no_truncation()
+        self._tokenizer.no_padding()
+        self._tokenizer.encode_special_tokens = spec.splits_special_tokens
+
+    def encode_text(self, text: str) -> list[int]:
+        return list(self._tokenizer.encode(text).ids)
+
+    def encode_messages(self, messages: list[Message]) -> list[int]:
+        text = self.render_messages(messages)
+        return list(self._tokenizer.encode(text, add_special_tokens=False).ids)
+
+    def render_messages(self, messages: list[Message]) -> str:
+        variables = {"tools": None, "documents": None} | self.chat_template_kwargs
+        messages = list(map(_add_reasoning_aliases, messages))
+        if not variables.pop("continue_final_message", False):
+            return self._template.render(variables, messages=messages)
+        if (content := messages[-1].get("content")) is None:
+            raise ValueError("continue_final_message is set, but the final message has no content")
+        messages[-1] = messages[-1] | {"content": f"{content}{_END_TAG} "}
+        text, tag, rest = self._template.render(variables, messages=messages).rpartition(_END_TAG)
+        if not tag or content.strip() not in text:
+            raise ValueError("continue_final_message is set, but the template omits that message")
+        # A template that strips the tag's space would also strip the message.
+        return text if rest.startswith(" ") else text.rstrip()
+
+    def decode_text(self, token_ids: Sequence[int], skips_special_tokens: bool = False) -> str:
+        return str(self._tokenizer.decode(token_ids, skip_special_tokens=skips_special_tokens))
+
+    @cached_property
+    def _template(self) -> jinja2.Template:
+        environment = ImmutableSandboxedEnvironment(
+            trim_blocks=True,
+            lstrip_blocks=True,
+            extensions=[_GenerationTag, jinja2.ext.loopcontrols],
+        )
+        environment.filters["tojson"] = _encode_json
+        environment.globals["raise_exception"] = _raise_template_error
+        return environment.from_string(self._chat_template)
+
+
+class _GenerationTag(jinja2.ext.Extension):
+    """`{% generation %}` marks text for a trainer's loss mask, and renders as its body."""
+
+    tags = {"generation"}  # noqa: RUF012
+
+    def parse(self, parser: jinja2.parser.Parser) -> jinja2.nodes.Node:
+        next(parser.stream)
+        return jinja2.nodes.Scope(parser.parse_statements(("name:endgeneration",), True))
+
+
+def _add_reasoning_aliases(message: Message) -> Message:
+    reasoning = next((message[key] for key in _REASONING_KEYS if key in message), None)
+    if reasoning is None:
+        return message
+    return {"thinking": reasoning} | message | {"reasoning_content": reasoning}
+
+
+def _encode_json(
+    value: object,
+    ensure_ascii: bool = False,
+    indent: int | None = None,
+    separators: tuple[str, str] | None = None,
+    sort_keys: bool = False,
+) -> str:
+    """Jinja's own filter escapes HTML."""
+    return json.dumps(
+        value, ensure_ascii=ensure_ascii, indent=indent, separators=separators, sort_keys=sort_keys
+    )
+
+
+def _raise_template_error(message: str) -> NoReturn:
+    raise jinja2.TemplateError(message)
