@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 
 import numpy as np
+from blake3 import blake3
 from threadpoolctl import threadpool_info
 
 from rollex.environments.interface import Score, ScoreStatus
@@ -16,6 +17,7 @@ from rollex.policies.exact import compare_exactly
 from rollex.policies.synthetic import SyntheticDecoder, SyntheticPolicy
 from rollex.protocol.errors import RollexError
 from rollex.protocol.payloads import FinishReason, Generation
+from rollex.protocol.run import Problem
 from rollex.protocol.seeds import ALL_POSITIONS, build_position_seeds
 from rollex.protocol.segments import Segment
 
@@ -31,6 +33,7 @@ faulty = {__name__}:FaultyEnvironment
 constant = {__name__}:ConstantEnvironment
 parity = {__name__}:ParityEnvironment
 scaled = {__name__}:ScaledEnvironment
+large = {__name__}:LargeEnvironment
 """
 
 
@@ -191,6 +194,29 @@ class ParityEnvironment(SyntheticEnvironment):
 
     def score_completion(self, problem, completion):
         return Score(sum(completion.encode()) % 2)
+
+
+class LargeEnvironment:
+    """The reward is the problem's number times `scale` if its reference is whole."""
+
+    is_deterministic, runs_code = True, False
+
+    def __init__(self, problem_count=40, reference_bytes=1_000_000, first_number=1, scale=1):
+        self._numbers = range(first_number, first_number + problem_count)
+        self._reference_bytes, self._scale = reference_bytes, scale
+
+    def load_problems(self):
+        raise AssertionError("all references were loaded at once")
+
+    def iterate_problems(self):
+        return (Problem(str(number), self.create_reference(number)) for number in self._numbers)
+
+    def create_reference(self, number):
+        return {"tests": blake3(str(number).encode()).hexdigest(self._reference_bytes // 2)}
+
+    def score_completion(self, problem, completion):
+        number = int(problem.prompt)
+        return Score(self._scale * number * (problem.reference == self.create_reference(number)))
 
 
 class ScaledEnvironment(SyntheticEnvironment):

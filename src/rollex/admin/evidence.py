@@ -12,6 +12,7 @@ from rollex.admin.samples import create_file_source, fetch_problems
 from rollex.cluster.clients import ADMIN_TIMEOUT_S, Clients
 from rollex.environments import load_environment
 from rollex.environments.interface import VersionedEnvironment
+from rollex.environments.references import expand_problem
 from rollex.execution.interface import UseVersion
 from rollex.execution.pool import PoolOptions, ProcessRunner
 from rollex.ledger.client.samples import read_deletable_blobs
@@ -49,22 +50,25 @@ async def reproduce_ban(clients: Clients, worker_id: int) -> Verdict:
             f"no store holds the payload of sample {sample.sample_id}; under "
             "run.retention.disk_limit_mb, those of the oldest bans are deleted"
         )
-    problems = (await fetch_problems(clients, view)).problems
+    stored = await fetch_problems(clients, view)
     policy = (await attach_policy_file(create_file_source(clients), run)).policy
     runner = await ProcessRunner.start(policy, run.environment, run.sampling, PoolOptions())
     try:
         if await runner.compute_fingerprint() != run.fingerprint:
             raise RollexError("this machine fails the policy's self-test, so it cannot judge a ban")
         if ban.cause is BanCause.OVERCLAIMED_SCORE:
-            _check_scoring_rules(run, problems[sample.problem_index])
+            problem = expand_problem(await stored.fetch_problem(sample.problem_index))
+            _check_scoring_rules(run, problem)
             [verdict] = await rescore_samples(
-                runner, problems, [sample], [payload], is_evidence=True
+                runner, {sample.problem_index: problem}, [sample], [payload], is_evidence=True
             )
         else:
             if get_worker_cell_index(ban.worker_id) > 0:
                 evidence = replace(evidence, route=await _fetch_remote_route(clients, ban))
             use_version = _open_versions(clients, run, evidence)
-            [verdict] = await reexecute_samples(runner, use_version, problems, [sample], [payload])
+            [verdict] = await reexecute_samples(
+                runner, use_version, stored.problems, [sample], [payload]
+            )
     finally:
         await runner.close()
     return verdict

@@ -1,11 +1,11 @@
 """Environments: problems and their scorers, loaded by entry point."""
 
 import inspect
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
 
-from rollex.environments.interface import Environment, Score
+from rollex.environments.interface import Environment, Score, StreamingEnvironment
 from rollex.plugins import load_plugin
 from rollex.protocol.run import PluginSpec, Problem
 
@@ -17,6 +17,12 @@ def load_environment(spec: PluginSpec) -> Environment:
     """Construct the environment that `spec` names, or raise `PluginError`."""
     environment: Environment = load_plugin("rollex.environments", spec)
     return environment
+
+
+def iterate_problems(environment: Environment) -> Iterable[Problem]:
+    if isinstance(environment, StreamingEnvironment):
+        return environment.iterate_problems()
+    return environment.load_problems()
 
 
 def bind_scorer(environment: Environment) -> Scorer:

@@ -1,6 +1,6 @@
 """The `Environment` plug-in interface, loaded from the `rollex.environments` entry-point group."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from enum import StrEnum
 from typing import Protocol, runtime_checkable
 
@@ -57,10 +57,18 @@ class Environment(Protocol):
 
 
 @runtime_checkable
+class StreamingEnvironment(Protocol):
+    """For an environment whose references may not fit in memory together."""
+
+    def iterate_problems(self) -> Iterator[Problem]:
+        """Yield what `load_problems` returns. Nothing is stored unless this reaches its end."""
+
+
+@runtime_checkable
 class ResumableEnvironment(Protocol):
     """For an environment whose `load_problems` depends on the release or on the machine."""
 
-    def reload_problems(self, stored: Sequence[Problem]) -> Sequence[Problem]:
+    def reload_problems(self, stored: Sequence[Problem]) -> Iterable[Problem]:
         """Replace `load_problems` once the run exists. Any result but `stored` is refused."""
 
 

@@ -1,13 +1,13 @@
 """Several problem sets in one run, each with an environment of its own."""
 
-from collections import Counter
-from collections.abc import Sequence
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import islice
 from typing import Any
 
 import msgspec
 
-from rollex.environments import bind_scorer, load_environment
+from rollex.environments import bind_scorer, iterate_problems, load_environment
 from rollex.environments.interface import (
     ResumableEnvironment,
     Score,
@@ -41,12 +41,13 @@ class MixEnvironment:
         self.runs_code = any(each.runs_code for each in self._environments.values())
 
     def load_problems(self) -> list[Problem]:
-        problems = []
-        for name, environment in self._environments.items():
-            problems += _wrap_problems(name, environment.load_problems())
-        return problems
+        return list(self.iterate_problems())
 
-    def reload_problems(self, stored: Sequence[Problem]) -> list[Problem]:
+    def iterate_problems(self) -> Iterator[Problem]:
+        for name, environment in self._environments.items():
+            yield from _wrap_problems(name, iterate_problems(environment))
+
+    def reload_problems(self, stored: Sequence[Problem]) -> Iterator[Problem]:
         # An earlier release created runs with a mix inside a mix, and drew from all its sets.
         for name, mix in self._get_inner_mixes().items():
             if not all(map(_is_training_set, mix._sets.values())):
@@ -54,14 +55,12 @@ class MixEnvironment:
                     f"set {name!r} of run.environment is a mix, so this run trains on its held-out "
                     "and zero-weight sets; start a new run that lists them in the outer mix"
                 )
-        problems = []
         for name, environment in self._environments.items():
-            own = _select_problems(name, stored)
+            own = _SetProblems(name, stored)
             if own and isinstance(environment, ResumableEnvironment):
-                problems += _wrap_problems(name, environment.reload_problems(own))
+                yield from _wrap_problems(name, environment.reload_problems(own))
             else:
-                problems += _wrap_problems(name, environment.load_problems())
-        return problems
+                yield from _wrap_problems(name, iterate_problems(environment))
 
     def has_other_rules(self, problem: Problem) -> bool:
         environment = self._environments[problem.reference[0]]
@@ -73,8 +72,7 @@ class MixEnvironment:
         return {
             f"{name}.{key}": value
             for name, environment in self._environments.items()
-            if isinstance(environment, VersionedEnvironment)
-            and (own := _select_problems(name, stored))
+            if isinstance(environment, VersionedEnvironment) and (own := _SetProblems(name, stored))
             for key, value in environment.get_unchecked_options(own).items()
         }
 
@@ -84,11 +82,10 @@ class MixEnvironment:
                 f"set {min(inner_mixes)!r} of run.environment cannot be a mix; "
                 "list each of its sets in the outer mix instead"
             )
-        counts = Counter(problem.reference[0] for problem in problems)
         if not any(map(_is_training_set, self._sets.values())):
             raise ConfigError("every training set of run.environment has weight 0")
         sets = tuple(
-            ProblemSet(name, counts[name], spec.weight, spec.is_held_out)
+            ProblemSet(name, len(_SetProblems(name, problems)), spec.weight, spec.is_held_out)
             for name, spec in self._sets.items()
         )
         check_held_out_sets(sets, problems)
@@ -131,14 +128,32 @@ def _is_training_set(spec: SetOptions) -> bool:
     return spec.weight > 0 and not spec.is_held_out
 
 
-def _wrap_problems(set_name: str, problems: Sequence[Problem]) -> list[Problem]:
-    if not problems:
+def _wrap_problems(set_name: str, problems: Iterable[Problem]) -> Iterator[Problem]:
+    problem = None
+    for problem in problems:
+        yield Problem(problem.prompt, [set_name, problem.reference])
+    if problem is None:
         raise ConfigError(f"set {set_name!r} of run.environment has no problems")
-    return [Problem(problem.prompt, [set_name, problem.reference]) for problem in problems]
 
 
-def _select_problems(set_name: str, problems: Sequence[Problem]) -> list[Problem]:
-    return [_unwrap_problem(problem) for problem in problems if problem.reference[0] == set_name]
+class _SetProblems(Sequence[Problem]):
+    """One set's problems, read on demand from those of a mix, which are in order of set name."""
+
+    def __init__(self, set_name: str, problems: Sequence[Problem]) -> None:
+        self._problems = problems
+        start, stop = (
+            search(problems, set_name, key=lambda problem: problem.reference[0])
+            for search in (bisect_left, bisect_right)
+        )
+        self._indexes = range(start, stop)
+
+    def __len__(self) -> int:
+        return len(self._indexes)
+
+    def __getitem__(self, index: Any) -> Any:
+        if isinstance(index, slice):
+            return [_unwrap_problem(self._problems[each]) for each in self._indexes[index]]
+        return _unwrap_problem(self._problems[self._indexes[index]])
 
 
 def _unwrap_problem(problem: Problem) -> Problem:

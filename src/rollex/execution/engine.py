@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from rollex.environments import Scorer, bind_scorer, load_environment
 from rollex.environments.interface import Environment, Score
+from rollex.environments.references import expand_problem
 from rollex.execution.batch import ContinuousBatch, SingleStepDecoder
 from rollex.execution.decode_loop import DECODE_CALL_S
 from rollex.execution.interface import DecodedSteps, Failure, Job, Output, TokenLimit, build_failure
@@ -167,7 +168,9 @@ class Engine:
 
     def score_case(self, job: Job, completion: str) -> Score | Failure:
         try:
-            return self._select_scorer(job)(job.problem, completion, lambda: completion)
+            return self._select_scorer(job)(
+                expand_problem(job.problem), completion, lambda: completion
+            )
         except Exception as error:
             return build_failure(error)
 
@@ -195,7 +198,7 @@ class Engine:
         )
         if texts is not None:
             completion, get_final_text = texts[0], partial(str, texts[1])
-        score = self._select_scorer(job)(job.problem, completion, get_final_text)
+        score = self._select_scorer(job)(expand_problem(job.problem), completion, get_final_text)
         if has_other_text:
             score = replace(score, is_reproducible=False)
         # NaN fails this comparison too.

@@ -26,6 +26,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 from prometheus_client import Counter, Gauge
 
+from rollex.environments.references import expand_problem
 from rollex.environments.stored import StoredProblems
 from rollex.learner.batches import (
     Batch,
@@ -450,6 +451,12 @@ class LearnerClient(LoopOwner):
         self._task_calls.begin_step(step, is_replayed=self.is_replaying)
         _VERSION.set(step)
 
+    async def fetch_reference(self, problem_index: int) -> object:
+        """Return a problem's reference, also if it is stored separately from `problems`."""
+        await self._stored.fetch_missing([problem_index])
+        problem = await self._stored.fetch_problem(problem_index)
+        return (await asyncio.to_thread(expand_problem, problem)).reference
+
     def _create_supply(self) -> SampleSupply:
         if len(self._cells) == 1:
             return SingleCellSupply(self._cells[0], self._stored)
@@ -458,8 +465,9 @@ class LearnerClient(LoopOwner):
     async def _load_run(self, create_initial_state: Callable[[], TrainerState] | None) -> RunView:
         environment, view = self.settings.environment, await self._ledger.query(GetRun())
         if view is None and create_initial_state:
-            self.problems = await asyncio.to_thread(load_problems, environment)
-            await self._versions.create_run(self.settings, self.problems, create_initial_state)
+            problems = await asyncio.to_thread(load_problems, environment)
+            await self._versions.create_run(self.settings, problems, create_initial_state)
+            self.problems = problems.listed
             view = await fetch_run(self._ledger)
         else:
             view = view or await (fetch_run if self._rank.index else wait_for_run)(self._ledger)

@@ -1,10 +1,14 @@
 """Loads and stores new problems, and checks those of an existing run."""
 
 import asyncio
+import logging
+from collections.abc import Sequence
+from typing import NamedTuple
 
-from rollex.environments import load_environment
+from rollex.environments import iterate_problems, load_environment
 from rollex.environments.interface import ResumableEnvironment
 from rollex.environments.mix import MixEnvironment
+from rollex.environments.references import SpooledProblems, get_location, spool_problems
 from rollex.ledger.client.staging import Uploader
 from rollex.protocol.blobs import Upload, compute_digest
 from rollex.protocol.errors import Reason, RefusedError
@@ -13,38 +17,66 @@ from rollex.protocol.records import Run
 from rollex.protocol.run import PluginSpec, Problem, ProblemSet, decode_problems, encode_problems
 from rollex.weights.cache.sources import BlobSource
 from rollex.weights.files import fetch_file, store_file
+from rollex.weights.format.index import MAX_CHUNK_BYTES
+
+# A verifier reads whole chunks for one reference, and the ledger keeps a record of each chunk.
+_MIN_REFERENCE_CHUNK_BYTES = 128 * 1024
+_TARGET_REFERENCE_CHUNK_COUNT = 16_384
+
+_logger = logging.getLogger(__name__)
 
 
-def load_problems(spec: PluginSpec) -> list[Problem]:
-    problems = list(load_environment(spec).load_problems())
+class ProblemFiles(NamedTuple):
+    # For workers.
+    public: StoredFile
+    problems: StoredFile
+    references: StoredFile | None
+    uploads: list[Upload]
+
+
+def load_problems(spec: PluginSpec) -> SpooledProblems:
+    problems = spool_problems(iterate_problems(load_environment(spec)))
     if not problems:
         raise RefusedError(Reason.MALFORMED, f"{spec.name} has no problems")
     return problems
 
 
 async def reload_problems(spec: PluginSpec, run: Run, source: BlobSource) -> list[Problem]:
+    """Loading gigabytes of references again would delay every restart by minutes."""
+    if run.references is not None:
+        _logger.info("using the run's stored problems; their source files are not read again")
+        return decode_problems(await fetch_file(source, run.problems))
     environment = await asyncio.to_thread(load_environment, spec)
     if not isinstance(environment, ResumableEnvironment):
         return list(await asyncio.to_thread(environment.load_problems))
     stored = decode_problems(await fetch_file(source, run.problems))
-    return list(await asyncio.to_thread(environment.reload_problems, stored))
+    return await asyncio.to_thread(lambda: list(environment.reload_problems(stored)))
 
 
 async def store_problems(
-    uploader: Uploader, problems: list[Problem], *, is_private: bool
-) -> tuple[StoredFile, StoredFile, list[Upload]]:
-    """Return the workers' file, without references if `is_private`, and the complete one."""
-    encoded = public = encode_problems(problems)
-    if is_private:
-        public = encode_problems([Problem(problem.prompt) for problem in problems])
+    uploader: Uploader, problems: SpooledProblems, *, is_private: bool
+) -> ProblemFiles:
+    """Workers get no reference that is in the reference file, and none if `is_private`."""
+    encoded = public = encode_problems(problems.listed)
+    if is_private or problems.file:
+        public = encode_problems(
+            [Problem(p.prompt) if is_private or get_location(p) else p for p in problems.listed]
+        )
     public_file, uploads = await store_file(uploader.put_public, public)
-    if encoded == public:
-        return public_file, public_file, uploads
-    private_file, private_uploads = await store_file(uploader.put_private, encoded)
-    return public_file, private_file, uploads + private_uploads
+    private_file, reference_file = public_file, None
+    if encoded != public:
+        private_file, private_uploads = await store_file(uploader.put_private, encoded)
+        uploads += private_uploads
+    if file := problems.file:
+        chunk_size = max(_MIN_REFERENCE_CHUNK_BYTES, len(file) // _TARGET_REFERENCE_CHUNK_COUNT)
+        reference_file, reference_uploads = await store_file(
+            uploader.put_private, file, chunk_size=min(chunk_size, MAX_CHUNK_BYTES)
+        )
+        uploads += reference_uploads
+    return ProblemFiles(public_file, private_file, reference_file, uploads)
 
 
-def describe_problem_sets(spec: PluginSpec, problems: list[Problem]) -> tuple[ProblemSet, ...]:
+def describe_problem_sets(spec: PluginSpec, problems: Sequence[Problem]) -> tuple[ProblemSet, ...]:
     environment = load_environment(spec)
     return environment.describe_sets(problems) if isinstance(environment, MixEnvironment) else ()
 

@@ -9,6 +9,7 @@ from typing import Any
 
 from msgspec import Struct
 
+from rollex.environments.references import SpooledProblems
 from rollex.learner.batches import ExternalCheckpoint, TrainerState
 from rollex.learner.problems import describe_problem_sets, store_problems
 from rollex.learner.scoring_cases import create_scoring_cases
@@ -37,7 +38,7 @@ from rollex.protocol.commands import (
 from rollex.protocol.errors import Reason, RefusedError, RollexError
 from rollex.protocol.manifests import Manifest, Weights
 from rollex.protocol.records import Checkpoint, DiskReservation, RestartPoint, Run, RunDescription
-from rollex.protocol.run import PluginSpec, Problem, encode_problems
+from rollex.protocol.run import PluginSpec, encode_problems
 from rollex.protocol.settings import RunSettings
 from rollex.weights.files import store_file
 from rollex.weights.parallel import Buffer
@@ -79,7 +80,7 @@ class Publisher:
     async def create_run(
         self,
         settings: RunSettings,
-        problems: list[Problem],
+        problems: SpooledProblems,
         initial: TrainerState,
         start: RestartPoint | None = None,
     ) -> Weights:
@@ -97,7 +98,7 @@ class Publisher:
             await self._ledger.submit(ReserveSpace(sizes, new_run_settings=settings))
 
         async def build_command(uploader: Uploader) -> CreateRun:
-            public_file, private_file, uploads = await store_problems(
+            files = await store_problems(
                 uploader, problems, is_private=settings.keep_references_private
             )
             policy_file, policy_uploads = None, list[Upload]()
@@ -110,17 +111,21 @@ class Publisher:
                 settings.environment,
                 settings.sampling,
                 fingerprint,
-                public_file,
+                files.public,
                 policy_file,
                 is_threaded=isinstance(self._policy, ThreadedPolicy),
             )
-            problems_hash = compute_digest(encode_problems(problems))
-            run = Run(description, private_file, problems_hash, len(problems), sets, cases)
+            problems_hash, count = compute_digest(encode_problems(problems.listed)), len(problems)
+            run = Run(
+                description, files.problems, problems_hash, count, sets, cases, files.references
+            )
             publication = await self._store_version(
                 uploader, self._store_snapshot(uploader, weights), weights, initial
             )
             secret = secrets.token_bytes(32)
-            return CreateRun(run, uploads, settings, secret, publication, start, policy_uploads)
+            return CreateRun(
+                run, files.uploads, settings, secret, publication, start, policy_uploads
+            )
 
         await self._submit_with_uploads(build_command)
         return weights

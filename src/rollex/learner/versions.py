@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable
 
+from rollex.environments.references import SpooledProblems
 from rollex.learner.batches import ExternalCheckpoint, TrainerState
 from rollex.learner.publishing import Publisher
 from rollex.learner.ranks import fetch_run
@@ -12,7 +13,6 @@ from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.manifests import Manifest, Weights
 from rollex.protocol.queries import ListRestartPoints
 from rollex.protocol.records import Checkpoint, RestartPoint
-from rollex.protocol.run import Problem
 from rollex.protocol.settings import RunSettings
 from rollex.protocol.swarm import Priority
 from rollex.weights.cache.sources import BlobSource
@@ -36,7 +36,7 @@ class VersionChain:
     async def create_run(
         self,
         settings: RunSettings,
-        problems: list[Problem],
+        problems: SpooledProblems,
         create_initial_state: Callable[[], TrainerState],
     ) -> None:
         """A restart point that the operator has chosen replaces `create_initial_state`."""

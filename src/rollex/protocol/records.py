@@ -49,6 +49,8 @@ class Run(Struct, frozen=True):
     # Empty unless the environment is a mix or a set was added.
     problem_sets: tuple[ProblemSet, ...] = ()
     scoring_cases: ScoringCases = ScoringCases()
+    # The references that `problems` has only the locations of.
+    references: StoredFile | None = None
 
     def list_additions(self) -> list[AddedProblems]:
         return [each.added for each in self.problem_sets if each.added is not None]
@@ -60,7 +62,13 @@ class Run(Struct, frozen=True):
     def list_files(self) -> list[StoredFile]:
         """Return each file once that stays until the run ends."""
         private_files = [self.problems, *(added.problems for added in self.list_additions())]
+        private_files += filter(None, self.list_reference_files())
         return list(dict.fromkeys(self.list_public_files() + private_files))
+
+    def list_reference_files(self) -> list[StoredFile | None]:
+        """Return the reference file of each of `list_set_ranges`."""
+        files = [(each.added or self).references for each in self.problem_sets]
+        return files or [self.references]
 
     def list_set_ranges(self) -> list[range]:
         """Return the problem indexes of each set. Without sets, all problems form one range."""

@@ -46,7 +46,7 @@ class SamplingParameters(Struct, frozen=True, forbid_unknown_fields=True):
 class Problem(Struct, frozen=True, array_like=True):
     """A prompt and the JSON-like data that scores a completion of it.
 
-    `reference` is None on a worker when the operator keeps references private.
+    `reference` is None on a worker when it is private or stored separately.
     """
 
     prompt: str
@@ -75,6 +75,8 @@ class AddedProblems(Struct, frozen=True):
     problems: StoredFile
     prompts: StoredFile
     scoring_cases: ScoringCases = ScoringCases()
+    # The references that `problems` has only the locations of.
+    references: StoredFile | None = None
 
 
 class ProblemSet(Struct, frozen=True):

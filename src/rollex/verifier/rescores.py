@@ -3,6 +3,7 @@
 import time
 from functools import partial
 
+from rollex.environments.stored import StoredProblems
 from rollex.execution.interface import Runner
 from rollex.ledger.client.blobs import BlobClient
 from rollex.ledger.client.replicas import LedgerClient
@@ -10,12 +11,11 @@ from rollex.ledger.client.samples import read_samples
 from rollex.protocol.commands import Certainty, Checks, Outcome, Verdict
 from rollex.protocol.limits import SCORE_TOLERANCE
 from rollex.protocol.payloads import decode_accepted_payload
-from rollex.protocol.run import Problem
 from rollex.protocol.samples import Sample
 from rollex.verifier.leases import Leases
 from rollex.verifier.self_test import ErrorTest, SelfTest
 from rollex.verifier.slots import VerifierSlots
-from rollex.verifier.verdicts import create_verdict, repeat_checks, rescore_samples
+from rollex.verifier.verdicts import create_verdict, fetch_and_rescore, repeat_checks
 
 
 class Rescorer:
@@ -24,14 +24,14 @@ class Rescorer:
         ledger: LedgerClient,
         blobs: BlobClient,
         runner: Runner,
-        problems: list[Problem],
+        stored: StoredProblems,
         slots: VerifierSlots,
         leases: Leases,
         self_test: SelfTest,
     ) -> None:
         self.error_test = ErrorTest("scorer")
         self._read_samples = partial(read_samples, ledger, blobs, is_local=True)
-        self._rescore = partial(rescore_samples, runner, problems)
+        self._rescore = partial(fetch_and_rescore, runner, stored)
         self._slots = slots
         self._leases = leases
         self._self_test = self_test

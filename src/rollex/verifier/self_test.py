@@ -8,6 +8,7 @@ from functools import partial
 
 from msgspec import msgpack
 
+from rollex.environments.stored import StoredProblems
 from rollex.execution.interface import Failure, Job, Runner
 from rollex.plugins import PluginError
 from rollex.protocol.commands import Outcome, Verdict
@@ -15,7 +16,7 @@ from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import SCORE_TOLERANCE
 from rollex.protocol.manifests import Weights
 from rollex.protocol.records import Run
-from rollex.protocol.run import Problem, ScoringCase, get_release
+from rollex.protocol.run import ScoringCase, get_release
 from rollex.protocol.samples import Sample
 from rollex.verifier.verdicts import MachineFaultError, RunChecks, WrongResultError
 from rollex.weights.parallel import compute_weights_hash, run_by_size
@@ -32,15 +33,15 @@ _MAX_FAST_ERROR_S = 1.0
 class SelfTest:
     """Compares this machine's results with those that the learner stored.
 
-    `problems` grows in place, and `run` must follow it.
+    `run` must follow the sets that are added to `stored`.
     """
 
     def __init__(
-        self, runner: Runner, problems: list[Problem], run: Run, *, tests_cases: bool = True
+        self, runner: Runner, stored: StoredProblems, run: Run, *, tests_cases: bool = True
     ) -> None:
         self.run = run
         self._runner = runner
-        self._problems = problems
+        self._stored = stored
         self._tests_cases = tests_cases
         self._lock = asyncio.Lock()
         # By test: the subject that last passed it, and when that test began.
@@ -107,7 +108,7 @@ class SelfTest:
             )
 
     async def _check_cases(self) -> None:
-        if not (self._tests_cases and (pairs := self._list_cases())):
+        if not (self._tests_cases and (pairs := await self._fetch_cases())):
             return
         scores = await self._runner.score_cases(
             [job for job, _ in pairs], [case.completion for _, case in pairs]
@@ -126,16 +127,22 @@ class SelfTest:
                     "libraries"
                 )
 
-    def _list_cases(self) -> list[tuple[Job, ScoringCase]]:
+    async def _fetch_cases(self) -> list[tuple[Job, ScoringCase]]:
         run = self.run
         files = [(0, b"", run.scoring_cases)] + [
             (indexes.start, msgpack.encode(each.added.environment), each.added.scoring_cases)
             for each, indexes in zip(run.problem_sets, run.list_set_ranges(), strict=False)
-            if each.added is not None and indexes.stop <= len(self._problems)
+            if each.added is not None and indexes.stop <= len(self._stored.problems)
         ]
         return [
             (
-                Job(0, 0, self._problems[start + case.problem_index], 0, encoded_environment=spec),
+                Job(
+                    0,
+                    0,
+                    await self._stored.fetch_problem(start + case.problem_index),
+                    0,
+                    encoded_environment=spec,
+                ),
                 case,
             )
             for start, spec, stored in files

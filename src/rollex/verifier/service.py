@@ -90,9 +90,7 @@ async def run_verifier(
         runner = await create_runner(await attach_policy_file(source, view.run.description))
         try:
             stored = await StoredProblems.fetch_all(ledger, source, view.run)
-            self_test = SelfTest(
-                runner, stored.problems, view.run, tests_cases=options.tests_scoring_cases
-            )
+            self_test = SelfTest(runner, stored, view.run, tests_cases=options.tests_scoring_cases)
             await self_test.check_at_start()
             weights = VerifierWeights(
                 root_blobs, view, options.cache_directory, updates_in_place=runner.is_stepwise
@@ -125,7 +123,7 @@ class _Verifier:
         self._verifier_id = secrets.randbits(63)
         self._leases = Leases()
         shared = VerifierSlots(runner.slot_count), self._leases, self_test
-        self._rescorer = Rescorer(ledger, blobs, runner, stored.problems, *shared)
+        self._rescorer = Rescorer(ledger, blobs, runner, stored, *shared)
         self._auditor = Auditor(runner, stored.problems, weights, *shared)
         self._tasks = asyncio.TaskGroup()
         # Checks taken and not finished, keyed by `is_audit`.

@@ -1,8 +1,9 @@
 """Turns a runner's results into votes."""
 
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 
 from rollex.environments.interface import Score
+from rollex.environments.stored import StoredProblems
 from rollex.execution.interface import Failure, Job, Runner, UseVersion
 from rollex.policies.interface import Agreement, Comparison
 from rollex.protocol.commands import Certainty, Outcome, Verdict
@@ -34,7 +35,7 @@ class WrongResultError(MachineFaultError):
 
 async def rescore_samples(
     runner: Runner,
-    problems: Sequence[Problem],
+    problems: Sequence[Problem] | Mapping[int, Problem],
     samples: list[Sample],
     payloads: list[bytes],
     *,
@@ -42,6 +43,15 @@ async def rescore_samples(
 ) -> list[Verdict]:
     scores = await runner.score_payloads(_create_jobs(problems, samples, is_evidence), payloads)
     return [_create_score_verdict(*each) for each in zip(samples, payloads, scores, strict=True)]
+
+
+async def fetch_and_rescore(
+    runner: Runner, stored: StoredProblems, samples: list[Sample], payloads: list[bytes]
+) -> list[Verdict]:
+    return await stored.run_with_references(
+        [sample.problem_index for sample in samples],
+        lambda problems, part: rescore_samples(runner, problems, samples[part], payloads[part]),
+    )
 
 
 async def reexecute_samples(
@@ -136,7 +146,9 @@ def _create_score_verdict(sample: Sample, payload: bytes, score: Score | Failure
 
 
 def _create_jobs(
-    problems: Sequence[Problem], samples: list[Sample], is_evidence: bool = False
+    problems: Sequence[Problem] | Mapping[int, Problem],
+    samples: list[Sample],
+    is_evidence: bool = False,
 ) -> list[Job]:
     return [
         Job(

@@ -2,7 +2,7 @@
 
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
-from typing import TypeAlias
+from typing import Protocol, TypeAlias
 
 from msgspec.structs import replace
 
@@ -22,14 +22,20 @@ PutBlobs: TypeAlias = Callable[[Sequence[bytes]], Awaitable[Upload]]
 MAX_PUT_BYTES = 16 * 1024 * 1024
 
 
+class SlicedBytes(Protocol):
+    def __len__(self) -> int: ...
+
+    def __getitem__(self, part: slice, /) -> Buffer: ...
+
+
 async def store_file(
-    put: PutBlobs, data: Buffer, *, byte_scale: float = 1.0
+    put: PutBlobs, data: SlicedBytes, *, byte_scale: float = 1.0, chunk_size: int | None = None
 ) -> tuple[StoredFile, list[Upload]]:
     """Store `data`. The uploads cover every chunk and the index; a small file takes one.
 
     `byte_scale` shrinks the chunks of a scaled-down model in proportion to its size.
     """
-    chunk_size = choose_chunk_size(len(data), byte_scale)
+    chunk_size = chunk_size or choose_chunk_size(len(data), byte_scale)
     batch_size = max(1, MAX_PUT_BYTES // chunk_size) * chunk_size
     uploads: list[Upload] = []
     digests = bytearray()
@@ -68,6 +74,6 @@ async def fetch_weights(source: FileSource, manifest: Manifest, version: int) ->
         return weights
 
 
-def _cut_chunks(data: Buffer, offsets: range) -> tuple[list[bytes], bytes]:
+def _cut_chunks(data: SlicedBytes, offsets: range) -> tuple[list[bytes], bytes]:
     chunks = [bytes(data[offset : offset + offsets.step]) for offset in offsets]
     return chunks, b"".join(map(compute_digest, chunks))

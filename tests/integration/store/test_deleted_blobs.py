@@ -18,6 +18,7 @@ from rollex.ledger.client.samples import (
 )
 from rollex.protocol.errors import Reason, RefusedError, UnavailableError
 from rollex.protocol.manifests import StoredFile
+from rollex.protocol.records import Run
 from rollex.weights.cache.sources import BlobSource
 
 HEALTHY = NodeStatus(0, "follower")
@@ -66,7 +67,7 @@ async def test_reduced_page_is_read_under_its_new_digest(cluster):
 
 async def test_read_of_the_problems_ends_with_its_run(cluster):
     ledger = Mock(query=AsyncMock(return_value=Mock(run_id=b"next")))
-    run = Mock(description=Mock(run_id=b"ended"), problems=StoredFile(os.urandom(32), 1))
+    run = Run(Mock(run_id=b"ended"), StoredFile(os.urandom(32), 1), bytes(32), 1)
     source = BlobSource(partial(cluster.client.get_blobs, is_bulk=True))
     with pytest.raises(RefusedError) as raised:
         await asyncio.wait_for(StoredProblems.fetch_all(ledger, source, run), 30)

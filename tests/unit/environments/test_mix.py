@@ -47,6 +47,6 @@ def test_a_mix_inside_a_mix_is_refused(exam_options):
     # A run that an earlier release created resumes only if all its sets are for training.
     if exam_options:
         with pytest.raises(ConfigError, match="trains on its held-out and zero-weight sets"):
-            mix.reload_problems(problems)
+            list(mix.reload_problems(problems))
     else:
-        assert mix.reload_problems(problems) == problems
+        assert list(mix.reload_problems(problems)) == problems

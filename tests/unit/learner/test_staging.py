@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from safetensors.numpy import save
 
+from rollex.environments.references import SpooledProblems
 from rollex.exchange.uploads import check_uploads
 from rollex.learner.batches import TrainerState
 from rollex.learner.publishing import Publisher, PublisherOptions
@@ -50,7 +51,7 @@ async def test_an_upload_that_outlasts_its_receipts_commits(monkeypatch):
     ledger = MemoryLedger()
     stores, settings = SlowStores(ledger), RunSettings(policy=PluginSpec("synthetic"))
     await Publisher(ledger, stores, settings.policy, PublisherOptions()).create_run(
-        settings, [Problem("1")], build_trainer_state(0)
+        settings, SpooledProblems([Problem("1")]), build_trainer_state(0)
     )
     state = ledger.exchange.state.cell
     assert (state.version, state.stagings, state.blobs.extra_pin_counts) == (0, {}, {})

@@ -107,6 +107,7 @@ def _omit_references(run: Run) -> Run:
         problems_hash=bytes(DIGEST_BYTES),
         problem_sets=problem_sets,
         scoring_cases=ScoringCases(),
+        references=None,
     )
 
 

@@ -1,0 +1,63 @@
+"""References beyond the inline total reach verifiers one at a time, and never workers."""
+
+import pytest
+
+from rollex import ConfigError, RefusedError, connect_learner
+from rollex.cluster.local.processes import LocalCluster
+from rollex.environments.references import MAX_INLINE_TOTAL_BYTES
+from rollex.protocol.payloads import decode_payload
+from rollex.protocol.queries import GetRun, GetStatus
+from tests.integration.user_needs.test_task_changes import has_both_cells, train_until
+from tests.support.cluster import SYNTHETIC_RUN, build_trainer_state, start_worker
+from tests.support.plugins import LargeEnvironment, install_plugins
+
+INLINE_COUNT = MAX_INLINE_TOTAL_BYTES // 1_000_000
+
+
+def select_samples(samples, numbers):
+    return [sample for sample in samples if int(sample.problem.prompt) in numbers]
+
+
+async def test_every_sample_is_scored_with_its_own_reference(tmp_path, monkeypatch):
+    install_plugins(tmp_path / "plugins", monkeypatch)
+    sets = {"a": {"name": "large"}, "b": {"name": "large", "options": {"first_number": 101}}}
+    overrides = SYNTHETIC_RUN | {"run.environment": {"name": "mix", "options": sets}}
+    cluster = LocalCluster(tmp_path / "run", cell_count=2, overrides=overrides)
+    added = {"name": "large", "options": {"first_number": 201}}
+    async with cluster, connect_learner(cluster.config_path) as client:
+        await client.open_session(lambda: build_trainer_state(0))
+        run = (await cluster.ledger.query(GetRun())).run
+        assert run.description.problems.size <= MAX_INLINE_TOTAL_BYTES
+        assert [each.problem_count for each in run.problem_sets] == [40, 40]
+        for account in ("ana", "ben"):
+            await start_worker(cluster, "laptop", account)
+        await client.add_problem_set("c", **added)
+        samples = await train_until(
+            client,
+            lambda new: all(
+                has_both_cells(select_samples(new, range(first + INLINE_COUNT, first + 40)))
+                for first in (1, 101, 201)
+            ),
+        )
+        for sample in samples:
+            number = int(sample.problem.prompt)
+            assert sample.record.reward == number
+            assert decode_payload(sample.payload).score == (
+                number if number <= INLINE_COUNT else None
+            )
+
+        async with connect_learner(cluster.config_path) as resumed:
+            await resumed.open_session(None)
+            await resumed.add_problem_set("c", **added)
+            assert len(resumed.problems) == 120
+            for index, name, number in [(0, "a", 1), (79, "b", 140), (119, "c", 240)]:
+                expected = [name, LargeEnvironment().create_reference(number)]
+                assert await resumed.fetch_reference(index) == expected
+            with pytest.raises(RefusedError, match="another problem set 'c'"):
+                await resumed.add_problem_set("c", **added, weight=2)
+            with pytest.raises(ConfigError, match="would change the prompts or references"):
+                await resumed.change_task(set_options={"b": {"reference_bytes": 999_998}})
+            await resumed.change_task(set_options={"b": {"scale": 10}, "c": {"scale": 10}})
+            await train_until(resumed, lambda new: {1400, 2400} <= {s.record.reward for s in new})
+        status = await cluster.ledger.query(GetStatus())
+        assert status.ban_count == status.sample_counts["rejected"] == 0
