@@ -37,6 +37,10 @@ CellOption = Annotated[
     int | None, typer.Option("--cell", min=0, help="The cell's index, if the cluster has several.")
 ]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print the result as one line of JSON.")]
+ModelOption = Annotated[
+    str | None,
+    typer.Option(help="A language model's directory or Hub ID, for the int8 policy."),
+]
 
 
 def limit_text(max_length: int) -> Callable[[str | None], str | None]:

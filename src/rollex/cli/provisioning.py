@@ -10,6 +10,7 @@ from rollex.cli.options import (
     DEFAULT_DIRECTORY,
     CellOption,
     ConfigOption,
+    ModelOption,
     SetOption,
     choose_cell,
     collect_overrides,
@@ -61,14 +62,16 @@ def init_cluster(
     ] = 1,
     has_standbys: _StandbysOption = True,
     certificate_directory: CertificatesOption = None,
+    model: ModelOption = None,
     assignments: SetOption = None,
 ) -> None:
     """Write configuration and credentials: for this machine, or for the named hosts."""
     from rollex.cluster.config.schema import CONFIG_FILE_NAME
+    from rollex.cluster.model_choice import choose_policy
     from rollex.cluster.provisioning import directories as provisioning
     from rollex.protocol.roles import Role
 
-    overrides = collect_overrides(assignments, {})
+    overrides = choose_policy(collect_overrides(assignments, {}), model)
     hosts_by_role = {
         Role.LEDGER: ledger or [],
         Role.GATEWAY: gateway or [],

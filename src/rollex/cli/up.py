@@ -6,7 +6,13 @@ from typing import Annotated
 
 import typer
 
-from rollex.cli.options import DEFAULT_DIRECTORY, JsonOption, SetOption, collect_overrides
+from rollex.cli.options import (
+    DEFAULT_DIRECTORY,
+    JsonOption,
+    ModelOption,
+    SetOption,
+    collect_overrides,
+)
 from rollex.cli.output import print_fields, print_json
 
 
@@ -37,6 +43,7 @@ def run_local_cluster(
     environment: Annotated[
         str | None, typer.Option(help="arithmetic (math), stack (code) or another plug-in.")
     ] = None,
+    model: ModelOption = None,
     has_learner: Annotated[
         bool, typer.Option("--learner/--no-learner", help="Turn off to connect your own trainer.")
     ] = True,
@@ -63,6 +70,7 @@ def run_local_cluster(
     from rollex.cluster.config.schema import read_overrides
     from rollex.cluster.local.progress import ProgressDisplay
     from rollex.cluster.local.run import LocalRun, LocalRunOptions, summarize_status
+    from rollex.cluster.model_choice import choose_policy
     from rollex.runtime import run_event_loop, run_until_signal
 
     if is_temporary and data_directory is not None:
@@ -70,6 +78,7 @@ def run_local_cluster(
     overrides = {} if settings_file is None else read_overrides(settings_file)
     overrides |= collect_overrides(assignments, {"run.environment.name": environment})
     logging.basicConfig(format="%(message)s")
+    overrides = choose_policy(overrides, model)
     with contextlib.ExitStack() as stack:
         if is_temporary:
             data_directory = Path(

@@ -37,6 +37,7 @@ from rollex.protocol.commands import (
 )
 from rollex.protocol.errors import Reason, RefusedError, RollexError
 from rollex.protocol.manifests import Manifest, Weights
+from rollex.protocol.messages import MIN_WORKER_RELEASE
 from rollex.protocol.records import Checkpoint, DiskReservation, RestartPoint, Run, RunDescription
 from rollex.protocol.run import PluginSpec, encode_problems
 from rollex.protocol.settings import RunSettings
@@ -114,6 +115,7 @@ class Publisher:
                 files.public,
                 policy_file,
                 is_threaded=isinstance(self._policy, ThreadedPolicy),
+                min_release=MIN_WORKER_RELEASE,
             )
             problems_hash, count = compute_digest(encode_problems(problems.listed)), len(problems)
             run = Run(

@@ -8,7 +8,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from rollex.protocol.decoding import decode_message
-from rollex.protocol.errors import Reason
+from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import (
     MAX_LEASES_PER_SESSION,
     MAX_RELEASE_DETAIL_LENGTH,
@@ -90,7 +90,8 @@ class Demand(Message):
     It replaces the previous demand. `version` is the newest that the worker holds, if any.
     Leases above `last_sample_id` that were granted before count toward `count` and are sent
     again, so a lost `Grant` loses nothing. Each new lease reserves `token_count` tokens on
-    `version`. `reservations` are all those that no `Grant` has confirmed yet.
+    `version`. `reservations` are all those that no `Grant` has confirmed yet. `slot_count`, unless
+    it is 0, replaces that of `Hello`.
     """
 
     version: Natural | None
@@ -98,6 +99,7 @@ class Demand(Message):
     last_sample_id: Natural
     token_count: Annotated[int, Meta(ge=1, le=ALL_POSITIONS)] = ALL_POSITIONS
     reservations: Annotated[list[Reservation], Meta(max_length=MAX_LEASES_PER_SESSION)] = []
+    slot_count: Annotated[int, Meta(ge=0, le=MAX_LEASES_PER_SESSION)] = 0
 
     def __post_init__(self) -> None:
         if self.reservations and (count := self.count_segments()) > MAX_SEGMENTS_PER_DEMAND:
@@ -205,6 +207,8 @@ class WaitReason(StrEnum):
     DISK_FULL = "disk_full"
     OLD_VERSION = "old_version"
     THROTTLED = "throttled"
+    # Never sent. A worker reads a reason of a later release as this one.
+    OTHER = "other"
 
 
 class ReservedTokens(Struct, frozen=True, array_like=True, gc=False):
@@ -265,6 +269,7 @@ GatewayMessage = (
 )
 
 _Keyed = TypeVar("_Keyed", Lease, ReservedTokens)
+_any_decoder = msgspec.msgpack.Decoder()
 _worker_decoder: "msgspec.msgpack.Decoder[WorkerMessage]" = msgspec.msgpack.Decoder(WorkerMessage)
 _gateway_decoder: "msgspec.msgpack.Decoder[GatewayMessage]" = msgspec.msgpack.Decoder(
     GatewayMessage
@@ -288,4 +293,22 @@ def decode_worker_message(data: bytes) -> WorkerMessage:
 
 
 def decode_gateway_message(data: bytes) -> GatewayMessage:
-    return decode_message(_gateway_decoder, data)
+    try:
+        return decode_message(_gateway_decoder, data)
+    except RefusedError:
+        if (fields := _replace_unknown_reason(decode_message(_any_decoder, data))) is None:
+            raise
+    return decode_message(_gateway_decoder, msgspec.msgpack.encode(fields))
+
+
+def _replace_unknown_reason(fields: object) -> list[object] | None:
+    """A refusal is then temporary if it has `retry_after_s` or no `sample_id`, and else final."""
+    match fields:
+        case ["grant", leases, cancelled_ids, str(reason), *rest] if reason not in [*WaitReason]:
+            return ["grant", leases, cancelled_ids, WaitReason.OTHER, *rest]
+        case ["refusal", str(reason), str(detail), *rest] if reason not in [*Reason]:
+            sample_id, retry_after_s, *_ = (*rest, None, None)
+            is_final = sample_id is not None and retry_after_s is None
+            known_reason = Reason.FORBIDDEN if is_final else Reason.UNAVAILABLE
+            return ["refusal", known_reason, f"{reason}: {detail}", *rest]
+    return None

@@ -2,7 +2,7 @@
 
 from enum import StrEnum
 from itertools import accumulate, pairwise, starmap
-from typing import Annotated
+from typing import Annotated, ClassVar
 
 from msgspec import Meta, Struct
 
@@ -16,6 +16,14 @@ from rollex.protocol.run import (
     ScoringCases,
 )
 from rollex.protocol.samples import Sample
+
+
+class RunHeader(Struct, frozen=True):
+    """The part of a signed `RunDescription` that every release can read."""
+
+    document_name: ClassVar[str] = "RunDescription"
+
+    min_release: str = ""
 
 
 class RunDescription(Struct, frozen=True):
@@ -33,6 +41,8 @@ class RunDescription(Struct, frozen=True):
     problems: StoredFile
     policy_file: StoredFile | None = None
     is_threaded: bool = False
+    # The oldest release of the shipped worker that can take part.
+    min_release: str = ""
 
     def list_files(self) -> list[StoredFile]:
         return [file for file in (self.problems, self.policy_file) if file is not None]

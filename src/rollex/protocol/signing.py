@@ -137,7 +137,8 @@ def _verify_document(key: VerifyKey, signed: SignedDocument, document_type: type
 
 
 def _get_document_prefix(document_type: type) -> bytes:
-    return f"rollex/1/{document_type.__name__}\0".encode()
+    name = getattr(document_type, "document_name", document_type.__name__)
+    return f"rollex/1/{name}\0".encode()
 
 
 def _verify_signature(key: VerifyKey, data: bytes, signature: bytes, subject: str) -> None:

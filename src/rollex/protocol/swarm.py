@@ -86,7 +86,11 @@ class FileReceived(_Message, frozen=True, tag="file_received"):
 # From a gateway to a worker.
 
 
-class OpenLink(_Message, frozen=True, tag="open_link"):
+class _Notice(Struct, frozen=True, array_like=True, gc=False):
+    """Extra fields are ignored, so that a later release can append some."""
+
+
+class OpenLink(_Notice, frozen=True, tag="open_link"):
     """Both ends of a link get the same secret `key`. With no `address`, the other end dials.
 
     With `is_punched`, both dial at once. `receiver_value` is None at the end that downloads.
@@ -99,23 +103,23 @@ class OpenLink(_Message, frozen=True, tag="open_link"):
     receiver_value: _Value | None
 
 
-class CloseLink(_Message, frozen=True, tag="close_link"):
+class CloseLink(_Notice, frozen=True, tag="close_link"):
     link_id: Natural
 
 
-class ReceiverValues(_Message, frozen=True, tag="receiver_values"):
+class ReceiverValues(_Notice, frozen=True, tag="receiver_values"):
     """By link ID: what each receiver contributes to the run, which decides the order of service."""
 
     values: Annotated[dict[Natural, _Value], Meta(max_length=MAX_RECEIVER_COUNT)]
 
 
-class PushedIndex(_Message, frozen=True, tag="pushed_index"):
+class PushedIndex(_Notice, frozen=True, tag="pushed_index"):
     """The index of the delta that the next announcement lists, which saves a request for it."""
 
     encoded_index: bytes
 
 
-class DownloadGrant(_Message, frozen=True, tag="download_grant"):
+class DownloadGrant(_Notice, frozen=True, tag="download_grant"):
     """A turn to fetch about `byte_count` missing bytes, from `offset` on and wrapping around.
 
     The source is the relay at `relay_url` with `relay_token`, or else the gateway.

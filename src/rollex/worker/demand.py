@@ -23,9 +23,11 @@ class Demander:
         self,
         list_reservations: Callable[[], list[Reservation]],
         count_first_tokens: Callable[[], int],
+        count_slots: Callable[[], int],
     ) -> None:
         self._list_reservations = list_reservations
         self._count_first_tokens = count_first_tokens
+        self._count_slots = count_slots
         self._channel: Channel | None = None
         self._version: int | None = None
         self._count = 0
@@ -105,7 +107,8 @@ class Demander:
         self.unanswered_since = min(self.unanswered_since, self._sent_at)
         self._standing_count = self._count
         reserved = self._count_first_tokens(), self._list_reservations()
-        self._channel.send(Demand(self._version, self._count, self.last_sample_id, *reserved))
+        requested = self._version, self._count, self.last_sample_id
+        self._channel.send(Demand(*requested, *reserved, self._count_slots()))
 
     def _send_heartbeat(self) -> None:
         # The margin absorbs timers that fire early by their resolution.

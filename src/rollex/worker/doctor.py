@@ -9,18 +9,23 @@ from importlib.metadata import version
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from rollex.execution.pool import PoolOptions, ProcessRunner
+from rollex.plugins import load_entry_point
 from rollex.protocol.errors import RollexError
 from rollex.protocol.messages import PROTOCOL_VERSION, Ping, Pong
 from rollex.protocol.records import RunDescription
 from rollex.transport.http import find_proxy
 from rollex.worker.channel import receive_message
 from rollex.worker.core import run_self_test
+from rollex.worker.directory import read_policy_file
 from rollex.worker.disk import MemoryDisk
 from rollex.worker.handshake import connect_gateway
 from rollex.worker.identity import IDENTITY_FILE_NAME, read_identity, resolve_invite
 from rollex.worker.link import WebSocketLink
+from rollex.worker.settings import resolve_settings
+from rollex.worker.status import describe_engine
 from rollex.worker.trust import OperatorTrust
 
 GATEWAY_TIMEOUT_S = 10.0
@@ -55,8 +60,8 @@ async def diagnose_worker(directory: Path, invite_text: str | None) -> AsyncIter
     for finding, _ in results:
         yield finding
     if description := next((result for _, result in results if result is not None), None):
-        yield await _check_determinism(description)
-        yield await _check_scoring(description)
+        async for finding in _check_plugins(directory, description):
+            yield finding
 
 
 def _check_directory(directory: Path) -> Finding:
@@ -104,21 +109,44 @@ async def _check_gateway(
     return Finding("gateway", True, f"{route} answers, and the operator signed its run"), run
 
 
-async def _check_determinism(run: RunDescription) -> Finding:
+async def _check_plugins(directory: Path, run: RunDescription) -> AsyncIterator[Finding]:
+    """Only an enrolled worker may download the policy's file, so a sample may replace it."""
+    content = read_policy_file(directory, run.policy_file) if run.policy_file else None
+    has_sample = run.policy_file is not None and content is None
     try:
-        runner = await ProcessRunner.start(run.policy, None, run.sampling, PoolOptions())
+        settings, _ = resolve_settings(directory, {}, is_reset=False)
+        options = settings.build_pool_options(is_threaded=run.is_threaded)
+        if has_sample:
+            factory = load_entry_point("rollex.policies", run.policy.name)
+            if not hasattr(factory, "create_sample_file"):
+                yield Finding("determinism", True, "the first start downloads and tests the policy")
+                return
+            content = factory.create_sample_file()
+        if content is not None:
+            run = replace(run, policy=run.policy.add_policy_file(content))
+        one_process = replace(options, slot_count=1)
+        runner = await ProcessRunner.start(run.policy, None, run.sampling, one_process)
         try:
-            await run_self_test(runner, run)
+            if not has_sample:
+                await run_self_test(runner, run)
         finally:
             await runner.close()
     except RollexError as error:
-        return Finding("determinism", False, str(error))
-    return Finding("determinism", True, f"policy {run.policy.name!r} gives the operator's result")
+        yield Finding("determinism", False, str(error))
+        return
+    result = "gives the operator's result"
+    if has_sample:
+        result = "is exact on a sample model; the first start downloads and tests the run's"
+    yield Finding("determinism", True, f"policy {run.policy.name!r} {result}")
+    sample_count = None if has_sample else options.slot_count * runner.batch_size
+    yield Finding("engine", True, describe_engine(runner.device_name, options, sample_count))
+    yield await _check_scoring(run)
 
 
 async def _check_scoring(run: RunDescription) -> Finding:
     try:
-        runner = await ProcessRunner.start(run.policy, run.environment, run.sampling, PoolOptions())
+        options = PoolOptions(device=None)
+        runner = await ProcessRunner.start(run.policy, run.environment, run.sampling, options)
     except RollexError as error:
         return Finding("scoring", True, f"left to the operator, because {error}")
     await runner.close()

@@ -2,12 +2,17 @@
 
 import asyncio
 import contextlib
+import re
 import time
 from typing import NamedTuple, TypeVar
 
+import msgspec
+
+from rollex.protocol.decoding import decode_message
 from rollex.protocol.errors import Reason, RefusedError, UnavailableError
 from rollex.protocol.messages import Challenge, GatewayMessage, Refusal, decode_gateway_message
-from rollex.protocol.records import RunDescription
+from rollex.protocol.records import RunDescription, RunHeader
+from rollex.protocol.run import get_release
 from rollex.worker.channel import receive_message
 from rollex.worker.link import Connection, Link, RetryAfterError, UntrustedCertificateError
 from rollex.worker.trust import OperatorTrust
@@ -17,6 +22,7 @@ T = TypeVar("T")
 _FATAL_REASONS = frozenset(
     {Reason.BANNED, Reason.INVALID_INVITE, Reason.SELF_TEST_FAILED, Reason.UNSUPPORTED_FORMAT}
 )
+_run_decoder = msgspec.msgpack.Decoder(RunDescription)
 
 
 class Handshake(NamedTuple):
@@ -40,11 +46,12 @@ async def connect_gateway(
             on_error.push_async_callback(connection.close)
             challenge = expect_message(await receive_message(connection), Challenge)
         try:
-            run = trust.open_document(challenge.run, RunDescription)
+            header = trust.open_document(challenge.run, RunHeader)
         except RefusedError as error:
             raise UnavailableError(
                 f"the gateway belongs to another operator than the invite: {error.detail}"
             ) from error
+        run = _decode_run(header, challenge.run.body)
         on_error.pop_all()
     # TCP and the upgrade take two round trips at least.
     round_trip_s = (time.monotonic() - started_at) / 2
@@ -65,6 +72,22 @@ def convert_refusal(refusal: Refusal) -> Exception:
     return RetryAfterError(f"{refusal.reason}: {refusal.detail}", refusal.retry_after_s)
 
 
+def _decode_run(header: RunHeader, body: bytes) -> RunDescription:
+    """The operator has signed `body`, so only a later release can have made it unreadable."""
+    release, min_release = get_release(), header.min_release
+    try:
+        if _parse_release(release) >= _parse_release(min_release):
+            return decode_message(_run_decoder, body)
+        detail = f"this run needs rollex {min_release[:20]!r} or later, and this is {release}"
+    except RefusedError as error:
+        detail = f"rollex {release} cannot read this run's description ({error.detail})"
+    raise RefusedError(Reason.UNSUPPORTED_FORMAT, f"{detail}; upgrade rollex")
+
+
+def _parse_release(release: str) -> list[int]:
+    return [int(number) for number in re.findall(r"[0-9]{1,9}", release)[:3]]
+
+
 async def _open_connection(link: Link, gateway_url: str, trust: OperatorTrust) -> Connection:
     """A worker that missed a rotation of the CA finds the new one in the signed challenge."""
     authorities = trust.list_authorities()
@@ -73,7 +96,7 @@ async def _open_connection(link: Link, gateway_url: str, trust: OperatorTrust) -
     except UntrustedCertificateError as error:
         with contextlib.suppress(RefusedError):
             if isinstance(message := decode_gateway_message(error.first_frame), Challenge):
-                trust.open_document(message.run, RunDescription)
+                trust.open_document(message.run, RunHeader)
         if trust.list_authorities() == authorities:
             raise
     return await link.connect(gateway_url)

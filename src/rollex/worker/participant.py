@@ -33,6 +33,7 @@ from rollex.worker.disk import WorkerDisk
 from rollex.worker.events import Observer
 from rollex.worker.options import WorkerOptions
 from rollex.worker.scheduler import Constraints, Scheduler
+from rollex.worker.slots import count_slots
 from rollex.worker.submission import build_submission
 from rollex.worker.submitter import Submitter
 from rollex.worker.trust import OperatorTrust
@@ -79,7 +80,6 @@ class Participant:
         self._observer = observer = machine.observer
         self.description = description
         self.fingerprint = fingerprint
-        self.slot_count = min(runner.slot_count * runner.batch_size, MAX_LEASES_PER_SESSION)
         self._constraints = Constraints(
             machine.disk.load_problems(description.problems),
             default_max_tokens=description.sampling.max_tokens,
@@ -132,6 +132,10 @@ class Participant:
             self._follow_installations(),
         )
         self._tasks = [task_group.create_task(coroutine) for coroutine in coroutines]
+
+    @property
+    def slot_count(self) -> int:
+        return count_slots(self._runner)
 
     @property
     def is_downloading(self) -> bool:

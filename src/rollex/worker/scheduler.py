@@ -6,6 +6,7 @@ import os
 import time
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
+from functools import partial
 
 from rollex.execution.interface import Failure, GenerationRunner, Output
 from rollex.protocol.limits import (
@@ -25,7 +26,7 @@ from rollex.worker.events import IdleReason, LeaseEnd, Observer
 from rollex.worker.options import WorkerOptions
 from rollex.worker.prefetch import Prefetcher
 from rollex.worker.reservations import Reserver
-from rollex.worker.slots import Assignment, Slots, build_job
+from rollex.worker.slots import Assignment, Slots, build_job, count_slots
 from rollex.worker.submitter import Submitter
 
 # A broken machine must not use up the attempts of healthy tasks, so after this many failed
@@ -96,7 +97,9 @@ class Scheduler:
         self._max_problem_index = 0
         # Of the newest lease. A task change can raise it.
         self._max_tokens = constraints.default_max_tokens
-        self.demander = Demander(self._reserver.list_requests, self._count_first_tokens)
+        self.demander = Demander(
+            self._reserver.list_requests, self._count_first_tokens, partial(count_slots, runner)
+        )
         # Set once the worker is stopping and no lease is left.
         self.drained = asyncio.Event()
         # Clear while no lease is missing and no sample is unacknowledged. Seeds count only once

@@ -9,10 +9,16 @@ from itertools import islice
 from typing import Protocol
 
 from rollex.execution.interface import Failure, GenerationRunner, Job, Output
+from rollex.protocol.limits import MAX_LEASES_PER_SESSION
 from rollex.protocol.run import Problem
 from rollex.protocol.samples import Lease
 from rollex.protocol.seeds import PositionSeeds
 from rollex.protocol.segments import Segment
+
+
+def count_slots(runner: GenerationRunner) -> int:
+    """Return the `slot_count` of the protocol, which counts samples."""
+    return min(runner.slot_count * runner.batch_size, MAX_LEASES_PER_SESSION)
 
 
 def build_job(lease: Lease, problem: Problem) -> Job:

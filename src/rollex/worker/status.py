@@ -8,7 +8,6 @@ from collections.abc import Callable, Sequence
 
 from msgspec import Struct
 
-from rollex.execution.interface import BaseRunner
 from rollex.execution.pool import PoolOptions
 from rollex.protocol.errors import Reason
 from rollex.protocol.manifests import Manifest, Weights
@@ -36,6 +35,7 @@ _WAIT_DESCRIPTIONS: dict[IdleReason | WaitReason, str] = {
     WaitReason.PROBATION_QUEUE: "waiting for the verifiers, which check most work of new machines",
     WaitReason.AUDIT_QUEUE: "waiting for the verifiers, while this machine still earns trust",
     WaitReason.DISK_FULL: "waiting for the operator's servers, which are out of disk space",
+    WaitReason.OTHER: "waiting, for a reason that a later release of rollex can show",
     WaitReason.OLD_VERSION: "waiting for newer weights",
     WaitReason.THROTTLED: "waiting: this machine is at its limit of unfinished leases",
 }
@@ -83,12 +83,10 @@ class Status(Struct):
     dropped: dict[str, Loss] = {}
 
 
-def describe_engine(runner: BaseRunner, options: PoolOptions) -> str:
-    device_name = getattr(runner, "device_name", "") or "cpu"
-    return (
-        f"{device_name}; processes: {options.slot_count}, threads in each: {options.thread_count}, "
-        f"samples at once: {runner.slot_count * runner.batch_size}"
-    )
+def describe_engine(device_name: str, options: PoolOptions, sample_count: int | None) -> str:
+    text = f"{device_name or 'cpu'}; processes: {options.slot_count}"
+    text += f", threads in each: {options.thread_count}"
+    return text + (f", samples at once: {sample_count}" if sample_count else "")
 
 
 class StatusTracker(Observer):

@@ -53,6 +53,7 @@ from rollex.worker.settings import (
     resolve_settings,
     save_flags,
 )
+from rollex.worker.slots import count_slots
 from rollex.worker.status import StatusTracker, describe_engine
 from rollex.worker.trust import OperatorTrust
 from rollex.worker.weights import FollowerOptions, WeightFollower
@@ -262,7 +263,8 @@ class _Volunteer:
         self._is_threaded = description.is_threaded
         self._runner = await self._start_runner(self._settings, description)
         options = self._settings.build_pool_options(is_threaded=self._is_threaded)
-        tracker.set_engine(describe_engine(self._runner, options))
+        device_name = getattr(self._runner, "device_name", "")
+        tracker.set_engine(describe_engine(device_name, options, count_slots(self._runner)))
         return self._runner
 
     async def _apply_pauses(

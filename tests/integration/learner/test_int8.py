@@ -1,14 +1,15 @@
 """An `int8` run on a real cluster, whose model directory only the learner has."""
 
 import shutil
-from pathlib import Path
 
 import pytest
 
 from rollex import TrainerState, connect_learner
+from rollex.cluster.config.schema import LEDGER_NODE_COUNT
 from rollex.policies import load_policy
+from rollex.policies.int8.probe import create_seeded_weights
 from rollex.protocol.queries import GetStatus
-from tests.support.cluster import open_cluster, run_rollex, start_worker
+from tests.support.cluster import open_cluster, run_rollex, start_worker, wait_for_status
 from tests.support.int8_models import write_model
 from tests.support.problems import write_rows
 
@@ -47,14 +48,20 @@ async def test_run_needs_no_model_files_after_its_creation(tmp_path):
         policy, flags = load_policy(client.settings.policy), ["--config", cluster.directory]
         await client.open_session(lambda: TrainerState(policy.export_weights(model), b"0"))
         shutil.rmtree(tmp_path / "model")
+        doctor = ["doctor", f"--invite={await cluster.create_invite()}", "--data-dir"]
+        assert "sample model" in (await run_rollex(*doctor, tmp_path / "new")).stdout
         await start_worker(cluster, "worker", "ana")
         for _ in range(3):
             samples = [each async for batch in client.stream_batches() for each in batch.samples]
             await client.publish_version(TrainerState(policy.export_weights(model), b"0"))
         assert all(sample.record.is_reexecuted for sample in samples)
-        assert not (await cluster.ledger.query(GetStatus())).ban_count
+        assert not (await cluster.ledger.query(GetStatus())).banned_worker_count
         shown = await run_rollex("sample", "show", samples[0].record.sample_id, *flags)
         assert "token IDs only" not in shown.stderr
+        [cached_path] = cluster.directory.rglob("rollex.policy")
+        findings = (await run_rollex(*doctor, cached_path.parent)).stdout
+        assert "gives the operator's result" in findings
+        assert "processes: 1, threads in each: 1, samples at once: 32" in findings
         await run_rollex("run", "new", "--yes", *flags)
         await run_rollex("weights", "export", tmp_path / "exported", *flags)
     exported = transformers.AutoModelForCausalLM.from_pretrained(tmp_path / "exported")
@@ -63,4 +70,30 @@ async def test_run_needs_no_model_files_after_its_creation(tmp_path):
         for each in (model, exported):
             expected = compute_log_probabilities(each, policy, sample)
             assert list(sample.generation.log_probabilities) == pytest.approx(expected, abs=0.1)
-    assert list(Path(cluster.directory).rglob("rollex.policy"))
+
+
+@pytest.mark.parametrize("has_ended", [False, True])
+async def test_restore_brings_back_the_model_files(tmp_path, has_ended):
+    async with open_cluster(tmp_path / "cluster", **build_settings(tmp_path)) as cluster:
+        flags, path = ["--config", cluster.directory], tmp_path / "backup.tar"
+        server_names = [*cluster.processes]
+        async with connect_learner(cluster.directory) as client:
+            weights = create_seeded_weights(load_policy(client.settings.policy).architecture, 0)
+            await client.open_session(lambda: TrainerState(weights.buffer, b"0"))
+        shutil.rmtree(tmp_path / "model")
+        if has_ended:
+            await run_rollex("run", "new", "--yes", *flags)
+        await run_rollex("backup", "create", path, "--index=0", *flags)
+        for name in server_names:
+            await cluster.stop_process(name)
+        for index in range(LEDGER_NODE_COUNT):
+            shutil.rmtree(cluster.get_data_directory(f"ledger-{index}"))
+        await run_rollex("backup", "restore", path, "--index=0", *flags)
+        for name in server_names:
+            cluster.start_process(name)
+        await cluster.wait_for_quorum()
+        await run_rollex("weights", "export", tmp_path / "exported", *flags)
+        assert (tmp_path / "exported" / "tokenizer.json").exists()
+        if not has_ended:
+            await start_worker(cluster, "worker", "ana")
+            await wait_for_status(cluster, lambda status: status.sample_counts["verified"])

@@ -16,6 +16,8 @@ from rollex.protocol.messages import (
     Demand,
     Grant,
     Hello,
+    Refusal,
+    WaitReason,
     decode_gateway_message,
     decode_worker_message,
 )
@@ -31,6 +33,7 @@ from rollex.protocol.payloads import (
 from rollex.protocol.queries import ReadSamples, decode_query
 from rollex.protocol.run import Problem, decode_problems, encode_problems
 from rollex.protocol.samples import Lease, Sample
+from rollex.protocol.swarm import CloseLink
 from tests.support.exchange import Harness
 
 encode = msgspec.msgpack.encode
@@ -81,6 +84,20 @@ def test_damaged_input_parses_or_gives_a_typed_error(parse, data):
 def test_input_that_claims_a_huge_size_is_refused(parse, data):
     with pytest.raises(RollexError):
         parse(data)
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected"),
+    [
+        (["grant", [], [6], "new", 2], Grant([], [6], WaitReason.OTHER, 2)),
+        (["refusal", "new", "a"], Refusal(Reason.UNAVAILABLE, "new: a")),
+        (["refusal", "new", "a", 7, 2.0], Refusal(Reason.UNAVAILABLE, "new: a", 7, 2.0)),
+        (["refusal", "new", "a", 7], Refusal(Reason.FORBIDDEN, "new: a", 7)),
+        (["close_link", 3, "appended"], CloseLink(3)),
+    ],
+)
+def test_worker_reads_the_messages_of_a_later_release(fields, expected):
+    assert decode_gateway_message(encode(fields)) == expected
 
 
 def test_payload_round_trip():

@@ -14,7 +14,12 @@ from rollex.exchange.cell.losses import list_retryable_tasks
 from rollex.exchange.cell.placement import compute_pool_size, sort_by_fit
 from rollex.exchange.cell.reclamation import reclaim_leases
 from rollex.exchange.cell.reservations import reserve_first_tokens, reserve_tokens
-from rollex.exchange.cell.sessions import get_session, renew_session, set_session_version
+from rollex.exchange.cell.sessions import (
+    get_session,
+    renew_session,
+    set_session_version,
+    set_slot_count,
+)
 from rollex.exchange.cell.shares import (
     can_borrow,
     compute_account_capacity,
@@ -51,6 +56,8 @@ def request_leases(state: CellState, operation: RequestLeases) -> Grant:
         renew_session(state, session)
     if session.version != demand.version:
         set_session_version(state, session, demand.version)
+    if demand.slot_count and demand.slot_count != session.slot_count:
+        set_slot_count(state, session, demand.slot_count)
 
     cancelled_ids, session.cancelled_ids = [*session.cancelled_ids], ()
     samples: list[Sample] = []

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from typing import Any
 
 import msgspec
+import tokenizers
 import zstandard
 from msgspec import Struct
 
@@ -21,6 +22,15 @@ PROBE_TEXT = " Ünïcode e\u0301, 数学 and  1,234.5 's .\n\n\tdef f(): pass �
 _MAX_DECOMPRESSED_BYTES = 2**28
 # Options of `apply_chat_template` that are not variables of the template.
 _TOKENIZATION_OPTIONS = ("chat_template", "tokenize", "return_dict", "sanitize_control_tokens")
+_SAMPLE_CONFIG = {
+    "model_type": "qwen2",
+    "vocab_size": 256,
+    "hidden_size": 256,
+    "intermediate_size": 256,
+    "num_hidden_layers": 2,
+    "num_attention_heads": 2,
+    "num_key_value_heads": 1,
+}
 
 
 class ModelFile(Struct, frozen=True):
@@ -29,7 +39,7 @@ class ModelFile(Struct, frozen=True):
     # What `probe.compute_probe_digest` must give on every backend.
     probe_digest: bytes
     tokenizer: TokenizerSpec
-    # The repository's files by name, for `rollex run export`.
+    # The repository's files by name, for `rollex weights export`.
     source_files: dict[str, str]
 
 
@@ -84,6 +94,15 @@ def create_model_file(
         )
     digest = compute_reference_digest(architecture)
     return ModelFile(MODEL_FILE_FORMAT, architecture, digest, spec, files.contents)
+
+
+def create_sample_file() -> bytes:
+    """Return the file of a small model, on which a machine can try its devices."""
+    architecture = parse_architecture(_SAMPLE_CONFIG)
+    tokenizer = tokenizers.Tokenizer(tokenizers.models.WordLevel({"a": 0}, "a"))
+    spec = TokenizerSpec(tokenizer.to_str(), False, "", {}, [], [])
+    digest = compute_reference_digest(architecture)
+    return encode_model_file(ModelFile(MODEL_FILE_FORMAT, architecture, digest, spec, {}))
 
 
 def _find_difference(stored: ChatTokenizer, original: ChatTokenizer) -> str | None:

@@ -15,6 +15,7 @@ from rollex.policies.int8.export import dequantize_parameters, export_model
 from rollex.policies.int8.model_file import (
     PROBE_TEXT,
     create_model_file,
+    create_sample_file,
     decode_model_file,
     encode_model_file,
 )
@@ -42,6 +43,7 @@ class Int8Policy(TextPolicy):
     batch_size = 16
     uses_position_seeds = True
     draw_token_noise = staticmethod(draw_token_noise)
+    create_sample_file = staticmethod(create_sample_file)
 
     def __init__(
         self,
