@@ -346,6 +346,7 @@ def check_verification(state, acknowledged):
     assert verification.excluded_host in (None, *verification.voters)
 
     blockers = {*verification.audits, *verification.hold_deadlines, *verification.volunteer_checks}
+    assert set(verification.repeated_digests) <= set(verification.volunteer_checks)
     assert set(verification.checkable_ids) <= set(verification.hold_deadlines)
     assert set(verification.hold_deadlines) == set(verification.hold_risks)
     for sample in acknowledged:

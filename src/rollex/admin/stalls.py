@@ -1,6 +1,6 @@
 """Says in words why training has stopped."""
 
-from rollex.admin.voters import describe_blocked_checks
+from rollex.admin.voters import describe_blocked_checks, describe_missing_pool, describe_short_pools
 from rollex.protocol.messages import WaitReason
 from rollex.protocol.queries import Status
 from rollex.protocol.records import WorkerError
@@ -33,6 +33,7 @@ def _find_cause(status: Status) -> str:
     step, counts = status.step, status.sample_counts
     lease_count = counts["leased"] + counts["committed"]
     is_backlogged = step.available_count + counts["acknowledged"] >= step.needed_count
+    missing_pool, short_pools = describe_missing_pool(status), describe_short_pools(status)
     causes = [
         (
             step.available_count >= step.needed_count,
@@ -43,11 +44,12 @@ def _find_cause(status: Status) -> str:
             step.admission_block is WaitReason.DISK_FULL,
             "the ledger has reached run.retention.disk_limit_mb",
         ),
-        (status.verifier_count == 0, "no verifier is online"),
+        (missing_pool is not None, missing_pool or ""),
         (status.blocked_check_count > 0, describe_blocked_checks(status)),
         (
             is_backlogged or step.admission_block is WaitReason.VERIFIERS_BUSY,
-            f"the verifiers are behind, with {counts['acknowledged']} samples to check",
+            f"the verifiers are behind, with {counts['acknowledged']} samples to check"
+            + (f"; {short_pools}" if short_pools else ""),
         ),
         (status.is_draining, "`rollex run new` has paused the acknowledgement of samples"),
         (status.online_worker_count == 0, "no worker is online; check the gateways and invites"),

@@ -10,7 +10,7 @@ from msgspec import Struct, structs
 from rollex.admin.cells import OTHER_RUN_PROBLEM
 from rollex.admin.reward_signal import explain_missing_signal
 from rollex.admin.stalls import explain_stall
-from rollex.admin.voters import describe_tolerance, list_voter_problems
+from rollex.admin.voters import describe_missing_pool, describe_tolerance, list_voter_problems
 from rollex.cluster.clients import Clients
 from rollex.ledger.client.replica_protocol import LOST_DISKS_REASON, NodeStatus
 from rollex.ledger.client.replicas import LedgerClient
@@ -192,8 +192,8 @@ class ClusterStatus(Struct):
             return "the learner gets no answer from its replicas or stores"
         if index in self.recently_unreachable_cell_indexes and cell.run.are_samples_skipped:
             return "the learner leaves out its samples, because its replicas or stores answer late"
-        if not cell.run.verifier_count:
-            return "no verifier is online"
+        if missing_pool := describe_missing_pool(cell.run):
+            return missing_pool
         if cell.run.are_audits_stalled:
             return "its verifiers finish no audit; run `rollex health verifier` on their machines"
         return None

@@ -5,19 +5,58 @@ from rollex.protocol.commands import ClearVoter, RetireVoter
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import Status, VoterStatus
 
+# By `is_audit`.
+_KIND_NAMES = "rescores", "audits"
+
 
 def count_usable_voters(status: Status) -> int:
-    return sum(voter.is_online and not voter.is_excluded for voter in status.voters)
+    """Count those of the kind of check that has fewer."""
+    return min(map(_count_usable, _list_voters_by_kind(status)))
 
 
 def describe_tolerance(status: Status) -> str:
     """`status` is that of one cell."""
-    count, usable_count = len(status.voters), count_usable_voters(status)
+    texts = [_describe_kind_tolerance(voters) for voters in _list_voters_by_kind(status)]
+    if texts[False] == texts[True]:
+        return texts[False]
+    return "; ".join(f"for {name}, {text}" for name, text in zip(_KIND_NAMES, texts, strict=True))
+
+
+def describe_missing_pool(status: Status) -> str | None:
+    """A run that draws no audits needs no verifier for them."""
+    if not status.verifier_count:
+        return "no verifier is online"
+    if not status.rescore_pool.verifier_count:
+        return "no online verifier runs rescores; see verifier.rescore_process_count"
+    if status.audit_backlog and not status.audit_pool.verifier_count:
+        return "no online verifier runs audits; see verifier.audit_process_count"
+    return None
+
+
+def describe_short_pools(status: Status) -> str | None:
+    pools = zip(_KIND_NAMES, (status.rescore_pool, status.audit_pool), strict=True)
+    if names := [name for name, pool in pools if pool.is_behind]:
+        return f"{' and '.join(names)} are behind, which stops new leases"
+    return "new workers wait for audits" if status.are_newcomers_limited else None
+
+
+def _list_voters_by_kind(status: Status) -> list[list[VoterStatus]]:
+    return [[voter for voter in status.voters if voter.pools[kind]] for kind in (False, True)]
+
+
+def _count_usable(voters: list[VoterStatus]) -> int:
+    return sum(voter.is_online and not voter.is_excluded for voter in voters)
+
+
+def _describe_kind_tolerance(voters: list[VoterStatus]) -> str:
+    count, usable_count = len(voters), _count_usable(voters)
+    if count == 0:
+        return "no verifier host"
     if count == 1:
         return "one verifier host, so no verifier fault is tolerated; start standbys, or add hosts"
     if usable_count < 2:
         text = "bans and scores without a claim may wait"
-    elif any(voter.is_excluded for voter in status.voters):
+    elif any(voter.is_excluded for voter in voters):
         text = "no second faulty host is tolerated"
     elif usable_count > 2:
         text = "one faulty host is outvoted"
@@ -33,6 +72,8 @@ def describe_voters(status: Status) -> str | None:
     def describe_voter(voter: VoterStatus) -> str:
         notes = {
             "standby": voter.is_standby,
+            "only rescores": not voter.pools[True],
+            "only audits": not voter.pools[False],
             "offline": not voter.is_online,
             "outvoted": voter.is_excluded,
             f"{voter.unconfirmed_count} votes unconfirmed": voter.unconfirmed_count,
@@ -46,6 +87,11 @@ def describe_voters(status: Status) -> str | None:
 def describe_blocked_checks(status: Status) -> str:
     hosts = ", ".join(voter.host for voter in status.voters if not voter.is_online)
     prefix = f"{status.blocked_check_count} checks wait for the vote of a verifier host that is"
+    if not hosts and not any(voter.is_excluded for voter in status.voters):
+        return (
+            f"{prefix} online, but no longer runs their kind; restore its pool, or run "
+            "`rollex verifier clear HOST` to end its votes on that kind"
+        )
     if not hosts:
         return f"{prefix} outvoted; repair it, and then run `rollex verifier clear HOST`"
     return (
@@ -70,6 +116,8 @@ def list_voter_problems(status: Status) -> list[str]:
             "third host decided; repair the faulty one or add a host, and then run "
             "`rollex verifier clear HOST` for each"
         )
+    if status.verifier_count and (missing := describe_missing_pool(status)):
+        problems.append(missing)
     if status.blocked_check_count and status.verifier_count:
         problems.append(describe_blocked_checks(status))
     return problems

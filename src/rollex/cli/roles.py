@@ -82,6 +82,12 @@ def run_verifier(
     processes: Annotated[
         int | None, typer.Option(help="Checking processes. Default: verifier.process_count.")
     ] = None,
+    rescore_processes: Annotated[
+        int | None, typer.Option(help="Processes only for rescores; 0 runs none on this host.")
+    ] = None,
+    audit_processes: Annotated[
+        int | None, typer.Option(help="Processes only for audits; 0 runs none on this host.")
+    ] = None,
     assignments: SetOption = None,
 ) -> None:
     """Run a verifier, which rescores every sample and re-executes a secret selection."""
@@ -89,7 +95,11 @@ def run_verifier(
         return
     from rollex.cluster.roles import run_verifier_process
 
-    flags = {"verifier.process_count": processes}
+    flags = {
+        "verifier.process_count": processes,
+        "verifier.rescore_process_count": rescore_processes,
+        "verifier.audit_process_count": audit_processes,
+    }
     run_verifier_process(load_command_config(config_path, assignments, flags))
 
 

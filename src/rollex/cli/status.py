@@ -71,10 +71,12 @@ def check_health(
 
     Exits with 1 if a process is unhealthy or, for the learner or no role, if training has stopped.
     With no role, it also exits with 1 if the rewards carry no signal, if one of several cells
-    supplies no samples, or if verifier hosts disagree or checks wait for one that is offline.
+    supplies no samples, if no verifier runs rescores or audits, or if verifier hosts disagree or
+    checks wait for one that is offline.
     """
     from rollex.admin.health import find_health_problem, list_admin_ports
     from rollex.admin.status import get_cluster_status
+    from rollex.admin.voters import describe_short_pools
     from rollex.runtime import run_event_loop
 
     config = load_command_config(config_path)
@@ -91,6 +93,8 @@ def check_health(
             problems["signal"] = status.no_signal_cause
             for index, problem in status.find_cell_problems().items():
                 fields[f"cell {index}"] = problems[f"cell {index}"] = problem
+            if status.run and (short_pools := describe_short_pools(status.run)):
+                fields["verifier pools"] = short_pools
             voting = _describe_voting(status)
             fields |= {name: text for name, text in voting.items() if text}
             problems["voters"] = voting["voter problems"]
@@ -140,7 +144,7 @@ def _describe_voting(status: "ClusterStatus") -> dict[str, str | None]:
 
 def _describe_run(status: "Status | None") -> dict[str, object]:
     from rollex.admin.stalls import format_worker_errors
-    from rollex.admin.voters import describe_voters
+    from rollex.admin.voters import describe_short_pools, describe_voters
 
     if status is None:
         return {}
@@ -156,6 +160,9 @@ def _describe_run(status: "Status | None") -> dict[str, object]:
         f"enrolled, {status.banned_worker_count} banned",
         "verifiers": f"{status.verifier_count} online; backlog of {status.rescore_backlog} "
         f"rescores and {status.audit_backlog} re-executions",
+        "verifier pools": f"{status.rescore_pool.verifier_count} for rescores, "
+        f"{status.audit_pool.verifier_count} for audits"
+        + (f"; {short_pools}" if (short_pools := describe_short_pools(status)) else ""),
         "voters": describe_voters(status),
         "undecided checks": _format_counts(
             {

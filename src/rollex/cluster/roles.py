@@ -242,7 +242,8 @@ def build_verifier_options(config: Config, cache_directory: Path | None) -> "Ver
 
 
 def run_verifier_process(config: Config, create_runner: RunnerFactory | None = None) -> None:
-    from rollex.execution.pool import PoolOptions, ProcessRunner
+    from rollex.execution.pool import PoolOptions
+    from rollex.verifier.pools import PoolSizes, Runners, start_runners
     from rollex.verifier.service import run_verifier
 
     directory = config.data_directory / "verifier"
@@ -255,19 +256,16 @@ def run_verifier_process(config: Config, create_runner: RunnerFactory | None = N
     core_count = count_usable_cores() // (_CORES_PER_STANDBY_SLOT if options.is_standby else 1)
     verifier = config.verifier
     core_count = verifier.core_count or max(1, core_count)
+    sizes = PoolSizes(core_count, verifier.rescore_process_count, verifier.audit_process_count)
+    pool_options = PoolOptions(
+        slot_count=verifier.process_count or core_count,
+        device=verifier.device,
+        max_memory_bytes=verifier.max_memory_mb and verifier.max_memory_mb * 10**6,
+        max_gpu_memory_bytes=verifier.max_gpu_memory_mb and verifier.max_gpu_memory_mb * 10**6,
+    )
 
-    async def start_processes(run: RunDescription) -> "Runner":
-        process_count = verifier.process_count or (1 if run.is_threaded else core_count)
-        pool_options = PoolOptions(
-            slot_count=process_count,
-            thread_count=max(1, core_count // process_count) if run.is_threaded else 1,
-            device=verifier.device,
-            max_memory_bytes=verifier.max_memory_mb and verifier.max_memory_mb * 10**6,
-            max_gpu_memory_bytes=verifier.max_gpu_memory_mb and verifier.max_gpu_memory_mb * 10**6,
-        )
-        return await ProcessRunner.start(
-            run.policy, run.environment, run.sampling, pool_options, run.fingerprint
-        )
+    async def start_processes(run: RunDescription) -> Runners:
+        return await start_runners(run, pool_options, sizes)
 
     async def serve(clients: Clients) -> None:
         cell = clients.cells[config.cell_index]

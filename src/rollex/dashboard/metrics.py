@@ -83,6 +83,15 @@ def _collect_voting_metrics(status: ClusterStatus, run: Status) -> Iterator[Metr
     yield _build_gauge(
         "blocked_checks", "Checks that no online host can vote on.", run.blocked_check_count
     )
+    pools = {"rescore": run.rescore_pool, "audit": run.audit_pool}
+    for name, description, field in (
+        ("pool_verifiers", "Verifiers that run this kind of check.", "verifier_count"),
+        ("pool_behind", "1 while its backlog stops new leases.", "is_behind"),
+    ):
+        family = GaugeMetricFamily(f"rollex_cluster_{name}", description, labels=["check"])
+        for kind, pool in pools.items():
+            family.add_metric([kind], getattr(pool, field))
+        yield family
     for name, description, values in (
         ("voter_online", "1 while it polls.", [voter.is_online for voter in run.voters]),
         ("voter_outvoted_checks", "Since it was cleared.", [v.outvoted_count for v in run.voters]),

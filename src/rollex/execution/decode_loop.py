@@ -70,7 +70,8 @@ class DecodeLoop:
 
     @property
     def job_count(self) -> int:
-        return len(self._results)
+        """Without those that are being scored."""
+        return len(self._waiting) + len(self._running)
 
     def load_weights(self, weights: Weights) -> None:
         self._weights[weights.version] = weights
@@ -264,6 +265,7 @@ class DecodeLoop:
             elif job is not None:
                 self._set_result(job.sample_id, result)
         payloads = [output.payload for output in outputs]
+        self._progress.on_generated([job.sample_id for job in jobs])
         scored = await self._engine.claim_scores(jobs, payloads, is_idle=is_idle)
         for job, output, payload in zip(jobs, outputs, scored, strict=True):
             result = payload if isinstance(payload, Failure) else Output(output.version, payload)

@@ -1,31 +1,27 @@
 """A worker's `GenerationRunner`, whose engines and scorers are child processes."""
 
 import asyncio
-import time
 from collections.abc import Sequence
 from typing import Self
 
 import msgspec
-from msgspec.structs import replace
 
 from rollex.execution import calls
 from rollex.execution.decode_loop import DecodeLoop
 from rollex.execution.interface import DecodedSteps, Failure, Job, Output, TokenLimit
-from rollex.execution.pool import ChildPool, PoolOptions, choose_batch_size, run_call, run_jobs
+from rollex.execution.pool import ChildPool, PoolOptions, choose_batch_size, run_call
 from rollex.execution.progress import DecodeProgress
+from rollex.execution.scoring import ScoringPool
 from rollex.protocol.manifests import Weights
 from rollex.protocol.run import PluginSpec, SamplingParameters
-
-# A scorer can take hundreds of megabytes, so another starts only after a wait this long.
-MAX_SCORER_WAIT_S = 0.5
 
 _results_decoder = msgspec.msgpack.Decoder(calls.Reply[DecodedSteps])
 
 
 class _ProcessEngine:
-    """An `EngineHandle` on one child. While that has running jobs, `scorers` do its scoring."""
+    """An `EngineHandle` on one child."""
 
-    def __init__(self, pool: ChildPool, scorers: ChildPool, options: PoolOptions) -> None:
+    def __init__(self, pool: ChildPool, scorers: ScoringPool, options: PoolOptions) -> None:
         self._pool = pool
         self._scorers = scorers
         self._options = options
@@ -44,21 +40,7 @@ class _ProcessEngine:
     async def claim_scores(
         self, jobs: list[Job], payloads: list[bytes], *, is_idle: bool
     ) -> Sequence[bytes | Failure]:
-        if self._pool.setup.environment is None or all(
-            job.problem.reference is None for job in jobs
-        ):
-            return payloads
-        can_add, requested_at = not is_idle and self._scorers.has_started, time.monotonic()
-        async with (self._pool if is_idle else self._scorers).reserve_child() as child:
-            if can_add and time.monotonic() - requested_at > MAX_SCORER_WAIT_S:
-                self._scorers.add_child(self._options.slot_count * self._options.thread_count)
-            return await run_jobs(
-                child,
-                lambda part: calls.ClaimScores(jobs[part], payloads[part]),
-                len(jobs),
-                calls.bytes_decoder,
-                self._options.score_timeout_s,
-            )
+        return await self._scorers.claim_scores(jobs, payloads, self._pool if is_idle else None)
 
 
 class ProcessGenerationRunner:
@@ -73,7 +55,7 @@ class ProcessGenerationRunner:
         engine_batch_size = self._engine_batch_size = choose_batch_size(capabilities, options)
         self.batch_size = 1 if self.is_stepwise else engine_batch_size
         self._pools = pools
-        self._scorers = ChildPool(replace(pools[0].setup, engine=None), 1, thread_count=1)
+        self._scorers = ScoringPool(pools[0].setup, options, runs_code=self.runs_code)
         self.progress = DecodeProgress()
         engines = [_ProcessEngine(pool, self._scorers, options) for pool in pools]
         self._loops = [DecodeLoop(engine, self.progress) for engine in engines]
@@ -125,4 +107,4 @@ class ProcessGenerationRunner:
 
     async def close(self) -> None:
         await asyncio.gather(*(loop.close() for loop in self._loops))
-        await asyncio.gather(*(pool.close() for pool in (*self._pools, self._scorers)))
+        await asyncio.gather(*(pool.close() for pool in self._pools), self._scorers.close())

@@ -113,7 +113,8 @@ class GenerationRunner(BaseRunner, Protocol):
     def update_job(self, job: Job) -> None:
         """Give a job of `generate_payloads`, if it is still running, more reservations or seeds."""
 
-    async def generate_payloads(self, jobs: Sequence[Job]) -> Sequence[Output | Failure]: ...
+    async def generate_payloads(self, jobs: Sequence[Job]) -> Sequence[Output | Failure]:
+        """Return scored payloads. `progress.on_generated` may free the slot before that."""
 
 
 class Runner(BaseRunner, Protocol):

@@ -2,7 +2,7 @@
 
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 # The speed averages over about this much decoding time.
@@ -27,6 +27,8 @@ class DecodeProgress:
         self.tokens_per_s = 0.0
         self.sequences: dict[int, SequenceProgress] = {}
         self.on_change: Callable[[], None] = lambda: None
+        # Gets the sample IDs of the jobs that have left the batch, and whose scoring begins.
+        self.on_generated: Callable[[Sequence[int]], None] = lambda _: None
         self._measured_s = 0.0
 
     def estimate_token_count(self, sample_id: int) -> float:

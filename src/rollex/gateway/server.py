@@ -192,6 +192,7 @@ class _Gateway:
             signed_run,
         )
         context.signed_run, context.largest_max_tokens = signed_run, view.largest_max_tokens
+        context.has_volunteer_checks = view.settings.verification.has_volunteer_checks
         context.announcement = msgspec.msgpack.encode(Announcement(signed_manifest))
         workers = sorted(self._attached.items(), key=lambda item: -item[1].value)
         async for channel, member in pace_workers(workers, view.manifest.step_duration_s):

@@ -20,7 +20,7 @@ from rollex.protocol.limits import MAX_LEASES_PER_SESSION
 from rollex.protocol.messages import Acknowledged, Commit, Committed, Refusal, Reveal
 from rollex.protocol.operations import CommitSample, OperationResult, RevealSample
 from rollex.protocol.pages import decode_page
-from rollex.protocol.payloads import PAYLOAD_FORMAT, decode_payload
+from rollex.protocol.payloads import PAYLOAD_FORMAT, compute_generation_digest, decode_payload
 from rollex.protocol.queries import GetPreviousWorkerId
 from rollex.protocol.run import check_token_count
 from rollex.protocol.samples import Sample, SampleState, get_page_index
@@ -119,6 +119,8 @@ class SubmissionHandler:
             claimed_score=payload.score,
             has_old_format=payload.format != PAYLOAD_FORMAT,
         )
+        if self._context.has_volunteer_checks:
+            operation.generation_digest = compute_generation_digest(generation)
         finish = partial(self._finish_reveal, reveal.sample_id, token_count, time.monotonic())
         self._context.intake.submit_reveal(
             operation,

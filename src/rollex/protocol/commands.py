@@ -173,7 +173,7 @@ class TakeChecks(Command[Checks]):
 
     `host` is that of the sender's credential. It and `peers` join the cell's voters for good,
     unless they are retired. `verifier_id` is random per process. Repeating `sequence` repeats the
-    assignment. `capacity` is the number of samples that the process can check at once.
+    assignment. `audit_capacity` is the number of samples that the process can re-execute at once.
     A check that is neither reported nor renewed within `CHECK_LEASE_MS` is also offered to other
     verifiers, and so are all checks of one that sends nothing for a few seconds.
     """
@@ -184,7 +184,7 @@ class TakeChecks(Command[Checks]):
     host: str
     verifier_id: int
     sequence: int
-    capacity: Natural
+    audit_capacity: Natural
     rescore_count: _BatchCount
     audit_count: _BatchCount
     # The held checks that make progress.
@@ -193,6 +193,11 @@ class TakeChecks(Command[Checks]):
     peers: list[str] = []
     # The host takes the first vote of a check only while the others are offline or stalled.
     is_standby: bool = False
+    # By `is_audit`, whether the process runs that kind of check. A host votes on each kind that it
+    # has named since the last `ClearVoter`, and on both before it has named any.
+    pools: tuple[bool, bool] = (True, True)
+    # The audits for which a slot is idle now. Only those may be spare audits. None means all.
+    idle_audit_count: _BatchCount | None = None
 
 
 class Outcome(StrEnum):

@@ -10,7 +10,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from rollex.protocol.history import HistoryPoint
-from rollex.protocol.queries import Status
+from rollex.protocol.queries import PoolStatus, Status
 from rollex.protocol.records import Account, StepSummary, Totals, WorkerError
 from rollex.protocol.rewards import SignalGap
 
@@ -35,6 +35,9 @@ def merge_statuses(statuses: Sequence[Status]) -> Status:
     merged.step = sum_fields(steps, ("available_count", "ready_session_count"))
     merged.max_lag_start_step = max(status.max_lag_start_step for status in statuses)
     merged.are_audits_stalled = any(status.are_audits_stalled for status in statuses)
+    merged.rescore_pool = _merge_pools([status.rescore_pool for status in statuses])
+    merged.audit_pool = _merge_pools([status.audit_pool for status in statuses])
+    merged.are_newcomers_limited = any(status.are_newcomers_limited for status in statuses)
     merged.are_samples_skipped = all(status.are_samples_skipped for status in statuses)
     merged.is_draining = any(status.is_draining for status in statuses)
     free_bytes = [status.free_bytes for status in statuses if status.free_bytes is not None]
@@ -89,6 +92,12 @@ def sum_fields(records: Sequence[_Record], names: Sequence[str]) -> _Record:
     """Return a copy of the first record, with numbers and counters added, and lists joined."""
     sums = {name: _sum_values([getattr(record, name) for record in records]) for name in names}
     return replace(records[0], **sums)
+
+
+def _merge_pools(pools: Sequence[PoolStatus]) -> PoolStatus:
+    return PoolStatus(
+        sum(pool.verifier_count for pool in pools), any(pool.is_behind for pool in pools)
+    )
 
 
 def _merge_totals(parts: Sequence[Totals]) -> Totals:

@@ -66,6 +66,8 @@ class RevealSample(_Operation):
     claimed_score: float | None = None
     # Only the retry of an acknowledged sample may have one.
     has_old_format: bool = False
+    # See `compute_generation_digest`. None unless volunteer checks are enabled.
+    generation_digest: Digest | None = None
 
 
 class ReleaseLeases(_Operation):

@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from rollex.protocol.blobs import compute_digest
 from rollex.protocol.decoding import decode_message
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import MAX_ABSOLUTE_SCORE
@@ -77,6 +78,11 @@ def encode_payload(payload: Payload) -> bytes:
         generation.segments if len(generation.segments) > 1 else (),
     )
     return msgspec.msgpack.encode(fields)
+
+
+def compute_generation_digest(generation: Generation) -> bytes:
+    """Hash all but the claim, which differs between honest workers with and without a sandbox."""
+    return compute_digest(encode_payload(Payload(generation, None)))
 
 
 def decode_payload(data: bytes) -> Payload:

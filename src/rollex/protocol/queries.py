@@ -125,6 +125,17 @@ class VoterStatus(Struct):
     unresolved_count: int
     # The checks that did not end with its last vote, of any kind. A payload can cause these.
     unconfirmed_count: int = 0
+    # By `is_audit`, whether it votes on that kind of check.
+    pools: tuple[bool, bool] = (True, True)
+
+
+class PoolStatus(Struct):
+    """The verifiers of one kind of check."""
+
+    # The online processes that run it.
+    verifier_count: int = 0
+    # Whether its backlog stops admission.
+    is_behind: bool = False
 
 
 class Status(Struct):
@@ -188,6 +199,10 @@ class Status(Struct):
     # The cell acknowledges no sample. See `DrainChecks`.
     is_draining: bool = False
     signal_gap: SignalGap = field(default_factory=SignalGap)
+    rescore_pool: PoolStatus = field(default_factory=PoolStatus)
+    audit_pool: PoolStatus = field(default_factory=PoolStatus)
+    # Workers that have not reached the audit floor wait for the audit pool.
+    are_newcomers_limited: bool = False
 
 
 class GetStatus(Query[Status]):

@@ -39,6 +39,10 @@ class VerificationSettings(Struct, frozen=True, forbid_unknown_fields=True):
                 f"min_audit_rate {self.min_audit_rate}"
             )
 
+    @property
+    def has_volunteer_checks(self) -> bool:
+        return self.checker_rate > 0.0 or self.check_with_idle_slots
+
 
 class RetentionSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # Limits on payloads that are kept only for export.

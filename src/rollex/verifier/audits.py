@@ -20,6 +20,7 @@ from rollex.verifier.prefixes import PrefixBudget
 from rollex.verifier.self_test import ErrorTest, SelfTest
 from rollex.verifier.slots import VerifierSlots
 from rollex.verifier.verdicts import (
+    CheckBatch,
     WrongResultError,
     has_wrong_prefix,
     reexecute_samples,
@@ -90,16 +91,26 @@ class Auditor:
         # With more calls than slots, one could pin the memory that a running call waits for, and
         # itself wait for that call's slot.
         self._pinning_calls = asyncio.Semaphore(runner.slot_count)
+        self._spare_ids: set[int] = set()
 
-    async def run_audits(
-        self, checks: Checks, samples: list[Sample], payloads: list[bytes]
-    ) -> list[Verdict]:
-        """`samples` is one sample that has segments, or any number on one version."""
+    def record_checks(self, checks: Checks, requested_audit_count: int) -> None:
+        self.prefix_budget.record_checks(checks, requested_audit_count)
+        if checks.spare_count:
+            self._spare_ids.update(each.sample_id for each in checks.audits[-checks.spare_count :])
+
+    def forget_audit(self, sample_id: int) -> None:
+        self._spare_ids.discard(sample_id)
+
+    async def run_audits(self, batch: CheckBatch) -> list[Verdict]:
+        """`batch` has one sample with segments, or any number on one version.
+
+        It may grow until it has a slot.
+        """
         # A later segment's version may be evicted before its turn, and a slot must not wait for a
         # store. Only one attempt gives up, since on a slow link each one could.
         with suppress(StalledReadError):
-            return await self._run_attempt(checks, samples, payloads, is_interruptible=True)
-        return await self._run_attempt(checks, samples, payloads, is_interruptible=False)
+            return await self._run_attempt(batch, is_interruptible=True)
+        return await self._run_attempt(batch, is_interruptible=False)
 
     async def audit_prefix(
         self, checks: Checks, sample: Sample, payload: bytes, token_count: int
@@ -122,14 +133,8 @@ class Auditor:
         self.prefix_budget.end_audit(duration_s)
         return is_wrong
 
-    async def _run_attempt(
-        self,
-        checks: Checks,
-        samples: list[Sample],
-        payloads: list[bytes],
-        *,
-        is_interruptible: bool,
-    ) -> list[Verdict]:
+    async def _run_attempt(self, batch: CheckBatch, *, is_interruptible: bool) -> list[Verdict]:
+        checks, samples, payloads = batch.checks, batch.samples, batch.payloads
         for version in [s.version for s in samples[0].segments] or [samples[0].version]:
             await self._weights.fetch_version(version)
         with self._leases.hold_lease(samples, is_audit=True) as lease:
@@ -137,13 +142,13 @@ class Auditor:
                 pin = _Pin(self._weights, checks, stack, is_interruptible=is_interruptible)
                 await pin.pin_version(samples[0].version)
                 async with self._slots.semaphore:
-                    lease.started_at = time.monotonic()
+                    batch.has_started, lease.started_at = True, time.monotonic()
                     reexecute = partial(
                         reexecute_samples, self._runner, pin.use_version, self._problems
                     )
                     verdicts = await reexecute(samples, payloads)
                     duration_s = time.monotonic() - lease.started_at
-                    self._record_spare_time(checks, samples, duration_s)
+                    self._record_spare_time(samples, duration_s)
                     if all(verdict.outcome is Outcome.PASS for verdict in verdicts):
                         self._leases.record_success(lease, duration_s)
                     await self._test_machine(pin, samples, payloads, verdicts)
@@ -164,8 +169,7 @@ class Auditor:
         )
         await self._error_test.check_errors(samples, payloads, verdicts, reexecute)
 
-    def _record_spare_time(self, checks: Checks, samples: list[Sample], duration_s: float) -> None:
-        if checks.spare_count and self._runner.is_stepwise:
-            spare_ids = {sample.sample_id for sample in checks.audits[-checks.spare_count :]}
-            spare_count = sum(sample.sample_id in spare_ids for sample in samples)
+    def _record_spare_time(self, samples: list[Sample], duration_s: float) -> None:
+        spare_count = sum(sample.sample_id in self._spare_ids for sample in samples)
+        if spare_count and self._runner.is_stepwise:
             self.prefix_budget.record_spare_time(duration_s * spare_count / len(samples))

@@ -15,7 +15,7 @@ from rollex.protocol.samples import Sample
 from rollex.verifier.leases import Leases
 from rollex.verifier.self_test import ErrorTest, SelfTest
 from rollex.verifier.slots import VerifierSlots
-from rollex.verifier.verdicts import create_verdict, fetch_and_rescore, repeat_checks
+from rollex.verifier.verdicts import CheckBatch, create_verdict, fetch_and_rescore, repeat_checks
 
 
 class Rescorer:
@@ -36,10 +36,9 @@ class Rescorer:
         self._leases = leases
         self._self_test = self_test
 
-    async def run_rescores(
-        self, checks: Checks, samples: list[Sample], payloads: list[bytes]
-    ) -> list[Verdict]:
+    async def run_rescores(self, batch: CheckBatch) -> list[Verdict]:
         """Raise `SplitBatchError` if the samples must be scored one by one."""
+        checks, samples, payloads = batch.checks, batch.samples, batch.payloads
         with self._leases.hold_lease(samples, is_audit=False) as lease:
             async with self._slots.reserve_for_scoring(samples) as batch_timeout:
                 if len(samples) == 1 and await self._is_obsolete(checks, samples[0]):

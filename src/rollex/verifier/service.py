@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from functools import partial
 from itertools import count
 from pathlib import Path
+from typing import NamedTuple
 
 from prometheus_client import Counter
 
@@ -30,11 +31,13 @@ from rollex.protocol.records import RunDescription
 from rollex.protocol.samples import Sample
 from rollex.transport.batcher import Batcher
 from rollex.verifier.audits import Auditor
+from rollex.verifier.demand import compute_demand
 from rollex.verifier.leases import Leases
+from rollex.verifier.pools import Runners
 from rollex.verifier.rescores import Rescorer
 from rollex.verifier.self_test import SelfTest
 from rollex.verifier.slots import SplitBatchError, VerifierSlots
-from rollex.verifier.verdicts import MachineFaultError, WrongResultError, create_verdict
+from rollex.verifier.verdicts import CheckBatch, MachineFaultError, WrongResultError, create_verdict
 from rollex.verifier.weights import VerifierWeights
 from rollex.weights.cache.sources import BlobSource
 from rollex.weights.files import attach_policy_file
@@ -50,8 +53,6 @@ _IDLE_POLL_S = 1.0
 _BUSY_POLL_S = 0.1
 _STORE_PROBE_INTERVAL_S = 1.0
 _EXIT_REPORT_TIMEOUT_S = 1.0
-# Rescores are short, so each unit of capacity queues several.
-_RESCORES_PER_CAPACITY = 32
 # A verifier whose scorer has never worked takes one rescore at a time: with three errors on a
 # sample, its host abstains.
 _TAKES_PER_TRIAL_RESCORE = 2
@@ -75,30 +76,46 @@ class VerifierOptions:
     tests_scoring_cases: bool = True
 
 
+class _Pool(NamedTuple):
+    runner: Runner
+    slots: VerifierSlots
+    leases: Leases
+    self_test: SelfTest
+
+
 async def run_verifier(
     options: VerifierOptions,
     ledger: LedgerClient,
     blobs: BlobClient,
-    create_runner: Callable[[RunDescription], Awaitable[Runner]],
+    create_runner: Callable[[RunDescription], Awaitable[Runner | Runners]],
     root_blobs: BlobClient | None = None,
 ) -> None:
-    """Check one cell's samples until cancelled. Outside cell 0, `root_blobs` has the weights."""
+    """Check one cell's samples until cancelled. Outside cell 0, `root_blobs` has the weights.
+
+    A single `Runner` runs both kinds of check.
+    """
     root_blobs = root_blobs or blobs
     async with aclosing(watch_run(ledger)) as views:
         view = await anext(views)
         source = BlobSource(partial(root_blobs.get_blobs, is_bulk=True))
-        runner = await create_runner(await attach_policy_file(source, view.run.description))
+        created = await create_runner(await attach_policy_file(source, view.run.description))
+        runners = created if isinstance(created, Runners) else Runners(created, created)
         try:
             stored = await StoredProblems.fetch_all(ledger, source, view.run)
-            self_test = SelfTest(runner, stored, view.run, tests_cases=options.tests_scoring_cases)
-            await self_test.check_at_start()
-            weights = VerifierWeights(
-                root_blobs, view, options.cache_directory, updates_in_place=runner.is_stepwise
-            )
-            await weights.load()
-            await _Verifier(options, ledger, blobs, runner, stored, weights, self_test).run(views)
+            pools, weights = [], None
+            for runner in runners.list_distinct():
+                tests_cases = options.tests_scoring_cases and runner is runners.rescore
+                self_test = SelfTest(runner, stored, view.run, tests_cases=tests_cases)
+                await self_test.check_at_start()
+                slots = VerifierSlots(runner.slot_count, runner.batch_size)
+                pools.append(_Pool(runner, slots, Leases(), self_test))
+            if runners.audit is not None:
+                directory, is_stepwise = options.cache_directory, runners.audit.is_stepwise
+                weights = VerifierWeights(root_blobs, view, directory, updates_in_place=is_stepwise)
+                await weights.load()
+            await _Verifier(options, ledger, blobs, stored, runners, pools, weights).run(views)
         finally:
-            await runner.close()
+            await runners.close()
 
 
 class _Verifier:
@@ -107,27 +124,37 @@ class _Verifier:
         options: VerifierOptions,
         ledger: LedgerClient,
         blobs: BlobClient,
-        runner: Runner,
         stored: StoredProblems,
-        weights: VerifierWeights,
-        self_test: SelfTest,
+        runners: Runners,
+        pools: list[_Pool],
+        weights: VerifierWeights | None,
     ) -> None:
         self._options = options
         self._ledger = ledger
         self._blobs = blobs
-        self._runner = runner
         self._stored = stored
+        self._runners = runners
+        self._pools = pools
         self._weights = weights
-        self._self_test = self_test
         self._next_probe_at = 0.0
         self._verifier_id = secrets.randbits(63)
-        self._leases = Leases()
-        shared = VerifierSlots(runner.slot_count), self._leases, self_test
-        self._rescorer = Rescorer(ledger, blobs, runner, stored, *shared)
-        self._auditor = Auditor(runner, stored.problems, weights, *shared)
+        self._rescorer: Rescorer | None = None
+        self._auditor: Auditor | None = None
+        self._rescore_slots: VerifierSlots | None = None
+        self._audit_slots: VerifierSlots | None = None
+        for runner, slots, leases, self_test in pools:
+            shared = slots, leases, self_test
+            if runner is runners.rescore:
+                self._rescorer = Rescorer(ledger, blobs, runner, stored, *shared)
+                self._rescore_slots = slots
+            if runner is runners.audit and weights is not None:
+                self._auditor = Auditor(runner, stored.problems, weights, *shared)
+                self._audit_slots = slots
         self._tasks = asyncio.TaskGroup()
         # Checks taken and not finished, keyed by `is_audit`.
         self._open_counts = {False: 0, True: 0}
+        # By version and its hash, the newest batch of audits without segments, until it ends.
+        self._audit_batches: dict[tuple[int, bytes | None], CheckBatch] = {}
         self._verdicts = Batcher(
             self._report_verdicts, SAMPLES_PER_SHORT_COMMAND, _COMMAND_INTERVAL_S
         )
@@ -138,12 +165,14 @@ class _Verifier:
                 for _ in range(_MAX_CONCURRENT_REPORTS):
                     tasks.create_task(self._verdicts.run())
                 tasks.create_task(self._take_checks())
-                if not self._options.is_standby:
+                if self._weights is not None and not self._options.is_standby:
                     tasks.create_task(self._weights.prefetch_versions())
                 async for view in views:
-                    self._self_test.run = view.run
+                    for pool in self._pools:
+                        pool.self_test.run = view.run
                     tasks.create_task(self._stored.fetch_added_sets(view.run))
-                    await self._weights.update_manifest(view.manifest)
+                    if self._weights is not None:
+                        await self._weights.update_manifest(view.manifest)
         except ExceptionGroup as group:
             if (faults := group.subgroup(MachineFaultError)) is None:
                 raise
@@ -154,28 +183,35 @@ class _Verifier:
             await self._report_exit()
             raise
 
+    def _build_poll(self, sequence: int) -> TakeChecks:
+        options, open_counts, audit_slots = self._options, self._open_counts, self._audit_slots
+        demand = compute_demand(
+            self._rescore_slots, audit_slots, open_counts[False], open_counts[True]
+        )
+        rescore_count = demand.rescore_count
+        if self._rescorer is not None and self._rescorer.error_test.has_only_errors:
+            is_due = sequence % _TAKES_PER_TRIAL_RESCORE == 0
+            rescore_count = int(is_due and not open_counts[False])
+        renewals = [pool.leases.take_renewals() for pool in self._pools]
+        return TakeChecks(
+            options.host,
+            self._verifier_id,
+            sequence,
+            audit_slots.capacity if audit_slots else 0,
+            rescore_count,
+            demand.audit_count,
+            [sample_id for rescore_ids, _ in renewals for sample_id in rescore_ids],
+            [sample_id for _, audit_ids in renewals for sample_id in audit_ids],
+            [*options.peers],
+            options.is_standby,
+            (self._rescorer is not None, self._auditor is not None),
+            demand.idle_audit_count,
+        )
+
     async def _take_checks(self) -> None:
-        capacity, options = self._runner.slot_count * self._runner.batch_size, self._options
-        max_rescore_count = min(_RESCORES_PER_CAPACITY * capacity, 2 * MAX_SAMPLES_PER_COMMAND)
         for sequence in count():
             await self._wait_for_stores()
-            rescore_count = max_rescore_count - self._open_counts[False]
-            if self._rescorer.error_test.has_only_errors:
-                is_due = sequence % _TAKES_PER_TRIAL_RESCORE == 0
-                rescore_count = int(is_due and not self._open_counts[False])
-            renewed_rescore_ids, renewed_audit_ids = self._leases.take_renewals()
-            command = TakeChecks(
-                options.host,
-                self._verifier_id,
-                sequence,
-                capacity,
-                min(rescore_count, MAX_SAMPLES_PER_COMMAND),
-                min(capacity - self._open_counts[True], MAX_SAMPLES_PER_COMMAND),
-                renewed_rescore_ids,
-                renewed_audit_ids,
-                [*options.peers],
-                options.is_standby,
-            )
+            command = self._build_poll(sequence)
             # While checks are open, the counts in the command soon become too low.
             wait_s = _BUSY_POLL_S if any(self._open_counts.values()) else _IDLE_POLL_S
             next_take_at = time.monotonic() + _COMMAND_INTERVAL_S
@@ -183,7 +219,8 @@ class _Verifier:
             await self._stored.fetch_missing(
                 s.problem_index for s in (*checks.rescores, *checks.audits)
             )
-            self._auditor.prefix_budget.record_checks(checks, command.audit_count)
+            if self._auditor is not None:
+                self._auditor.record_checks(checks, command.audit_count)
             for is_audit, samples in ((False, checks.rescores), (True, checks.audits)):
                 if samples:
                     self._open_counts[is_audit] += len(samples)
@@ -210,26 +247,42 @@ class _Verifier:
             self._finish_check(create_verdict(sample, is_audit, Outcome.ERROR, "no payload"))
 
     def _start_calls(self, checks: Checks, is_audit: bool, items: list[_Item]) -> None:
-        items_by_version: dict[int | None, list[_Item]] = collections.defaultdict(list)
+        """Audits join a batch that still waits for a slot, so a busy policy gets full batches."""
+        runner, rescores = self._runners[is_audit], None
+        assert runner is not None
         for sample, payload in items:
-            if is_audit and sample.segments:
-                self._tasks.create_task(self._run_checks(checks, True, [(sample, payload)]))
-            else:
-                items_by_version[sample.version if is_audit else None].append((sample, payload))
-        size = self._runner.batch_size
-        for group in items_by_version.values():
-            for start in range(0, len(group), size):
-                batch = group[start : start + size]
-                self._tasks.create_task(self._run_checks(checks, is_audit, batch))
+            key = sample.version, checks.weights_hashes.get(sample.version)
+            is_batched_audit = is_audit and not sample.segments
+            batch = self._audit_batches.get(key) if is_batched_audit else rescores
+            if batch is None or batch.has_started or len(batch.samples) >= runner.batch_size:
+                batch = CheckBatch(checks, [], [])
+                self._tasks.create_task(self._run_checks(is_audit, batch))
+                if is_batched_audit:
+                    self._audit_batches[key] = batch
+                elif not is_audit:
+                    rescores = batch
+            batch.samples.append(sample)
+            batch.payloads.append(payload)
 
-    async def _run_checks(self, checks: Checks, is_audit: bool, items: list[_Item]) -> None:
-        samples, payloads = [item[0] for item in items], [item[1] for item in items]
-        run_call = self._auditor.run_audits if is_audit else self._rescorer.run_rescores
+    async def _run_batch(self, is_audit: bool, batch: CheckBatch) -> list[Verdict]:
+        if not is_audit:
+            assert self._rescorer is not None
+            return await self._rescorer.run_rescores(batch)
+        assert self._auditor is not None
         try:
-            verdicts = await run_call(checks, samples, payloads)
+            return await self._auditor.run_audits(batch)
+        finally:
+            batches = self._audit_batches.items()
+            self._audit_batches = {key: each for key, each in batches if each is not batch}
+
+    async def _run_checks(self, is_audit: bool, batch: CheckBatch) -> None:
+        checks, samples, payloads = batch.checks, batch.samples, batch.payloads
+        try:
+            verdicts = await self._run_batch(is_audit, batch)
         except SplitBatchError:
-            for item in items:
-                self._tasks.create_task(self._run_checks(checks, is_audit, [item]))
+            for sample, payload in zip(samples, payloads, strict=True):
+                single = CheckBatch(checks, [sample], [payload])
+                self._tasks.create_task(self._run_checks(is_audit, single))
             return
         except MachineFaultError:
             raise
@@ -237,28 +290,27 @@ class _Verifier:
             raise WrongResultError(f"the verifier's self-test failed: {error}") from error
         except RollexError as error:
             verdicts = [create_verdict(s, is_audit, Outcome.ERROR, str(error)) for s in samples]
-        budget = self._auditor.prefix_budget
-        for (sample, payload), verdict in zip(items, verdicts, strict=True):
+        auditor = self._auditor
+        for sample, payload, verdict in zip(samples, payloads, verdicts, strict=True):
             is_eligible = not (is_audit or sample.is_reexecuted) and verdict.outcome is Outcome.PASS
-            if is_eligible and budget.is_audit_due:
-                token_count = budget.start_audit(sample)
-                self._tasks.create_task(
-                    self._audit_prefix(checks, sample, payload, token_count, verdict)
-                )
+            if is_eligible and auditor is not None and auditor.prefix_budget.is_audit_due:
+                token_count = auditor.prefix_budget.start_audit(sample)
+                audit = partial(auditor.audit_prefix, checks, sample, payload, token_count)
+                self._tasks.create_task(self._audit_prefix(audit, verdict))
             else:
                 self._finish_check(verdict)
 
     async def _audit_prefix(
-        self, checks: Checks, sample: Sample, payload: bytes, token_count: int, rescore: Verdict
+        self, run_audit: Callable[[], Awaitable[bool]], rescore: Verdict
     ) -> None:
         """Report `rescore` afterwards, so that no check of a verified sample is pending."""
-        rescore.needs_audit |= await self._auditor.audit_prefix(
-            checks, sample, payload, token_count
-        )
+        rescore.needs_audit |= await run_audit()
         self._finish_check(rescore)
 
     def _finish_check(self, verdict: Verdict) -> None:
         self._open_counts[verdict.is_audit] -= 1
+        if verdict.is_audit and self._auditor is not None:
+            self._auditor.forget_audit(verdict.sample_id)
         self._verdicts.add_item(verdict)
         if verdict.outcome is not Outcome.PASS:
             logger.warning("sample %d: %s: %s", verdict.sample_id, verdict.outcome, verdict.detail)

@@ -25,16 +25,27 @@ class SplitBatchError(Exception):
 
 
 class VerifierSlots:
-    def __init__(self, slot_count: int) -> None:
+    """The slots of one pool, each of which runs up to `batch_size` checks at once."""
+
+    def __init__(self, slot_count: int, batch_size: int = 1) -> None:
+        self.slot_count = slot_count
+        self.capacity = slot_count * batch_size
+        # Rescores that wait because their worker already has its share of the slots.
+        self.blocked_rescore_count = 0
         # Workers whose last sample was slow to score.
         self.slow_worker_ids: set[int] = set()
-        # First come, first served. Audits are taken only for free slots, so a rescore waits
-        # for no more than one slot to finish.
+        # First come, first served. Few audits are taken beyond the free slots, so in a shared pool
+        # a rescore waits for about one slot to finish.
         self.semaphore = asyncio.Semaphore(slot_count)
         self._slots_per_worker = (slot_count + 1) // 2
         self._worker_semaphores: WeakValueDictionary[int, asyncio.Semaphore] = WeakValueDictionary()
         self._unbatched_until = 0.0
         self._median_scoring_s = MIN_SLOW_SCORING_S / _SLOW_SCORING_FACTOR
+
+    @property
+    def is_scoring_slow(self) -> bool:
+        """Whether most samples are, as those of an environment that runs tests."""
+        return self._median_scoring_s > MIN_SLOW_SCORING_S
 
     def record_scoring_time(self, worker_id: int, duration_s: float) -> bool:
         """Note the time of a sample that was scored alone, and return whether it was slow."""
@@ -59,8 +70,16 @@ class VerifierSlots:
         worker_semaphore = self._worker_semaphores.setdefault(
             worker_id, asyncio.Semaphore(self._slots_per_worker)
         )
-        async with worker_semaphore, self.semaphore:
-            yield
+        self.blocked_rescore_count += 1
+        try:
+            await worker_semaphore.acquire()
+        finally:
+            self.blocked_rescore_count -= 1
+        try:
+            async with self.semaphore:
+                yield
+        finally:
+            worker_semaphore.release()
 
     @contextlib.asynccontextmanager
     async def _reserve_for_batch(self) -> AsyncIterator[asyncio.Timeout]:

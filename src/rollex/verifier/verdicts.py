@@ -1,12 +1,13 @@
 """Turns a runner's results into votes."""
 
 from collections.abc import Awaitable, Callable, Mapping, Sequence
+from dataclasses import dataclass
 
 from rollex.environments.interface import Score
 from rollex.environments.stored import StoredProblems
 from rollex.execution.interface import Failure, Job, Runner, UseVersion
 from rollex.policies.interface import Agreement, Comparison
-from rollex.protocol.commands import Certainty, Outcome, Verdict
+from rollex.protocol.commands import Certainty, Checks, Outcome, Verdict
 from rollex.protocol.errors import RollexError
 from rollex.protocol.limits import MAX_ABSOLUTE_SCORE, SCORE_TOLERANCE
 from rollex.protocol.payloads import decode_accepted_payload
@@ -23,6 +24,17 @@ _OUTCOMES = {
     Agreement.DOUBTFUL: Outcome.DOUBTFUL,
     Agreement.MISMATCH: Outcome.FAIL,
 }
+
+
+@dataclass(slots=True, eq=False)
+class CheckBatch:
+    """The checks of one call of a runner. `checks` is the assignment that had the first."""
+
+    checks: Checks
+    samples: list[Sample]
+    payloads: list[bytes]
+    # Until then, audits on the same weights may join it.
+    has_started: bool = False
 
 
 class MachineFaultError(RollexError):

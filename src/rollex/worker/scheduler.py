@@ -81,6 +81,7 @@ class Scheduler:
         self._reserver = Reserver(runner)
         self._progress = runner.progress
         self._progress.on_change = self._handle_progress
+        self._progress.on_generated = self._slots.record_generated
         self._loop = asyncio.get_running_loop()
         self._has_updated = asyncio.Event()
         self._channel: Channel | None = None
@@ -183,6 +184,7 @@ class Scheduler:
         self._is_closed = True
         # A reference cycle would keep the runner's weights in memory.
         self._progress.on_change = lambda: None
+        self._progress.on_generated = lambda _: None
         self._has_updated.set()
         self._end_leases(self.list_sample_ids(), LeaseEnd.RETURNED)
         for handle in (self._pending_update, self._timer):
@@ -191,6 +193,11 @@ class Scheduler:
 
     def handle_batch_start(self, leases: Sequence[Lease]) -> None:
         self._observer.on_generation_started(leases)
+
+    def handle_generation_end(self, sample_ids: Iterable[int]) -> None:
+        for sample_id in sample_ids:
+            self._reserver.remove_lease(sample_id)
+        self.request_update()
 
     def handle_batch_end(
         self, results: Sequence[tuple[Assignment, Output | Failure]], duration_s: float

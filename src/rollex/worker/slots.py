@@ -46,21 +46,29 @@ class _Batch:
     # Those of its assignments that have not been stopped, by sample ID.
     assignments: dict[int, Assignment]
     started_at: float
+    # The sample IDs that the runner has not reported as generated.
+    generating_ids: set[int]
+    generated_at: float | None = None
 
 
 class SlotListener(Protocol):
     def handle_batch_start(self, leases: Sequence[Lease]) -> None: ...
 
+    def handle_generation_end(self, sample_ids: Iterable[int]) -> None:
+        """The batch of `sample_ids` has left its slot, and is being scored."""
+
     def handle_batch_end(
         self, results: Sequence[tuple[Assignment, Output | Failure]], duration_s: float
     ) -> None:
-        """The slot is already free. `results` leaves out the stopped assignments."""
+        """`duration_s` is the time in the slot. `results` leaves out the stopped assignments."""
 
 
 class Slots:
     """A batch is one call of the runner. Calls run as tasks of `task_group`.
 
     A stepwise runner has a slot for each sequence, so its batches have one lease.
+    A batch leaves its slot for scoring, and keeps its leases. If more batches are being scored than
+    there are slots, the excess still takes slots, so that generation cannot outrun the scorers.
     """
 
     def __init__(
@@ -75,17 +83,20 @@ class Slots:
         self._reserved_bytes = 0
         # Oldest first.
         self._tasks: dict[_Batch, asyncio.Task[None]] = {}
+        self._scoring_tasks: dict[_Batch, asyncio.Task[None]] = {}
 
     @property
     def free_slot_count(self) -> int:
-        return self._runner.slot_count - len(self._tasks)
+        slot_count = self._runner.slot_count
+        return slot_count - len(self._tasks) - max(0, len(self._scoring_tasks) - slot_count)
 
     @property
     def lease_count(self) -> int:
         return len(self.queued) + len(self._running)
 
     def list_assignments(self) -> list[Assignment]:
-        return [*self.iterate_running(), *self.queued.values()]
+        scoring = (each for batch in self._scoring_tasks for each in batch.assignments.values())
+        return [*scoring, *self.iterate_running(), *self.queued.values()]
 
     def iterate_running(self) -> Iterator[Assignment]:
         return (assignment for batch in self._tasks for assignment in batch.assignments.values())
@@ -125,11 +136,21 @@ class Slots:
                 stopped.append(batch.assignments.pop(sample_id))
                 self._reserved_bytes -= stopped[-1].max_payload_bytes
                 if not batch.assignments:
-                    self._tasks.pop(batch).cancel()
+                    (self._tasks.pop(batch, None) or self._scoring_tasks.pop(batch)).cancel()
         return stopped
 
+    def record_generated(self, sample_ids: Iterable[int]) -> None:
+        for sample_id in sample_ids:
+            if (batch := self._running.get(sample_id)) is None or batch not in self._tasks:
+                continue
+            batch.generating_ids.discard(sample_id)
+            if not batch.generating_ids:
+                batch.generated_at = time.monotonic()
+                self._scoring_tasks[batch] = self._tasks.pop(batch)
+                self._listener.handle_generation_end(batch.assignments)
+
     def _start_batch(self, assignments: dict[int, Assignment]) -> None:
-        batch = _Batch(assignments, time.monotonic())
+        batch = _Batch(assignments, time.monotonic(), set(assignments))
         for sample_id in assignments:
             del self.queued[sample_id]
             self._running[sample_id] = batch
@@ -140,10 +161,12 @@ class Slots:
         self._listener.handle_batch_start([assignment.lease for assignment in started])
         outputs = await self._runner.generate_payloads([assignment.job for assignment in started])
         self._tasks.pop(batch, None)
+        self._scoring_tasks.pop(batch, None)
         results = [
             (assignment, output)
             for assignment, output in zip(started, outputs, strict=True)
             if self._running.pop(assignment.lease.sample_id, None)
         ]
         self._reserved_bytes -= sum(assignment.max_payload_bytes for assignment, _ in results)
-        self._listener.handle_batch_end(results, time.monotonic() - batch.started_at)
+        ended_at = batch.generated_at or time.monotonic()
+        self._listener.handle_batch_end(results, ended_at - batch.started_at)

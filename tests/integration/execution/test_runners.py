@@ -251,3 +251,16 @@ async def test_hanging_child_dies_with_its_parent(tmp_path, monkeypatch):
             return True
 
     await wait_until(has_exited)
+
+
+async def test_tests_of_one_sample_do_not_stall_the_next(start_runner):
+    runner = await start_runner(PluginSpec("faulty", {"runs_code": True}))
+    generated_ids = []
+    runner.progress.on_generated = generated_ids.extend
+    calls = []
+    for job in create_jobs("score hang", "a"):
+        calls.append(asyncio.create_task(generate(runner, [job])))
+        await wait_until(lambda: len(generated_ids) == len(calls))
+    assert generated_ids == [0, 1] and not calls[0].done()
+    await cancel_task(calls[0])
+    assert decode_payload((await calls[1])[0]).score is not None

@@ -86,8 +86,17 @@ def test_samples_join_and_leave_the_batch_independently(server):
         delay_s = sample.ended_at_s - sample.started_at_s - (2 + sample.token_count / 100 + 0.1)
         assert -1e-6 < delay_s <= 2 * DECODE_CALL_S
     token_count = sum(sample.token_count for sample in server.samples.values())
-    expected = {"prefill": 4 * 2, "generating": token_count / 100, "scoring": 4 * 0.1}
+    expected = {"prefill": 4 * 2, "generating": token_count / 100}
     assert {use: server.slot_seconds[use] for use in expected} == pytest.approx(expected)
+    assert "scoring" not in server.slot_seconds
+
+
+def test_only_scoring_in_excess_of_the_slots_takes_slot_time(server):
+    server.meter.change_job_count(5)
+    server.meter.change_scoring_count(5)
+    server.selector.time_s += 2
+    server.meter.flush_idle_time()
+    assert server.slot_seconds == {"scoring": 2, "disconnected": 6}
 
 
 def test_running_sample_continues_on_each_new_version(server):

@@ -84,6 +84,9 @@ class ProcessPlanner:
             count = math.ceil(count / cell_count) * cell_count
             slot_count = max(1, slot_count // count)
             share = replace(environment, verifier_slots=slot_count, verifier_node_count=1)
+            if environment.rescore_slots is not None:
+                rescore_count = environment.rescore_slots // environment.verifier_node_count
+                share = replace(share, rescore_slots=max(1, rescore_count // count))
             hosts = list_candidates(workload, VERIFIER)
             values["verifier.voter"] = {"host": node, "required_hosts": hosts}
             workload = replace(workload, environment=share)

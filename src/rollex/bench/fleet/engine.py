@@ -127,6 +127,7 @@ class SimulatedEngine:
         self._decoder = _SimulatedDecoder(log, misbehavior)
         self._batch: ContinuousBatch | None = None
         self._has_change = asyncio.Event()
+        self._scorers = asyncio.Semaphore(machine.hardware.slot_count)
 
     def end_call(self) -> None:
         """Make the current call return when a real one next would."""
@@ -173,14 +174,19 @@ class SimulatedEngine:
     async def claim_scores(
         self, jobs: list[Job], payloads: list[bytes], *, is_idle: bool
     ) -> list[bytes | Failure]:
-        context = self._context
-        score_s = sum(
-            context.model.draw_score_seconds(
-                job.task_id, context.samples[job.sample_id].leased_at_s
-            )
-            for job in jobs
-        )
-        await self._hold_slots(len(jobs), SlotUse.SCORING, score_s)
+        self._meter.change_scoring_count(len(jobs))
+        try:
+            async with self._scorers:
+                context, clock = self._context, self._context.clock
+                score_s = sum(
+                    context.model.draw_score_seconds(
+                        job.task_id, context.samples[job.sample_id].leased_at_s
+                    )
+                    for job in jobs
+                )
+                await clock.sleep_until(self._machine.compute_end_time(clock.get_time_s(), score_s))
+        finally:
+            self._meter.change_scoring_count(-len(jobs))
         return list(map(self._claim_score, jobs, payloads))
 
     def _claim_score(self, job: Job, payload: bytes) -> bytes | Failure:

@@ -17,6 +17,8 @@ class SlotMeter:
         self._slot_seconds = log.truth.slot_seconds
         self._idle_count = machine.hardware.slot_count
         self._job_count = 0
+        # Those of the jobs that are being scored.
+        self._scoring_count = 0
         self._idle_use = SlotUse.DISCONNECTED
         self._idle_since_s = -math.inf
 
@@ -32,14 +34,21 @@ class SlotMeter:
         self.flush_idle_time()
         self._job_count += change
 
+    def change_scoring_count(self, change: int) -> None:
+        self.flush_idle_time()
+        self._scoring_count += change
+
     def change_idle_count(self, change: int, now_s: float) -> None:
-        free_count = min(
-            max(0, self._machine.hardware.slot_count - self._job_count), self._idle_count
-        )
-        self.add_interval(self._idle_use, self._idle_since_s, now_s, free_count)
-        self.add_interval(
-            SlotUse.SUSPENDED, self._idle_since_s, now_s, self._idle_count - free_count
-        )
+        slot_count = self._machine.hardware.slot_count
+        generating_count = self._job_count - self._scoring_count
+        empty_count = min(max(0, slot_count - generating_count), self._idle_count)
+        blocked_count = min(max(0, self._scoring_count - slot_count), empty_count)
+        for use, count in (
+            (self._idle_use, empty_count - blocked_count),
+            (SlotUse.SCORING, blocked_count),
+            (SlotUse.SUSPENDED, self._idle_count - empty_count),
+        ):
+            self.add_interval(use, self._idle_since_s, now_s, count)
         self._idle_since_s = now_s
         self._idle_count += change
 

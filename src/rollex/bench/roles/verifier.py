@@ -19,7 +19,7 @@ from rollex.cluster.roles import build_verifier_options, run_role
 from rollex.environments.interface import Score, ScoreStatus
 from rollex.environments.synthetic import SyntheticEnvironment
 from rollex.execution.inline import InlineRunner
-from rollex.execution.interface import Failure, Job, Runner, UseVersion
+from rollex.execution.interface import Failure, Job, UseVersion
 from rollex.execution.replay import replay_segments
 from rollex.policies.interface import Agreement, Comparison
 from rollex.protocol.commands import Checks
@@ -29,6 +29,7 @@ from rollex.protocol.queries import GetStatus
 from rollex.protocol.records import RunDescription
 from rollex.protocol.roles import Role
 from rollex.protocol.segments import Segment
+from rollex.verifier.pools import Runners
 from rollex.verifier.service import run_verifier
 
 # For a workload that does not set `prompt_tokens`.
@@ -44,7 +45,11 @@ class SleepingRunner(InlineRunner):
     is_stepwise = True
 
     def __init__(
-        self, workload: Workload, conditions: NodeConditions, ledger_started_at: float
+        self,
+        workload: Workload,
+        slot_count: int,
+        conditions: NodeConditions,
+        ledger_started_at: float,
     ) -> None:
         self._model = SampleModel(workload)
         environment = workload.environment
@@ -52,7 +57,7 @@ class SleepingRunner(InlineRunner):
             self._model.policy,
             SyntheticEnvironment(),
             SAMPLING,
-            slot_count=environment.verifier_slots,
+            slot_count=slot_count,
             batch_size=1,
         )
         self._seconds_per_token = environment.verifier_seconds_per_sample / REFERENCE_TOKEN_COUNT
@@ -115,11 +120,17 @@ def run_verifier_process(
             config, Role.VERIFIER, Recorder(history_directory, "verifier")
         )
 
-        async def create_runner(_run: RunDescription) -> Runner:
+        async def create_runner(_run: RunDescription) -> Runners:
             status = await ledger.query(GetStatus())
-            runner = SleepingRunner(workload, conditions, time.monotonic() - status.time_ms / 1000)
-            ledger.on_result = runner.note_lease_times
-            return runner
+            environment, timing = (
+                workload.environment,
+                (conditions, time.monotonic() - status.time_ms / 1000),
+            )
+            rescorer = auditor = SleepingRunner(workload, environment.verifier_slots, *timing)
+            if environment.rescore_slots is not None:
+                rescorer = SleepingRunner(workload, environment.rescore_slots, *timing)
+            ledger.on_result = rescorer.note_lease_times
+            return Runners(rescorer, auditor)
 
         blobs = clients.cells[config.cell_index].blobs
         options = build_verifier_options(config, None)

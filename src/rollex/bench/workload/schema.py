@@ -51,6 +51,8 @@ class EnvironmentTable(Table, frozen=True, kw_only=True):
     weight_egress_mbit_s: PositiveQuantity
     verifier_slots: PositiveCount
     verifier_seconds_per_sample: Quantity
+    # With it, `verifier_slots` run only audits.
+    rescore_slots: PositiveCount | None = None
 
     def __post_init__(self) -> None:
         require_order(self, "verifier_node_count", "verifier_slots")

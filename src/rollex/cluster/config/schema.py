@@ -28,6 +28,7 @@ MIN_AUDIT_RATE = 0.05
 
 _Port = Annotated[int, Meta(ge=1, le=MAX_PORT)]
 _ProcessCount = Annotated[int, Meta(ge=1, le=256)]
+_PoolSize = Annotated[int, Meta(ge=0, le=256)]
 _Rate = Annotated[float, Meta(gt=0, le=1e9)]
 _NodeAddresses = Annotated[
     list[str], Meta(min_length=LEDGER_NODE_COUNT, max_length=LEDGER_NODE_COUNT)
@@ -129,6 +130,9 @@ class Voter(_Table, frozen=True):
 class VerifierConfig(_Table, frozen=True):
     # Processes that rescore and re-execute. The default is one per core, or per four on a standby.
     process_count: _ProcessCount | None = None
+    # Setting either gives each kind of check its own processes. With 0, the host does not run it.
+    rescore_process_count: _PoolSize | None = None
+    audit_process_count: _PoolSize | None = None
     # Only for a directory that has the cluster's secret and no voter.json, as that of `rollex up`.
     voter: Voter = Voter()
     # Whether the self-test includes the scores that the learner stored with the problems.
@@ -139,6 +143,10 @@ class VerifierConfig(_Table, frozen=True):
     device: DeviceKind = DeviceKind.AUTO
     max_memory_mb: Annotated[int, Meta(ge=1)] | None = None
     max_gpu_memory_mb: Annotated[int, Meta(ge=1)] | None = None
+
+    def __post_init__(self) -> None:
+        if self.rescore_process_count == self.audit_process_count == 0:
+            raise ValueError("rescore_process_count and audit_process_count cannot both be 0")
 
 
 class DashboardConfig(_Table, frozen=True):

@@ -8,14 +8,10 @@ from rollex.exchange.cell.disk_space import (
 from rollex.exchange.cell.lifecycle import CLAIMED, VERIFIED
 from rollex.exchange.cell.state import CellState
 from rollex.exchange.cell.task_limit import adapt_task_limit, is_step_overdue, is_task_limit_reached
-from rollex.exchange.cell.verification.checks import get_first_vote_queue
-from rollex.exchange.cell.verification.state import AuditKind
 from rollex.protocol.messages import WaitReason
 
 # Verified samples may wait for the rest of their groups within this share.
 _WAITING_SHARE_OF_BLOBS = 0.125
-# Generating takes longer than re-executing, so verifiers need more leases than queued audits.
-_LEASES_PER_QUEUED_AUDIT = 2
 
 
 def find_admission_block(state: CellState) -> WaitReason | None:
@@ -31,23 +27,6 @@ def find_admission_block(state: CellState) -> WaitReason | None:
         is_exempt = _is_step_short_of_tasks(state) or _is_claim_short_of_tasks(state)
         return None if is_exempt else WaitReason.DISK_FULL
     return None
-
-
-def compute_probation_capacity(state: CellState) -> int:
-    """Return how many more leases workers on probation may take, all together.
-
-    Most such samples need a re-execution. With a budget of their own, a flood of new accounts
-    waits for verifiers and delays nobody else.
-    """
-    lease_limit = _LEASES_PER_QUEUED_AUDIT * compute_audit_headroom(state)
-    return max(0, lease_limit - state.probation_lease_count)
-
-
-def compute_audit_headroom(state: CellState) -> int:
-    """Return how many more audits above the floor may be queued."""
-    capacity = sum(verifier.capacity for verifier in state.verification.verifiers.values())
-    budget = max(4 * capacity, state.audits_per_step, 4 * state.settings.group_size)
-    return budget - len(get_first_vote_queue(state, True, AuditKind.PROBATION))
 
 
 def count_excess_waiting_samples(state: CellState) -> float:
@@ -70,11 +49,7 @@ def update_pace(state: CellState, total_count: int) -> None:
     """Follow what the learner took in the step that has just ended."""
     step = state.step
     elapsed_ms = state.time_ms - step.started_at_ms
-    state.audits_per_step = step.audit_count
     adapt_task_limit(state, total_count)
-    # After one long step, a queue of its audits would outlast the version window.
-    if elapsed_ms > state.step_duration_ms:
-        state.audits_per_step = step.audit_count * state.step_duration_ms // elapsed_ms
     if step.awaited_count and is_step_overdue(state) and count_free_bytes(state) <= 0:
         # The step had to become overdue to get its samples, so each would lengthen the next.
         elapsed_ms = max(state.step_duration_ms, elapsed_ms // 2)

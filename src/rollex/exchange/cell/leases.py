@@ -90,6 +90,7 @@ def discard_sample(
 
 def end_volunteer_check(state: CellState, repeated_sample_id: int) -> None:
     del state.verification.volunteer_checks[repeated_sample_id]
+    state.verification.repeated_digests.pop(repeated_sample_id, None)
     advance_worker(state, state.workers[state.samples[repeated_sample_id].worker_id])
 
 

@@ -11,7 +11,8 @@ from rollex.exchange.cell.signal_gaps import describe_signal_gap
 from rollex.exchange.cell.state import CellState
 from rollex.exchange.cell.verification.assignments import count_blocked_checks
 from rollex.exchange.cell.verification.checks import count_queued_rescores
-from rollex.exchange.cell.verification.delays import are_audits_stalled
+from rollex.exchange.cell.verification.delays import are_audits_stalled, describe_pool
+from rollex.exchange.cell.verification.probation import compute_probation_capacity
 from rollex.exchange.cell.verification.voters import describe_voters
 from rollex.protocol.queries import (
     CountConsumedSamples,
@@ -80,6 +81,9 @@ def get_status(state: CellState, _query: GetStatus) -> Status:
         blocked_check_count=count_blocked_checks(state),
         suspected_worker_count=len(state.verification.suspicions),
         is_draining=state.time_ms < state.drain_end_ms,
+        rescore_pool=describe_pool(state, False),
+        audit_pool=describe_pool(state, True),
+        are_newcomers_limited=compute_probation_capacity(state) == 0,
     )
 
 

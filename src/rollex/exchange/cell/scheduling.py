@@ -4,8 +4,6 @@ from collections.abc import Iterable
 from itertools import islice
 
 from rollex.exchange.cell.admission import (
-    compute_audit_headroom,
-    compute_probation_capacity,
     find_admission_block,
 )
 from rollex.exchange.cell.leases import hold_lease
@@ -31,6 +29,11 @@ from rollex.exchange.cell.task_limit import count_backlog, is_held_by_long_audit
 from rollex.exchange.cell.tasks import open_group, take_open_task
 from rollex.exchange.cell.throttling import count_allowed_leases, is_reliable
 from rollex.exchange.cell.verification.checks import get_first_vote_queue
+from rollex.exchange.cell.verification.delays import lacks_verifiers
+from rollex.exchange.cell.verification.probation import (
+    compute_audit_headroom,
+    compute_probation_capacity,
+)
 from rollex.exchange.cell.verification.state import AuditKind
 from rollex.exchange.cell.verification.trust import is_above_floor
 from rollex.exchange.cell.verification.volunteer_checks import lease_volunteer_checks
@@ -123,7 +126,7 @@ def _lease_tasks(
     state: CellState, session: Session, version: int, count: int, leases: list[Sample]
 ) -> int:
     """Lease open, new and then reclaimed tasks, and return how many of `count` are missing."""
-    if state.verification.is_behind and not state.verification.verifiers:
+    if state.verification.is_behind and lacks_verifiers(state):
         # Each expiry reopens its task, whose next sample would expire too.
         return count
     count -= _lease_open_tasks(state, session, version, count, leases)

@@ -19,7 +19,7 @@ _DELETED_FIELDS = """verifiers expired_verifier_sequences rescore_queue audits a
     check_latencies_ms failed_attempts suspicions suspected_rescores ended_rescores rescore_exits
     earlier_run_ids has_concurrent_verifiers verifier_rejoin_deadline_ms has_failed_controls
     failed_control_score lenient_control_score underclaim_requeued_at_ms is_verification_behind
-    long_audit_worker_ids long_audit_task_count"""
+    long_audit_worker_ids long_audit_task_count audits_per_step"""
 
 
 def convert_checks(state: Record) -> None:
@@ -28,6 +28,8 @@ def convert_checks(state: Record) -> None:
     _remove_owed_audits(state, verification)
     verification.rescores, verification.audits = _convert_rescores(cell), _convert_audits(cell)
     verification.audit_latency_ms, verification.suspicions = cell.check_latencies_ms[True], {}
+    verification.audit_latency_weight = float(verification.audit_latency_ms > 0)
+    del cell.step.audit_count
     for worker_id, suspicions in cell.suspicions.items():
         for each in suspicions:
             checks = verification.audits if each.is_audit else verification.rescores

@@ -6,15 +6,18 @@ from itertools import islice, takewhile
 
 from rollex.exchange.cell.state import CellState
 from rollex.exchange.cell.verification.audits import count_spare_audits, start_spare_audits
-from rollex.exchange.cell.verification.checks import FIRST_VOTE_KEYS, update_queue
+from rollex.exchange.cell.verification.checks import (
+    CHECK_LIMITS_BY_EXIT_COUNT,
+    FIRST_VOTE_KEYS,
+    update_queue,
+)
 from rollex.exchange.cell.verification.state import AuditKind, QueueKey, Verifier
 from rollex.exchange.cell.verification.voters import register_voters
+from rollex.exchange.cell.verification.votes import restart_votes
 from rollex.protocol.cells import AUDIT_GRACE_VERSIONS
 from rollex.protocol.commands import Checks, TakeChecks
 from rollex.protocol.limits import CHECK_LEASE_MS
 
-# To isolate a payload that ends verifiers, each holds at most this many checks of one exit count.
-CHECK_LIMITS_BY_EXIT_COUNT = {2: 64, 3: 8, 4: 1}
 _SPARE_KEY = FIRST_VOTE_KEYS[AuditKind.SPARE]
 
 
@@ -29,16 +32,18 @@ def has_checks(state: CellState, command: TakeChecks) -> bool:
         for key in state.verification.queues[is_audit] if count else ():
             if next(_iterate_assignable_ids(state, verifier_id, is_audit, key), None) is not None:
                 return True
-    return command.audit_count > 0 and _can_take_spare_audits(state, verifier_id)
+    has_idle_slot = command.audit_count > 0 and command.idle_audit_count != 0
+    return has_idle_slot and _can_take_spare_audits(state, verifier_id)
 
 
 def take_checks(state: CellState, command: TakeChecks) -> Checks:
-    register_voters(state, command)
+    if register_voters(state, command):
+        restart_votes(state)
     verification, verifier_id = state.verification, command.verifier_id
     if (verifier := verification.verifiers.get(verifier_id)) is None:
         # A delayed duplicate must assign nothing, since nobody waits for its reply.
         sequence = verification.ended_verifier_sequences.pop(verifier_id, -1)
-        verifier = Verifier(command.host, command.capacity, 0, sequence)
+        verifier = Verifier(command.host, command.audit_capacity, 0, sequence, pools=command.pools)
         verification.verifiers[verifier_id] = verifier
     verifier.last_seen_ms = state.time_ms
     if command.sequence > verifier.sequence:
@@ -47,16 +52,20 @@ def take_checks(state: CellState, command: TakeChecks) -> Checks:
         _renew_leases(state, verifier, True, command.renewed_audit_ids)
         _assign_checks(state, verifier_id, False, command.rescore_count)
         _assign_checks(state, verifier_id, True, command.audit_count)
+        _assign_spare_audits(state, command)
     return _describe_checks(state, verifier)
 
 
 def count_blocked_checks(state: CellState) -> int:
-    """Count the checks on which no online host may vote, except in an outage of all verifiers."""
+    """Count the checks on which no online host may vote, except in an outage of a whole pool."""
     verification = state.verification
-    hosts = {verifier.host for verifier in verification.verifiers.values()}
+    hosts_by_kind = [
+        {verifier.host for verifier in verification.list_verifiers(is_audit)}
+        for is_audit in (False, True)
+    ]
     return sum(
         len(queue)
-        for queues in verification.queues
+        for hosts, queues in zip(hosts_by_kind, verification.queues, strict=True)
         for key, queue in queues.items()
         if (hosts or key.voted_hosts) and not any(_may_vote(state, host, key) for host in hosts)
     )
@@ -81,8 +90,14 @@ def _assign_checks(state: CellState, verifier_id: int, is_audit: bool, count: in
     assignments.last_ids = []
     for key in _sort_queues(state, is_audit):
         _take_from_queue(state, verifier_id, is_audit, key, count - len(assignments.last_ids))
-    free_count = count - len(assignments.last_ids)
-    if is_audit and free_count and _can_take_spare_audits(state, verifier_id):
+
+
+def _assign_spare_audits(state: CellState, command: TakeChecks) -> None:
+    verifier_id, count = command.verifier_id, command.audit_count
+    if command.idle_audit_count is not None:
+        count = min(count, command.idle_audit_count)
+    free_count = count - len(state.verification.verifiers[verifier_id].assignments[True].last_ids)
+    if free_count > 0 and _can_take_spare_audits(state, verifier_id):
         start_spare_audits(state, free_count)
         _take_from_queue(state, verifier_id, True, _SPARE_KEY, free_count)
 
@@ -148,7 +163,9 @@ def _find_cutoff_ms(state: CellState, verifier_id: int, is_audit: bool, key: Que
     candidates = {
         candidate_id: each
         for candidate_id, each in state.verification.verifiers.items()
-        if candidate_id not in key.holder_ids and _may_vote(state, each.host, key)
+        if each.pools[is_audit]
+        and candidate_id not in key.holder_ids
+        and _may_vote(state, each.host, key)
     }
     if (verifier := candidates.get(verifier_id)) is None:
         return -math.inf

@@ -45,7 +45,11 @@ _RESCORE_KEY = FIRST_VOTE_KEYS[0]
 
 
 def start_verification(
-    state: CellState, worker: Worker, sample: Sample, claimed_score: float | None
+    state: CellState,
+    worker: Worker,
+    sample: Sample,
+    claimed_score: float | None,
+    generation_digest: bytes | None,
 ) -> None:
     """Queue the rescore of a newly acknowledged sample and make its audit draw."""
     verification, settings = state.verification, state.settings.verification
@@ -61,6 +65,7 @@ def start_verification(
         start_audit(state, sample, kind)
     earn_credit(worker.trust, sample.token_count)
     check = verification.rescores[sample_id] = Check(worker.worker_id, state.time_ms, claimed_score)
+    check.generation_digest = generation_digest
     if worker.probation_remaining:
         # A forger chooses how long scoring takes, but not how long a re-execution takes.
         worker.deferred_rescore_ids.append(sample_id)
@@ -189,10 +194,12 @@ def advance_worker(state: CellState, worker: Worker) -> None:
         del unverified_ids[:released_count]
 
 
-def hold_for_spare_capacity(state: CellState, worker: Worker, sample: Sample) -> bool:
+def hold_for_spare_capacity(
+    state: CellState, worker: Worker, sample: Sample, rescore: Check
+) -> bool:
     """Give idle verifiers and checkers a chance at a rescored sample; return whether it is held."""
     settings = state.settings.verification
-    has_checkers = settings.checker_rate > 0.0 or settings.check_with_idle_slots
+    has_checkers = settings.has_volunteer_checks
     has_optional_checks = has_checkers or settings.max_audit_rate > settings.min_audit_rate
     if (
         not has_optional_checks
@@ -206,7 +213,7 @@ def hold_for_spare_capacity(state: CellState, worker: Worker, sample: Sample) ->
     )
     state.verification.hold_risks[sample.sample_id] = _estimate_risk(state, worker, sample)
     if has_checkers:
-        state.verification.checkable_ids[sample.sample_id] = None
+        state.verification.checkable_ids[sample.sample_id] = rescore.generation_digest
     return True
 
 

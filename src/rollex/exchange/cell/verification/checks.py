@@ -11,6 +11,8 @@ from rollex.protocol.samples import Sample
 
 # By `AuditKind`, the queue of the checks that no verifier has had. Rescores use the first.
 FIRST_VOTE_KEYS = [QueueKey(kind) for kind in AuditKind]
+# To isolate a payload that ends verifiers, each holds at most this many checks of one exit count.
+CHECK_LIMITS_BY_EXIT_COUNT = {2: 64, 3: 8, 4: 1}
 _ERROR = Outcome.ERROR
 
 

@@ -8,6 +8,7 @@ from rollex.exchange.cell.state import CellState
 from rollex.exchange.cell.verification.checks import get_first_vote_queue
 from rollex.protocol.commands import PendingChecks
 from rollex.protocol.limits import CHECK_LEASE_MS
+from rollex.protocol.queries import PoolStatus
 
 _MIN_BACKLOG_AGE_MS = 5_000
 # Verifiers may hold too few rescores to delay half of a large fleet.
@@ -27,15 +28,32 @@ def record_audit_latency(state: CellState, latency_ms: int) -> None:
     limit_ms = 2 * max(CHECK_LEASE_MS, _LONG_AUDIT_TO_LATENCY_RATIO * verification.audit_latency_ms)
     difference_ms = min(latency_ms, limit_ms) - verification.audit_latency_ms
     verification.audit_latency_ms += _LATENCY_SMOOTHING * difference_ms
+    verification.audit_latency_weight += _LATENCY_SMOOTHING * (
+        1 - verification.audit_latency_weight
+    )
 
 
 def update_delays(state: CellState) -> None:
-    state.verification.is_behind = _has_backlog(state)
+    state.verification.is_behind = _has_backlog(state, True) or _has_backlog(state, False)
     _update_delayed_workers(state)
 
 
+def describe_pool(state: CellState, is_audit: bool) -> PoolStatus:
+    verifier_count = len(state.verification.list_verifiers(is_audit))
+    return PoolStatus(verifier_count, _has_backlog(state, is_audit))
+
+
+def lacks_verifiers(state: CellState) -> bool:
+    """Return whether a kind of check is pending and has no online verifier."""
+    verification = state.verification
+    return not verification.verifiers or any(
+        verification.get_checks(is_audit) and not verification.list_verifiers(is_audit)
+        for is_audit in (False, True)
+    )
+
+
 def are_audits_stalled(state: CellState) -> bool:
-    all_audits = [each.assignments[True] for each in state.verification.verifiers.values()]
+    all_audits = [each.assignments[True] for each in state.verification.list_verifiers(True)]
     return bool(all_audits) and all(
         audits.assigned_at_ms and audits.last_progress_ms < state.time_ms - _STALL_TIMEOUT_MS
         for audits in all_audits
@@ -59,18 +77,18 @@ def describe_pending_checks(state: CellState) -> PendingChecks:
     )
 
 
-def _has_backlog(state: CellState) -> bool:
+def _has_backlog(state: CellState, is_audit: bool) -> bool:
     """Return whether a first vote is overdue in its queue, or most workers wait for a rescore.
 
     One worker must not suffice, since a payload decides how long and how often it is scored.
     """
     verification = state.verification
     cutoff_ms = state.time_ms - max(state.step_duration_ms, _MIN_BACKLOG_AGE_MS)
-    for is_audit in (False, True):
-        if any(_iterate_older_ids(get_first_vote_queue(state, is_audit), cutoff_ms)):
-            return True
+    is_overdue = any(_iterate_older_ids(get_first_vote_queue(state, is_audit), cutoff_ms))
+    if is_overdue or is_audit:
+        return is_overdue
     held = (each.assignments[False].assigned_at_ms for each in verification.verifiers.values())
-    hosts = {each.host for each in verification.verifiers.values()}
+    hosts = {each.host for each in verification.list_verifiers(False)}
     # Workers that omit their claims must not stop the others while a second host is down.
     queued = (
         queue

@@ -43,7 +43,7 @@ def pass_rescore(
             increment_count(state.totals.score_status_counts, score_status)
             if worker.enrollment_source:
                 refund_working_key(state, worker)
-            if hold_for_spare_capacity(state, worker, sample) and not check.is_suspected:
+            if hold_for_spare_capacity(state, worker, sample, check) and not check.is_suspected:
                 return
     advance_worker(state, worker)
 
@@ -54,7 +54,6 @@ def pass_audit(state: CellState, sample_id: int, check: Check) -> None:
     worker.passed_audit_count += 1
     if worker.probation_remaining:
         worker.probation_remaining -= 1
-    state.step.audit_count += 1
     state.totals.reexecuted_count += 1
     if (sample := find_unsealed_sample(state, sample_id)) is not None:
         sample.is_reexecuted = True

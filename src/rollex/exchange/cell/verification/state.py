@@ -74,6 +74,8 @@ class Check(Struct, array_like=True, gc=False):
     accuser: str | None = None
     # The run ID that the worker signed, if a restore has since changed it.
     earlier_run_id: bytes | None = None
+    # Of a rescore: that of `RevealSample`.
+    generation_digest: bytes | None = None
 
 
 class CheckId(NamedTuple):
@@ -88,6 +90,11 @@ class Voter(Struct):
     outvoted_count: int = 0
     unresolved_count: int = 0
     unconfirmed_count: int = 0
+    # By `is_audit`, the kinds that it has named. None until it polls.
+    pools: tuple[bool, bool] | None = None
+
+    def can_vote(self, is_audit: bool) -> bool:
+        return self.pools is None or self.pools[is_audit]
 
 
 class Assignments(Struct):
@@ -108,11 +115,12 @@ class Verifier(Struct):
     """One process."""
 
     host: str
-    capacity: int
+    audit_capacity: int
     last_seen_ms: int
     sequence: int = -1
     # Indexed by `is_audit`.
     assignments: list[Assignments] = field(default_factory=lambda: [Assignments(), Assignments()])
+    pools: tuple[bool, bool] = (True, True)
 
 
 class VerificationState(Struct):
@@ -143,16 +151,20 @@ class VerificationState(Struct):
     # Rescored samples that wait for spare capacity: their deadlines and their risks.
     hold_deadlines: dict[int, int] = {}
     hold_risks: dict[int, float] = {}
-    # Those of them that a volunteer may still repeat.
-    checkable_ids: dict[int, None] = {}
+    # Those of them that a volunteer may still repeat, with the digests of their generations.
+    checkable_ids: dict[int, bytes | None] = {}
     audit_credit: float = 0.0
     checker_credit: float = 0.0
     # A sample that a volunteer is repeating, mapped to that volunteer's sample.
     volunteer_checks: dict[int, int] = {}
+    # For each of those, its value in `checkable_ids`.
+    repeated_digests: dict[int, bytes | None] = {}
     accusation_counts: dict[str, int] = {}
 
-    # A moving average, from assignment to PASS.
+    # A moving average over the audits that were not spare, from assignment to PASS.
     audit_latency_ms: float = 0.0
+    # The share of that average which is measured. The rest is its initial value, 0.
+    audit_latency_weight: float = 0.0
     # As of the last tick: whether a backlog stops admission, the workers with a long check, and the
     # tasks of the groups that those hold.
     is_behind: bool = False
@@ -161,3 +173,9 @@ class VerificationState(Struct):
 
     def get_checks(self, is_audit: bool) -> dict[int, Check]:
         return self.audits if is_audit else self.rescores
+
+    def count_voters(self, is_audit: bool) -> int:
+        return sum(voter.can_vote(is_audit) for voter in self.voters.values())
+
+    def list_verifiers(self, is_audit: bool) -> list[Verifier]:
+        return [verifier for verifier in self.verifiers.values() if verifier.pools[is_audit]]

@@ -3,9 +3,8 @@
 from itertools import takewhile
 
 from rollex.exchange.cell.state import CellState
-from rollex.exchange.cell.verification.assignments import CHECK_LIMITS_BY_EXIT_COUNT
 from rollex.exchange.cell.verification.audits import start_requested_audit
-from rollex.exchange.cell.verification.checks import update_queue
+from rollex.exchange.cell.verification.checks import CHECK_LIMITS_BY_EXIT_COUNT, update_queue
 from rollex.exchange.cell.verification.outcomes import end_undecided_check, find_unsealed_sample
 from rollex.exchange.cell.verification.state import Check, Verifier, VerifierExit
 from rollex.protocol.limits import CHECK_LEASE_MS

@@ -40,7 +40,8 @@ def lease_volunteer_checks(
     checks = []
     for sample in candidates[:count]:
         # The hold stays: otherwise a colluder's lease would cancel the chance of a spare audit.
-        del state.verification.checkable_ids[sample.sample_id]
+        digest = state.verification.checkable_ids.pop(sample.sample_id)
+        state.verification.repeated_digests[sample.sample_id] = digest
         group = state.get_group(sample.task_id)
         check = create_sample(state, session, group, sample.task_id, version, sample.sample_id)
         hold_lease(state, session, check)
@@ -49,11 +50,17 @@ def lease_volunteer_checks(
     return checks
 
 
-def finish_volunteer_check(state: CellState, check: Sample, repeated: Sample) -> None:
+def finish_volunteer_check(
+    state: CellState, check: Sample, repeated: Sample, generation_digest: bytes | None
+) -> None:
     accuser = state.workers[check.worker_id].account
     is_comparable = check.version == repeated.version and not check.segments
-    is_contradiction = is_comparable and check.payload_digest != repeated.payload_digest
-    if is_contradiction and _can_accuse(state, accuser):
+    # The rescore decides between two claims, so those alone must not cost two audits.
+    expected_digest = state.verification.repeated_digests.get(repeated.sample_id)
+    is_match = check.payload_digest == repeated.payload_digest or (
+        generation_digest is not None and generation_digest == expected_digest
+    )
+    if is_comparable and not is_match and _can_accuse(state, accuser):
         start_audit(state, repeated, AuditKind.SUSPICION, accuser)
         start_audit(state, check, AuditKind.SUSPICION, accuser)
     set_sample_state(state, check, DUPLICATE)

@@ -20,14 +20,22 @@ def check_known_host(state: CellState, host: str) -> None:
         raise RefusedError(Reason.NOT_FOUND, f"cell {state.cell_index} has no voter {host!r}")
 
 
-def register_voters(state: CellState, command: TakeChecks) -> None:
-    """A peer counts before its first poll, so that the host which starts first is not trusted."""
+def register_voters(state: CellState, command: TakeChecks) -> bool:
+    """Return whether the host has ceased to be a voter of one kind of check.
+
+    A peer counts for both kinds before its first poll, so that the host which starts first is not
+    trusted. Later polls only add kinds, so that no host can keep changing a quorum.
+    """
     check_not_retired(state, command.host)
     voters = state.verification.voters
     for host in (command.host, *command.peers):
         if host not in voters and host not in state.verification.retired_hosts:
             voters[host] = Voter()
-    voters[command.host].is_standby = command.is_standby
+    voter, (can_rescore, can_audit) = voters[command.host], command.pools
+    is_first_poll, earlier = voter.pools is None, voter.pools or (False, False)
+    voter.is_standby = command.is_standby
+    voter.pools = earlier[False] or can_rescore, earlier[True] or can_audit
+    return is_first_poll and not all(command.pools)
 
 
 def record_disagreements(state: CellState, votes: Sequence[Vote], decision: Vote | None) -> None:
@@ -69,6 +77,7 @@ def describe_voters(state: CellState) -> list[VoterStatus]:
             voter.outvoted_count,
             voter.unresolved_count,
             voter.unconfirmed_count,
+            voter.pools or (True, True),
         )
         for host, voter in state.verification.voters.items()
     ]

@@ -22,7 +22,7 @@ from rollex.exchange.cell.verification.decisions import (
     list_voted_hosts,
 )
 from rollex.exchange.cell.verification.delays import record_audit_latency
-from rollex.exchange.cell.verification.state import Assignments, Check, Vote, Voter
+from rollex.exchange.cell.verification.state import Assignments, AuditKind, Check, Vote, Voter
 from rollex.exchange.cell.verification.timeouts import remove_verifier
 from rollex.exchange.cell.verification.voters import (
     check_known_host,
@@ -50,8 +50,15 @@ def report_verdicts(state: CellState, command: ReportVerdicts) -> None:
     own_assignments = [Assignments(), Assignments()]
     if (verifier := verification.verifiers.get(command.verifier_id)) and verifier.host == host:
         verifier.last_seen_ms, own_assignments = state.time_ms, verifier.assignments
-    may_confirm, is_alone = host != verification.excluded_host, len(verification.voters) == 1
-    for verdict in command.verdicts:
+    may_confirm, is_alone = (
+        host != verification.excluded_host,
+        verification.count_voters(False) == 1,
+    )
+    verdicts, voter = command.verdicts, verification.voters[host]
+    if not (voter.can_vote(False) and voter.can_vote(True)):
+        # The quorum of the other kind does not count this host, so its one vote could decide.
+        verdicts = [verdict for verdict in verdicts if voter.can_vote(verdict.is_audit)]
+    for verdict in verdicts:
         sample_id, is_audit = verdict.sample_id, verdict.is_audit
         assignments = own_assignments[is_audit]
         assignments.renewed_at_ms.pop(sample_id, None)
@@ -68,7 +75,8 @@ def report_verdicts(state: CellState, command: ReportVerdicts) -> None:
             continue
         if verdict.needs_audit and (sample := outcomes.find_unsealed_sample(state, sample_id)):
             start_requested_audit(state, sample)
-        if is_audit and assigned_at_ms is not None and verdict.outcome is _PASS:
+        is_timed = is_audit and verdict.outcome is _PASS and check.kind is not AuditKind.SPARE
+        if is_timed and assigned_at_ms is not None:
             record_audit_latency(state, state.time_ms - assigned_at_ms)
         # Nearly every check ends here, as `decide_check` would end it.
         if verdict.outcome is _PASS and may_confirm and not (check.votes or check.is_suspected):
@@ -92,11 +100,14 @@ def retire_voter(state: CellState, command: RetireVoter) -> None:
         verification.excluded_host = None
     for verifier_id in [k for k, each in verification.verifiers.items() if each.host == host]:
         remove_verifier(state, verifier_id, has_crashed=False)
-    _restart_votes(state)
+    restart_votes(state)
 
 
 def clear_voter(state: CellState, command: ClearVoter) -> None:
-    """A retired host becomes a voter again with the next poll that names it."""
+    """A retired host becomes a voter again with the next poll that names it.
+
+    The host's own next poll sets the kinds of check on which it votes.
+    """
     verification, host = state.verification, command.host
     check_known_host(state, host)
     verification.retired_hosts.pop(host, None)
@@ -104,10 +115,10 @@ def clear_voter(state: CellState, command: ClearVoter) -> None:
         verification.voters[host] = Voter(voter.is_standby)
     if verification.excluded_host == host:
         verification.excluded_host = None
-    _restart_votes(state)
+    restart_votes(state)
 
 
-def _restart_votes(state: CellState) -> None:
+def restart_votes(state: CellState) -> None:
     """A vote from before a host's repair must not decide later, as under a smaller quorum."""
     for is_audit in (False, True):
         for sample_id, check in list(state.verification.get_checks(is_audit).items()):
@@ -140,7 +151,7 @@ def _apply_votes(
         if subjective_count > 1:
             verification.subjective_scorer_keys[key] = None
         is_subjective = key in verification.subjective_scorer_keys
-    host_count, excluded_host = len(verification.voters), verification.excluded_host
+    host_count, excluded_host = verification.count_voters(is_audit), verification.excluded_host
     decision = decide_check(claim, check.votes, host_count, excluded_host, is_subjective)
     if decision is NoDecision.UNDECIDED:
         outcomes.end_undecided_check(state, is_audit, sample_id, UndecidedCause.NO_AGREEMENT)
@@ -184,7 +195,7 @@ def _fail_check(
 def _apply_late_failure(state: CellState, command: ReportVerdicts, verdict: Verdict) -> None:
     """Reopen a check that ended while this host had it too, if another host can still run it."""
     evidence, sample_id = _get_evidence(verdict), verdict.sample_id
-    if len(state.verification.voters) == 1:
+    if state.verification.count_voters(verdict.is_audit) == 1:
         if outcomes.can_ban(state, evidence.worker_id, sample_id):
             is_audit, limit = verdict.is_audit, command.audit_limit
             outcomes.ban_for_sample(state, is_audit, evidence, verdict.detail, limit)
