@@ -80,3 +80,5 @@ With 42 honest workers that took 38 leases a second, a second key that asked 2 m
 | The new lease inherits the reservations | The next worker lacks the old version, or must hold its whole batch on one |
 | A secret random delay | A burst of demands covers it |
 | A secret draw per key, whose chance rises to 1 over T seconds | By calculation a key then wins with probability sqrt(2 / (r T)) at r demands a second, 4% at 300 and 5 s. Keys are free, and every reissue is later. It is the best of these, and needs a run of `home` |
+
+[The rule that was built](task-reissue.md) joins the delay with a price for each demand.

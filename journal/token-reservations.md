@@ -16,7 +16,7 @@ Each position has its own seed. The ledger binds a lease's next tokens to a vers
 | The gateway derives the keys | The ledger does | The ledger's thread limits a cell |
 | A request repeats all of a lease's segments | Increments | Dropped, merged and reordered requests cannot conflict |
 | Segments per lease | One step counter per session | Prefetched leases and several engines are not in lockstep; see [protocol-3.md](protocol-3.md) |
-| A reissued task keeps its noise | New noise | That would reward withholding with a fresh draw. But whoever gets the task again may know its seeds, which is a [known issue](../README.md#known-issues) |
+| A reissued task keeps its noise | New noise | That would reward withholding with a fresh draw. But whoever gets the task again may know its seeds, so [its last holder cannot choose who does](task-reissue.md) |
 
 ## The gain on SmolLM2
 

@@ -331,22 +331,6 @@ class History:
             if not event["has_progress"]:
                 self.report_violation("B14", f"no new version during: {event['description']}")
 
-    def may_be_moving(self, name, start, end):
-        """A move lasts until the first status after its command that does not list the account."""
-        return any(
-            not any(
-                status["cell"] == 0
-                and command["time"] < status["invoked_at"]
-                and status["time"] < start
-                and account not in status["moving_accounts"]
-                for status in self.events["status"]
-            )
-            for command in self.events["command"]
-            if command["action"] == "move" and command["invoked_at"] < end
-            for account in command["arguments"][4:]
-            if name in self.names_by_account[account]
-        )
-
     def may_have_moved(self, name):
         return any(
             name in self.names_by_account[account]
@@ -1265,7 +1249,6 @@ class Run:
         leases = {
             lease[0]: lease[:3] for event in self.events["grant"] for lease in event["leases"]
         }
-        leased_at = {lease[0]: e["time"] for e in self.events["grant"] for lease in e["leases"]}
         lease_counts = Counter(task_id for _, task_id, _ in leases.values())
         failed_indexes = {event["problem_index"] for event in self.events["failed_lease"]}
         reveals = group_events(self.reveals.values(), "task_id")
@@ -1287,11 +1270,6 @@ class Run:
             may_be_closed = problem_index in failed_indexes or lease_counts[task_id] >= max_attempts
             # A ban abandons the worker's leases, and a restored task has earlier failures.
             is_abandoned = self.history.ban_causes[event["name"]]
-            # So does a move, in the cell that the account leaves.
-            is_moving = self.history.may_be_moving(
-                event["name"], leased_at[sample_id], event["time"]
-            )
-            is_abandoned = is_abandoned or (is_moving and sample_id < SAMPLE_IDS_PER_CELL)
             if not (has_winner or may_be_closed or is_abandoned or self.parent):
                 self.report_violation("L49", f"task {task_id} has no other reveal: {event}")
 

@@ -234,6 +234,11 @@ class Harness:
         """No tick is applied, so no session or verifier times out."""
         self.time_ms += int(seconds * 1000)
 
+    def skip_reissue_wait(self):
+        """Offer the reopened tasks to every worker, as 10 s later, with no other effect of time."""
+        for group_id in self.state.reopened_group_ids:
+            self.state.groups[group_id].opened_at_ms -= 10_000
+
     def get_sample_state(self, lease):
         return self.state.samples[lease.sample_id].state
 

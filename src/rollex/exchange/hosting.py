@@ -16,7 +16,7 @@ from rollex.exchange.root.batches import (
     commit_batch,
     confirm_batches,
     find_batch_index,
-    record_step_size,
+    record_step_end,
     update_step_phase,
 )
 from rollex.exchange.root.checkpoints import rotate_checkpoints
@@ -102,6 +102,7 @@ def commit_prepared_batch(state: State, command: CommitBatch) -> int:
         _check_ban_counts(state, command)
         _check_suspicions(state, command.batch)
     index = commit_batch(state.root, command.batch, command.set_rewards)
+    state.root.last_seal_at_ms = state.cell.time_ms
     update_host_cell(state)
     return index
 
@@ -136,7 +137,7 @@ def publish_version(state: State, command: PublishVersion) -> None:
     if versions.check_new_version(state.root, state.cell, command):
         cells.check_no_cell_is_ahead(state.root)
         disk_limit.check_publication(state, command.publication)
-        record_step_size(state.root)
+        record_step_end(state.root, state.cell.time_ms)
         state.root.audit_versions = list_audit_versions(state.cell)
         versions.apply_publication(state.root, state.cell, command.publication)
         _follow_files(state)

@@ -81,6 +81,8 @@ class RootView(Struct):
     backup_step_ranges: list[tuple[int, int]] = []
     # Those of `version`.
     reward_priors: SetRewards = {}
+    # From the last seal of the step that gave `version` until its publication.
+    seal_to_publication_ms: int = 0
 
 
 class TransferredCounts(Struct, array_like=True):

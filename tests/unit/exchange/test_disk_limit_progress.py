@@ -359,6 +359,7 @@ def test_backlog_displaces_the_oldest_evidence_down_to_half_of_the_spare_space(i
     harness, volunteer = create_limited_run(1000)
     for index in range(100):
         forger = harness.add_volunteer()
+        harness.skip_reissue_wait()
         lease = forger.take_lease()
         forger.submit(lease, str(index), TOKEN_COUNT)
         sample = harness.state.samples[lease.sample_id]

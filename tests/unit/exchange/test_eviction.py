@@ -18,6 +18,7 @@ from tests.unit.exchange.test_disk_limit_progress import (
 def ban_forger(harness, forger=None):
     forger = forger or harness.add_volunteer()
     forger.attach([])
+    harness.skip_reissue_wait()
     lease = forger.take_lease()
     forger.submit(lease, str(lease.sample_id), TOKEN_COUNT)
     harness.report_verdicts([harness.state.samples[lease.sample_id]], True, commands.Outcome.FAIL)

@@ -7,6 +7,7 @@ from rollex.exchange.backups import begin_restored_run, reduce_to_backup
 from rollex.exchange.cell.verification.audits import start_audit
 from rollex.exchange.cell.verification.state import AuditKind
 from rollex.protocol import commands
+from rollex.protocol.errors import RefusedError
 from rollex.protocol.queries import GetCellUpdate, ListUndecidedChecks
 from rollex.protocol.samples import SampleState
 from rollex.protocol.settings import VerificationSettings
@@ -179,5 +180,8 @@ def test_move_does_not_wait_for_unfinished_leases_to_age_out():
     volunteer.attach([committed.sample_id])
     volunteer.take_lease()
     cells.apply(commands.MoveAccounts(["lab"], 1))
+    # Its task is open, so it is no duplicate.
+    with pytest.raises(RefusedError, match="stale: the lease of sample 2 has ended"):
+        volunteer.reveal(committed)
     cells.reconcile_cell()
     assert cells.state.moved_worker_count == 1

@@ -5,6 +5,7 @@ import itertools
 import msgspec
 import pytest
 
+from benchmarks import task_passing
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.messages import decode_worker_message
 from rollex.protocol.operations import DetachSession, RevealSample
@@ -13,7 +14,6 @@ from rollex.protocol.seeds import ALL_POSITIONS
 from rollex.protocol.segments import Segment
 from rollex.protocol.settings import VerificationSettings
 from tests.support.exchange import RECEIPTS, Harness, check_invariants, hash_text
-from tests.support.known_issues import mark_known_issue
 
 
 def lease_and_reserve(token_counts):
@@ -113,7 +113,6 @@ def test_reissued_task_keeps_its_noise_and_other_tasks_have_their_own():
     assert len(set(keys.values())) == len(keys) > 1
 
 
-@mark_known_issue("a reopened task goes to the next demand, whose time a colluder chooses")
 def test_colluder_cannot_choose_to_get_a_task_whose_seeds_it_knows():
     harness = Harness(verification=VerificationSettings(probation_count=0))
     pairs = [(harness.add_volunteer(), harness.add_volunteer()) for _ in range(20)]
@@ -123,6 +122,23 @@ def test_colluder_cannot_choose_to_get_a_task_whose_seeds_it_knows():
         reader.release(lease)
         passed_count += colluder.take_lease(token_count=1).task_id == lease.task_id
     assert passed_count < len(pairs) / 2
+
+
+@pytest.mark.parametrize(
+    ("arguments", "max_win_rate"),
+    [
+        ("--demand-count 8", 0.1),
+        ("--demand-count 8 --spread-s 5", 0.2),
+        ("--demand-count 64 --spread-s 10 --no-deliveries", 0),
+    ],
+)
+def test_colluder_wins_a_reopened_task_only_in_proportion_to_its_deliveries(
+    arguments, max_win_rate
+):
+    options = task_passing.parse_arguments([*arguments.split(), "--attempt-count", "30"])
+    result = task_passing.Simulation(options).run()
+    assert result["win_rate"] <= max_win_rate
+    assert result["max_delay_s"] < 6
 
 
 def test_only_an_acknowledged_sample_may_be_revealed_in_an_old_format():

@@ -54,6 +54,7 @@ def test_reconnect_resumes_open_tasks_and_reports_reissued_ones():
     sleeper = harness.add_volunteer()
     first, second = sleeper.request_grant(2).leases
     harness.advance_time(31)
+    harness.skip_reissue_wait()
     other = harness.add_volunteer()
     assert other.take_lease().task_id == first.task_id
     with pytest.raises(RefusedError, match=Reason.UNKNOWN_SESSION):
@@ -89,6 +90,7 @@ def test_task_that_fails_everywhere_is_closed_and_its_group_completes():
 def join_unreliable_worker(harness):
     volunteer = harness.add_volunteer(slot_count=1)
     volunteer.release(volunteer.take_lease())
+    harness.skip_reissue_wait()
     harness.add_volunteer().submit_samples(1)
     return volunteer
 
@@ -96,10 +98,14 @@ def join_unreliable_worker(harness):
 def test_reopened_task_goes_to_a_reliable_worker():
     harness = Harness()
     unreliable, first = join_unreliable_worker(harness), harness.add_volunteer()
+    reliable = harness.add_volunteer()
+    reliable.submit_samples(1)
+    harness.state.sessions[unreliable.session_id].delivery_credit = 1
     lease = first.take_lease()
     first.release(lease)
+    harness.advance_time()
     assert unreliable.take_lease().task_id != lease.task_id
-    assert harness.add_volunteer().take_lease().task_id == lease.task_id
+    assert reliable.take_lease().task_id == lease.task_id
 
 
 def test_unreliable_workers_need_eight_times_the_attempts_to_close_a_task():
@@ -107,6 +113,7 @@ def test_unreliable_workers_need_eight_times_the_attempts_to_close_a_task():
     for volunteer in [join_unreliable_worker(harness) for _ in range(16)]:
         assert harness.state.closed_tasks == []
         harness.advance_time(5)
+        harness.skip_reissue_wait()
         harness.take_checks(0, 0)
         volunteer.attach([])
         volunteer.release(volunteer.take_lease(), is_failure=True)
@@ -131,6 +138,7 @@ def test_lease_from_a_reopened_group_does_not_shorten_the_search_of_open_groups(
     first, _, slow = harness.add_volunteer(), harness.add_volunteer(), harness.add_volunteer()
     reopened = first.request_grant(19).leases[0]
     first.release(reopened)
+    harness.skip_reissue_wait()
     harness.state.sessions[slow.session_id].tokens_per_ms = 0.001
     for group_id in range(1, 18):
         harness.state.groups[group_id].expected_token_count = 16_000

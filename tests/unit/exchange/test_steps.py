@@ -85,6 +85,7 @@ def test_unreadable_sample_is_rejected_and_its_task_reissued():
     [lease] = harness.add_volunteer().submit_samples(1)
     harness.verify_all()
     assert harness.seal_samples([], unreadable_sample_ids=harness.claim_samples()[0]).samples == []
+    harness.skip_reissue_wait()
     assert harness.add_volunteer().take_lease().task_id == lease.task_id
 
 

@@ -82,6 +82,7 @@ def test_first_reveal_wins_even_from_an_expired_lease():
     first = harness.add_volunteer()
     lease = first.take_lease()
     harness.advance_time(31)
+    harness.skip_reissue_wait()
     second = harness.add_volunteer()
     reissued = second.take_lease()
     assert (reissued.task_id, reissued.seed) == (lease.task_id, lease.seed)
@@ -106,6 +107,7 @@ def test_reveal_from_a_lost_lease_wins_a_task_of_a_problem_that_many_accounts_fa
     for _ in range(other_lease_count):
         harness.add_volunteer().take_lease()
     harness.apply_operation(DetachSession(first.worker_id, first.session_id))
+    harness.skip_reissue_wait()
     reissued = second.take_lease()
     assert reissued.task_id == lease.task_id
     group = harness.state.get_group(lease.task_id)

@@ -19,8 +19,9 @@ CELL_INDEX = 1
 class TwoLogs:
     """The cell has a prepared batch with a sample of each of two workers of one account."""
 
-    def __init__(self):
-        self.host = Harness(verification=VerificationSettings(0, 0, probation_count=1), max_lag=2)
+    def __init__(self, max_lag=2):
+        verification = VerificationSettings(0, 0, probation_count=1)
+        self.host = Harness(verification=verification, max_lag=max_lag)
         self.cell = copy.copy(self.host)
         self.cell.exchange = Exchange.decode_snapshot(self.host.exchange.encode_snapshot())
         self.cell.import_account("farm", 2)
@@ -91,3 +92,30 @@ def test_cell_prepares_no_batch_for_a_step_that_it_has_not_reached():
     logs.request.batch_id = logs.request.batch_id._replace(step=1)
     with pytest.raises(RefusedError, match=Reason.UNAVAILABLE):
         logs.cell.apply(commands.PrepareBatch(logs.request))
+
+
+@pytest.mark.parametrize("is_leased_before_seal", [True, False])
+@pytest.mark.parametrize("has_own_seal", [True, False])
+def test_lease_is_lost_by_its_worker_only_if_some_cell_sealed_after_it(
+    has_own_seal, is_leased_before_seal
+):
+    logs = TwoLogs(max_lag=0)
+    holder = logs.workers[0]
+
+    def advance_time():
+        logs.host.advance_time(1)
+        logs.cell.advance_time(1)
+
+    if has_own_seal:
+        logs.commit_batch()
+        logs.follow_root()
+    advance_time()
+    lease = holder.take_lease() if is_leased_before_seal else None
+    advance_time()
+    logs.host.consume()
+    advance_time()
+    lease = lease or holder.take_lease()
+    logs.host.publish()
+    logs.follow_root()
+    assert logs.cell.get_sample_state(lease).name == "ABANDONED"
+    assert bool(logs.cell.state.workers[holder.worker_id].loss_rate) == is_leased_before_seal

@@ -35,7 +35,7 @@ def test_one_account_cannot_close_a_task_by_failing_it(max_attempts):
     for holder, successor in ((first, second), (second, first), (first, second), (second, honest)):
         holder.release(lease, is_failure=True)
         assert harness.state.totals.closed_task_count == 0
-        harness.advance_time(5)
+        harness.skip_reissue_wait()
         lease = take_task(successor, lease.task_id)
     honest.submit(lease)
     assert all(harness.state.workers[key.worker_id].loss_rate for key in (first, second))
@@ -43,9 +43,10 @@ def test_one_account_cannot_close_a_task_by_failing_it(max_attempts):
 
 
 def test_failed_task_is_offered_to_another_account_first():
-    _, first, second, honest = create_fleet(5)
+    harness, first, second, honest = create_fleet(1)
     lease = first.take_lease()
     first.release(lease, is_failure=True)
+    harness.advance_time(1)
     assert take_task(second, lease.task_id) is None
     assert take_task(honest, lease.task_id) is not None
 
@@ -55,7 +56,7 @@ def test_task_that_every_active_account_fails_is_closed():
     task_id = (lease := first.take_lease()).task_id
     first.release(lease, is_failure=True)
     for volunteer in (honest, second):
-        harness.advance_time(5)
+        harness.skip_reissue_wait()
         volunteer.release(take_task(volunteer, task_id), is_failure=True)
     assert harness.state.totals.closed_task_count == 1
 
@@ -66,6 +67,7 @@ def test_faulty_task_does_not_wait_for_a_small_account():
     lease = first.take_lease()
     for holder, successor in ((first, second), (second, first)):
         holder.release(lease, is_failure=True)
+        harness.skip_reissue_wait()
         lease = take_task(successor, lease.task_id)
     first.release(lease, is_failure=True)
     assert harness.state.totals.closed_task_count == 1
@@ -76,7 +78,7 @@ def test_faulty_task_is_closed_although_the_other_account_takes_no_lease():
     task_id = (lease := first.take_lease()).task_id
     for _ in range(4):
         first.release(lease, is_failure=True)
-        harness.advance_time(5)
+        harness.skip_reissue_wait()
         lease = take_task(first, task_id)
     first.release(lease, is_failure=True)
     assert harness.state.totals.closed_task_count == 1
@@ -97,6 +99,7 @@ def test_long_task_is_closed_only_if_it_ages_out_on_a_second_account(is_delivere
     task_id = withholder.take_lease().task_id
     age_out_leases()
     assert harness.state.totals.closed_task_count == 0
+    harness.skip_reissue_wait()
     lease = take_task(honest, task_id)
     if is_delivered:
         honest.submit(lease)
@@ -116,6 +119,8 @@ def test_lease_that_blocks_a_synchronous_step_is_reopened_within_seconds(is_hold
     harness.advance_time(3)
     assert stranger.request_grant(1).leases == []
     lease = take_task(honest, held.task_id)
+    harness.advance_time(0.5)
+    lease = lease or take_task(honest, held.task_id)
     assert lease is not None
     if is_holder_first:
         holder.submit(held)
@@ -149,15 +154,19 @@ def test_account_cannot_close_a_task_after_the_others_have_been_idle():
     for holder, successor in ((first, second), (second, first), (first, honest)):
         holder.release(lease, is_failure=True)
         assert harness.state.totals.closed_task_count == 0
-        harness.advance_time(5)
+        harness.skip_reissue_wait()
         lease = take_task(successor, lease.task_id)
 
 
 def test_two_accounts_retry_each_other_s_tasks_of_one_group_at_once():
-    _, first, second, honest = create_fleet(5, group_size=3)
+    harness, first, second, honest = create_fleet(0.1, group_size=3)
+    for volunteer in (second, honest):
+        for lease in [volunteer.take_lease() for _ in range(3)]:
+            volunteer.submit(lease)
     leases = [volunteer.take_lease() for volunteer in (first, second, honest)]
     honest.release(leases[2], is_failure=True)
     first.release(leases[0], is_failure=True)
+    harness.advance_time(0.1)
     assert honest.take_lease().task_id == leases[0].task_id
     assert second.take_lease().task_id == leases[2].task_id
 
@@ -218,6 +227,7 @@ def test_lease_that_no_seal_could_take_is_not_lost_by_its_worker(is_leased_befor
     harness, holder, _, _ = create_fleet(1, max_lag=0)
     lease = holder.take_lease() if is_leased_before_seal else None
     assert harness.consume(allow_partial=True)
+    harness.advance_time()
     lease = lease or holder.take_lease()
     harness.publish()
     harness.advance_time()

@@ -206,7 +206,6 @@ def _complete_batch(state: CellState, batch_id: BatchId) -> None:
     state.consumed_offsets[batch_id] = 0
     consume_committed_samples(state, SAMPLES_PER_COMMIT)
     record_backlog(state)
-    state.step.last_id_at_seal = state.last_sample_id
 
 
 def _get_last_ban(state: CellState, sample: Sample) -> Ban:

@@ -95,6 +95,7 @@ def _end_step(state: CellState, view: RootView) -> None:
     weights_hash = view.weights_hashes.get(state.version + 1, b"")
     _summarize_step(state, weights_hash, view.metrics if is_next_version else {})
     record_history(state)
+    state.final_seal_at_ms = state.time_ms - view.seal_to_publication_ms
     state.step.initial_backlog = count_backlog(state)
     _follow_checkpoint(state, view)
 
@@ -138,7 +139,6 @@ def _summarize_step(state: CellState, weights_hash: bytes, metrics: dict[str, fl
     del state.step_summaries[:-_KEPT_STEP_SUMMARIES]
     older = [item for item in state.latest_metrics.items() if item[0] not in metrics]
     state.latest_metrics = dict([*older, *metrics.items()][-MAX_METRICS:])
-    state.last_id_at_final_seal = step.last_id_at_seal
     state.step = OpenStep(started_at_ms=state.time_ms)
 
 

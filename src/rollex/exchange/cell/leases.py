@@ -22,6 +22,8 @@ def hold_lease(state: CellState, session: Session, sample: Sample) -> None:
     is_on_probation = worker.probation_remaining > 0
     state.shares[worker.account].lease_count += 1
     session.leases[sample.sample_id] = is_on_probation
+    if session.delivery_credit:
+        session.delivery_credit -= 1
     if is_on_probation:
         state.probation_lease_count += 1
     if sample.sample_id <= state.late_cursor:
@@ -110,8 +112,7 @@ def expire_stale_samples(state: CellState, limit: int) -> bool:
             sample = state.samples[sample_id]
             if sample.state < ACKNOWLEDGED:
                 # At `max_lag = 0`, each lease after a step's last seal is stale before the next.
-                last_usable_id = state.last_id_at_final_seal
-                had_no_seal = last_usable_id is not None and sample_id > last_usable_id
+                had_no_seal = sample.leased_at_ms > state.final_seal_at_ms
                 loss = LeaseLoss.CANCELLED if had_no_seal else LeaseLoss.AGED_OUT
                 abandon_sample(state, sample, loss)
             elif not sample.state.is_terminal:

@@ -249,6 +249,9 @@ def _is_suitable(state: CellState, session: Session, group: Group, is_placed: bo
         # Not after a timeout: the worker may still reveal the lost lease's sample.
         if state.online_worker_count == 1 and group.reported_failures:
             return True
+        # Each chance at a reopened task costs a delivery, and the time to use it is unknown.
+        if waited_ms < 0 or not session.delivery_credit:
+            return False
         if group.avoided_worker_id == session.worker_id or not is_reliable(
             state.workers[session.worker_id]
         ):

@@ -2,6 +2,7 @@
 
 A task is open, held by a lease, won by an acknowledged sample, or finished: consumed or closed.
 It keeps its seed however often it is reopened, so abandoning a lease never redraws a result.
+Its last holder may know that seed, and must not choose the next (journal/task-reissue.md).
 """
 
 from collections.abc import Iterator
@@ -12,6 +13,7 @@ from rollex.protocol.samples import GroupStatistics, Sample
 
 _REPORTED_CLOSED_TASKS = 100
 _MIN_FAILED_ACCOUNTS = 3
+_MAX_REISSUE_DELAY_MS = 5_000
 
 
 def open_group(state: CellState) -> Group:
@@ -61,7 +63,7 @@ def take_open_task(state: CellState, group: Group, task_id: int, sample_id: int)
 
 
 def reopen_task(state: CellState, task_id: int, worker_id: int, failure_weight: float) -> None:
-    """Offer the task ahead of new ones, unless it or its problem has failed too often."""
+    """Offer the task from a secret time on, unless it or its problem has failed too often."""
     group = state.get_group(task_id)
     group.open_task_ids.append(task_id)
     if failure_weight:
@@ -75,7 +77,7 @@ def reopen_task(state: CellState, task_id: int, worker_id: int, failure_weight: 
     # Otherwise a worker with one slot would wait for other workers before each task's each attempt.
     is_waiting = group.group_id in state.reopened_group_ids
     if not (is_waiting and failure_weight >= 1):
-        group.opened_at_ms = state.time_ms
+        group.opened_at_ms = state.time_ms + _draw_reissue_delay_ms(state, group, task_id)
     group.avoided_worker_id = worker_id
     state.open_group_ids.pop(group.group_id, None)
     state.reopened_group_ids[group.group_id] = None
@@ -114,6 +116,13 @@ def trim_group_flags(state: CellState) -> None:
     first_id = next(iter(state.groups), state.next_group_id)
     del state.waiting_group_flags[: first_id - state.first_flagged_group_id]
     state.first_flagged_group_id = first_id
+
+
+def _draw_reissue_delay_ms(state: CellState, group: Group, task_id: int) -> int:
+    """Within the mean duration of a lease, about every slot of the fleet asks for another."""
+    holder_id = group.holder_ids[task_id % state.settings.group_size]
+    max_delay_ms = min(state.mean_sample_ms, state.step_duration_ms, _MAX_REISSUE_DELAY_MS)
+    return int(max_delay_ms * state.draw_uniform(b"reissue", task_id, holder_id))
 
 
 def _draw_problem(state: CellState, group_id: int, weights: ProblemWeights) -> tuple[int, int]:

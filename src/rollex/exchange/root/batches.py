@@ -57,8 +57,10 @@ def list_batches(state: RootState, query: ListBatches) -> list[CommittedBatch]:
     return state.batches[query.step]
 
 
-def record_step_size(state: RootState) -> None:
-    state.step_sample_count = sum(batch.sample_count for batch in state.batches[state.version])
+def record_step_end(state: RootState, time_ms: int) -> None:
+    batches = state.batches[state.version]
+    state.step_sample_count = sum(batch.sample_count for batch in batches)
+    state.seal_to_publication_ms = time_ms - state.last_seal_at_ms if batches else 0
 
 
 def finish_step(state: RootState, command: FinishStep) -> None:
