@@ -45,4 +45,4 @@ If no backed demand comes within 5 s, anyone gets the task; otherwise a fleet th
 
 - At `max_lag = 0`, a lease that is granted after the step's last seal is not charged to its worker. Each cell used its own last seal. A holder in a cell that sealed early escaped the throttle,
   and in a cell without a seal every lease was charged. The root now tells the cells when the step's last seal was.
-- A lease that a move had ended was refused as `duplicate`. Every ended lease is now refused as `stale`, as it already was once archived.
+- A lease that a move had ended was refused as `duplicate`. An ended lease whose task still needs a sample is now refused as `stale`, as it already was once archived.

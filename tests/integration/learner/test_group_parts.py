@@ -28,6 +28,7 @@ async def seal_regenerated_group(first_rewards, second_rewards, has_ban=False):
     if has_ban:
         harness.apply(AddBan(harness.volunteer.worker_id, "test"))
     harness.advance_time()
+    harness.skip_reissue_wait()
     harness.volunteer = harness.add_volunteer()
     harness.deliver_samples(harness.lease_tasks(2), second_rewards)
     second = await seal_samples(harness, 2)
@@ -105,6 +106,7 @@ async def test_majority_needs_no_reexecution_once_the_forger_is_replaced():
     await harness.learner.seal_batch(claim)
     harness.apply(AddBan(claim.samples[0].record.worker_id, "test"))
     harness.advance_time()
+    harness.skip_reissue_wait()
     harness.deliver_samples(harness.lease_tasks(1))
     harness.advance_time()
     samples = (await seal_samples(harness, 3)).samples
