@@ -68,6 +68,15 @@ def run_worker(
     max_upload_mbit_s: Annotated[
         float | None, typer.Option(min=0.01, help="Cap on all uploads. Default: none.")
     ] = None,
+    max_download_mbit_s: Annotated[
+        float | None, typer.Option(min=0.01, max=10**9, help="Cap on all downloads. Default: none.")
+    ] = None,
+    max_download_gb_per_month: Annotated[
+        float | None,
+        typer.Option(
+            min=0.001, max=10**9, help="Pause for the rest of a month above this. Default: none."
+        ),
+    ] = None,
     max_owner_load: Annotated[
         int | None,
         typer.Option(min=1, max=100, help="Pause while other programs use more CPU, in percent."),

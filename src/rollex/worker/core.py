@@ -101,7 +101,7 @@ class Worker:
         self._stop_requested.set()
 
     def set_paused(self, is_paused: bool) -> None:
-        """Pausing returns every lease and starts no transfer of weights. Samples still go out."""
+        """Pausing returns every lease and stops the transfer of weights. Samples still go out."""
         if is_paused != self._is_paused:
             self._is_paused = is_paused
             if self._participant is not None:

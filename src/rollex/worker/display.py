@@ -5,11 +5,13 @@ import logging
 from collections.abc import Callable
 
 from rich.console import Console
+from rich.filesize import decimal
 from rich.live import Live
 from rich.logging import RichHandler
 from rich.table import Table
 from rich.text import Text
 
+from rollex.weights.swarm.pacing import BYTES_PER_MBIT
 from rollex.worker.status import Status
 
 REFRESH_INTERVAL_S = 0.5
@@ -49,6 +51,7 @@ def list_status_fields(status: Status) -> list[tuple[str, str]]:
     if status.newest_version is not None:
         installed = "none" if status.installed_version is None else status.installed_version
         fields.append(("Version", f"{installed} here, {status.newest_version} newest"))
+    fields.append(("Download", _describe_downloads(status)))
     rate = f"{status.accepted_per_minute:,.1f} a minute"
     fields += [
         ("Samples", f"{status.generating_count} generating, {status.unacknowledged_count} to send"),
@@ -59,6 +62,17 @@ def list_status_fields(status: Status) -> list[tuple[str, str]]:
             (label, f"{loss.count:,} {cause}: {loss.detail}") for cause, loss in losses.items()
         ]
     return fields
+
+
+def _describe_downloads(status: Status) -> str:
+    text = f"{decimal(status.downloaded_bytes)} this month"
+    if max_gb := status.max_download_gb_per_month:
+        text += f" of at most {max_gb:g} GB"
+    if needed := status.needed_download_bytes_per_s:
+        text += f"; this run needs {decimal(round(3600 * needed))} an hour"
+        if needed > (status.max_download_bytes_per_s or needed):
+            text += f", so --max-download-mbit-s must exceed {needed / BYTES_PER_MBIT:.1f}"
+    return text
 
 
 def render_status(status: Status) -> Table:

@@ -9,8 +9,10 @@ from pathlib import Path
 
 import psutil
 
+from rollex.weights.swarm.download_meter import DownloadMeter
 from rollex.worker.control import PAUSE_FILE_NAME
 from rollex.worker.hours import parse_hours
+from rollex.worker.quota import MonthlyDownloads
 from rollex.worker.settings import Settings
 
 MEASUREMENT_INTERVAL_S = 5.0
@@ -54,7 +56,10 @@ def _sum_over_own_processes(measure: Callable[[psutil.Process], float]) -> float
 class PausePolicy:
     """Decides whether the worker may run now."""
 
-    def __init__(self, directory: Path, settings: Settings) -> None:
+    def __init__(
+        self, directory: Path, settings: Settings, meter: DownloadMeter | None = None
+    ) -> None:
+        self.downloads = MonthlyDownloads(directory, meter or DownloadMeter())
         self._pause_path = directory / PAUSE_FILE_NAME
         self._settings = settings
         self._working_minutes = parse_hours(settings.hours or "0-24")
@@ -68,6 +73,10 @@ class PausePolicy:
         now, local_time, settings = time.monotonic(), time.localtime(), self._settings
         if self._measured_at is None or now - self._measured_at >= MEASUREMENT_INTERVAL_S:
             self._measure_machine(now)
+        byte_count = self.downloads.update_count()
+        if (max_gb := settings.max_download_gb_per_month) and byte_count >= max_gb * 1e9:
+            self.downloads.save_count()
+            return f"downloads have reached --max-download-gb-per-month {max_gb:g} until next month"
         if self._pause_path.exists():
             return "run `rollex worker resume` to continue"
         if 60 * local_time.tm_hour + local_time.tm_min not in self._working_minutes:

@@ -189,7 +189,8 @@ class Participant:
         self._submitter.resend_overdue(channel, timeout_s)
 
     def set_paused(self, is_paused: bool) -> None:
-        self._constraints.is_paused = self._follower.network.is_paused = is_paused
+        self._constraints.is_paused = is_paused
+        self._follower.set_paused(is_paused)
         self._has_pause_changed.set()
         if is_paused:
             self._scheduler.return_leases(includes_running=True)

@@ -1,6 +1,7 @@
-"""The monthly cap on the bytes that a worker uploads to peers."""
+"""The monthly caps on the bytes that a worker downloads, and uploads to peers."""
 
 import asyncio
+import contextlib
 import logging
 import time
 from pathlib import Path
@@ -11,10 +12,13 @@ from msgspec import Struct
 
 from rollex.protocol.errors import ConfigError
 from rollex.protocol.limits import Natural
+from rollex.weights.swarm.download_meter import DownloadMeter
 from rollex.worker.files import replace_file
 
 USAGE_FILE_NAME = "shared-bytes.json"
-# Bytes are recorded in blocks before they are sent, so a restart forfeits the rest of a block.
+DOWNLOADS_FILE_NAME = "downloaded-bytes.json"
+_MAX_UNSAVED_BYTES = 10**7
+# Uploads are recorded in blocks before they are sent, so a restart forfeits the rest of a block.
 _BLOCK_SHARE_OF_CAP = 0.001
 
 logger = logging.getLogger(__name__)
@@ -30,20 +34,56 @@ def _get_month() -> str:
     return time.strftime("%Y-%m")
 
 
+def _read_usage(path: Path) -> _Usage:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=_Usage)
+    except FileNotFoundError:
+        return _Usage(1, _get_month(), 0)
+    except (OSError, msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise ConfigError(
+            f"cannot use {path} ({error}); delete it to count this month from 0"
+        ) from error
+
+
+class MonthlyDownloads:
+    """Adds up the bytes of `meter` for each calendar month in local time, across restarts."""
+
+    def __init__(self, directory: Path, meter: DownloadMeter) -> None:
+        self._path = directory / DOWNLOADS_FILE_NAME
+        self._meter = meter
+        self._counted_bytes = meter.byte_count
+        self._usage = self._saved = _read_usage(self._path)
+
+    @property
+    def byte_count(self) -> int:
+        return self._usage.byte_count
+
+    def update_count(self) -> int:
+        """Return this month's bytes. It blocks to save them after each `_MAX_UNSAVED_BYTES`."""
+        month, meter_bytes = _get_month(), self._meter.byte_count
+        byte_count = self._usage.byte_count if month == self._usage.month else 0
+        self._usage = _Usage(1, month, byte_count + meter_bytes - self._counted_bytes)
+        self._counted_bytes = meter_bytes
+        unsaved_bytes = self._usage.byte_count - self._saved.byte_count
+        if month != self._saved.month or unsaved_bytes >= _MAX_UNSAVED_BYTES:
+            self.save_count()
+        return self._usage.byte_count
+
+    def save_count(self) -> None:
+        if self._usage != self._saved:
+            # On a full disk, the count goes on in memory.
+            with contextlib.suppress(OSError):
+                replace_file(self._path, msgspec.json.encode(self._usage))
+                self._saved = self._usage
+
+
 class MonthlyQuota:
     """An `UploadQuota` of `max_bytes` for each calendar month in local time."""
 
     def __init__(self, directory: Path, max_bytes: int) -> None:
         self._path = directory / USAGE_FILE_NAME
         self._max_bytes = max_bytes
-        try:
-            self._recorded = msgspec.json.decode(self._path.read_bytes(), type=_Usage)
-        except FileNotFoundError:
-            self._recorded = _Usage(1, _get_month(), 0)
-        except (OSError, msgspec.DecodeError, UnicodeError, RecursionError) as error:
-            raise ConfigError(
-                f"cannot use {self._path} ({error}); delete it to count this month from 0"
-            ) from error
+        self._recorded = _read_usage(self._path)
         self._used_bytes = self._recorded.byte_count
         self._exhausted_month = self._recorded.month if self._used_bytes >= max_bytes else None
         self._has_write_failed = False

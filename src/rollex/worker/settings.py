@@ -39,6 +39,8 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     max_memory_mb: _Count | None = None
     # Covers samples and, with `serve_weights`, uploads to other volunteers.
     max_upload_mbit_s: Annotated[float, Meta(gt=0)] | None = None
+    max_download_mbit_s: Annotated[float, Meta(gt=0)] | None = None
+    max_download_gb_per_month: Annotated[float, Meta(gt=0)] | None = None
     serve_weights: bool = False
     max_shared_gb_per_month: _Count | None = None
     serve_port: _Count | None = None
@@ -67,6 +69,10 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
             max_memory_bytes=max_mb and max(1, max_mb - _PROCESS_MEMORY_MB) * 10**6,
             max_gpu_memory_bytes=max_gpu_mb and max_gpu_mb * 10**6,
         )
+
+    @property
+    def max_download_bytes_per_s(self) -> float | None:
+        return self.max_download_mbit_s and self.max_download_mbit_s * BYTES_PER_MBIT
 
     @property
     def max_upload_bytes_per_s(self) -> float | None:

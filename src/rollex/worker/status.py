@@ -7,6 +7,7 @@ from collections import deque
 from collections.abc import Callable, Sequence
 
 from msgspec import Struct
+from rich.filesize import decimal
 
 from rollex.execution.pool import PoolOptions
 from rollex.protocol.errors import Reason
@@ -14,7 +15,9 @@ from rollex.protocol.manifests import Manifest, Weights
 from rollex.protocol.messages import Credit, Refusal, WaitReason, Welcome
 from rollex.protocol.records import RunDescription
 from rollex.protocol.samples import Lease
+from rollex.worker.download_estimate import DownloadEstimate
 from rollex.worker.events import IdleReason, LeaseEnd, Observer
+from rollex.worker.settings import Settings
 from rollex.worker.submission import Submission
 
 RATE_WINDOW_S = 60.0
@@ -74,6 +77,12 @@ class Status(Struct):
     engine: str | None = None
     newest_version: int | None = None
     installed_version: int | None = None
+    # Of weights and problems, in this calendar month.
+    downloaded_bytes: int = 0
+    max_download_gb_per_month: float | None = None
+    # What following the run takes while the worker is not paused.
+    needed_download_bytes_per_s: float | None = None
+    max_download_bytes_per_s: float | None = None
     generating_count: int = 0
     unacknowledged_count: int = 0
     accepted_count: int = 0
@@ -102,6 +111,7 @@ class StatusTracker(Observer):
         self._generating_ids: set[int] = set()
         self._active_at = time.monotonic()
         self._accepted_history = deque([(self._active_at, 0)])
+        self._estimate = DownloadEstimate()
         self._logged_at: dict[str, float] = {}
 
     def get_status(self) -> Status:
@@ -122,6 +132,11 @@ class StatusTracker(Observer):
         if reason != self._pause_reason:
             logger.info("%s", f"paused; {reason}" if reason else "resumed")
         self._pause_reason = reason
+
+    def set_downloads(self, byte_count: int, settings: Settings) -> None:
+        self._status.downloaded_bytes = byte_count
+        self._status.max_download_gb_per_month = settings.max_download_gb_per_month
+        self._status.max_download_bytes_per_s = settings.max_download_bytes_per_s
 
     def set_engine(self, description: str) -> None:
         self._status.engine = description
@@ -181,7 +196,15 @@ class StatusTracker(Observer):
         status.warnings = warnings
 
     def on_manifest(self, manifest: Manifest) -> None:
+        self._estimate.record_manifest(manifest)
+        if self._status.newest_version is None:
+            logger.info(
+                "the model is a download of %s, and each version adds one; "
+                "--max-download-gb-per-month and --max-download-mbit-s set caps",
+                decimal(self._estimate.snapshot_bytes),
+            )
         self._status.newest_version = manifest.version
+        self._status.needed_download_bytes_per_s = self._estimate.compute_bytes_per_s()
 
     def on_weights_installed(self, weights: Weights) -> None:
         self._status.installed_version = weights.version

@@ -28,6 +28,7 @@ from rollex.runtime import run_event_loop, run_with_restarts
 from rollex.transport.backoff import Backoff
 from rollex.weights.cache.memory import read_memory_limit
 from rollex.weights.cache.storage import DiskStorage
+from rollex.weights.swarm.download_meter import DownloadMeter
 from rollex.weights.swarm.network import PeerNetwork
 from rollex.weights.swarm.transport import HttpTransport
 from rollex.worker.consent import ask_for_consent, is_interactive
@@ -170,7 +171,8 @@ class _Volunteer:
         self._is_threaded = False
         self._worker: Worker | None = None
         self._exit_requested = asyncio.Event()
-        self._pause_policy = PausePolicy(directory, settings)
+        self._download_meter = DownloadMeter(settings.max_download_bytes_per_s)
+        self._pause_policy = PausePolicy(directory, settings, self._download_meter)
         self._invite = invite
         self._key = key
         self._start_runner = start_runner
@@ -190,6 +192,8 @@ class _Volunteer:
             with _handle_signals(self._request_exit), ThreadPoolExecutor(1) as pause_executor:
                 await self._run_workers(link, pause_executor)
         finally:
+            self._pause_policy.downloads.update_count()
+            self._pause_policy.downloads.save_count()
             await link.close()
 
     def _request_exit(self, should_drain: bool) -> None:
@@ -276,6 +280,7 @@ class _Volunteer:
                 reason = await loop.run_in_executor(executor, self._pause_policy.find_pause_reason)
             except Exception as error:
                 reason = f"the check of the owner's limits failed: {error!r}"
+            tracker.set_downloads(self._pause_policy.downloads.byte_count, self._settings)
             tracker.set_pause_reason(reason)
             worker.set_paused(reason is not None)
             await asyncio.sleep(PAUSE_POLL_INTERVAL_S)
@@ -320,7 +325,7 @@ class _Volunteer:
         memory_mb = settings.max_memory_mb or read_memory_limit() // (2 * 10**6)
         follower = WeightFollower(
             DiskStorage(self._directory / "weights"),
-            HttpTransport(ssl=self._ssl_context),
+            HttpTransport(ssl=self._ssl_context, meter=self._download_meter),
             FollowerOptions(
                 max_cache_bytes=settings.max_disk_mb * 10**6 - self._outbox_bytes,
                 max_memory_bytes=memory_mb * 10**6,

@@ -87,7 +87,10 @@ class WeightFollower:
                     backoff.reset()
                     retry_delay_s = None
                 except (RollexError, OSError) as error:
-                    logger.warning("weights could not be updated, and will be retried: %s", error)
+                    if not self.network.is_paused:
+                        logger.warning(
+                            "weights could not be updated, and will be retried: %s", error
+                        )
                     retry_delay_s = backoff.draw_delay()
         finally:
             peering.cancel()
@@ -107,6 +110,9 @@ class WeightFollower:
 
     def disconnect(self) -> None:
         self._source.disconnect()
+
+    def set_paused(self, is_paused: bool) -> None:
+        self._source.set_paused(is_paused)
 
     def follow_manifest(self, manifest: Manifest) -> None:
         """Accept a manifest whose signature has been checked, unless a newer one is known."""

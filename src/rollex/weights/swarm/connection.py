@@ -17,6 +17,7 @@ from nacl.exceptions import CryptoError
 
 from rollex.protocol.errors import CorruptDataError
 from rollex.protocol.swarm import MAX_PEER_DATA_BYTES, PeerMessage
+from rollex.weights.swarm.download_meter import DownloadMeter
 
 _TAG_BYTES = 16
 _PREFIX_BYTES = _TAG_BYTES + sodium.crypto_secretstream_xchacha20poly1305_HEADERBYTES
@@ -53,6 +54,7 @@ class PeerConnection(asyncio.Protocol):
     ) -> None:
         self.on_message: Callable[[PeerMessage], None] | None = None
         self.on_close: Callable[[], None] | None = None
+        self.meter: DownloadMeter | None = None
         self._on_start: Callable[[PeerConnection, bytes], None] | None = on_start
         self._is_dialed = is_dialed
         self._is_closed = False
@@ -99,6 +101,9 @@ class PeerConnection(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         self._buffer += data
+        if self.meter and (delay_s := self.meter.record_bytes(len(data))) and self._transport:
+            self._transport.pause_reading()
+            asyncio.get_running_loop().call_later(delay_s, self._resume_reading)
         if self._read_key is not None:
             try:
                 self._read_frames(self._read_key)
@@ -108,6 +113,10 @@ class PeerConnection(asyncio.Protocol):
             self.close()
         elif len(self._buffer) >= _TAG_BYTES:
             self._report_start(bytes(self._buffer[:_TAG_BYTES]))
+
+    def _resume_reading(self) -> None:
+        if self._transport is not None and not self._transport.is_closing():
+            self._transport.resume_reading()
 
     def _report_start(self, tag: bytes) -> None:
         on_start, self._on_start = self._on_start, None

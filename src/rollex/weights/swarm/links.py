@@ -35,6 +35,7 @@ class Link:
         self._key = notice.key
         self._handler = handler
         self._meters = network.uplink.meters
+        self._download_meter = network.download_meter
         # Once the link is open, only the connection that it uses.
         self._connections: list[PeerConnection] = []
         self._is_open = False
@@ -78,6 +79,7 @@ class Link:
         self._meters[self] = DelayMeter(connection.send_message)
         connection.on_message = self._handle_message
         connection.on_close = self.close
+        connection.meter = self._download_meter
         if self._is_source:
             connection.send_message(LinkReady())
         self._handler.handle_open(self)

@@ -10,6 +10,7 @@ from typing import Protocol
 from rollex.protocol.errors import UnavailableError
 from rollex.weights.parallel import Bytes
 from rollex.weights.swarm.discovery import announce_listener, discover_listener
+from rollex.weights.swarm.download_meter import DownloadMeter
 from rollex.weights.swarm.pacing import Write
 from rollex.weights.swarm.reflection import Reflection, ReflectionClient
 from rollex.weights.swarm.sockets import (
@@ -52,6 +53,7 @@ class PeerNetwork:
     ) -> None:
         self.is_sharing = max_upload_bytes_per_s > 0
         self.is_paused = False
+        self.download_meter = DownloadMeter()
         self.uplink = Uplink(max_upload_bytes_per_s)
         self._port = self._forwarded_port = port
         self._local_host = local_host or ""

@@ -28,6 +28,7 @@ from rollex.weights.swarm.uploader import Uploader
 logger = logging.getLogger(__name__)
 
 _INTERRUPTED_DETAIL = "a new gateway connection interrupted the download"
+_PAUSED_DETAIL = "the worker is paused"
 
 
 class _Gateway(NamedTuple):
@@ -51,6 +52,7 @@ class SwarmSource:
         self._transport = transport
         self._uses_peers = network is not None and not transport.has_proxy
         self.network = network if network is not None and self._uses_peers else PeerNetwork()
+        self.network.download_meter = transport.meter
         self._get_download = get_download
         self._catalog = Catalog()
         self._links = LinkTable(self.network)
@@ -103,6 +105,12 @@ class SwarmSource:
         """The links go on working until the next `connect`."""
         self._gateway = self._offer = None
 
+    def set_paused(self, is_paused: bool) -> None:
+        """A pause ends the current transfer. Its download keeps the chunks that have arrived."""
+        self.network.is_paused = is_paused
+        if is_paused:
+            self._abort_transfer(UnavailableError(_PAUSED_DETAIL))
+
     def set_manifest(self, manifest: Manifest) -> None:
         self._catalog.set_manifest(manifest)
         self._uploader.start_version()
@@ -150,6 +158,8 @@ class SwarmSource:
         file = PieceFile(artifact, download)
         if file.present_mask == file.full_mask:
             return
+        if self.network.is_paused:
+            raise UnavailableError(_PAUSED_DETAIL)
         transfer = self._transfer = Transfer(file, self._uploader.make_offers, self._request_pieces)
         self._is_grant_expected = False
         self._downloader.set_transfer(transfer)

@@ -11,6 +11,7 @@ from aiohttp import web
 from rollex.protocol.errors import Reason, RefusedError, UnavailableError
 from rollex.protocol.swarm import Priority
 from rollex.transport.http import describe_connection_error, find_proxy
+from rollex.weights.swarm.download_meter import DownloadMeter
 
 CONNECT_TIMEOUT_S = 10.0
 READ_TIMEOUT_S = 30.0
@@ -36,7 +37,9 @@ class HttpTransport:
         ssl: SSLContext | aiohttp.Fingerprint | bool = True,
         local_host: str | None = None,
         get_headers: Callable[[], dict[str, str]] = dict,
+        meter: DownloadMeter | None = None,
     ) -> None:
+        self.meter = meter or DownloadMeter()
         self.has_proxy = not {"http", "https"}.isdisjoint(urllib.request.getproxies())
         self._ssl = ssl
         self._get_headers = get_headers
@@ -89,7 +92,8 @@ class HttpTransport:
                     if session is not self._session:
                         _fail_body(response)
                     async for data in response.content.iter_any():
-                        yield data
+                        async for part in self.meter.pace_bytes(data):
+                            yield part
                 finally:
                     self._open_responses.discard(response)
         except (aiohttp.ClientError, OSError, ValueError) as error:
