@@ -239,7 +239,7 @@ async def get_cell_status(ledger: LedgerClient) -> CellStatus:
 
 def compute_shortfall_mbit_s(manifest: Manifest, version_spread: dict[int, int]) -> float:
     """Return the rate at which the workers that are over one version behind need deltas."""
-    sizes = [each.file.size for each in manifest.artifacts if each.base_version is not None]
+    sizes = [each.file.size for each in manifest.artifacts if each.is_step_delta]
     late_count = sum(n for version, n in version_spread.items() if version < manifest.version - 1)
     if not (sizes and manifest.step_duration_s):
         return 0.0

@@ -11,7 +11,13 @@ from rollex.exchange.cell import disk_space
 from rollex.exchange.eviction import compute_kept_limit_bytes, count_slack_bytes, limit_checkpoints
 from rollex.exchange.root import artifacts
 from rollex.exchange.root.cells import find_usable_cells
-from rollex.exchange.root.file_use import count_window_versions, get_reservation, measure_file_use
+from rollex.exchange.root.checkpoints import count_kept_bytes
+from rollex.exchange.root.file_use import (
+    count_window_bases,
+    count_window_versions,
+    get_reservation,
+    measure_file_use,
+)
 from rollex.exchange.root.learner import check_epoch
 from rollex.exchange.root.state import PinnedArtifact, RootState
 from rollex.exchange.state import HOST_CELL_INDEX, State
@@ -29,6 +35,8 @@ def reserve_space(state: State, command: ReserveSpace) -> None:
     if command.new_run_settings is None:
         check_epoch(root, command.epoch)
         reservation = command.reservation.merge_sizes(root.reservation)
+        if reservation.merged_delta_bytes > root.reservation.merged_delta_bytes:
+            _check_merged_deltas(state, replace(root, reservation=reservation))
         _check_reservation(state, replace(root, reservation=reservation))
         root.reservation = reservation
         limit_checkpoints(state)
@@ -110,6 +118,19 @@ def _count_added_bytes(state: State, files: FileUse) -> int:
     return files.count_needed_bytes() - state.cell.file_use.count_needed_bytes()
 
 
+def _check_merged_deltas(state: State, root: RootState) -> None:
+    """They get what old checkpoints leave of their space. Else the learner stores a snapshot."""
+    if root.settings.retention.disk_limit_mb is None:
+        return
+    limit_bytes = compute_kept_limit_bytes(state.cell, root.settings, measure_file_use(root))
+    size = root.reservation.merged_delta_bytes
+    if count_window_bases(root) * size + count_kept_bytes(root) > limit_bytes:
+        raise RefusedError(
+            Reason.CONFLICT,
+            f"run.retention.disk_limit_mb leaves no space for merged deltas of {size} bytes",
+        )
+
+
 def _check_reservation(state: State, root: RootState) -> None:
     """No sample is evicted, so a larger file must fit beside those that the cell has."""
     cell, files = state.cell, _check_files(state, root)
@@ -134,7 +155,7 @@ def _check_files(state: State, root: RootState) -> FileUse:
     cell_bytes = disk_space.estimate_required_bytes(state.cell, root.settings)
     # The size in the error also holds the deltas that will accumulate until the next snapshot.
     delta_count = count_window_versions(root) + reservation.snapshot_interval
-    delta_count -= sum(a.base_version is not None for a in artifacts.find_window_artifacts(root))
+    delta_count -= sum(each.is_step_delta for each in artifacts.find_window_artifacts(root))
     required_bytes = cell_bytes + files.required_bytes + files.reserved_bytes
     margin_bytes = max(0, delta_count) * reservation.delta_bytes
     _check_required_bytes(root.settings, required_bytes, HOST_CELL_INDEX, margin_bytes)

@@ -45,7 +45,8 @@ def update_file_use(state: State) -> None:
     if len(root.kept_checkpoints) < root.settings.retention.kept_checkpoint_count and (
         root.version + root.settings.context_lag_limit >= get_next_kept_version(root)
     ):
-        kept_sizes.append(kept_sizes[0] + checkpoint_bytes + get_reservation(root).snapshot_bytes)
+        weight_bytes = get_reservation(root).snapshot_bytes + root.reservation.merged_delta_bytes
+        kept_sizes.append(kept_sizes[0] + checkpoint_bytes + weight_bytes)
     limit_bytes = compute_kept_limit_bytes(cell, root.settings, files)
     kept_bytes = max((size for size in kept_sizes if size <= limit_bytes), default=0)
     files.growth_bytes = max(0, kept_bytes - files.kept_bytes)
@@ -125,7 +126,8 @@ def _evict_oldest_artifact(state: State, kept: set[Artifact]) -> bool:
     stored = [pinned.artifact for pinned in root.artifacts]
     if not (candidates := [artifact for artifact in stored if artifact not in kept]):
         return False
-    oldest = min(candidates, key=lambda artifact: artifact.version)
+    # Of the merged deltas to one version, that from the oldest base serves the fewest machines.
+    oldest = min(candidates, key=lambda each: (each.version, each.base_version or 0))
     artifacts.retain_artifacts(root, state.cell, set(stored) - {oldest})
     root.revision += 1
     update_file_use(state)

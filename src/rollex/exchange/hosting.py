@@ -33,6 +33,7 @@ from rollex.protocol.cells import (
 )
 from rollex.protocol.commands import (
     AddCheckpoint,
+    AddMergedDelta,
     AddSnapshot,
     CommitBatch,
     CreateRun,
@@ -150,6 +151,11 @@ def add_checkpoint(state: State, command: AddCheckpoint) -> None:
 
 def add_snapshot(state: State, command: AddSnapshot) -> None:
     versions.add_snapshot(state.root, state.cell, command)
+    _follow_files(state)
+
+
+def add_merged_delta(state: State, command: AddMergedDelta) -> None:
+    versions.add_merged_delta(state.root, state.cell, command)
     _follow_files(state)
 
 

@@ -183,6 +183,7 @@ _HOST_HANDLERS: _Handlers[State] = {
     commands.CommitBatch: hosting.commit_prepared_batch,
     commands.PublishVersion: hosting.publish_version,
     commands.AddSnapshot: hosting.add_snapshot,
+    commands.AddMergedDelta: hosting.add_merged_delta,
     commands.StageUploads: runs.stage_files,
     commands.EndStaging: hosting.end_staging,
     commands.AddCheckpoint: hosting.add_checkpoint,

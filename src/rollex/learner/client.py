@@ -179,7 +179,7 @@ class LearnerClient(LoopOwner):
         self.epoch = resumption.epoch
         self._task_calls = TaskCalls(self._ledger, self.epoch, checkpoint.version)
         self._seal_counts = dict(enumerate(resumption.seal_counts, checkpoint.version))
-        self._versions.resume_session(resumption, view.manifest)
+        self._versions.resume_session(resumption)
         self._supply = self._create_supply()
         self._begin_step(checkpoint.version)
         self._buffer = ClaimBuffer(self._supply, self.epoch, self._rank.index)
@@ -414,6 +414,11 @@ class LearnerClient(LoopOwner):
             for checkpoint in checkpoints
             if isinstance(checkpoint.location, str)
         }
+
+    @run_on_own_loop
+    async def wait_for_uploads(self) -> None:
+        """Return once the snapshot and merged deltas that are being stored are listed. Optional."""
+        await self._publisher.bases.wait_for_uploads()
 
     @run_on_own_loop
     async def close(self) -> None:

@@ -1,7 +1,6 @@
 """Stores runs, versions and checkpoints, and commits them to the ledger."""
 
 import asyncio
-import logging
 import secrets
 from collections.abc import Awaitable, Callable
 from functools import cached_property, partial
@@ -10,6 +9,7 @@ from typing import Any
 from msgspec import Struct
 
 from rollex.environments.references import SpooledProblems
+from rollex.learner.bases import BasePublisher
 from rollex.learner.batches import ExternalCheckpoint, TrainerState
 from rollex.learner.problems import describe_problem_sets, store_problems
 from rollex.learner.scoring_cases import create_scoring_cases
@@ -27,7 +27,6 @@ from rollex.policies.interface import (
 from rollex.protocol.blobs import Upload, compute_digest
 from rollex.protocol.commands import (
     AddCheckpoint,
-    AddSnapshot,
     Command,
     CreateRun,
     Publication,
@@ -35,20 +34,20 @@ from rollex.protocol.commands import (
     ReserveSpace,
     StoredArtifact,
 )
-from rollex.protocol.errors import Reason, RefusedError, RollexError
-from rollex.protocol.manifests import Manifest, Weights
+from rollex.protocol.errors import Reason, RefusedError
+from rollex.protocol.manifests import Weights
 from rollex.protocol.messages import MIN_WORKER_RELEASE
 from rollex.protocol.records import Checkpoint, DiskReservation, RestartPoint, Run, RunDescription
 from rollex.protocol.run import PluginSpec, encode_problems
 from rollex.protocol.settings import RunSettings
+from rollex.weights.cache.sources import BlobSource
 from rollex.weights.files import store_file
 from rollex.weights.parallel import Buffer
 from rollex.weights.publisher import load_weights, store_delta, store_snapshot
 
-logger = logging.getLogger(__name__)
-
 
 class PublisherOptions(Struct, frozen=True):
+    # The fewest versions from one snapshot or merged delta to the next.
     snapshot_every_versions: int = 16
     # Shrinks weight chunks for a benchmark's scaled-down model.
     byte_scale: float = 1.0
@@ -67,8 +66,14 @@ class Publisher:
         self._ledger = ledger
         self._blobs = blobs
         self._options = options
-        self._snapshot_version = 0
-        self._snapshot_task: asyncio.Task[None] | None = None
+        self.bases = BasePublisher(
+            ledger,
+            BlobSource(partial(blobs.get_blobs, is_bulk=True)),
+            self._submit_with_uploads,
+            self._reserve_space,
+            interval=options.snapshot_every_versions,
+            byte_scale=options.byte_scale,
+        )
         self._policy_spec = policy
         self.declare_sizes(None, 0)
 
@@ -145,10 +150,7 @@ class Publisher:
             )
 
         await self._submit_with_uploads(build_command)
-
-        is_due = weights.version - self._snapshot_version >= self._options.snapshot_every_versions
-        if is_due and (self._snapshot_task is None or self._snapshot_task.done()):
-            self._snapshot_task = asyncio.create_task(self._add_snapshot(epoch, weights))
+        self.bases.follow_version(epoch, weights)
 
     async def add_checkpoint(
         self, epoch: int, weights: Weights, content: Buffer | ExternalCheckpoint
@@ -180,24 +182,8 @@ class Publisher:
                 "created with, or use `rollex run new --from-version`",
             )
 
-    def record_last_snapshot(self, manifest: Manifest) -> None:
-        snapshots = (artifact for artifact in manifest.artifacts if artifact.base_version is None)
-        self._snapshot_version = max(snapshot.version for snapshot in snapshots)
-
     async def close(self) -> None:
-        if self._snapshot_task is not None:
-            self._snapshot_task.cancel()
-            await asyncio.wait([self._snapshot_task])
-
-    async def _add_snapshot(self, epoch: int, weights: Weights) -> None:
-        async def build_command(uploader: Uploader) -> AddSnapshot:
-            return AddSnapshot(epoch, await self._store_snapshot(uploader, weights))
-
-        try:
-            await self._submit_with_uploads(build_command)
-            self._snapshot_version = weights.version
-        except RollexError as error:
-            logger.warning("no snapshot of version %d: %s", weights.version, error)
+        await self.bases.close()
 
     @cached_property
     def _policy(self) -> Policy:
@@ -250,7 +236,8 @@ class Publisher:
         reservation = self._reservation.merge_sizes(sizes)
         if self._get_disk_limit_mb() and reservation != self._reservation:
             await self._ledger.submit(ReserveSpace(reservation, epoch))
-            self._reservation = reservation
+            # A background upload may have declared another size meanwhile.
+            self._reservation = self._reservation.merge_sizes(sizes)
 
     async def _submit_with_uploads(
         self, build_command: Callable[[Uploader], Awaitable[Command[Any]]]

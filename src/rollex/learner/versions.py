@@ -10,7 +10,7 @@ from rollex.learner.ranks import fetch_run
 from rollex.ledger.client.replicas import LedgerClient
 from rollex.protocol.commands import Resumption
 from rollex.protocol.errors import Reason, RefusedError
-from rollex.protocol.manifests import Manifest, Weights
+from rollex.protocol.manifests import Weights
 from rollex.protocol.queries import ListRestartPoints
 from rollex.protocol.records import Checkpoint, RestartPoint
 from rollex.protocol.settings import RunSettings
@@ -62,10 +62,9 @@ class VersionChain:
     async def _fetch_start(self) -> RestartPoint | None:
         return (await self._ledger.query(ListRestartPoints())).start
 
-    def resume_session(self, resumption: Resumption, manifest: Manifest) -> None:
+    def resume_session(self, resumption: Resumption) -> None:
         first_version = resumption.checkpoint.version
         self._weights_hashes = dict(enumerate(resumption.weights_hashes, first_version))
-        self._publisher.record_last_snapshot(manifest)
 
     async def fetch_checkpoint(self, checkpoint: Checkpoint) -> bytes | ExternalCheckpoint:
         if isinstance(checkpoint.location, str):

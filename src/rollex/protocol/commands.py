@@ -485,6 +485,15 @@ class AddSnapshot(Command[None]):
     snapshot: StoredArtifact
 
 
+class AddMergedDelta(Command[None]):
+    """Adds a delta, written in the background, that spans several published versions."""
+
+    role = Role.LEARNER
+
+    epoch: int
+    delta: StoredArtifact
+
+
 class AddCheckpoint(Command[None]):
     """Makes `checkpoint`, of a published version, the latest one.
 

@@ -2,11 +2,16 @@
 
 import math
 import mmap
+import statistics
+from collections.abc import Iterable
 from pathlib import Path
 
 from msgspec import Struct
 
 from rollex.protocol.limits import Digest
+
+# Bounds the versions for which a file is kept, and so the manifest, if weights hardly change.
+_MAX_STEPS_PER_SNAPSHOT = 8192
 
 
 class StoredFile(Struct, frozen=True, array_like=True):
@@ -23,6 +28,15 @@ class Artifact(Struct, frozen=True, array_like=True):
     base_version: int | None
     weights_hash: Digest
     file: StoredFile
+
+    @property
+    def is_step_delta(self) -> bool:
+        return self.base_version == self.version - 1
+
+    @property
+    def is_merged_delta(self) -> bool:
+        """Whether it spans several versions. The learner starts such a delta at a snapshot."""
+        return self.base_version is not None and not self.is_step_delta
 
 
 class Manifest(Struct, frozen=True):
@@ -55,3 +69,18 @@ class Weights(Struct, frozen=True, eq=False):
     weights_hash: bytes
     buffer: bytes | mmap.mmap
     path: Path | None = None
+
+
+def list_snapshots(artifacts: Iterable[Artifact]) -> list[Artifact]:
+    """Return them oldest first."""
+    snapshots = (artifact for artifact in artifacts if artifact.base_version is None)
+    return sorted(snapshots, key=lambda snapshot: snapshot.version)
+
+
+def estimate_step_delta_bytes(artifacts: list[Artifact]) -> int:
+    """Return the bytes per version of the slowest link that can follow the step deltas."""
+    step_sizes = [artifact.file.size for artifact in artifacts if artifact.is_step_delta]
+    largest_bytes = max((artifact.file.size for artifact in artifacts), default=0)
+    return max(
+        1, statistics.median_high(step_sizes or [0]), largest_bytes // _MAX_STEPS_PER_SNAPSHOT
+    )

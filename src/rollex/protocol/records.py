@@ -105,8 +105,9 @@ class DiskReservation(Struct, frozen=True):
     checkpoint_bytes: Natural | None = None
     snapshot_bytes: Natural = 0
     delta_bytes: Natural = 0
-    # The versions from one snapshot to the next.
+    # The versions from one snapshot or merged delta to the next.
     snapshot_interval: Annotated[int, Meta(ge=1)] = 16
+    merged_delta_bytes: Natural = 0
 
     def merge_sizes(self, other: "DiskReservation") -> "DiskReservation":
         sizes = (each.checkpoint_bytes for each in (self, other))
@@ -115,6 +116,7 @@ class DiskReservation(Struct, frozen=True):
             max(self.snapshot_bytes, other.snapshot_bytes),
             max(self.delta_bytes, other.delta_bytes),
             self.snapshot_interval,
+            max(self.merged_delta_bytes, other.merged_delta_bytes),
         )
 
 

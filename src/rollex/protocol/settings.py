@@ -51,7 +51,7 @@ class RetentionSettings(Struct, frozen=True, forbid_unknown_fields=True):
     # Each payload costs memory on the ledger nodes, so older ones are merged into large blobs.
     max_unbundled_payloads: _Positive = 500_000
     # Limit on old weights that are kept only to reproduce bans.
-    evidence_limit_mb: _Quantity = 8000.0
+    evidence_limit_mb: _Quantity = 10_000.0
     # Earlier checkpoints and their weights, from which `rollex run new` can start.
     keep_checkpoint_every_versions: _Positive = 500
     kept_checkpoint_count: Annotated[int, Meta(ge=0, le=100)] = 2

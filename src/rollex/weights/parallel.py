@@ -28,10 +28,13 @@ def choose_thread_count(byte_count: int) -> int:
 
 
 def map_in_order(
-    function: Callable[[_Item], _Result], items: Sequence[_Item], byte_count: int
+    function: Callable[[_Item], _Result],
+    items: Sequence[_Item],
+    byte_count: int,
+    max_thread_count: int = MAX_THREAD_COUNT,
 ) -> Iterator[_Result]:
     """Map over `items`, which total `byte_count` bytes, holding two results per thread at most."""
-    thread_count = choose_thread_count(byte_count)
+    thread_count = min(choose_thread_count(byte_count), max_thread_count)
     if thread_count == 1:
         yield from map(function, items)
         return

@@ -2,20 +2,31 @@
 
 import mmap
 import tempfile
-from collections.abc import Awaitable, Callable
+import threading
+from collections.abc import Awaitable, Callable, Iterator
+from functools import partial
+from itertools import takewhile
 from pathlib import Path
+from typing import IO
+
+from blake3 import blake3
 
 from rollex.protocol.blobs import Upload
 from rollex.protocol.errors import CorruptDataError
-from rollex.protocol.manifests import Artifact, Weights
+from rollex.protocol.manifests import Artifact, StoredFile, Weights
+from rollex.protocol.swarm import Priority
 from rollex.weights.cache.download import map_file
+from rollex.weights.cache.sources import ChunkSource
+from rollex.weights.cache.storage import check_hash
 from rollex.weights.files import PutBlobs, store_file
-from rollex.weights.format.delta import encode_delta
+from rollex.weights.format.delta import Delta, can_revert, encode_delta, merge_deltas
 from rollex.weights.format.tensors import check_finite
 from rollex.weights.parallel import Buffer, compute_weights_hash, run_by_size
 
 # A larger delta is spilled to a temporary file.
 MAX_DELTA_MEMORY_BYTES = 128 * 1024 * 1024
+# Merging runs beside the next publications, and leaves them the other cores.
+_MERGE_THREAD_COUNT = 2
 
 
 async def load_weights(version: int, source: bytes | Path) -> Weights:
@@ -44,7 +55,7 @@ async def store_delta(
 ) -> tuple[Artifact, list[Upload]]:
     """Store the delta from `base` to `target`. `put` must store public blobs."""
     await _check_unmodified(base)
-    delta = await run_by_size(len(target.buffer), lambda: _spool_delta(base, target))
+    delta = await _spool_parts(encode_delta(base.buffer, target.buffer), len(target.buffer))
     await _check_unmodified(target)
     if reserve_bytes:
         await reserve_bytes(len(delta))
@@ -62,15 +73,71 @@ async def store_snapshot(
     return Artifact(weights.version, None, weights.weights_hash, file), uploads
 
 
-def _spool_delta(base: Weights, target: Weights) -> Buffer:
+async def merge_route(
+    source: ChunkSource, route: list[Artifact], target: Weights, base: Artifact | None
+) -> Buffer | None:
+    """Return one delta that equals the deltas of `route`, which end at `target`.
+
+    If they change the layout, that takes a download of the snapshot `base`; None without one.
+    """
+    await _check_unmodified(target)
+    deltas = [Delta(await _spool_file(source, artifact.file)) for artifact in route]
+    if can_revert(target.buffer, deltas):
+        parts = _check_base(merge_deltas(target.buffer, deltas, _MERGE_THREAD_COUNT), base)
+    elif base is not None:
+        base_buffer = await _spool_file(source, base.file)
+        parts = encode_delta(base_buffer, target.buffer, _MERGE_THREAD_COUNT)
+    else:
+        return None
+    delta = await _spool_parts(parts, len(target.buffer))
+    await _check_unmodified(target)
+    return delta
+
+
+def _check_base(
+    parts: Iterator[tuple[bytes, memoryview]], base: Artifact | None
+) -> Iterator[bytes]:
+    hasher = blake3()
+    for part, base_part in parts:
+        hasher.update(base_part)
+        yield part
+    if base is not None:
+        check_hash(base, hasher.digest())
+
+
+async def _spool_parts(parts: Iterator[bytes], input_bytes: int) -> Buffer:
+    """A cancellation also stops the thread, after the current part."""
+    is_cancelled = threading.Event()
+
+    def write_parts() -> Buffer:
+        with tempfile.SpooledTemporaryFile(MAX_DELTA_MEMORY_BYTES) as file:
+            for part in takewhile(lambda _: not is_cancelled.is_set(), parts):
+                file.write(part)
+            return _read_spooled_file(file)
+
+    try:
+        return await run_by_size(input_bytes, write_parts)
+    finally:
+        is_cancelled.set()
+
+
+async def _spool_file(source: ChunkSource, stored_file: StoredFile) -> Buffer:
+    digest = stored_file.index_digest
+    index = await source.fetch_index(digest)
     with tempfile.SpooledTemporaryFile(MAX_DELTA_MEMORY_BYTES) as file:
-        for part in encode_delta(base.buffer, target.buffer):
-            file.write(part)
-        if file.tell() > MAX_DELTA_MEMORY_BYTES:
-            file.flush()
-            return mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
-        file.seek(0)
-        return file.read()
+        async for run in source.stream_chunks(
+            digest, index, range(index.chunk_count), Priority.BULK
+        ):
+            await run_by_size(len(run), partial(file.write, run))
+        return _read_spooled_file(file)
+
+
+def _read_spooled_file(file: IO[bytes]) -> Buffer:
+    if file.tell() > MAX_DELTA_MEMORY_BYTES:
+        file.flush()
+        return mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+    file.seek(0)
+    return file.read()
 
 
 async def _check_unmodified(weights: Weights) -> None:

@@ -292,7 +292,7 @@ class Participant:
                 await self._switch_version(self._min_installed_version)
 
     async def _stop_readers(self, next_version: int | None) -> None:
-        """Return once the loaded weights may be overwritten. With None, they are damaged."""
+        """Return once the loaded weights may be overwritten. With None, they are unusable."""
         constraints = self._constraints
         if next_version is not None and next_version >= self._min_installed_version:
             self._scheduler.record_download(next_version)

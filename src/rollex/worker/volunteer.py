@@ -26,7 +26,6 @@ from rollex.protocol.manifests import Weights
 from rollex.protocol.records import RunDescription
 from rollex.runtime import run_event_loop, run_with_restarts
 from rollex.transport.backoff import Backoff
-from rollex.weights.cache.memory import read_memory_limit
 from rollex.weights.cache.storage import DiskStorage
 from rollex.weights.swarm.download_meter import DownloadMeter
 from rollex.weights.swarm.network import PeerNetwork
@@ -322,14 +321,10 @@ class _Volunteer:
         self, tracker: StatusTracker, on_weights: Callable[[Weights], None]
     ) -> WeightFollower:
         settings = self._settings
-        memory_mb = settings.max_memory_mb or read_memory_limit() // (2 * 10**6)
         follower = WeightFollower(
             DiskStorage(self._directory / "weights"),
             HttpTransport(ssl=self._ssl_context, meter=self._download_meter),
-            FollowerOptions(
-                max_cache_bytes=settings.max_disk_mb * 10**6 - self._outbox_bytes,
-                max_memory_bytes=memory_mb * 10**6,
-            ),
+            FollowerOptions(max_cache_bytes=settings.max_disk_mb * 10**6 - self._outbox_bytes),
             on_weights,
             self._create_peer_network() if settings.peers else None,
         )

@@ -6,10 +6,9 @@ import logging
 from collections.abc import Callable
 
 from msgspec import Struct
-from msgspec.structs import replace
 
-from rollex.protocol.errors import RefusedError, RollexError
-from rollex.protocol.manifests import Manifest, StoredFile, Weights
+from rollex.protocol.errors import RollexError
+from rollex.protocol.manifests import Artifact, Manifest, StoredFile, Weights, list_snapshots
 from rollex.protocol.swarm import SwarmNotice, SwarmRequest
 from rollex.transport.backoff import Backoff
 from rollex.weights.cache.download import Download
@@ -23,17 +22,13 @@ logger = logging.getLogger(__name__)
 
 MIN_RETRY_DELAY_S = 0.25
 MAX_RETRY_DELAY_S = 15.0
-# The current version, the snapshot, and room for the engine's caches and for the next snapshot.
-_COPIES_TO_SERVE_SNAPSHOT = 4
-# A worker that uploads keeps this many files: all that a cold join needs after the snapshot.
-_SERVED_FILE_COUNT = 20
+# What a cold join usually needs after the merged delta. They also rebuild a base when it is listed.
+_RETAINED_FILE_COUNT = 32
 
 
 class FollowerOptions(Struct, frozen=True, kw_only=True):
     # Disk space, which must hold one copy of the model.
     max_cache_bytes: int | None = None
-    # With too little memory for a second copy of the model, only deltas are served.
-    max_memory_bytes: int | None = None
 
 
 class WeightFollower:
@@ -60,12 +55,16 @@ class WeightFollower:
             self._source,
             storage,
             max_bytes=options.max_cache_bytes,
-            retained_download_count=_SERVED_FILE_COUNT if self.network.is_sharing else 0,
+            retained_download_count=(
+                _RETAINED_FILE_COUNT if self.network.is_sharing or storage.log else 0
+            ),
         )
+        self.store.keeps_merged_deltas = self.network.is_sharing
+        self._saved = storage.saved
         self._manifest: Manifest | None = None
         self._usable_version: int | None = None
-        # The pinned version that is served to workers without weights, and its file.
-        self._snapshot: tuple[int, Download] | None = None
+        # The saved base, which peers without weights download.
+        self._served_base: tuple[Artifact, Download] | None = None
         # Of the last `fetch_file`, if that failed.
         self._partial_download: Download | None = None
         self._needs_update = asyncio.Event()
@@ -74,7 +73,6 @@ class WeightFollower:
         """Download and serve until cancelled, then close the transport."""
         peering = asyncio.create_task(self._source.run())
         try:
-            await self.store.load()
             backoff = Backoff(MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S)
             retry_delay_s = None
             while True:
@@ -158,51 +156,28 @@ class WeightFollower:
             if self.network.is_paused:
                 return
             if weights is not None and weights.version == manifest.version:
-                await self._keep_snapshot(manifest)
+                await self.store.save_base(manifest)
+                await self._serve_base(manifest)
                 return
             await self.store.advance_toward(manifest, manifest.version)
 
-    async def _keep_snapshot(self, manifest: Manifest) -> None:
-        """Serve the newest snapshot from the copy of its version that deltas have built here."""
-        snapshots = [artifact for artifact in manifest.artifacts if artifact.base_version is None]
-        if not (self.network.is_sharing and snapshots):
+    async def _serve_base(self, manifest: Manifest) -> None:
+        if (saved := self._saved) is None or not self.network.is_sharing:
             return
-        artifact = max(snapshots, key=lambda snapshot: snapshot.version)
-        required_bytes = _COPIES_TO_SERVE_SNAPSHOT * artifact.file.size
-        is_kept = self._snapshot is not None and self._snapshot[0] == artifact.version
-        if is_kept or required_bytes > (self._options.max_memory_bytes or required_bytes):
+        await saved.wait_for_writes()
+        snapshots = reversed(list_snapshots(manifest.artifacts))
+        base = next((each for each in snapshots if saved.has_base(each.weights_hash)), None)
+        if self._served_base is not None and self._served_base[0] == base:
             return
-        if (weights := await self._pin_recent_version(manifest, artifact.version)) is None:
-            return
-        index_digest = artifact.file.index_digest
-        try:
-            index = await self._source.get_gateway_source().fetch_index(index_digest)
-        except RollexError:
-            self.store.unpin_version(artifact.version)
-            raise
-        if self._snapshot is not None:
-            self.store.unpin_version(self._snapshot[0])
-        self._snapshot = artifact.version, Download.wrap_file(index_digest, index, weights.buffer)
-
-    async def _pin_recent_version(self, manifest: Manifest, version: int) -> Weights | None:
-        """A snapshot is listed later than its version, so the deltas since then are reversed."""
-        store = self.store
-        held = [
-            artifact
-            for artifact in manifest.artifacts
-            if store.get_download(artifact.file.index_digest)
-        ]
-        with contextlib.suppress(RefusedError):
-            async with (
-                store.use_version(manifest, manifest.version),
-                store.use_version(replace(manifest, artifacts=held), version),
-            ):
-                return store.pin_version(version)
-        return None
+        self._served_base = None
+        if base is not None:
+            digest = base.file.index_digest
+            index = await self._source.get_gateway_source().fetch_index(digest)
+            self._served_base = base, saved.open_base(digest, index)
 
     def _get_served_file(self, index_digest: bytes) -> Download | None:
-        if self._snapshot is not None and self._snapshot[1].index_digest == index_digest:
-            return self._snapshot[1]
+        if self._served_base is not None and self._served_base[1].index_digest == index_digest:
+            return self._served_base[1]
         return self.store.get_download(index_digest)
 
     def _announce_weights(self, weights: Weights) -> None:

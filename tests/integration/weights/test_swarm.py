@@ -102,8 +102,13 @@ def is_linked(worker):
     return sources and all(edge.is_open for edge in sources)
 
 
-async def add_fleet(swarm, peers):
-    workers = [swarm.add_worker(peer, held=swarm.chain.versions[0]) for peer in peers]
+async def add_fleet(swarm, peers, directory=None):
+    held = swarm.chain.versions[0]
+    storages = [directory and DiskStorage(directory / str(index)) for index in range(len(peers))]
+    workers = [
+        swarm.add_worker(peer, storage=storage, held=held)
+        for peer, storage in zip(peers, storages, strict=True)
+    ]
     await swarm.wait_for_newest()
     await wait_until(lambda: all(map(is_linked, workers)))
     return workers
@@ -202,9 +207,9 @@ async def test_cold_join_converges_while_versions_keep_coming(swarm: Swarm, tmp_
 
 
 @with_scarce_egress
-async def test_cold_join_gets_a_snapshot_that_peers_built_from_deltas(swarm):
+async def test_cold_join_gets_a_snapshot_that_peers_built_from_deltas(swarm, tmp_path):
     peers = [Peer(), Peer()]
-    await add_fleet(swarm, peers)
+    await add_fleet(swarm, peers, tmp_path)
     await swarm.publish_version()
     await swarm.chain.add_snapshot()
     snapshot = swarm.chain.artifacts[-1]

@@ -11,7 +11,7 @@ import pytest
 
 from rollex.protocol.errors import CorruptDataError, RefusedError, UnavailableError
 from rollex.protocol.manifests import Weights
-from rollex.weights.cache import sources, version_log
+from rollex.weights.cache import sources
 from rollex.weights.cache.download import DiskDownload
 from rollex.weights.cache.downloads import CacheFullError, DownloadCache
 from rollex.weights.cache.memory import copy_to_shared_buffer, open_shared_buffer
@@ -134,15 +134,18 @@ async def test_interrupted_update_leaves_no_version(chain: VersionChain, tmp_pat
     assert restarted.get_newest(5).buffer[:] == chain.versions[1].buffer
 
 
-async def test_disk_gets_deltas_and_a_rare_snapshot(
-    chain: VersionChain, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr(version_log, "VERSIONS_PER_SNAPSHOT", 4)
-    for version, expected in ((3, ([0], [1, 2, 3])), (5, ([4], [5]))):
-        store = await open_store(chain, DiskStorage(tmp_path))
-        await read_version(store, chain, 0 if version == 3 else 3)
-        await read_version(store, chain, version)
-        assert (list_versions(tmp_path), list_versions(tmp_path, "delta")) == expected
+async def test_disk_gets_the_newest_base_and_the_deltas_since(tmp_path: Path) -> None:
+    chain = VersionChain()
+    for version in range(6):
+        await chain.publish_versions()
+        if version == 4:
+            await chain.add_snapshot()
+        storage = DiskStorage(tmp_path)
+        await read_version(await open_store(chain, storage), chain, version)
+        await storage.log.wait_for_writes()
+        base = 0 if version < 4 else 4
+        assert list_versions(tmp_path) == [base]
+        assert list_versions(tmp_path, "delta") == list(range(base + 1, version + 1))
     assert set(chain.read_counts.values()) == {1}
 
 
@@ -341,6 +344,8 @@ async def test_file_whose_space_is_freed_late_is_the_only_one_deleted(
     store = await open_store(chain, DiskStorage(tmp_path), retained_download_count=20)
     for version in range(3):
         await read_version(store, chain, version)
+    # Version 3 would otherwise become the base.
+    chain.artifacts = [each for each in chain.artifacts if each.base_version or each.version < 3]
     # As while a peer reads each deleted file.
     [size] = [each.file.size for each in chain.artifacts if each.base_version == 2]
     monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=size - 1))

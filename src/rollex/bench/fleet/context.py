@@ -12,7 +12,7 @@ from msgspec import Struct
 
 from rollex.bench.fleet.clock import RunClock
 from rollex.bench.fleet.network import SharedEgress
-from rollex.bench.fleet.storage import InterningStorage
+from rollex.bench.fleet.storage import VersionPool
 from rollex.bench.history.files import Recorder
 from rollex.bench.metrics.truth import FleetTruth, SampleTruth
 from rollex.bench.roles.conditions import SharedStructure, define_double_fields
@@ -122,7 +122,7 @@ class FleetContext:
         self.tasks = TaskTable(directory / "tasks.table")
         egress_mbit_s = workload.environment.weight_egress_mbit_s * shard.egress_share
         self.egress = SharedEgress(directory / "egress.queue", egress_mbit_s)
-        self.storage = InterningStorage()
+        self.version_pool = VersionPool()
         buffer = build_initial_weights(workload)
         self.initial_weights = Weights(0, compute_digest(buffer), buffer)
         self.open_invite = decode_invite(shard.open_invite)

@@ -20,6 +20,7 @@ from rollex.bench.fleet.observer import MachineObserver
 from rollex.bench.fleet.peers import SimulatedPeerNetwork
 from rollex.bench.fleet.runner import SleepingRunner
 from rollex.bench.fleet.slots import SlotMeter
+from rollex.bench.fleet.storage import SimulatedStorage
 from rollex.bench.fleet.transport import SimulatedTransport
 from rollex.bench.workload.adversaries import Adversary, AdversaryKind
 from rollex.bench.workload.machines import Machine
@@ -62,6 +63,7 @@ class SimulatedMachine:
         self._key = SigningKey.generate()
         self._disk = MemoryDisk(context.problem_sets)
         self._cached_weights = context.initial_weights if machine.has_weights else None
+        self._storage = SimulatedStorage(context.version_pool, self._cached_weights)
         self._awake = asyncio.Event()
         self._awake.set()
         self._worker: Worker | None = None
@@ -181,7 +183,7 @@ class SimulatedMachine:
     def _create_follower(self, on_weights: Callable[[Weights], None]) -> WeightFollower:
         access, log, local_host = self._access, self._log, self._choose_local_host()
         follower = WeightFollower(
-            self._context.storage,
+            self._storage,
             SimulatedTransport(access, log, local_host),
             FollowerOptions(),
             on_weights,

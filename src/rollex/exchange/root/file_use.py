@@ -24,9 +24,7 @@ def measure_file_use(root: RootState, stagings: Collection[Staging] = ()) -> Fil
     window_blobs = [pinned.blobs for pinned in root.artifacts if pinned.artifact in window]
     protected_blobs = [pinned.blobs for pinned in root.artifacts if pinned.artifact in audited]
     protected_blobs += (pinned.blobs for pinned in root.evidence_artifacts.values())
-    # Each snapshot in the window is the base of up to `snapshot_interval` of its versions.
-    reservation = get_reservation(root)
-    snapshot_count = math.ceil(count_window_versions(root) / reservation.snapshot_interval) + 1
+    reservation, snapshot_count = get_reservation(root), count_window_bases(root)
     # A checkpoint is on disk before its commit releases the previous one.
     peak_bytes = snapshot_count * reservation.snapshot_bytes + 2 * (
         reservation.checkpoint_bytes or 0
@@ -34,6 +32,8 @@ def measure_file_use(root: RootState, stagings: Collection[Staging] = ()) -> Fil
     held_bytes = sum(artifact.file.size for artifact in window if artifact.base_version is None)
     held_bytes = min(held_bytes, snapshot_count * reservation.snapshot_bytes)
     held_bytes += sum(dict(root.checkpoint_blobs).values())
+    merged_bytes = sum(artifact.file.size for artifact in window if artifact.is_merged_delta)
+    peak_bytes += max(0, snapshot_count * reservation.merged_delta_bytes - merged_bytes)
     return FileUse(
         required_bytes=add_blobs([root.checkpoint_blobs, *window_blobs])
         + _count_run_file_bytes(root),
@@ -49,7 +49,8 @@ def measure_file_use(root: RootState, stagings: Collection[Staging] = ()) -> Fil
 
 def get_reservation(root: RootState) -> DiskReservation:
     """Return what the session has declared, or the size of the latest file if that is larger."""
-    sizes = {p.artifact.base_version is None: p.artifact.file.size for p in root.artifacts}
+    unmerged = (each.artifact for each in root.artifacts if not each.artifact.is_merged_delta)
+    sizes = {artifact.base_version is None: artifact.file.size for artifact in unmerged}
     checkpoint_bytes = sum(size for _, size in root.checkpoint_blobs)
     latest = DiskReservation(checkpoint_bytes, sizes.get(True, 0), sizes.get(False, 0))
     return root.reservation.merge_sizes(latest)
@@ -58,6 +59,14 @@ def get_reservation(root: RootState) -> DiskReservation:
 def count_window_versions(root: RootState) -> int:
     """Return how many versions before the latest one keep their weights under any limit."""
     return root.settings.context_lag_limit + AUDIT_GRACE_VERSIONS
+
+
+def count_window_bases(root: RootState) -> int:
+    """Return the most snapshots, and the most merged deltas, that the window and an upload need.
+
+    Each serves up to `snapshot_interval` of the window's versions.
+    """
+    return math.ceil(count_window_versions(root) / root.reservation.snapshot_interval) + 1
 
 
 def _count_run_file_bytes(root: RootState) -> int:

@@ -24,6 +24,8 @@ from rollex.protocol.task_changes import TaskSchedule
 class PinnedArtifact(Struct, array_like=True):
     artifact: Artifact
     blobs: BlobList
+    # The latest version when an artifact from the same base to a later version was added.
+    replaced_at_version: int | None = None
 
 
 class KeptCheckpoint(Struct, array_like=True):

@@ -1,12 +1,15 @@
 """A file that is being downloaded, whose checked chunks can be read while others arrive."""
 
 import asyncio
+import contextlib
 import mmap
 import threading
 import weakref
 from pathlib import Path
+from typing import Self
 
 from rollex.protocol.blobs import compute_digest
+from rollex.weights.cache.memory import SharedBuffer, copy_to_shared_buffer, read_to_shared_buffer
 from rollex.weights.format.index import FileIndex
 from rollex.weights.parallel import Buffer, Bytes, map_in_order, run_by_size
 
@@ -20,12 +23,10 @@ class Download:
         self.buffer: Buffer = bytearray(index.size) if buffer is None else buffer
         self._is_present = bytearray(index.chunk_count)
 
-    @classmethod
-    def wrap_file(cls, index_digest: bytes, index: FileIndex, buffer: Buffer) -> "Download":
-        """Return a finished download of a file that the caller has and has checked."""
-        download = Download(index_digest, index, buffer)
-        download._is_present = bytearray(b"\x01" * index.chunk_count)
-        return download
+    def mark_complete(self) -> Self:
+        """For a file that the caller has and has checked."""
+        self._is_present = bytearray(b"\x01" * self.index.chunk_count)
+        return self
 
     @property
     def present_share(self) -> float:
@@ -45,9 +46,16 @@ class Download:
         chunk_count = self.index.count_chunks(len(data))
         self._is_present[first_chunk : first_chunk + chunk_count] = b"\x01" * chunk_count
 
-    def read_chunks(self, chunks: range) -> memoryview:
+    async def read_chunks(self, chunks: range) -> Bytes:
         start, stop = self.index.get_offset(chunks.start), self.index.get_offset(chunks.stop)
         return memoryview(self.buffer)[start:stop]
+
+    def copy_to_memory(self, reused: SharedBuffer | None) -> SharedBuffer:
+        """It blocks, and may overwrite `reused`."""
+        return copy_to_shared_buffer(self.buffer)
+
+    def release_memory(self) -> None:
+        """Stop counting the pages of a mapped file toward this process."""
 
     async def _write_bytes(self, offset: int, data: Bytes) -> None:
         memoryview(self.buffer)[offset : offset + len(data)] = data
@@ -65,7 +73,7 @@ class DiskDownload(Download):
 
     def __init__(self, index_digest: bytes, index: FileIndex, path: Path) -> None:
         self.path = path
-        self._write_lock = threading.Lock()
+        self._file_lock = threading.Lock()
         with path.open("ab") as file:
             if file.tell() != index.size:
                 file.truncate(index.size)
@@ -76,19 +84,34 @@ class DiskDownload(Download):
 
     async def find_resumable_chunks(self) -> None:
         def check_chunk(chunk_index: int) -> bool:
-            # Reading a hole through the mapping would raise SIGBUS on a full tmpfs.
-            with self._write_lock:
-                self._file.seek(self.index.get_offset(chunk_index))
-                data = self._file.read(self.index.chunk_size)
+            data = self._read_chunks(range(chunk_index, chunk_index + 1))
             return compute_digest(data) == self.index.get_digest(chunk_index)
 
         flags = map_in_order(check_chunk, range(self.index.chunk_count), self.index.size)
         self._is_present = await run_by_size(self.index.size, lambda: bytearray(flags))
 
+    async def read_chunks(self, chunks: range) -> Bytes:
+        return await asyncio.to_thread(self._read_chunks, chunks)
+
+    def copy_to_memory(self, reused: SharedBuffer | None) -> SharedBuffer:
+        with self._file_lock:
+            return read_to_shared_buffer(self._file, self.index.size, reused)
+
+    def release_memory(self) -> None:
+        if isinstance(self.buffer, mmap.mmap):
+            with contextlib.suppress(AttributeError, OSError):
+                self.buffer.madvise(mmap.MADV_DONTNEED)
+
+    def _read_chunks(self, chunks: range) -> bytes:
+        # Reading a hole through the mapping would raise SIGBUS on a full tmpfs.
+        with self._file_lock:
+            self._file.seek(self.index.get_offset(chunks.start))
+            return self._file.read(self.index.count_bytes(chunks))
+
     async def _write_bytes(self, offset: int, data: Bytes) -> None:
         # A write through the mapping would raise SIGBUS on a full disk instead of an OSError.
         def write() -> None:
-            with self._write_lock:
+            with self._file_lock:
                 self._file.seek(offset)
                 self._file.write(data)
                 self._file.flush()

@@ -1,6 +1,7 @@
 """The files that a `WeightStore` has downloaded, within its cap."""
 
 import math
+from collections.abc import Container
 
 from rollex.protocol.errors import RollexError
 from rollex.weights.cache.download import Download
@@ -53,9 +54,17 @@ class DownloadCache:
         await self._source.complete_download(download)
         return download
 
-    def evict_downloads(self, retained_count: int) -> None:
-        for index_digest in list(self._sizes)[: max(0, len(self._sizes) - retained_count)]:
+    def evict_downloads(self, retained_count: int, kept_digests: Container[bytes]) -> None:
+        digests = [digest for digest in self._sizes if digest not in kept_digests]
+        for index_digest in digests[: max(0, len(digests) - retained_count)]:
             self.delete_download(index_digest)
+
+    def make_room_for_log(self, byte_count: int, kept_digests: Container[bytes]) -> None:
+        """Delete other downloads until a log of `byte_count` bytes fits, unless it never would."""
+        kept_bytes = sum(size for digest, size in self._sizes.items() if digest in kept_digests)
+        for index_digest in [digest for digest in self._sizes if digest not in kept_digests]:
+            if kept_bytes <= self._max_bytes - byte_count < sum(self._sizes.values()):
+                self.delete_download(index_digest)
 
     def delete_download(self, index_digest: bytes) -> None:
         self._downloads.pop(index_digest, None)

@@ -7,6 +7,7 @@ import os
 import secrets
 import sys
 import weakref
+from io import BufferedIOBase
 from multiprocessing.shared_memory import SharedMemory
 from pathlib import Path
 
@@ -65,6 +66,16 @@ def copy_to_shared_buffer(data: Buffer) -> SharedBuffer:
     buffer = create_shared_buffer(len(data))
     # Unlike a slice assignment, NumPy releases the GIL.
     np.copyto(np.frombuffer(buffer, np.uint8), np.frombuffer(data, np.uint8))
+    return buffer
+
+
+def read_to_shared_buffer(
+    file: BufferedIOBase, size: int, reused: SharedBuffer | None
+) -> SharedBuffer:
+    """Overwrite `reused` if it has that size. A mapping of `file` would count as a second copy."""
+    buffer = reused if reused is not None and len(reused) == size else create_shared_buffer(size)
+    file.seek(0)
+    file.readinto(buffer)
     return buffer
 
 

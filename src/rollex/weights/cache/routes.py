@@ -12,13 +12,15 @@ def find_cheapest_route(
     held_versions: Collection[int],
     downloaded_bytes: Mapping[bytes, int],
     reversed_deltas: Sequence[Artifact] = (),
+    start_costs: Mapping[int, int] | None = None,
 ) -> list[Artifact]:
     """Return the artifacts to apply, in order, starting at a snapshot or at a held version.
 
     `downloaded_bytes` discounts partial downloads by index digest, so that a cold join finishes
-    the snapshot that it has started instead of chasing each newer one.
+    the snapshot that it has started instead of chasing each newer one. A route may also start at
+    a version of `start_costs`, for that many bytes.
     """
-    costs = dict.fromkeys(held_versions, 0)
+    costs = {**(start_costs or {}), **dict.fromkeys(held_versions, 0)}
     last_steps: dict[int, Artifact] = {}
     for artifact in (*_sort_artifacts(manifest), *reversed_deltas):
         base_version = artifact.base_version

@@ -7,7 +7,8 @@ from rollex.protocol.errors import CorruptDataError
 from rollex.protocol.manifests import Artifact, Weights
 from rollex.weights.cache.directory import CacheDirectory
 from rollex.weights.cache.download import DiskDownload, Download
-from rollex.weights.cache.memory import copy_to_shared_buffer, create_shared_buffer
+from rollex.weights.cache.memory import SharedBuffer, create_shared_buffer
+from rollex.weights.cache.saved_versions import SavedVersions
 from rollex.weights.cache.version_log import VersionLog
 from rollex.weights.format.delta import Delta
 from rollex.weights.format.index import FileIndex
@@ -24,7 +25,9 @@ class MemoryStorage:
     `install_snapshot` and `apply_delta` block, and raise `CorruptDataError` on a wrong hash.
     """
 
+    # On a disk, both are the same object.
     log: VersionLog | None = None
+    saved: SavedVersions | None = None
 
     def list_downloads(self) -> dict[bytes, int]:
         """Return the sizes of the downloads that an earlier process left, by index digest."""
@@ -36,7 +39,9 @@ class MemoryStorage:
     def delete_download(self, index_digest: bytes) -> None:
         """Dropping the last reference frees the memory."""
 
-    def install_snapshot(self, artifact: Artifact, download: Download) -> Weights:
+    def install_snapshot(
+        self, artifact: Artifact, download: Download, reused: SharedBuffer | None = None
+    ) -> Weights:
         check_hash(artifact, compute_weights_hash(download.buffer))
         download.buffer = bytes(download.buffer)
         return Weights(artifact.version, artifact.weights_hash, download.buffer)
@@ -52,8 +57,10 @@ class MemoryStorage:
 class SharedMemoryStorage(MemoryStorage):
     """Its versions can be read by child processes, and updated in place."""
 
-    def install_snapshot(self, artifact: Artifact, download: Download) -> Weights:
-        buffer = copy_to_shared_buffer(download.buffer)
+    def install_snapshot(
+        self, artifact: Artifact, download: Download, reused: SharedBuffer | None = None
+    ) -> Weights:
+        buffer = download.copy_to_memory(reused)
         check_hash(artifact, compute_weights_hash(buffer))
         return Weights(artifact.version, artifact.weights_hash, buffer)
 
@@ -69,7 +76,7 @@ class DiskStorage(SharedMemoryStorage):
 
     def __init__(self, directory: Path) -> None:
         self._directory = CacheDirectory(directory)
-        self.log = VersionLog(self._directory)
+        self.saved = self.log = VersionLog(self._directory)
         for path, _ in self._directory.list_files(_TEMPORARY_NAME):
             self._directory.delete_file(path)
 

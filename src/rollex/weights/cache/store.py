@@ -1,6 +1,7 @@
 """The versions in this machine's memory, and the way to obtain any other that a manifest lists."""
 
 import asyncio
+import contextlib
 import logging
 import sys
 from collections import Counter
@@ -8,12 +9,15 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 from functools import partial
 
-from rollex.protocol.errors import CorruptDataError
-from rollex.protocol.manifests import Artifact, Manifest, Weights
-from rollex.weights.cache.download import DiskDownload, Download
+from msgspec.structs import replace
+
+from rollex.protocol.errors import CorruptDataError, RefusedError
+from rollex.protocol.manifests import Artifact, Manifest, Weights, list_snapshots
+from rollex.weights.cache.download import Download
 from rollex.weights.cache.downloads import DownloadCache
 from rollex.weights.cache.memory import SharedBuffer
 from rollex.weights.cache.routes import find_cheapest_route, reverse_deltas
+from rollex.weights.cache.saved_versions import SavedVersion, SavedVersions, list_usable_versions
 from rollex.weights.cache.sources import FileSource
 from rollex.weights.cache.storage import MemoryStorage, check_hash
 from rollex.weights.format.delta import Delta
@@ -23,7 +27,7 @@ logger = logging.getLogger(__name__)
 
 
 class WeightStore:
-    """A cache of versions. Call `load` once before anything else.
+    """A cache of versions.
 
     It keeps every pinned version, and `retained_version_count` versions in all. `max_memory_bytes`
     bounds both, down to one version: a caller that needs one more waits until another is unpinned.
@@ -42,8 +46,10 @@ class WeightStore:
     ) -> None:
         # Whether a delta may overwrite its base, if that is unpinned and would be evicted.
         self.updates_in_place = False
-        # Awaited with the version that is about to overwrite the newest one, or with None after
-        # that is found damaged.
+        # Whether to keep the merged deltas that the manifest lists, for peers.
+        self.keeps_merged_deltas = False
+        # Awaited with the version that is about to overwrite the newest one, or with None if that
+        # is stale or damaged.
         self.stop_readers: Callable[[int | None], Awaitable[None]] | None = None
         self._storage = storage
         self._downloads = DownloadCache(source, storage, max_bytes)
@@ -54,14 +60,15 @@ class WeightStore:
         self._pin_counts: Counter[int] = Counter()
         # Of the deltas that were found to change the layout.
         self._irreversible_digests: set[bytes] = set()
+        # The last version that was rebuilt from the storage.
+        self._restored_version: int | None = None
         self._install_lock = asyncio.Lock()
         self._has_changed = asyncio.Event()
 
     async def load(self) -> None:
-        """Rebuild the version that an earlier process left."""
-        log = self._storage.log
-        if log is not None and (weights := await asyncio.to_thread(log.load_weights)):
-            self.add_version(weights)
+        """Rebuild the newest version that an earlier process left, before any route needs it."""
+        if (saved := self._storage.saved) is not None and (versions := saved.list_versions()):
+            await self._restore_version(saved, versions[-1], versions[-1].version, None)
 
     def add_version(self, weights: Weights) -> None:
         """Hold weights that the caller already has, such as a copy of version 0."""
@@ -129,22 +136,107 @@ class WeightStore:
         reversed_deltas = []
         if version < max(self._versions, default=0):
             reversed_deltas = reverse_deltas(manifest, self._irreversible_digests)
+        saved = self._storage.saved
+        usable = list_usable_versions(saved.list_versions(), manifest) if saved else {}
         downloaded_bytes = self._downloads.count_downloaded_bytes()
-        artifact, *_ = find_cheapest_route(
-            manifest, version, self._versions, downloaded_bytes, reversed_deltas
+        for snapshot in list_snapshots(manifest.artifacts):
+            # Installing a saved base again would delete the deltas after it.
+            if snapshot.version in usable:
+                downloaded_bytes.pop(snapshot.file.index_digest, None)
+        route = find_cheapest_route(
+            manifest,
+            version,
+            self._versions,
+            downloaded_bytes,
+            reversed_deltas,
+            {usable_version: cost for usable_version, (_, cost) in usable.items()},
         )
+        start = route[0].base_version if route else version
+        if saved is None or start is None or start in self._versions:
+            await self._install_artifact(manifest, route[0])
+        else:
+            reused = await self._release_stale_copy(manifest)
+            await self._restore_version(saved, usable[start][0], start, reused)
+        await self.save_base(manifest)
+
+    async def save_base(self, manifest: Manifest) -> None:
+        """Save the newest base, if it is held or the files that are held lead from it to a version.
+
+        The ledger keeps a merged delta from it long after the step deltas are deleted.
+        """
+        saved, snapshots = self._storage.saved, list_snapshots(manifest.artifacts)
+        if saved is None or not snapshots or (weights := self.get_newest(manifest.version)) is None:
+            return
+        base, saved_base = snapshots[-1], next(iter(saved.list_versions()), None)
+        if saved_base is not None and saved_base[:2] == (base.version, base.weights_hash):
+            return
+        downloads = {
+            artifact: download
+            for artifact in manifest.artifacts
+            if (download := self.get_download(artifact.file.index_digest))
+            and artifact.base_version is not None
+            and download.present_share == 1
+        }
+        with contextlib.suppress(RefusedError):
+            route = find_cheapest_route(
+                replace(manifest, artifacts=list(downloads)), weights.version, [base.version], {}
+            )
+            await saved.wait_for_writes()
+            self._downloads.make_room_for_log(
+                sum(artifact.file.size for artifact in (base, *route)),
+                {artifact.file.index_digest for artifact in route},
+            )
+            steps = [(artifact, downloads[artifact]) for artifact in route]
+            saved.replace_base(base, weights, steps, self._downloads.count_free_bytes())
+
+    async def _install_artifact(self, manifest: Manifest, artifact: Artifact) -> None:
         download = await self._downloads.download_file(artifact.file.index_digest)
         try:
-            await self._install_download(artifact, download)
+            await self._install_download(manifest, artifact, download)
         except CorruptDataError as error:
             self._downloads.delete_download(download.index_digest)
             if artifact.base_version is not None:
                 # The delta's chunks were checked, so the base is damaged or from another run.
                 logger.warning("discarding version %d: %s", artifact.base_version, error)
                 self._delete_version(artifact.base_version)
+                if self._storage.saved and artifact.base_version == self._restored_version:
+                    self._storage.saved.clear()
                 await self._stop_readers(artifact.base_version, None)
             raise
-        self._downloads.evict_downloads(self._retained_download_count)
+        download.release_memory()
+        served = manifest.artifacts if self.keeps_merged_deltas else ()
+        self._downloads.evict_downloads(
+            self._retained_download_count,
+            {each.file.index_digest for each in served if each.is_merged_delta},
+        )
+
+    async def _restore_version(
+        self, saved: SavedVersions, source: SavedVersion, version: int, reused: SharedBuffer | None
+    ) -> None:
+        """Hold `source` as `version`, or else the last intact version before it."""
+        await saved.wait_for_writes()
+        size = saved.list_versions()[0].size
+        await self._wait_for_memory(size)
+        weights = await run_by_size(size, partial(saved.load_weights, source.version, reused))
+        if weights is not None:
+            if weights.version == source.version:
+                weights = replace(weights, version=version)
+            self._restored_version = weights.version
+            self.add_version(weights)
+
+    async def _release_stale_copy(self, manifest: Manifest) -> SharedBuffer | None:
+        """Return the buffer of a stale version that the next one would evict, to be overwritten."""
+        version = min(self._versions.keys() - self._pin_counts.keys(), default=manifest.version)
+        if not self.updates_in_place or version >= manifest.min_context_version:
+            return None
+        buffer = self._versions[version].buffer
+        if len(self._versions) < self._count_retained_copies(len(buffer)):
+            return None
+        del self._versions[version]
+        if self._storage.saved is not None:
+            await self._storage.saved.wait_for_writes()
+        await self._stop_readers(version, None)
+        return buffer if isinstance(buffer, SharedBuffer) else None
 
     async def _install_route(self, manifest: Manifest, version: int) -> None:
         try:
@@ -157,14 +249,17 @@ class WeightStore:
         finally:
             self._notify_waiters()
 
-    async def _install_download(self, artifact: Artifact, download: Download) -> None:
-        log, base_version = self._storage.log, artifact.base_version
-        if log is not None:
-            await log.wait_for_writes()
+    async def _install_download(
+        self, manifest: Manifest, artifact: Artifact, download: Download
+    ) -> None:
+        saved, base_version = self._storage.saved, artifact.base_version
+        if saved is not None:
+            await saved.wait_for_writes()
         if base_version is None:
             await self._wait_for_memory(artifact.file.size)
-            install = partial(self._storage.install_snapshot, artifact, download)
-            base_hash, weights = None, await run_by_size(artifact.file.size, install)
+            reused = await self._release_stale_copy(manifest)
+            install = partial(self._storage.install_snapshot, artifact, download, reused)
+            base, weights = None, await run_by_size(artifact.file.size, install)
         else:
             delta = Delta(download.buffer, is_reversed=base_version > artifact.version)
             await self._wait_for_memory(delta.target_size)
@@ -173,10 +268,10 @@ class WeightStore:
             if delta.is_reversed and not delta.keeps_layout(base.buffer):
                 self._irreversible_digests.add(download.index_digest)
                 return
-            base_hash, weights = base.weights_hash, await self._apply_delta(artifact, base, delta)
+            weights = await self._apply_delta(artifact, base, delta)
         self.add_version(weights)
-        if log is not None and isinstance(download, DiskDownload):
-            log.append_version(weights, base_hash, download, self._downloads.count_free_bytes())
+        if saved is not None:
+            saved.append_version(weights, base, download, self._downloads.count_free_bytes())
 
     async def _apply_delta(self, artifact: Artifact, base: Weights, delta: Delta) -> Weights:
         size = delta.target_size

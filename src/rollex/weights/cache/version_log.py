@@ -1,26 +1,31 @@
-"""A rare snapshot and the deltas since it, from which a restarted process rebuilds its weights."""
+"""A base and the deltas since it, on a disk. See `SavedVersions`."""
 
 import asyncio
 import logging
 import os
 import re
 import shutil
+from collections.abc import Iterable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
+from blake3 import blake3
+
 from rollex.protocol.errors import CorruptDataError
-from rollex.protocol.manifests import Weights
+from rollex.protocol.manifests import Artifact, Weights
 from rollex.weights.cache.directory import CacheDirectory
-from rollex.weights.cache.download import DiskDownload, map_file
-from rollex.weights.cache.memory import SharedBuffer, copy_to_shared_buffer, create_shared_buffer
-from rollex.weights.format.delta import Delta
+from rollex.weights.cache.download import DiskDownload, Download, map_file
+from rollex.weights.cache.memory import SharedBuffer, create_shared_buffer, read_to_shared_buffer
+from rollex.weights.cache.saved_versions import SavedVersion
+from rollex.weights.format.delta import Delta, can_revert, iterate_base_blocks
+from rollex.weights.format.index import FileIndex
 from rollex.weights.parallel import Buffer, compute_weights_hash
 
 logger = logging.getLogger(__name__)
 
-# A snapshot per version would wear out a home SSD in months.
-VERSIONS_PER_SNAPSHOT = 100
+# After a failed write. An attempt with every version could wear out a home SSD.
+_RETRY_VERSION_COUNT = 100
 # The log does not grow into this free space, which the outbox and the next download need.
 DISK_RESERVE_BYTES = 64 * 10**6
 _SNAPSHOT_SUFFIX, _DELTA_SUFFIX = ".safetensors", ".delta"
@@ -40,9 +45,10 @@ class VersionLog:
 
     def __init__(self, directory: CacheDirectory) -> None:
         self._directory = directory
-        # The snapshot, and then each delta on the entry before it.
-        self._entries: list[_Entry] = []
-        self._next_snapshot_version = 0
+        # The base, and then each delta on the entry before it.
+        self._entries = _find_chain(directory)
+        self._intact_base: _Entry | None = None
+        self._retry_version = 0
         self._executor = ThreadPoolExecutor(1, "rollex-version-log")
         self._last_write: Future[None] | None = None
 
@@ -56,115 +62,184 @@ class VersionLog:
         """Including the downloads in the log's directory."""
         return self._directory.count_used_bytes()
 
-    def load_weights(self) -> Weights | None:
-        """Rebuild the newest intact version, and delete the files that do not lead to it."""
-        files = sorted(
-            _Entry(int(match[1]), bytes.fromhex(match[2]), path, path.stat().st_size)
-            for path, match in self._directory.list_files(_FILE_NAME)
-        )
-        snapshots = [file for file in files if file.path.suffix == _SNAPSHOT_SUFFIX and file.size]
-        deltas = [file for file in files if file.path.suffix == _DELTA_SUFFIX]
-        weights = None
-        while snapshots and weights is None:
-            chain = [snapshots.pop()]
-            chain += [delta for delta in deltas if delta.version > chain[0].version]
+    def list_versions(self) -> list[SavedVersion]:
+        return [SavedVersion(each.version, each.weights_hash, each.size) for each in self._entries]
+
+    def load_weights(self, version: int, reused: SharedBuffer | None) -> Weights | None:
+        """A damaged file is deleted, with those after it."""
+        checks_each_step = False
+        while chain := [entry for entry in self._entries if entry.version <= version]:
+            weights, intact_count, reused = _rebuild_weights(chain, reused, checks_each_step)
+            if weights is not None:
+                self._intact_base = chain[0]
+                return weights
             # Hashing is most of the time, so each step is hashed only to locate damage.
-            weights, intact_count = _rebuild_weights(chain, checks_each_step=False)
-            while weights is None and chain:
-                weights, intact_count = _rebuild_weights(chain, checks_each_step=True)
-                del chain[intact_count:]
-            self._entries = chain
-        for file in set(files) - set(self._entries):
-            self._directory.delete_file(file.path)
-        if self._entries:
-            self._next_snapshot_version = self._entries[0].version + VERSIONS_PER_SNAPSHOT
-        return weights
+            if checks_each_step:
+                self._truncate_log(intact_count)
+            checks_each_step = True
+        return None
 
     def append_version(
-        self, weights: Weights, base_hash: bytes | None, download: DiskDownload, free_bytes: float
+        self, weights: Weights, base: Weights | None, download: Download, free_bytes: float
     ) -> None:
-        """Record that `download` yielded `weights`, which must not change until `wait_for_writes`.
-
-        With no `base_hash`, the download is a snapshot.
-        """
         entries, size = self._entries, download.index.size
-        if entries and not entries[0].path.exists():
-            self._truncate_log(0)
-            self._next_snapshot_version = 0
-        free_bytes = min(free_bytes, max(0, self.count_free_disk_bytes() - DISK_RESERVE_BYTES))
-        if base_hash is None:
-            self._truncate_log(0)
-            self._link_download(self._add_entry(weights, _SNAPSHOT_SUFFIX, size), download)
-        elif weights.version >= self._next_snapshot_version:
-            self._write_snapshot(weights, free_bytes)
-        elif entries and entries[-1].weights_hash == base_hash:
-            # Deltas that outweigh the snapshot would take longer to apply than a new download.
+        if base is None or (entries and not entries[0].path.exists()):
+            self.clear()
+        keys = [entry[:2] for entry in entries]
+        if base is None:
+            self._add_download(weights, _SNAPSHOT_SUFFIX, download)
+        elif not entries:
+            self._write_base(weights, [weights.buffer], len(weights.buffer), free_bytes)
+        elif (base.version, base.weights_hash) in keys and weights.version > base.version:
+            if (weights.version, weights.weights_hash) in keys:
+                return
+            self._truncate_log(keys.index((base.version, base.weights_hash)) + 1)
+            # Deltas that outweigh the base would take longer to apply than a new download.
             is_worthwhile = self.count_bytes() + size <= 2 * entries[0].size
-            if weights.version > entries[-1].version and is_worthwhile and size <= free_bytes:
-                self._link_download(self._add_entry(weights, _DELTA_SUFFIX, size), download)
+            if is_worthwhile and size <= self._limit_free_bytes(free_bytes):
+                self._add_download(weights, _DELTA_SUFFIX, download)
+
+    def replace_base(
+        self,
+        base: Artifact,
+        weights: Weights,
+        route: Sequence[tuple[Artifact, Download]],
+        free_bytes: float,
+    ) -> None:
+        blocks: Iterable[Buffer] = [weights.buffer]
+        if deltas := [Delta(download.buffer) for _, download in route]:
+            if not can_revert(weights.buffer, deltas):
+                return
+            blocks = iterate_base_blocks(weights.buffer, deltas)
+        delta_bytes = sum(download.index.size for _, download in route)
+        if self._write_base(base, blocks, base.file.size, free_bytes - delta_bytes):
+            for artifact, download in route:
+                self._add_download(artifact, _DELTA_SUFFIX, download)
+
+    def has_base(self, weights_hash: bytes) -> bool:
+        base = self._intact_base
+        return (
+            base is not None and base.weights_hash == weights_hash and [base] == self._entries[:1]
+        )
+
+    def open_base(self, index_digest: bytes, index: FileIndex) -> Download:
+        # Unlike a download, the base must not be created if its owner has deleted it.
+        path = self._entries[0].path.resolve(strict=True)
+        return DiskDownload(index_digest, index, path).mark_complete()
 
     async def wait_for_writes(self) -> None:
         if self._last_write is not None and not self._last_write.done():
             await asyncio.shield(asyncio.wrap_future(self._last_write))
 
+    def clear(self) -> None:
+        self._truncate_log(0)
+
     def delete_newest_file(self) -> None:
         self._truncate_log(len(self._entries) - 1)
 
-    def _write_snapshot(self, weights: Weights, free_bytes: float) -> None:
-        size = len(weights.buffer)
-        if size > free_bytes + self.count_bytes():
-            return
-        if size > free_bytes:
-            self._truncate_log(0)
-        replaced, self._entries = self._entries, []
-        path = self._add_entry(weights, _SNAPSHOT_SUFFIX, size)
-        self._last_write = self._executor.submit(self._write_file, path, weights.buffer, replaced)
+    def _limit_free_bytes(self, free_bytes: float) -> float:
+        return min(free_bytes, max(0, self.count_free_disk_bytes() - DISK_RESERVE_BYTES))
 
-    def _link_download(self, path: Path, download: DiskDownload) -> None:
+    def _write_base(
+        self, base: Artifact | Weights, blocks: Iterable[Buffer], size: int, free_bytes: float
+    ) -> bool:
+        """Start the write, if it fits. The old base stays until its end, if both fit."""
+        free_bytes = self._limit_free_bytes(free_bytes) + self.count_bytes()
+        if size > free_bytes or 0 < self._retry_version - base.version <= _RETRY_VERSION_COUNT:
+            return False
+        fits_both = self._entries and size + self._entries[0].size <= free_bytes
+        self._truncate_log(1 if fits_both else 0)
+        replaced, self._entries = self._entries, []
+        entry = self._add_entry(base, _SNAPSHOT_SUFFIX, size)
+        self._last_write = self._executor.submit(self._write_file, entry, blocks, replaced)
+        return True
+
+    def _add_download(self, result: Artifact | Weights, suffix: str, download: Download) -> None:
+        assert isinstance(download, DiskDownload)
+        entry = self._add_entry(result, suffix, download.index.size)
         # A link, because Windows cannot rename a file that is mapped, and peers still read it.
         try:
-            path.hardlink_to(download.path)
+            entry.path.hardlink_to(download.path)
         except OSError:
-            self._last_write = self._executor.submit(self._write_file, path, download.buffer, [])
+            self._last_write = self._executor.submit(self._write_file, entry, [download.buffer], [])
+        else:
+            if suffix == _SNAPSHOT_SUFFIX:
+                self._intact_base = entry
 
-    def _write_file(self, path: Path, data: Buffer, replaced: list[_Entry]) -> None:
+    def _write_file(self, entry: _Entry, blocks: Iterable[Buffer], replaced: list[_Entry]) -> None:
+        is_base, hasher = entry.path.suffix == _SNAPSHOT_SUFFIX, blake3()
         try:
-            with path.open("xb") as file:
-                file.write(data)
+            with entry.path.open("xb") as file:
+                for block in blocks:
+                    file.write(block)
+                    hasher.update(block)
                 file.flush()
                 os.fsync(file.fileno())
-        except OSError as error:
-            logger.warning("cannot write %s, so the next start may download it: %s", path, error)
-        for entry in replaced:
-            self._directory.delete_file(entry.path)
+            if is_base:
+                _check_hash(entry, hasher.digest())
+                self._intact_base = entry
+        except (OSError, CorruptDataError) as error:
+            logger.warning(
+                "cannot write %s, so the next start may download it: %s", entry.path, error
+            )
+            self._retry_version = entry.version + _RETRY_VERSION_COUNT
+            replaced = [*replaced, entry]
+        for each in replaced:
+            self._directory.delete_file(each.path)
 
-    def _add_entry(self, weights: Weights, suffix: str, size: int) -> Path:
-        name = f"rollex-{weights.version}-{weights.weights_hash.hex()}{suffix}"
+    def _add_entry(self, result: Artifact | Weights, suffix: str, size: int) -> _Entry:
+        name = f"rollex-{result.version}-{result.weights_hash.hex()}{suffix}"
         path = self._directory.create_path(name)
-        self._entries.append(_Entry(weights.version, weights.weights_hash, path, size))
-        if suffix == _SNAPSHOT_SUFFIX:
-            self._next_snapshot_version = weights.version + VERSIONS_PER_SNAPSHOT
-        return path
+        self._entries.append(_Entry(result.version, result.weights_hash, path, size))
+        return self._entries[-1]
 
     def _truncate_log(self, entry_count: int) -> None:
         while len(self._entries) > entry_count:
             self._directory.delete_file(self._entries.pop().path)
 
 
-def _rebuild_weights(chain: list[_Entry], *, checks_each_step: bool) -> tuple[Weights | None, int]:
-    """Return the result of `chain`, or None and the index of the entry at which it failed."""
-    buffer = copy_to_shared_buffer(map_file(chain[0].path))
+def _find_chain(directory: CacheDirectory) -> list[_Entry]:
+    """Return the base and the deltas after it, and delete the other files.
+
+    Of two bases, the newer is the one whose write a crash may have cut short.
+    """
+    files = sorted(
+        _Entry(int(match[1]), bytes.fromhex(match[2]), path, path.stat().st_size)
+        for path, match in directory.list_files(_FILE_NAME)
+    )
+    bases = [file for file in files if file.path.suffix == _SNAPSHOT_SUFFIX and file.size]
+    chain = sorted(bases, key=lambda base: base.size)[-1:]
+    if chain:
+        deltas = (file for file in files if file.path.suffix == _DELTA_SUFFIX)
+        chain += [delta for delta in deltas if delta.version > chain[0].version]
+    for file in set(files) - set(chain):
+        directory.delete_file(file.path)
+    return chain
+
+
+def _rebuild_weights(
+    chain: list[_Entry], buffer: SharedBuffer | None, checks_each_step: bool
+) -> tuple[Weights | None, int, SharedBuffer | None]:
+    """Return the result of `chain` or None, the count of intact entries, and the buffer."""
     for index, entry in enumerate(chain):
         try:
-            if index:
+            if index and buffer is not None:
                 buffer = _apply_delta(Delta(map_file(entry.path)), buffer)
-            is_checked = checks_each_step or entry is chain[-1]
-            if is_checked and compute_weights_hash(buffer) != entry.weights_hash:
-                raise CorruptDataError("the result does not match its hash")
-        except CorruptDataError as error:
+            else:
+                with entry.path.open("rb") as file:
+                    buffer = read_to_shared_buffer(file, entry.size, buffer)
+            if checks_each_step or entry is chain[-1]:
+                _check_hash(entry, compute_weights_hash(buffer))
+        except (CorruptDataError, FileNotFoundError) as error:
             logger.warning("cannot rebuild weights up to %s: %s", entry.path, error)
-            return None, index
-    return Weights(chain[-1].version, chain[-1].weights_hash, buffer), len(chain)
+            return None, index, buffer
+    assert buffer is not None
+    return Weights(chain[-1].version, chain[-1].weights_hash, buffer), len(chain), buffer
+
+
+def _check_hash(entry: _Entry, weights_hash: bytes) -> None:
+    if weights_hash != entry.weights_hash:
+        raise CorruptDataError("the result does not match its hash")
 
 
 def _apply_delta(delta: Delta, base: SharedBuffer) -> SharedBuffer:

@@ -8,7 +8,7 @@ are independent, so both directions run on several cores in bounded memory.
 import contextlib
 import struct
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from typing import Annotated, Any, Literal, NamedTuple
 
@@ -21,19 +21,24 @@ from numpy.typing import NDArray
 from rollex.protocol.errors import CorruptDataError
 from rollex.protocol.limits import Natural
 from rollex.weights.format.tensors import list_tensors
-from rollex.weights.parallel import Buffer, choose_thread_count, map_in_order
+from rollex.weights.parallel import MAX_THREAD_COUNT, Buffer, choose_thread_count, map_in_order
 
 MAX_BLOCK_BYTES = 4 * 1024 * 1024
-_MAGIC = b"RXD\x01"
+_MAGIC = b"RXD\x02"
+# Up to release 0.6.0, no block had `low_gaps`.
+_READABLE_MAGICS = (b"RXD\x01", _MAGIC)
 _LENGTH = struct.Struct("<I")
 # This gap byte skips 255 elements without changing one. Gaps between random positions are
 # memoryless, so splitting long ones costs no entropy.
 _GAP_ESCAPE = 255
+# Huffman coding spends a bit on each escape, however likely it is. So from this mean gap on, a
+# gap's low byte, which is then almost uniform, is stored apart (journal/long-lived-bases.md).
+_MIN_SPLIT_GAP = 400
 # With fewer bytes of gaps, a block's NumPy calls are shorter than a handover of the GIL, so its
 # changes are applied by one thread at a time (journal/weight-deltas.md).
 _MIN_PARALLEL_GAP_BYTES = 64 * 1024
 # A patch holds the decoded changes of a block up to this share, which bounds its memory.
-_MAX_PREPARED_SHARE = 1 / 16
+_MAX_PREPARED_SHARE = 1 / 64
 # The streams have no repeats to find, and spurious matches cost more than Huffman-coded
 # literals, so the match finder is as weak as zstd allows. It still finds runs.
 _ZSTD_PARAMETERS = zstandard.ZstdCompressionParameters(
@@ -57,6 +62,8 @@ class _Block(msgspec.Struct, array_like=True, forbid_unknown_fields=True, gc=Fal
     # The zigzag-coded differences, one stream per byte, least significant first. Trailing
     # streams that hold only zeros are omitted.
     difference_planes: list[memoryview]
+    # If present, the low byte of each gap, uncompressed. `gaps` then counts in units of 256.
+    low_gaps: memoryview | None = None
 
 
 class _Span(NamedTuple):
@@ -69,11 +76,15 @@ class _Span(NamedTuple):
 _block_decoder = msgspec.msgpack.Decoder(_Block)
 
 
-def encode_delta(base: Buffer, target: Buffer) -> Iterator[bytes]:
+def encode_delta(
+    base: Buffer, target: Buffer, max_thread_count: int = MAX_THREAD_COUNT
+) -> Iterator[bytes]:
     """Yield the parts of a delta that turns `base` into `target`."""
     yield _MAGIC
     spans = _align_spans(base, target)
-    yield from map_in_order(lambda span: _encode_block(base, target, span), spans, len(target))
+    yield from map_in_order(
+        partial(_encode_block, base, target), spans, len(target), max_thread_count
+    )
 
 
 class Patch(NamedTuple):
@@ -93,7 +104,7 @@ class Delta:
         self.is_reversed = is_reversed
         self._sparse_lock = threading.Lock()
         view = memoryview(buffer)
-        if view[: len(_MAGIC)] != _MAGIC:
+        if view[: len(_MAGIC)] not in _READABLE_MAGICS:
             raise CorruptDataError(f"delta starts with {bytes(view[:4])!r}; expected {_MAGIC!r}")
         self.target_size = 0
         self._blocks: list[tuple[int, _Block]] = []
@@ -143,19 +154,72 @@ class Delta:
             writes.append(write)
         return Patch(hasher.digest(), partial(_run_writes, writes, self.target_size))
 
+    def _revert_block(self, block_index: int, content: Buffer) -> None:
+        """Turn `content`, a copy of one block of the target, into the base's."""
+        offset, block = self._blocks[block_index]
+        with _report_invalid_block(offset):
+            elements = _view_elements(content, 0, block.size, block.element_width)
+            positions, differences = _decode_changes(block, elements)
+            elements[positions] -= differences
+
     def _decode_block(
         self, base: Buffer, offset: int, block: _Block, output: Buffer
     ) -> tuple[NDArray[Any], NDArray[np.intp]]:
         """Write the block to the start of `output`. Return its elements and changed positions."""
         is_sparse = len(block.gaps) < _MIN_PARALLEL_GAP_BYTES
-        try:
+        with _report_invalid_block(offset):
             elements = _copy_block(base, block, output)
             with self._sparse_lock if is_sparse else contextlib.nullcontext():
                 positions, differences = _decode_changes(block, elements)
                 elements[positions] += -differences if self.is_reversed else differences
-        except (zstandard.ZstdError, ValueError, IndexError, OverflowError) as error:
-            raise CorruptDataError(f"delta block at {offset} is invalid: {error}") from error
         return elements, positions
+
+
+def can_revert(target: Buffer, deltas: Sequence[Delta]) -> bool:
+    """Return whether `deltas` all keep the layout of `target`, and have the same blocks."""
+    offsets = {tuple(offset for offset, _ in delta._blocks) for delta in deltas}
+    return len(offsets) == 1 and all(delta.keeps_layout(target) for delta in deltas)
+
+
+def iterate_base_blocks(target: Buffer, deltas: Sequence[Delta]) -> Iterator[memoryview]:
+    """Yield the file that `deltas`, for which `can_revert` holds, have turned into `target`."""
+    revert = partial(_revert_deltas, target, deltas)
+    return map_in_order(revert, range(len(deltas[0]._blocks)), len(target))
+
+
+def merge_deltas(
+    target: Buffer, deltas: Sequence[Delta], max_thread_count: int
+) -> Iterator[tuple[bytes, memoryview]]:
+    """Yield each part of one delta that equals `deltas`, with the part of the base that it codes.
+
+    It needs no copy of the base. `can_revert` must hold.
+    """
+    blocks = deltas[0]._blocks
+
+    def merge_block(block_index: int) -> tuple[bytes, memoryview]:
+        (offset, block), base = blocks[block_index], _revert_deltas(target, deltas, block_index)
+        span = _Span(offset, block.size, block.element_width, offset)
+        old = _view_elements(base, 0, span.size, span.element_width)
+        return _encode_changes(old, target, span), base
+
+    yield _MAGIC, memoryview(b"")
+    yield from map_in_order(merge_block, range(len(blocks)), len(target), max_thread_count)
+
+
+def _revert_deltas(target: Buffer, deltas: Sequence[Delta], block_index: int) -> memoryview:
+    offset, block = deltas[0]._blocks[block_index]
+    content = _view_elements(target, offset, block.size, 1).copy().data
+    for delta in reversed(deltas):
+        delta._revert_block(block_index, content)
+    return content
+
+
+@contextlib.contextmanager
+def _report_invalid_block(offset: int) -> Iterator[None]:
+    try:
+        yield
+    except (zstandard.ZstdError, ValueError, IndexError, OverflowError) as error:
+        raise CorruptDataError(f"delta block at {offset} is invalid: {error}") from error
 
 
 def _run_writes(writes: list[Callable[[], object]], byte_count: int) -> None:
@@ -196,8 +260,12 @@ def _view_elements(buffer: Buffer, offset: int | None, size: int, width: int) ->
 
 
 def _encode_block(base: Buffer, target: Buffer, span: _Span) -> bytes:
+    old = _view_elements(base, span.base_offset, span.size, span.element_width)
+    return _encode_changes(old, target, span)
+
+
+def _encode_changes(old: NDArray[Any], target: Buffer, span: _Span) -> bytes:
     width = span.element_width
-    old = _view_elements(base, span.base_offset, span.size, width)
     new = _view_elements(target, span.offset, span.size, width)
     positions = np.flatnonzero(old != new)
     differences = (new[positions] - old[positions]).view(f"<i{width}")
@@ -206,12 +274,15 @@ def _encode_block(base: Buffer, target: Buffer, span: _Span) -> bytes:
     while planes and not planes[-1].any():
         planes.pop()
 
+    gap_sizes, low_gaps = np.diff(positions, prepend=-1).astype(np.int32) - 1, []
+    if 0 < len(positions) * _MIN_SPLIT_GAP <= len(new):
+        gap_sizes, low_gaps = gap_sizes >> 8, [gap_sizes.astype(np.uint8).data]
     compressor = zstandard.ZstdCompressor(compression_params=_ZSTD_PARAMETERS)
     gaps, *difference_planes = (
         memoryview(compressor.compress(stream.tobytes()))
-        for stream in (_encode_gaps(positions), *planes)
+        for stream in (_encode_gaps(gap_sizes), *planes)
     )
-    fields = (span.size, width, span.base_offset, gaps, difference_planes)
+    fields = (span.size, width, span.base_offset, gaps, difference_planes, *low_gaps)
     encoded = msgspec.msgpack.encode(fields)
     return _LENGTH.pack(len(encoded)) + encoded
 
@@ -233,6 +304,9 @@ def _decode_changes(block: _Block, elements: NDArray[Any]) -> tuple[NDArray[np.i
         return np.frombuffer(decompressor.stream_reader(stream).read(len(elements)), np.uint8)
 
     positions = _decode_gaps(decompress(block.gaps))
+    if block.low_gaps is not None:
+        indexes, low_gaps = np.arange(len(positions)), np.frombuffer(block.low_gaps, np.uint8)
+        positions = ((positions - indexes) << 8) + np.cumsum(low_gaps, dtype=np.intp) + indexes
     planes = np.zeros((len(positions), block.element_width), np.uint8)
     for plane_index, stream in enumerate(block.difference_planes):
         planes[:, plane_index] = decompress(stream)
@@ -240,8 +314,7 @@ def _decode_changes(block: _Block, elements: NDArray[Any]) -> tuple[NDArray[np.i
     return positions, (zigzag >> 1) ^ -(zigzag & 1)
 
 
-def _encode_gaps(positions: NDArray[np.intp]) -> NDArray[np.uint8]:
-    gaps = np.diff(positions, prepend=-1).astype(np.int32) - 1
+def _encode_gaps(gaps: NDArray[np.int32]) -> NDArray[np.uint8]:
     escape_counts = gaps // _GAP_ESCAPE
     code_ends = np.cumsum(escape_counts + 1)
     codes = np.full(len(gaps) + escape_counts.sum(), _GAP_ESCAPE, np.uint8)

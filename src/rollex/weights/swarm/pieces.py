@@ -30,7 +30,7 @@ def find_piece(mask: int, start_index: int) -> int:
 
 def count_pieces(artifact: Artifact) -> int:
     """Return the number of pieces, unless the file has fewer chunks than that."""
-    limit = MAX_PIECE_COUNT if artifact.base_version is None else DELTA_PIECE_COUNT
+    limit = DELTA_PIECE_COUNT if artifact.is_step_delta else MAX_PIECE_COUNT
     return max(1, min(limit, artifact.file.size // _MIN_PIECE_BYTES))
 
 
@@ -63,15 +63,19 @@ class Catalog:
         # Two deltas can be the same file, as when the weights do not change; the newer one wins.
         artifacts = sorted(manifest.artifacts, key=lambda a: (a.version, a.base_version is None))
         self.artifacts = {artifact.file.index_digest: artifact for artifact in artifacts}
-        deltas = [artifact for artifact in artifacts if artifact.base_version is not None]
+        deltas = [artifact for artifact in artifacts if artifact.is_step_delta]
         self.newest_delta = deltas[-1] if deltas else None
         sizes = sorted(delta.file.size for delta in deltas) or [0]
-        later_bytes = 1 + _HORIZON_VERSION_COUNT * sizes[len(sizes) // 2]
+        horizon_bytes = 1 + _HORIZON_VERSION_COUNT * sizes[len(sizes) // 2]
+        # By version, the bytes of the cheapest route from it to the newest one.
+        later_bytes: dict[int | None, int] = {}
         self._costs = {}
         for artifact in reversed(artifacts):
-            self._costs.setdefault(artifact.file.index_digest, artifact.file.size + later_bytes)
-            if artifact.base_version is not None:
-                later_bytes += artifact.file.size
+            cost = artifact.file.size + later_bytes.get(artifact.version, 0)
+            self._costs.setdefault(artifact.file.index_digest, cost + horizon_bytes)
+            later_bytes[artifact.base_version] = min(
+                cost, later_bytes.get(artifact.base_version, cost)
+            )
 
     def compute_rank(self, index_digest: bytes, receiver_value: float) -> float:
         """Return a receiver's value per byte that it needs to catch up and to keep up.

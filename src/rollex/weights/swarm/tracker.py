@@ -137,7 +137,7 @@ class Tracker:
         self, member: Member, artifact: Artifact, byte_counts: dict[int, int]
     ) -> None:
         """Count one report per delta, for at most one copy, so that lies about it gain little."""
-        if artifact.base_version is None or artifact.version <= member.credited_version:
+        if not artifact.is_step_delta or artifact.version <= member.credited_version:
             return
         member.credited_version = artifact.version
         if artifact.version == self._version:

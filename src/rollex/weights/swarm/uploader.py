@@ -17,6 +17,7 @@ from rollex.protocol.swarm import (
     PiecesMissing,
     PiecesOffered,
 )
+from rollex.weights.cache.download import Download
 from rollex.weights.parallel import Bytes
 from rollex.weights.swarm import pieces
 from rollex.weights.swarm.links import Link
@@ -57,7 +58,7 @@ class Uploader:
         self._receivers: dict[Link, _Receiver] = {}
         # The time and the expected bytes of each offer that still reserves the uplink.
         self._offers: dict[_Receiver, tuple[float, float]] = {}
-        self._queue: asyncio.Queue[tuple[_Receiver, Bytes]] = asyncio.Queue()
+        self._queue: asyncio.Queue[tuple[_Receiver, Download, range]] = asyncio.Queue()
         self._queued_bytes = 0
         # When the piece that is being sent should end.
         self._sent_at = 0.0
@@ -66,15 +67,17 @@ class Uploader:
 
     async def run(self) -> None:
         while True:
-            receiver, data = await self._queue.get()
-            self._queued_bytes -= len(data)
+            receiver, download, chunks = await self._queue.get()
+            byte_count = download.index.count_bytes(chunks)
+            self._queued_bytes -= byte_count
             if (rate := self._network.upload_bytes_per_s) and not receiver.link.is_closed:
-                self._sent_at = time.monotonic() + len(data) / rate
+                self._sent_at = time.monotonic() + byte_count / rate
                 self.make_offers()
-                await self._network.send_piece(partial(_write_data, receiver.link), data)
+                write = partial(_write_data, receiver.link)
+                await self._network.send_piece(write, await download.read_chunks(chunks))
             receiver.offered_digest, receiver.is_queued, self._sent_at = None, False, 0.0
-            # It would keep a deleted file mapped.
-            del data
+            # It would keep a deleted file open.
+            del download
             if self._queue.empty():
                 self.make_offers()
 
@@ -100,10 +103,10 @@ class Uploader:
             file = self._get_file(self._end_offer(receiver))
             if file is None or not file.present_mask >> message.piece_index & 1:
                 raise CorruptDataError(f"piece {message.piece_index} is not available")
-            data = file.download.read_chunks(file.get_chunks(message.piece_index))
+            chunks = file.get_chunks(message.piece_index)
             receiver.is_queued = True
-            self._queued_bytes += len(data)
-            self._queue.put_nowait((receiver, data))
+            self._queued_bytes += file.download.index.count_bytes(chunks)
+            self._queue.put_nowait((receiver, file.download, chunks))
         else:
             raise CorruptDataError(f"a receiver sent {type(message).__name__}")
         receiver.missing_mask = decode_mask(message.mask)
