@@ -73,8 +73,12 @@ async def build_shards(
     invites = await import_accounts(system.config, system.ledger, list_account_rows(machines))
     open_invite = await create_invite(system.config, system.ledger, "newcomers", None, None)
     shard_count = host_count * processes_per_host
+    artifacts = (await system.wait_for_version(system.workload.first_version)).artifacts
+    bases = [each.version for each in artifacts if each.base_version is None]
+    bases += [each.base_version or 0 for each in artifacts if each.is_merged_delta]
     shards = [
-        Shard(system.workload, [], {}, open_invite, 1 / host_count) for _ in range(shard_count)
+        Shard(system.workload, [], {}, open_invite, 1 / host_count, base_versions=bases)
+        for _ in range(shard_count)
     ]
     next_ports = [FIRST_PEER_PORT] * host_count
     for machine in machines:

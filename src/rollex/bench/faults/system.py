@@ -20,12 +20,14 @@ from rollex.cluster.config.schema import CONFIG_FILE_NAME, LOOPBACK_HOST, load_c
 from rollex.cluster.local.ports import PortReservations
 from rollex.cluster.provisioning.directories import create_local_cluster
 from rollex.protocol.errors import RollexError
+from rollex.protocol.manifests import Manifest
 from rollex.protocol.queries import GetRun
 from rollex.transport.addresses import format_address
 
 START_TIMEOUT_S = 120.0
 # Once every fault is undone, the time that the system has to recover and answer the final reads.
 FINISH_TIMEOUT_S = 300.0
+_POLL_INTERVAL_S = 0.5
 # Each gateway process adds writes and commands, so there are no more than the fleet needs.
 MACHINES_PER_GATEWAY_PROCESS = 1500
 
@@ -88,6 +90,18 @@ class BenchSystem:
                 for cell in self.cells:
                     await cell.ledger.query(GetRun(), wait_s=START_TIMEOUT_S)
             self._resources = stack.pop_all()
+
+    async def wait_for_version(self, version: int) -> Manifest:
+        """Return the first manifest that is seen with `version` or a later one."""
+        seen_version = -1
+        while True:
+            async with self._limit_time(START_TIMEOUT_S, f"publish version {seen_version + 1}"):
+                while (view := await self.ledger.query(GetRun())) is None or (
+                    view.manifest.version == seen_version
+                ):
+                    await asyncio.sleep(_POLL_INTERVAL_S)
+            if (seen_version := view.manifest.version) >= version:
+                return view.manifest
 
     async def stop(self) -> None:
         await self._resources.aclose()

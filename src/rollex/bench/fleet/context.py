@@ -16,14 +16,13 @@ from rollex.bench.fleet.storage import VersionPool
 from rollex.bench.history.files import Recorder
 from rollex.bench.metrics.truth import FleetTruth, SampleTruth
 from rollex.bench.roles.conditions import SharedStructure, define_double_fields
-from rollex.bench.roles.model import build_initial_weights
+from rollex.bench.roles.model import build_earlier_weights
 from rollex.bench.workload.machines import Machine
 from rollex.bench.workload.sample_model import SampleModel, build_run_settings
 from rollex.bench.workload.schema import Workload
 from rollex.environments import load_environment
-from rollex.protocol.blobs import compute_digest
 from rollex.protocol.invites import decode_invite
-from rollex.protocol.manifests import StoredFile, Weights
+from rollex.protocol.manifests import StoredFile
 from rollex.protocol.run import Problem
 from rollex.worker.link import create_ssl_context
 
@@ -58,6 +57,15 @@ class Shard(Struct):
     open_invite: str
     egress_share: float = 1.0
     peer_ports: dict[int, int] = {}
+    # The versions before time 0 from which the manifest lists a merged delta, or a snapshot.
+    base_versions: list[int] = []
+
+    def list_cached_versions(self, machine: Machine) -> list[int]:
+        """Return the version that `machine` held last, and then the base that its disk has."""
+        if not machine.has_weights:
+            return []
+        version = self.workload.first_version - machine.missed_version_count
+        return [version, *sorted(base for base in self.base_versions if base <= version)[-1:]]
 
 
 @define_double_fields
@@ -123,8 +131,8 @@ class FleetContext:
         egress_mbit_s = workload.environment.weight_egress_mbit_s * shard.egress_share
         self.egress = SharedEgress(directory / "egress.queue", egress_mbit_s)
         self.version_pool = VersionPool()
-        buffer = build_initial_weights(workload)
-        self.initial_weights = Weights(0, compute_digest(buffer), buffer)
+        versions = {each for m in shard.machines for each in shard.list_cached_versions(m)}
+        self.earlier_weights = build_earlier_weights(workload, versions)
         self.open_invite = decode_invite(shard.open_invite)
         self.ssl_context: ssl.SSLContext = create_ssl_context(self.open_invite.ca_certificate)
         self._background_tasks: set[asyncio.Task[None]] = set()

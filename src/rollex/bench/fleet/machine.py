@@ -62,8 +62,9 @@ class SimulatedMachine:
         self._invite = decode_invite(code) if code else context.open_invite
         self._key = SigningKey.generate()
         self._disk = MemoryDisk(context.problem_sets)
-        self._cached_weights = context.initial_weights if machine.has_weights else None
-        self._storage = SimulatedStorage(context.version_pool, self._cached_weights)
+        cached = map(context.earlier_weights.get, context.shard.list_cached_versions(machine))
+        self._cached_weights = next(cached, None)
+        self._storage = SimulatedStorage(context.version_pool, next(cached, None))
         self._awake = asyncio.Event()
         self._awake.set()
         self._worker: Worker | None = None

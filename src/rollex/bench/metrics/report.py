@@ -170,6 +170,10 @@ def _collect_details(run: Observations) -> dict[str, Any]:
             key: summarize_distribution(times_s)
             for key, times_s in sorted(delivery_times_s.items())
         },
+        "join_s": {
+            key: summarize_distribution(times_s)
+            for key, times_s in sorted(timing.list_join_times_s(run).items())
+        },
         "weight_mbit_s": 8e-6 * (peer_bytes + operator_bytes) / run.workload.duration_s,
         "peer_byte_share": divide(peer_bytes, peer_bytes + operator_bytes),
         "starved_s": timing.compute_starved_s(run, run.window),

@@ -207,6 +207,24 @@ def list_delivery_times_s(run: Observations) -> dict[str, list[float]]:
     return times_s
 
 
+def list_join_times_s(run: Observations) -> dict[str, list[float]]:
+    """Return the time from each arrival to its first usable version, for "new" and "returning".
+
+    The keys that end in "unfinished" have the waits that a departure or the run's end cut short.
+    """
+    times_s: dict[str, list[float]] = defaultdict(list)
+    for truth in run.truth.machines:
+        machine = run.machines[truth.machine_index]
+        if machine.is_honest and machine.arrives_at_s > 0:
+            key = "returning" if machine.has_weights else "new"
+            end_s = min(machine.departs_at_s, run.workload.duration_s)
+            if truth.installations:
+                times_s[key].append(truth.installations[0][0] - machine.arrives_at_s)
+            else:
+                times_s[f"{key} unfinished"].append(end_s - machine.arrives_at_s)
+    return times_s
+
+
 def _expects_acknowledgement(run: Observations, sample: SampleTruth) -> bool:
     if sample.acknowledged_at_s is not None:
         return True
@@ -249,8 +267,9 @@ def _compute_uptime_s(span: Interval, outages: list[Interval]) -> float:
 
 
 def _list_step_starts_s(run: Observations) -> list[float]:
-    """Version 0 is published before time 0."""
-    return [max(0.0, time_s) for time_s in run.publish_times_s.values()]
+    """The first version is published before time 0."""
+    times_s = [*run.publish_times_s.values()][run.workload.first_version :]
+    return [max(0.0, time_s) for time_s in times_s]
 
 
 def _list_learner_outages(run: Observations) -> list[Interval]:

@@ -28,6 +28,9 @@ POLL_INTERVAL_S = 0.05
 TRIGGER_POLL_INTERVAL_S = 0.001
 # `during_checkpoint` comes this long into the upload, or at its end if that is sooner.
 CHECKPOINT_UPLOAD_S = 0.003
+# Near its end, each step of the history before time 0 takes this share of the next one's time.
+_HISTORY_PACE_RATIO = 0.4
+_HISTORY_CHECKPOINT_STEPS = 16
 
 
 class BenchLearner:
@@ -87,7 +90,20 @@ class BenchLearner:
         if not training.cancelled():
             training.result()
 
+    async def _publish_history(self, weights: bytes) -> bytes:
+        """Publish the versions before time 0, without samples."""
+        while (remaining_count := self._workload.first_version - self._client.step) > 0:
+            # The ledger's estimate of a step's duration can only rise gradually.
+            await asyncio.sleep(
+                self._options.step_interval_s * _HISTORY_PACE_RATIO ** max(0, remaining_count - 2)
+            )
+            weights = await self._take_step(weights, await self._compute_gradient(None))
+            await self._publish_weights(weights)
+            await self._client.wait_for_uploads()
+        return weights
+
     async def _run_steps(self, weights: bytes) -> None:
+        weights = await self._publish_history(weights)
         while not 0 < self._conditions.started_at <= time.monotonic():
             await asyncio.sleep(POLL_INTERVAL_S)
         while True:
@@ -172,7 +188,10 @@ class BenchLearner:
         if client.is_replaying:
             await client.publish_version(TrainerState(weights))
             return
-        has_checkpoint = (client.step + 1) % cadence == 0
+        step_count = client.step + 1 - self._workload.first_version
+        has_checkpoint = (
+            step_count % (cadence if step_count > 0 else _HISTORY_CHECKPOINT_STEPS) == 0
+        )
         invoked_at = time.monotonic()
         publication = asyncio.create_task(
             client.publish_version(TrainerState(weights, weights if has_checkpoint else None))
@@ -202,6 +221,8 @@ class BenchLearner:
 
     def _choose_changed_share(self) -> float:
         step, usual_share = self._client.step, self._workload.model.changed_share
+        if step < self._workload.first_version:
+            return usual_share
         if step not in self._changed_shares:
             done_count = sum(share != usual_share for share in self._changed_shares.values())
             shares = [

@@ -166,7 +166,10 @@ class _FleetBuilder:
         machine.says_goodbye = self._random.random() < churn.graceful_share
         is_returning = self._random.random() < churn.returning_share
         account = self._draw_established_account() if is_returning else None
-        self._add_machine(time_s, account, not is_returning, is_returning)
+        arrival = self._add_machine(time_s, account, not is_returning, is_returning)
+        if is_returning and churn.returning_age_s is not None:
+            missed_s = max(0.0, churn.returning_age_s.draw_value(self._random) - time_s)
+            arrival.missed_version_count = int(missed_s / self._workload.learner.step_interval_s)
 
     def _draw_established_account(self) -> str:
         accounts = self._established_accounts or [f"returning-{len(self._machines)}"]

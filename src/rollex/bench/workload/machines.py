@@ -84,6 +84,8 @@ class Machine(Struct):
     sleeps: list[Interval] = field(default_factory=list)
     disconnections: list[Interval] = field(default_factory=list)
     slowdowns: list[tuple[Interval, float]] = field(default_factory=list)
+    # The versions by which its weights are older than those of time 0.
+    missed_version_count: int = 0
 
     @property
     def is_honest(self) -> bool:

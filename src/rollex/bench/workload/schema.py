@@ -145,10 +145,13 @@ class ChurnTable(Table, frozen=True, kw_only=True):
     rate_per_hour: Quantity = 0.0
     graceful_share: Share = 0.0
     returning_share: Share = 1.0
+    returning_age_s: Distribution | None = None
     sleep_rate_per_hour: Quantity = 0.0
     sleep_s: Distribution | None = None
 
     def __post_init__(self) -> None:
+        if (age_s := self.returning_age_s) and age_s.sigma and age_s.max is None:
+            raise ValueError(f"returning_age_s has sigma {age_s.sigma:g}, which requires a max")
         if self.sleep_rate_per_hour > 0 and self.sleep_s is None:
             raise ValueError(f"sleep_rate_per_hour {self.sleep_rate_per_hour:g} requires sleep_s")
 
@@ -211,6 +214,14 @@ class Workload(Table, frozen=True, kw_only=True):
         self._check_start_times()
         self._check_pools()
         self._check_fault_targets()
+
+    @property
+    def first_version(self) -> int:
+        """The version at time 0. Returning machines hold the earlier ones."""
+        if (age_s := self.churn.returning_age_s) is None:
+            return 0
+        oldest_s = age_s.max if age_s.sigma else age_s.compute_quantile(0.5)
+        return math.ceil((oldest_s or 0) / self.learner.step_interval_s)
 
     def get_events(self, event_type: type[E]) -> list[E]:
         return [event for event in self.events if isinstance(event, event_type)]
