@@ -17,9 +17,7 @@ class DownloadEstimate:
     def record_manifest(self, manifest: Manifest) -> None:
         artifacts = manifest.artifacts
         snapshot_sizes = [each.file.size for each in artifacts if each.base_version is None]
-        delta_sizes = [
-            each.file.size for each in artifacts if each.base_version == each.version - 1
-        ]
+        delta_sizes = [each.file.size for each in artifacts if each.is_step_delta]
         self.snapshot_bytes = max(snapshot_sizes, default=self.snapshot_bytes)
         self.delta_bytes = statistics.median_high(delta_sizes or [0])
         if not self._arrivals or manifest.version > self._arrivals[-1][0]:
