@@ -454,6 +454,10 @@ class History:
         if self.draw_bool(0.3):
             snapshot = self.create_artifact(max(0, version - self.rng.randrange(-1, 3)), None)
             self.submit_command(0, c.AddSnapshot(self.epoch, snapshot))
+        if self.draw_bool(0.3):
+            target = max(0, version - self.rng.randrange(-1, 3))
+            delta = self.create_artifact(target, self.rng.randrange(target + 1))
+            self.submit_command(0, c.AddMergedDelta(self.epoch, delta))
 
     def advance_time(self):
         steps_ms = [0, 100, 1100, 6000, 31_000, 400_000, 10**10]

@@ -5,6 +5,14 @@ from collections.abc import Collection, Mapping, Sequence
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.manifests import Artifact, Manifest
 
+# The rates of reading a snapshot from the disk and of applying a delta, over a home link's.
+_SNAPSHOT_SPEEDUP, _DELTA_SPEEDUP = 32, 8
+
+
+def estimate_install_cost(size: int, *, is_snapshot: bool) -> int:
+    """Return the bytes whose download takes as long as installing a file that is on the disk."""
+    return size // (_SNAPSHOT_SPEEDUP if is_snapshot else _DELTA_SPEEDUP)
+
 
 def find_cheapest_route(
     manifest: Manifest,
@@ -32,6 +40,7 @@ def find_cheapest_route(
             continue
         # Every step has a cost, so no route has a cycle.
         cost += max(1, artifact.file.size - downloaded_bytes.get(artifact.file.index_digest, 0))
+        cost += estimate_install_cost(artifact.file.size, is_snapshot=base_version is None)
         if cost < costs.get(artifact.version, cost + 1):
             costs[artifact.version] = cost
             last_steps[artifact.version] = artifact

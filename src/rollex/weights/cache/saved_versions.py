@@ -6,11 +6,8 @@ from typing import NamedTuple, Protocol
 from rollex.protocol.manifests import Artifact, Manifest, Weights, list_snapshots
 from rollex.weights.cache.download import Download
 from rollex.weights.cache.memory import SharedBuffer
+from rollex.weights.cache.routes import estimate_install_cost
 from rollex.weights.format.index import FileIndex
-
-# A home link's rate, relative to reading a base from the disk and to applying deltas.
-_DOWNLOAD_BYTES_PER_BASE_BYTE = 1 / 32
-_DOWNLOAD_BYTES_PER_DELTA_BYTE = 1 / 8
 
 
 class SavedVersion(NamedTuple):
@@ -66,13 +63,13 @@ def list_usable_versions(
         each.weights_hash: each.version for each in list_snapshots(manifest.artifacts)
     }
     usable: dict[int, tuple[SavedVersion, int]] = {}
-    cost, is_same_lineage = 0.0, True
+    cost, is_same_lineage = 0, True
     for index, each in enumerate(saved):
         version, weights_hash, size = each
-        cost += size * (_DOWNLOAD_BYTES_PER_DELTA_BYTE if index else _DOWNLOAD_BYTES_PER_BASE_BYTE)
+        cost += estimate_install_cost(size, is_snapshot=index == 0)
         is_same_lineage &= hashes.get(version, weights_hash) == weights_hash
         if is_same_lineage and version <= manifest.version:
-            usable.setdefault(version, (each, int(cost)))
+            usable.setdefault(version, (each, cost))
         if weights_hash in snapshot_versions:
-            usable.setdefault(snapshot_versions[weights_hash], (each, int(cost)))
+            usable.setdefault(snapshot_versions[weights_hash], (each, cost))
     return usable

@@ -138,16 +138,11 @@ class WeightStore:
             reversed_deltas = reverse_deltas(manifest, self._irreversible_digests)
         saved = self._storage.saved
         usable = list_usable_versions(saved.list_versions(), manifest) if saved else {}
-        downloaded_bytes = self._downloads.count_downloaded_bytes()
-        for snapshot in list_snapshots(manifest.artifacts):
-            # Installing a saved base again would delete the deltas after it.
-            if snapshot.version in usable:
-                downloaded_bytes.pop(snapshot.file.index_digest, None)
         route = find_cheapest_route(
             manifest,
             version,
             self._versions,
-            downloaded_bytes,
+            self._downloads.count_downloaded_bytes(),
             reversed_deltas,
             {usable_version: cost for usable_version, (_, cost) in usable.items()},
         )
