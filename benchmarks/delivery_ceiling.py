@@ -42,7 +42,9 @@ def compute_ceiling(workload: Workload) -> float:
     useful_shares -= residual_s * workload.churn.rate_per_hour / 3600
     uplinks = np.array([m.hardware.upload_mbit_s * m.weight_upload_share for m in machines])
     downlinks = np.array([m.hardware.download_mbit_s for m in machines])
-    backlogs = np.array([0.0 if m.has_weights else 8 * workload.model.snapshot_mb for m in machines])
+    backlogs = np.array(
+        [0.0 if m.has_weights else 8 * workload.model.snapshot_mb for m in machines]
+    )
     useful_tokens = possible_tokens = 0.0
     for time_s in range(int(workload.measure_until_s)):
         backlogs += delta_mbit * (time_s > 0 and time_s % step_s < 1)

@@ -196,11 +196,13 @@ def run_gateway_process(config: Config, process_index: int = 0) -> None:
     # Each process paces itself, so each gets an equal share of every egress limit.
     bytes_per_mbit = BYTES_PER_MBIT / gateway.process_count
     egress_mbit_s = gateway.weight_egress_mbit_s
+    socket_name = f"rollex-weights-{config.listen_host[:64]}-{gateway.port}"
     weight_options = WeightServiceOptions(
         egress_bytes_per_s=None if egress_mbit_s is None else egress_mbit_s * bytes_per_mbit,
         relays=tuple(Relay(r.url, r.egress_mbit_s * bytes_per_mbit) for r in gateway.relays),
         allow_private_peers=gateway.allow_private_peers or is_loopback(config.listen_host),
         cell_index=config.cell_index,
+        sibling_socket_name=socket_name if gateway.process_count > 1 else None,
     )
     options = GatewayOptions(
         host=config.listen_host,

@@ -5,6 +5,7 @@ import secrets
 from aiohttp import web
 from msgspec import Struct
 
+from rollex.gateway.siblings import SiblingSource
 from rollex.protocol.cells import get_worker_cell_index
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.manifests import Manifest
@@ -41,11 +42,18 @@ class WeightServiceOptions(Struct, frozen=True, kw_only=True):
     # See journal/weight-distribution.md.
     allow_private_peers: bool = False
     cell_index: int = 0
+    # The processes with the same name read each step delta from the ledger once.
+    sibling_socket_name: str | None = None
 
 
 class WeightService:
     def __init__(self, get_blobs: GetBlobs, options: WeightServiceOptions) -> None:
-        self._cache = ChunkCache(BlobSource(get_blobs), options.cache_bytes)
+        source = BlobSource(get_blobs)
+        name = options.sibling_socket_name
+        self._siblings = None if name is None else SiblingSource(source, name)
+        self._cache = ChunkCache(self._siblings or source, options.cache_bytes)
+        if self._siblings is not None:
+            self._siblings.cache = self._cache
         self._pacer = Pacer(options.egress_bytes_per_s)
         roots = [Root("", options.egress_bytes_per_s or ASSUMED_EGRESS_BYTES_PER_S)]
         roots += [Root(relay.url, relay.bytes_per_s) for relay in options.relays]
@@ -63,6 +71,9 @@ class WeightService:
         files = [*run.list_files(), *manifest.added_problems]
         files += (artifact.file for artifact in manifest.artifacts)
         self._cache.listed_digests = {file.index_digest for file in files}
+        if self._siblings is not None:
+            deltas = (each for each in manifest.artifacts if each.is_step_delta)
+            self._siblings.shared_digests = {delta.file.index_digest for delta in deltas}
 
     def create_token(self, worker_id: int) -> str:
         return create_token(self._token_key, worker_id, ALL_FILES)
@@ -74,6 +85,8 @@ class WeightService:
         return [*server.create_routes(), web.get(REFLECTION_PATH, reflect_address)]
 
     async def close(self) -> None:
+        if self._siblings is not None:
+            self._siblings.close()
         await self.tracker.close()
         await self._cache.close()
 
