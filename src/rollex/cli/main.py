@@ -21,6 +21,7 @@ from rollex.cli import (
     doctor,
     identity,
     moves,
+    problems,
     provisioning,
     recovery,
     relay,
@@ -38,7 +39,11 @@ from rollex.protocol.errors import RollexError
 
 # By help panel. A name with a space is a subcommand.
 _COMMANDS: dict[str, dict[str, Callable[..., None]]] = {
-    "Get started": {"up": up.run_local_cluster, "init": provisioning.init_cluster},
+    "Get started": {
+        "up": up.run_local_cluster,
+        "init": provisioning.init_cluster,
+        "problems check": problems.check_problem_file,
+    },
     "Volunteer": {
         "worker": worker.run_worker,
         "worker status": worker.show_worker_status,
@@ -121,6 +126,7 @@ _GROUP_DESCRIPTIONS = {
     "run": "Change the task of a run, or start another run.",
     "weights": "Export the trained model.",
     "sample": "Trace samples.",
+    "problems": "Check problem files.",
     "bench": "Benchmarks and the history checker.",
 }
 

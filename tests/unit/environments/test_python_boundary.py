@@ -4,7 +4,7 @@ import pytest
 
 from rollex.environments.interface import Score, ScoreStatus
 from rollex.environments.python_problems import PythonEnvironment
-from rollex.environments.python_problems.rows import parse_row
+from rollex.environments.python_problems.rows import parse_script_row
 from rollex.environments.sandbox import Sandbox, SandboxError, SandboxLimits
 from rollex.environments.sandbox.sets import create_frozenset
 from tests.support.problems import MBPP_ROW, requires_sandbox, write_rows
@@ -124,7 +124,7 @@ def test_a_context_manager_cannot_skip_an_assertion(sandbox, tests):
 
 def test_waits_for_a_processor_extend_the_timeout_up_to_a_limit(monkeypatch):
     starved_sandbox = Sandbox(SandboxLimits(timeout_s=0.2, memory_mb=200))
-    monkeypatch.setattr("rollex.environments.sandbox.runner._measure_cpu_wait", lambda _pid: 10**6)
+    monkeypatch.setattr("rollex.environments.sandbox.runner.measure_cpu_wait", lambda _pid: 10**6)
     assert starved_sandbox.run_tests("import time\ntime.sleep(0.5)", "", []) == Score(1.0)
     monkeypatch.setattr("rollex.environments.sandbox.runner._MAX_TOTAL_TIME_S", 1.0, raising=False)
     score = starved_sandbox.run_tests("import time\ntime.sleep(30)", "", [])
@@ -305,7 +305,7 @@ def test_a_wrong_program_scores_0_although_round_trips_use_up_the_time(
 @pytest.mark.parametrize("rules_version", [1, 2, 3])
 def test_a_run_keeps_the_problems_of_the_release_that_created_it(tmp_path, rules_version):
     environment = PythonEnvironment(write_rows(tmp_path / "code.jsonl", [MBPP_ROW]))
-    [problem] = stored = [parse_row(MBPP_ROW, rules_version)]
+    [problem] = stored = [parse_script_row(MBPP_ROW, rules_version)]
     assert environment.reload_problems(stored) == stored
     assert environment.score_completion(problem, MBPP_ROW["code"]) == Score(1.0)
 

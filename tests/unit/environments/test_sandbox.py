@@ -14,7 +14,7 @@ import pytest
 
 from rollex.environments.interface import Score, ScoreStatus
 from rollex.environments.sandbox import Sandbox, SandboxError, SandboxLimits
-from rollex.environments.sandbox import runner as sandbox_module
+from rollex.environments.sandbox import bubblewrap as sandbox_module
 from tests.support.problems import requires_sandbox
 from tests.support.waiting import wait_until
 
@@ -30,13 +30,14 @@ def sandbox():
 
 
 def check_refusal(sandbox, statement, error="OSError", imports="os"):
-    """`statement` must raise `error` both in the program and in the tests."""
+    """`statement` must raise `error` in the program, in the tests and in a script."""
     source = (
         f"import {imports}\ntry:\n    {statement}\n    is_refused = False\n"
         f"except {error}:\n    is_refused = True\n"
     )
     assert sandbox.run_tests(source, "assert is_refused", ["is_refused"]) == PASSED
     assert sandbox.run_tests("", source + "assert is_refused", []) == PASSED
+    assert sandbox.run_program(source + "print(is_refused)").stdout == "True\n"
 
 
 def test_there_is_no_network(sandbox):

@@ -17,17 +17,12 @@ from rollex.environments.problem_files import (
     Row,
     find_field,
     get_text,
-    normalize_line_breaks,
+    read_conversation,
     read_problems,
 )
 from rollex.plugins import load_entry_point
 from rollex.protocol.errors import ConfigError
-from rollex.protocol.prompts import (
-    decode_conversation,
-    encode_conversation,
-    get_content,
-    parse_messages,
-)
+from rollex.protocol.prompts import decode_conversation, get_content
 from rollex.protocol.reasoning import strip_reasoning
 from rollex.protocol.run import Problem
 
@@ -142,7 +137,7 @@ class MathEnvironment:
         fields = _merge_fields(row)
         field, value = find_field(fields, *_PROMPT_FIELDS)
         if isinstance(value, list):
-            prompt = encode_conversation(_parse_messages(value))
+            prompt = read_conversation(value)
         else:
             prompt = f"{get_text(fields, field).strip()}\n{self._instruction}".strip()
         reference: dict[str, Any] = {"rules_version": RULES_VERSION}
@@ -157,18 +152,6 @@ class MathEnvironment:
 
 def _has_current_rules(problem: Problem) -> bool:
     return bool(problem.reference["rules_version"] == RULES_VERSION)
-
-
-def _parse_messages(value: list[object]) -> list[dict[str, Any]]:
-    try:
-        messages = parse_messages(value)
-    except ValueError as error:
-        raise ValueError(f"the prompt is not a list of role and content: {error}") from error
-    if not any(get_content(message).strip() for message in messages):
-        raise ValueError("the prompt has no content")
-    for message in filter(get_content, messages):
-        message["content"] = normalize_line_breaks(message["content"])
-    return messages
 
 
 def _join_messages(prompt: str) -> str:

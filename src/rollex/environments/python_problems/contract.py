@@ -67,11 +67,14 @@ def find_process_state_use(
     return state_name and f"use the prompt's variable `{state_name}`"
 
 
-def find_unsupported_use(tests: ast.Module, prefix: ast.Module, names: Sequence[str]) -> str | None:
+def find_unsupported_use(
+    tests: ast.Module, prefix: ast.Module, names: Sequence[str], *, allows_pytest: bool = False
+) -> str | None:
     """`tests` takes `names` from the program, and repeats `prefix`, which starts the program."""
     used_names = {node.id for node in ast.walk(tests) if isinstance(node, ast.Name)}
+    modules = SUPPORTED_MODULES | {"pytest"} if allows_pytest else SUPPORTED_MODULES
     for member in _list_imported_members(tests):
-        is_supported = member.partition(".")[0] in SUPPORTED_MODULES
+        is_supported = member.partition(".")[0] in modules
         if not member.startswith(_SUPPORTED_MEMBERS) and (
             not is_supported or member.startswith(_UNSUPPORTED_MEMBERS)
         ):

@@ -3,34 +3,29 @@
 import ast
 import contextlib
 import functools
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import msgspec
 
 from rollex.environments.interface import Score, ScoreStatus
-from rollex.environments.problem_files import (
-    Row,
-    read_problems,
-)
+from rollex.environments.problem_files import Row, UnsolvableRowError, iterate_file_problems
+from rollex.environments.python_problems.cases import score_cases
 from rollex.environments.python_problems.contract import (
     find_process_state_use,
     find_uncalled_test,
     find_unsupported_use,
     find_unverified_use,
 )
-from rollex.environments.python_problems.extraction import extract_code
-from rollex.environments.python_problems.reference import Reference
-from rollex.environments.python_problems.rows import RULES_VERSION, get_solution, parse_row
+from rollex.environments.python_problems.extraction import extract_code, extract_script
+from rollex.environments.python_problems.layouts import is_script_row, list_solutions, parse_row
+from rollex.environments.python_problems.reference import CaseReference, Reference, decode_reference
+from rollex.environments.python_problems.rows import RULES_VERSION, parse_script_row
 from rollex.environments.python_problems.syntax import parse_module
-from rollex.environments.sandbox.runner import (
-    MAX_ROUND_TRIP_COUNT,
-    RoundTripLimitError,
-    Sandbox,
-    SandboxError,
-    SandboxLimits,
-)
+from rollex.environments.row_files import iterate_rows
+from rollex.environments.sandbox import Sandbox, SandboxError, SandboxLimits
+from rollex.environments.sandbox.runner import MAX_ROUND_TRIP_COUNT, RoundTripLimitError
 from rollex.protocol.reasoning import strip_reasoning
-from rollex.protocol.run import Problem, encode_problems
+from rollex.protocol.run import Problem
 
 # A stub's attributes, items and results are new stubs. With length 0 it is false. With length 2
 # it is true, and yields a true and a false item.
@@ -61,81 +56,130 @@ class PythonEnvironment:
     runs_code = True
 
     def __init__(
-        self, path: str, sha256: str | None = None, timeout_s: float = 10.0, memory_mb: int = 512
+        self,
+        path: str,
+        sha256: str | None = None,
+        timeout_s: float = 10.0,
+        memory_mb: int = 512,
+        float_tolerance: float = 1e-6,
+        max_test_count: int | None = None,
+        check_solutions: bool = True,
     ) -> None:
+        if not 0 <= float_tolerance < 1:
+            raise ValueError(
+                f"float_tolerance is {float_tolerance}; expected at least 0 and below 1"
+            )
+        if max_test_count is not None and max_test_count < 1:
+            raise ValueError(f"max_test_count is {max_test_count}; expected at least 1")
         self._path, self._sha256 = path, sha256
+        self._float_tolerance, self._max_test_count = float_tolerance, max_test_count
+        self._checks_solutions = check_solutions
         limits = {"timeout_s": timeout_s, "memory_mb": memory_mb}
         self._sandbox = Sandbox(msgspec.convert(limits, SandboxLimits))
         self._can_execute = functools.cache(self._can_import)
 
     def load_problems(self) -> list[Problem]:
-        return read_problems(self._path, self._sha256, parse_row, self._find_defect)
+        return list(self.iterate_problems())
 
-    def reload_problems(self, stored: Sequence[Problem]) -> list[Problem]:
-        """Run no solution again: that is slow, and a randomized test could end differently."""
-        encoded = {encode_problems([problem]) for problem in stored}
+    def iterate_problems(self) -> Iterator[Problem]:
+        return iterate_file_problems(self._path, self._sha256, self._parse_row, self._find_defect)
 
-        def find_defect(_row: Row, problem: Problem) -> str | None:
-            return (
-                None if encode_problems([problem]) in encoded else "the run was created without it"
-            )
+    def reload_problems(self, stored: Sequence[Problem]) -> Sequence[Problem]:
+        """Return the start of `stored` that the file has, in order, among rows that were skipped.
 
-        def parse_stored_row(row: Row) -> Problem:
-            for rules_version in range(1, RULES_VERSION):
-                with contextlib.suppress(ValueError):
-                    if encode_problems([problem := parse_row(row, rules_version)]) in encoded:
-                        return problem
-            return parse_row(row)
-
+        Run no solution again: that is slow, and a randomized test could end differently.
+        """
+        remaining = iter(stored)
+        expected, found_count = next(remaining, None), 0
         # An earlier release may have created the run from a file with repeated keys.
-        problems = read_problems(
-            self._path, self._sha256, parse_stored_row, find_defect, allows_repeated_keys=True
-        )
-        # A skipped row can give the same problem as a stored one, if only their solutions differ.
-        kept: list[Problem] = []
-        for problem in problems:
-            if encode_problems([problem]) == encode_problems(stored[len(kept) : len(kept) + 1]):
-                kept.append(problem)
-        return kept
+        for _, row in iterate_rows(self._path, self._sha256, allows_repeated_keys=True):
+            if expected is None:
+                break
+            if isinstance(row, dict) and expected in self._iterate_stored_forms(row):
+                expected, found_count = next(remaining, None), found_count + 1
+        return stored if expected is None else stored[:found_count]
 
     def score_completion(
         self, problem: Problem, completion: str, final_text: str | None = None
     ) -> Score:
-        reference = msgspec.convert(problem.reference, Reference)
+        reference = decode_reference(problem.reference)
         text = strip_reasoning(completion) if final_text is None else final_text
-        code = extract_code(text, reference.names, reference.prefix)
+        if isinstance(reference, Reference):
+            code = extract_code(text, reference.names, reference.prefix)
+        elif reference.function_name:
+            code = extract_code(text, ["Solution", reference.function_name])
+        else:
+            code = extract_script(text)
         if not code.strip():
             return Score(0.0, ScoreStatus.UNPARSED)
+        if isinstance(reference, CaseReference):
+            return score_cases(self._sandbox, reference, code, self._float_tolerance)
         program = reference.build_program(code)
         return self._sandbox.run_tests(program, reference.build_tests(), reference.names)
 
+    def _parse_row(self, row: Row) -> Problem:
+        problem = parse_row(row, self._max_test_count)
+        if not self._checks_solutions:
+            problem.reference.pop("has_solution", None)
+        return problem
+
+    def _iterate_stored_forms(self, row: Row) -> Iterator[Problem]:
+        """Yield the problem that each release stores for `row`."""
+        with contextlib.suppress(ValueError, UnsolvableRowError):
+            yield self._parse_row(row)
+        for rules_version in range(1, RULES_VERSION) if is_script_row(row) else ():
+            with contextlib.suppress(ValueError):
+                yield parse_script_row(row, rules_version)
+
     def _find_defect(self, row: Row, problem: Problem) -> str | None:
-        reference = msgspec.convert(problem.reference, Reference)
+        reference = decode_reference(problem.reference)
+        if isinstance(reference, Reference) and (defect := self._find_static_defect(reference)):
+            return defect
+        if not self._checks_solutions:
+            return None
+        defects = []
+        has_solution = isinstance(reference, CaseReference) or reference.has_solution
+        for solution in list_solutions(row) if has_solution else ():
+            defects.append(self._run_solution(reference, solution))
+            if defects[-1] is None:
+                break
+        if defects and defects[-1]:
+            return defects[0]
+        if isinstance(reference, Reference) and all(
+            self._accepts_stub(reference, n) for n in (0, 2)
+        ):
+            return "a stub program passes the tests; check that they run and assert its results"
+        return None
+
+    def _find_static_defect(self, reference: Reference) -> str | None:
         tests = parse_module(reference.tests)
         for statement in _list_required_imports(tests):
             if not self._can_execute(statement):
                 return (
                     f"`{statement}` fails in the sandbox, which has the standard library and NumPy"
                 )
-        if name := find_uncalled_test(tests, parse_module(reference.prefix)):
-            return f"the tests define `{name}` and never call it, so a wrong program would pass"
         prefix, names = parse_module(reference.prefix), reference.names
+        if not reference.has_test_runner and (name := find_uncalled_test(tests, prefix)):
+            return f"the tests define `{name}` and never call it, so a wrong program would pass"
         if reference.has_solution:
             use = find_process_state_use(tests, prefix, names)
         else:
-            use = find_unsupported_use(tests, prefix, names) or find_unverified_use(tests, names)
-        if use:
-            return f"the tests {use}, which differs when the program runs in another process"
-        if reference.has_solution and (defect := self._run_solution(reference, get_solution(row))):
-            return defect
-        if all(self._accepts_stub(reference, length) for length in (0, 2)):
-            return "a stub program passes the tests; check that they run and assert its results"
-        return None
+            use = find_unsupported_use(
+                tests, prefix, names, allows_pytest=reference.has_test_runner
+            )
+            use = use or find_unverified_use(tests, names)
+        return use and f"the tests {use}, which differs when the program runs in another process"
 
-    def _run_solution(self, reference: Reference, solution: str) -> str | None:
-        sources = reference.build_program(solution), reference.build_tests()
+    def _run_solution(self, reference: Reference | CaseReference, solution: str) -> str | None:
         try:
-            score, count = self._sandbox.measure_tests(*sources, reference.names)
+            if isinstance(reference, CaseReference):
+                score, count = (
+                    score_cases(self._sandbox, reference, solution, self._float_tolerance),
+                    0,
+                )
+            else:
+                sources = reference.build_program(solution), reference.build_tests()
+                score, count = self._sandbox.measure_tests(*sources, reference.names)
         except RoundTripLimitError as error:
             return f"with the row's own solution, {error}"
         if score.status is ScoreStatus.TIMEOUT:

@@ -34,6 +34,8 @@ _LEADING_FENCE = re.compile(r"^[ \t]*```|```\w+ *$", re.MULTILINE)
 # A closing fence on the last line of code.
 _TRAILING_FENCE = re.compile(r"(?<=[^\s`])``` *$", re.MULTILINE)
 _FUNCTION_BODY = re.compile(r"\n* (?:.*\n)*?[^#\n]*\breturn\b")
+_INPUT_USE = re.compile(r"\binput\b|stdin|fileinput|(?:open|read)\(0")
+_OUTPUT_USE = re.compile(r"\bprint\b|stdout|write\(")
 # A completion keeps the stop string that ended it.
 _STOP_KEYWORD = re.compile(
     rf"(?<=\n)(?:{'|'.join(keyword.kwlist)}|async def|if __name__|@|print\() *\Z"
@@ -47,12 +49,10 @@ def extract_code(completion: str, names: Sequence[str], prefix: str = "") -> str
     continues a `prefix`, it is a function's body. A quotation of either is none.
     """
     text = _STOP_KEYWORD.sub("", normalize_line_breaks(completion))
-    if "```" not in text:
-        text = _TILDE_BLOCK.sub(r"```\1\2```", text)
-    elif list_statements(prefix + text):
+    if "```" in text and list_statements(prefix + text):
         # Every fence is in a string or a comment.
         return text
-    text = _TRAILING_FENCE.sub("\n```", text) if len(_LEADING_FENCE.findall(text)) % 2 else text
+    text = _normalize_fences(text)
     name = "|".join(map(re.escape, names))
     pattern = rf"(?m)^(?:def|class) +({name})\b|^({name}) *= *lambda\b"
     # An unpaired fence after code closes a block that the prompt was taken to have opened.
@@ -60,10 +60,7 @@ def extract_code(completion: str, names: Sequence[str], prefix: str = "") -> str
     is_solution = re.search(pattern, before) or (prefix and _FUNCTION_BODY.match(before))
     if is_solution and len(_LEADING_FENCE.findall(text)) % 2 and list_statements(prefix + before):
         text = f"```\n{text}"
-    blocks = [
-        re.sub(f"(?m)^{indent}", "", code) if indent else code
-        for indent, code, _ in _CODE_BLOCK.findall(text)
-    ]
+    blocks = _list_blocks(text)
     if not prefix and not any(re.search(pattern, block) for block in blocks):
         # The code can be indented further than its fence, as after the marker of a list item.
         blocks = [block if list_statements(block) else textwrap.dedent(block) for block in blocks]
@@ -86,6 +83,45 @@ def extract_code(completion: str, names: Sequence[str], prefix: str = "") -> str
     if not solutions:
         return str([text, *blocks][-1])
     return _add_definitions(blocks, solutions[-1], excerpted_names, names, prefix)
+
+
+def extract_script(completion: str) -> str:
+    """Return the last Python block that reads input and writes output, or else that does either.
+
+    Other blocks are examples of input and output, or quote a part of the script.
+    """
+    text = normalize_line_breaks(completion)
+    if list_statements(text):
+        return text
+    text = _normalize_fences(text)
+    # The first fence may close a block that the prompt was taken to have opened.
+    blocks = [text.partition("\n```")[0], *_list_blocks(text)]
+    scripts = [block for block in map(textwrap.dedent, blocks) if list_statements(block)]
+    ranks = [bool(_INPUT_USE.search(each)) + bool(_OUTPUT_USE.search(each)) for each in scripts]
+    if not (best_rank := max(ranks, default=0)):
+        return extract_code(completion, [])
+    best = [script for script, rank in zip(scripts, ranks, strict=True) if rank == best_rank]
+    while _is_quotation(best[-1], best[:-1]):
+        best.pop()
+    return best[-1]
+
+
+def _is_quotation(block: str, earlier_blocks: Sequence[str]) -> bool:
+    text, *earlier_texts = (" ".join(each.split()) for each in (block, *earlier_blocks))
+    return any(text in other and text != other for other in earlier_texts)
+
+
+def _normalize_fences(text: str) -> str:
+    if "```" not in text:
+        text = _TILDE_BLOCK.sub(r"```\1\2```", text)
+    return _TRAILING_FENCE.sub("\n```", text) if len(_LEADING_FENCE.findall(text)) % 2 else text
+
+
+def _list_blocks(text: str) -> list[str]:
+    return [
+        re.sub(f"(?m)^{indent}", "", code) if indent else code
+        for indent, code, _ in _CODE_BLOCK.findall(text)
+    ]
 
 
 def _add_definitions(

@@ -13,8 +13,10 @@ from rollex.environments.python_problems.contract import (
 from rollex.environments.python_problems.names import (
     list_unbound_globals,
 )
+from rollex.environments.python_problems.prelude import build_prelude
 from rollex.environments.python_problems.syntax import PARSE_ERRORS, list_names, parse_module
 
+_RUNNER_CALL = '\n__import__("pytest").run_tests(globals())\n'
 _MAIN_GUARD = re.compile(r"""^if __name__ *== *["']__main__["']""", re.MULTILINE)
 _FUTURE_IMPORT = re.compile(r"^from __future__ import [\w, ]+\n", re.MULTILINE)
 
@@ -29,12 +31,18 @@ class Reference(msgspec.Struct, omit_defaults=True):
     header: str = ""
     # Whether the row's own solution has passed `tests`.
     has_solution: bool = False
+    # Whether the program may use the names of LeetCode's prelude without importing them.
+    has_prelude: bool = False
+    # Whether a runner calls the `test` functions and classes of `tests`.
+    has_test_runner: bool = False
 
     def build_program(self, code: str) -> str:
-        return _postpone_annotations(hoist_future_imports(self.header + self.prefix + code))
+        return build_module(self.header + self.prefix + code, has_prelude=self.has_prelude)
 
     def build_tests(self) -> str:
         """0.5.0 ran no `__main__` block, and stored rows whose block would fail every program."""
+        if self.has_test_runner:
+            return _postpone_annotations(self.tests + _RUNNER_CALL)
         if (
             not self.has_solution
             and "__main__" in self.tests
@@ -44,6 +52,28 @@ class Reference(msgspec.Struct, omit_defaults=True):
         ):
             return _postpone_annotations(_MAIN_GUARD.sub("if False", self.tests))
         return _postpone_annotations(self.tests)
+
+
+class CaseReference(msgspec.Struct, omit_defaults=True):
+    """Inputs and expected outputs, which are compared outside the sandbox."""
+
+    inputs: list[str]
+    outputs: list[str]
+    # Without it, the cases are standard input and output. With it, they are JSON.
+    function_name: str = ""
+    # Whether the problem allows `YES` and `NO` in any case.
+    ignores_case: bool = False
+
+
+def decode_reference(value: dict[str, object]) -> Reference | CaseReference:
+    if "inputs" in value:
+        return msgspec.convert(value, CaseReference)
+    return msgspec.convert(value, Reference)
+
+
+def build_module(source: str, *, has_prelude: bool) -> str:
+    prelude = build_prelude(source) if has_prelude else ""
+    return _postpone_annotations(hoist_future_imports(prelude + source))
 
 
 def hoist_future_imports(source: str) -> str:

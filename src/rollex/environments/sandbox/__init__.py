@@ -1,5 +1,17 @@
-"""Runs generated code. `runner` is outside the sandbox, and the other modules are inside."""
+"""Runs generated code.
 
-from rollex.environments.sandbox.runner import Sandbox, SandboxError, SandboxLimits
+`runner`, `programs` and `bubblewrap` are outside the sandbox, and the other modules are inside.
+"""
 
-__all__ = ["Sandbox", "SandboxError", "SandboxLimits"]
+from rollex.environments.sandbox.bubblewrap import SandboxError
+from rollex.environments.sandbox.programs import LoadedProgram, ProgramResult, ProgramStatus
+from rollex.environments.sandbox.runner import Sandbox, SandboxLimits
+
+__all__ = [
+    "LoadedProgram",
+    "ProgramResult",
+    "ProgramStatus",
+    "Sandbox",
+    "SandboxError",
+    "SandboxLimits",
+]

@@ -16,8 +16,6 @@ MAX_MESSAGE_BYTES = 8_000_000
 TEST_MODULE_NAME = "__main__"
 # The tests' process writes one byte to its `progress_descriptor` for this many round trips.
 ROUND_TRIPS_PER_BYTE = 100
-# Of both processes together. The kernel exempts root, so the runner counts them too.
-MAX_THREAD_COUNT = 128
 
 # After this many items, an iterator is read ahead by an eighth, since each call is a round trip.
 _READ_AHEAD_START_COUNT = 4096

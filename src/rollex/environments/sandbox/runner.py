@@ -1,29 +1,33 @@
-"""Runs a generated Python program against its tests, inside bubblewrap.
-
-The sandbox has its own user, network, process, IPC and mount namespaces, an empty environment,
-and a read-only file system that holds only the interpreter, NumPy, libraries and time zones.
-`harness` adds the system call filter and the memory limit from inside.
-"""
+"""Runs a generated Python program inside bubblewrap, against tests or on given input."""
 
 import contextlib
 import json
 import os
 import shutil
 import subprocess
-import sys
 import threading
-import time
 from collections.abc import Sequence
-from pathlib import Path
 from typing import Annotated, NamedTuple
 
-import numpy
-import psutil
 from msgspec import Meta, Struct
 
 from rollex.environments.interface import Score, ScoreStatus
-from rollex.environments.sandbox.channel import MAX_THREAD_COUNT, ROUND_TRIPS_PER_BYTE
-from rollex.protocol.errors import RollexError
+from rollex.environments.sandbox.bubblewrap import (
+    POLL_INTERVAL_S,
+    ProgramKilledError,
+    SandboxError,
+    Stopwatch,
+    build_command,
+    has_too_many_threads,
+    kill_descendants,
+    measure_cpu_wait,
+)
+from rollex.environments.sandbox.channel import ROUND_TRIPS_PER_BYTE
+from rollex.environments.sandbox.programs import (
+    DEFAULT_MAX_OUTPUT_BYTES,
+    LoadedProgram,
+    ProgramResult,
+)
 
 # More may not fit in `_MAX_TOTAL_TIME_S` on a slow machine.
 MAX_ROUND_TRIP_COUNT = 250_000
@@ -42,10 +46,6 @@ exec({tests!r}, {{name: globals()[name] for name in {names!r}}} | {{"__name__": 
 # Each round trip between the two processes extends the timeout by this.
 _ROUND_TRIP_ALLOWANCE_S = 0.00025
 _MAX_PROGRESS_BYTES = 4096
-# A longer interval between two polls includes a pause.
-_MAX_POLL_INTERVAL_S = 2.0
-_POLL_INTERVAL_S = 0.1
-_EXIT_TIMEOUT_S = 1.0
 _SELF_TEST_TIMEOUT_S = 60.0
 # The system calls of an import depend on the interpreter's build. A refused one would score 0.
 _SELF_TEST_PROGRAM = """
@@ -53,24 +53,6 @@ import concurrent.futures, dataclasses, fractions, heapq, math, numpy, random, t
 answer = concurrent.futures.ThreadPoolExecutor().submit(numpy.dot, 6, 7).result().item()
 """
 _SELF_TEST_MEMORY_MB = 512
-# BLAS would start a thread for each core, and malloc reserve 64 MB for each thread.
-_VARIABLES = {
-    "OPENBLAS_NUM_THREADS": 1,
-    "OMP_NUM_THREADS": 1,
-    "MALLOC_ARENA_MAX": 1,
-    "PYTHONHASHSEED": 0,
-}
-_LIBRARY_DIRECTORIES = ("/lib", "/lib64", "/usr/lib", "/usr/lib64")
-_TIME_ZONE_DIRECTORY = "/usr/share/zoneinfo"
-_HARNESS_MODULE_NAMES = ("arrays", "channel", "event_loop", "proxies", "sets", "values")
-_ISOLATION_FLAGS = (
-    *("--unshare-all", "--unshare-user", "--uid", "65534", "--gid", "65534", "--cap-drop", "ALL"),
-    *("--hostname", "sandbox", "--new-session", "--die-with-parent", "--as-pid-1"),
-)
-
-
-class SandboxError(RollexError):
-    """The sandbox does not work on this machine."""
 
 
 class RoundTripLimitError(SandboxError):
@@ -80,7 +62,7 @@ class RoundTripLimitError(SandboxError):
 class SandboxLimits(Struct, frozen=True):
     """The operator chooses them and volunteers bear them, so each has a ceiling."""
 
-    # For the program and all its tests together.
+    # For each run of a program, or for the program and its tests' source together.
     timeout_s: Annotated[float, Meta(gt=0, le=30)]
     # The address space of the program, and separately that of the tests.
     memory_mb: Annotated[int, Meta(ge=64, le=2048)]
@@ -100,12 +82,26 @@ class Sandbox:
         bubblewrap = shutil.which("bwrap")
         if bubblewrap is None:
             raise SandboxError("code problems need Linux and bubblewrap, and bwrap is not on PATH")
-        self._command = _build_command(bubblewrap, _SELF_TEST_MEMORY_MB)
+        self._command = build_command(bubblewrap, "harness.py", _SELF_TEST_MEMORY_MB)
         self._timeout_s = _SELF_TEST_TIMEOUT_S
         if not self.run_tests(_SELF_TEST_PROGRAM, "assert answer == 42", ["answer"]).value:
             raise SandboxError("a correct program failed the sandbox's self-test")
-        self._command = _build_command(bubblewrap, limits.memory_mb)
+        self._command = build_command(bubblewrap, "harness.py", limits.memory_mb)
+        self._server_command = build_command(bubblewrap, "fork_server.py", limits.memory_mb)
         self._timeout_s = limits.timeout_s
+
+    def run_program(
+        self, source: str, stdin: str = "", *, max_output_bytes: int = DEFAULT_MAX_OUTPUT_BYTES
+    ) -> ProgramResult:
+        """Run `source` as a script. Only a fault of this machine raises `SandboxError`."""
+        with self.load_program(source) as program:
+            return program.run_input(stdin, max_output_bytes)
+
+    def load_program(self, source: str, function_name: str = "") -> LoadedProgram:
+        """Start one sandbox for many runs of `source`, each in a new process."""
+        return LoadedProgram(
+            self._server_command, source, function_name, self._timeout_s, _MAX_TOTAL_TIME_S
+        )
 
     def run_tests(self, program: str, tests: str, names: Sequence[str]) -> Score:
         """Score 1 if `tests` runs to its end, with `names` bound to those of `program`."""
@@ -137,7 +133,7 @@ class Sandbox:
         except OSError as error:
             raise SandboxError(f"the sandbox did not start: {error}") from error
         if attempt.exit_code == _EXIT_KILLED:
-            raise SandboxError("another process killed the program; is this machine out of memory?")
+            raise ProgramKilledError
         if attempt.exit_code not in _SCORES:
             detail = attempt.errors.decode(errors="replace").strip().rpartition("\n")[2]
             raise SandboxError(f"the sandbox failed with exit code {attempt.exit_code}: {detail}")
@@ -170,27 +166,25 @@ def _run_command(
         stack.enter_context(process)
         stack.callback(process.kill)
         os.set_blocking(progress_descriptor, False)
-        elapsed_s, polled_at, round_trip_count, limit_s = 0.0, time.monotonic(), 0, timeout_s
-        while elapsed_s < max_elapsed_s and (
-            elapsed_s < limit_s or elapsed_s < limit_s + _measure_cpu_wait(process.pid)
+        stopwatch, round_trip_count, limit_s = Stopwatch(), 0, timeout_s
+        while (elapsed_s := stopwatch.elapsed_s) < max_elapsed_s and (
+            elapsed_s < limit_s or elapsed_s < limit_s + measure_cpu_wait(process.pid)
         ):
             errors = None
             with contextlib.suppress(subprocess.TimeoutExpired):
                 # The harness closes stderr before it runs either source, which bounds this.
-                _, errors = process.communicate(timeout=_POLL_INTERVAL_S)
+                _, errors = process.communicate(timeout=POLL_INTERVAL_S)
             with contextlib.suppress(BlockingIOError):
                 progress = os.read(progress_descriptor, _MAX_PROGRESS_BYTES)
                 round_trip_count += len(progress) * ROUND_TRIPS_PER_BYTE
             if errors is not None:
                 return _Attempt(process.returncode, errors, elapsed_s, round_trip_count)
-            if os.geteuid() == 0 and _count_threads(process.pid) > MAX_THREAD_COUNT:
-                _kill_descendants(process)
+            if has_too_many_threads(process.pid):
+                kill_descendants(process)
                 return _Attempt(_EXIT_FAILED, b"", elapsed_s, round_trip_count)
             limit_s = timeout_s + round_trip_count * _ROUND_TRIP_ALLOWANCE_S
-            previous_poll_at, polled_at = polled_at, time.monotonic()
-            interval_s = polled_at - previous_poll_at
-            elapsed_s += interval_s if interval_s < _MAX_POLL_INTERVAL_S else _POLL_INTERVAL_S
-        _kill_descendants(process)
+            stopwatch.poll_clock()
+        kill_descendants(process)
         if elapsed_s < limit_s and round_trip_count:
             raise RoundTripLimitError(
                 f"the tests made {round_trip_count:,} round trips to the program's process and "
@@ -199,57 +193,6 @@ def _run_command(
         raise subprocess.TimeoutExpired(command, timeout_s)
 
 
-def _kill_descendants(process: subprocess.Popen[bytes]) -> None:
-    """Kill the innermost first, so that each parent waits for its child and gets its CPU time."""
-    for child in reversed(psutil.Process(process.pid).children(recursive=True)):
-        with contextlib.suppress(psutil.Error, subprocess.TimeoutExpired):
-            child.kill()
-            process.wait(_EXIT_TIMEOUT_S)
-
-
 def _write_request(descriptor: int, request: bytes) -> None:
     with contextlib.suppress(BrokenPipeError), os.fdopen(descriptor, "wb") as pipe:
         pipe.write(request)
-
-
-def _measure_cpu_wait(pid: int) -> float:
-    """Return the seconds for which the descendants of `pid` were runnable and had no processor."""
-    wait_ns = 0
-    with contextlib.suppress(psutil.Error, OSError):
-        for child in psutil.Process(pid).children(recursive=True):
-            # Under the interpreter's lock, one thread runs at a time.
-            paths = Path(f"/proc/{child.pid}/task").glob("*/schedstat")
-            wait_ns += max((int(path.read_text().split()[1]) for path in paths), default=0)
-    return wait_ns / 10**9
-
-
-def _count_threads(pid: int) -> int:
-    with contextlib.suppress(psutil.Error):
-        return sum(child.num_threads() for child in psutil.Process(pid).children(recursive=True))
-    return 0
-
-
-def _build_command(bubblewrap: str, memory_mb: int) -> list[str]:
-    # A virtual environment's interpreter is a link to this one, or a copy of it.
-    interpreter = os.path.realpath(getattr(sys, "_base_executable", sys.executable))
-    library_directory = os.path.realpath(Path(sys.base_prefix, sys.platlibdir))
-    mounts = [
-        argument
-        for path in (*_LIBRARY_DIRECTORIES, _TIME_ZONE_DIRECTORY, library_directory, interpreter)
-        for argument in ("--ro-bind-try", path, path)
-    ]
-    for name in _HARNESS_MODULE_NAMES:
-        source = Path(__file__).with_name(f"{name}.py")
-        mounts += ["--ro-bind", str(source), f"/harness/rollex/environments/sandbox/{source.name}"]
-    # A wheel of NumPy has its shared libraries beside the package.
-    for name in ("numpy", "numpy.libs"):
-        mounts += ["--ro-bind-try", str(Path(numpy.__file__).parents[1] / name), f"/harness/{name}"]
-    return [
-        *(bubblewrap, *_ISOLATION_FLAGS, *mounts),
-        *("--ro-bind", str(Path(__file__).with_name("harness.py")), "/harness.py"),
-        *("--dev-bind", "/dev/null", "/dev/null", "--remount-ro", "/", "--chdir", "/"),
-        *("--setenv", "LD_LIBRARY_PATH", library_directory),
-        *(part for name, value in _VARIABLES.items() for part in ("--setenv", name, str(value))),
-        *("--setenv", "PYTHONPATH", "/harness", "--setenv", "PYTHONTZPATH", _TIME_ZONE_DIRECTORY),
-        *(interpreter, "-B", "-P", "-S", "-X", "utf8", "/harness.py", str(memory_mb)),
-    ]

@@ -1,0 +1,152 @@
+"""Finds a row's tests in the fields and encodings of published data sets."""
+
+import base64
+import json
+import pickletools
+import re
+import zlib
+from typing import Any, NamedTuple
+
+from rollex.environments.problem_files import Row
+
+# A row's tests are those of all these fields.
+TEST_FIELDS = (
+    *("tests", "test_cases", "input_output", "test", "test_code", "ground_truth"),
+    *("public_tests", "private_tests", "generated_tests"),
+    *("public_test_cases", "private_test_cases"),
+)
+_SOURCE_FIELDS = ("functional", "pytest", "assert_case")
+_MAX_DEPTH = 8
+_MAX_UNPACKED_BYTES = 2**30
+_JSON_START = re.compile(r'\s*(?:[\[{]|"(?!"")|null\s*\Z)')
+# The first two characters encode the header of zlib.
+_PACKED = re.compile(r"e[AFJN][A-Za-z0-9+/]+={0,2}\s*")
+_STRING_OPCODES = ("SHORT_BINUNICODE", "BINUNICODE", "BINUNICODE8")
+_FRAMING_OPCODES = ("PROTO", "FRAME", "MEMOIZE", "BINPUT", "STOP")
+
+
+class Case(NamedTuple):
+    input: Any
+    output: Any
+
+
+class RowTests:
+    """The `cases` and the `sources` of tests that a row has."""
+
+    def __init__(self, row: Row) -> None:
+        self.cases: list[Case] = []
+        self.sources: list[str] = []
+        self.function_name = ""
+        self.has_call_cases = self.has_stdin_cases = False
+        fields = _merge_reward_model(row)
+        names = [name for name in TEST_FIELDS if fields.get(name) is not None]
+        if not names:
+            raise ValueError(
+                f"the row has no test_list or entry_point, nor any of "
+                f"{', '.join(TEST_FIELDS)}; "
+                f"its fields: {', '.join(row) or 'none'}"
+            )
+        self._read_function_name(row)
+        for name in names:
+            try:
+                self._add_tests(fields[name], _MAX_DEPTH)
+            except (ValueError, RecursionError) as error:
+                raise ValueError(f"{name}: {error}") from error
+
+    def _add_tests(self, value: object, max_depth: int) -> None:
+        if max_depth == 0:
+            raise ValueError(f"the tests are nested more than {_MAX_DEPTH} levels deep")
+        items: list[Any] = []
+        match value:
+            case None | "":
+                pass
+            case str() if _JSON_START.match(value):
+                items = [json.loads(value)]
+            case str() if _PACKED.fullmatch(value):
+                items = [_unpack_string(value)]
+            case str():
+                self.sources.append(value)
+            case list():
+                items = value
+            case dict():
+                self._read_function_name(value)
+                items = self._add_table(value)
+            case _:
+                raise ValueError(f"a test is {value!r:.60}; expected an object or Python source")
+        for item in items:
+            self._add_tests(item, max_depth - 1)
+
+    def _add_table(self, table: dict[str, Any]) -> list[Any]:
+        """Add the cases of `table`, or return its nested tests."""
+        kind = table.get("testtype") or table.get("type")
+        self.has_call_cases |= kind in ("functional", "function_call")
+        self.has_stdin_cases |= kind in ("stdin", "stdin_stdout")
+        match table:
+            case {"inputs": list() as inputs, "outputs": list() as outputs}:
+                pass
+            # CodeContests has parallel lists, where the lists of one call's case are its values.
+            case {"input": list() as inputs, "output": list() as outputs} if not (
+                kind or self.function_name
+            ):
+                pass
+            case {"input": value, "output": expected}:
+                inputs, outputs = [value], [expected]
+            case _:
+                names = [name for name in (*TEST_FIELDS, *_SOURCE_FIELDS) if name in table]
+                if table and not names:
+                    raise ValueError(
+                        f"a test has the keys {', '.join(table)}; expected input and output"
+                    )
+                return [table[name] for name in names]
+        if len(inputs) != len(outputs):
+            raise ValueError(f"there are {len(inputs)} inputs and {len(outputs)} outputs")
+        self.cases += map(Case, inputs, outputs)
+        return []
+
+    def _read_function_name(self, table: Row) -> None:
+        metadata = table.get("metadata")
+        if isinstance(metadata, str) and "func_name" in metadata:
+            metadata = json.loads(metadata)
+        name = table.get("fn_name") or (isinstance(metadata, dict) and metadata.get("func_name"))
+        if name and not (isinstance(name, str) and name.strip().isidentifier()):
+            raise ValueError(f"the function's name is {name!r:.60}; expected an identifier")
+        self.function_name = name.strip() if name else self.function_name
+
+
+def has_test_fields(row: Row) -> bool:
+    """Whether `row` is a code problem. verl's math rows have a `ground_truth` too."""
+    fields = _merge_reward_model(row)
+    ground_truth = str(fields.pop("ground_truth", ""))
+    has_cases = re.search(r"(?:inputs?|functional|pytest)\\*[\"']|\bassert\b", ground_truth)
+    has_field = any(fields.get(name) is not None for name in ("test_list", *TEST_FIELDS))
+    return has_field or bool(has_cases or _PACKED.fullmatch(ground_truth))
+
+
+def _merge_reward_model(row: Row) -> dict[str, Any]:
+    nested = row.get("reward_model")
+    return {**row, **nested} if isinstance(nested, dict) else dict(row)
+
+
+def _unpack_string(text: str) -> str:
+    """Read LiveCodeBench's private tests: a pickled string, compressed and in Base64.
+
+    `pickle.loads` would run the file's code. `genops` only lists the opcodes.
+    """
+    try:
+        data = zlib.decompressobj().decompress(base64.b64decode(text), _MAX_UNPACKED_BYTES)
+    except zlib.error as error:
+        raise ValueError(f"the compressed tests are damaged: {error}") from error
+    if len(data) == _MAX_UNPACKED_BYTES:
+        raise ValueError(f"the compressed tests exceed {_MAX_UNPACKED_BYTES:,} bytes")
+    if data.startswith((b"[", b"{")):
+        return data.decode()
+    strings = []
+    for opcode, argument, _ in pickletools.genops(data):
+        if opcode.name not in _FRAMING_OPCODES:
+            strings.append(str(argument))
+            if opcode.name not in _STRING_OPCODES or len(strings) > 1:
+                raise ValueError(
+                    f"the tests are a pickle of more than one string ({opcode.name}), and "
+                    "unpickling could run code; store them as JSON"
+                )
+    return "".join(strings)

@@ -1,0 +1,124 @@
+"""Reads tests that are Python source: a pytest module, or LeetCode's `check(Solution().name)`."""
+
+import ast
+import re
+
+from rollex.environments.problem_files import UnsolvableRowError
+from rollex.environments.python_problems.prelude import build_imports
+from rollex.environments.python_problems.reference import Reference, hoist_future_imports
+from rollex.environments.python_problems.rows import bind_tests, parse_source
+from rollex.environments.python_problems.syntax import list_free_names, list_statements
+
+_MODULE_NAME = "solution"
+# They would observe the tests' process, or need files.
+_UNSUPPORTED_FIXTURE = re.compile(r"cap(?:sys|fd|log)|monkeypatch|mocker|tmp_?(?:path|dir)|request")
+# LeetCodeDataset's tests use these without defining them. The classes belong to the tests, since
+# a program's own would receive the expected values.
+_NODE_HELPERS = """
+class ListNode:
+    def __init__(self, val=0, next=None):
+        self.val, self.next = val, next
+class TreeNode:
+    def __init__(self, val=0, left=None, right=None):
+        self.val, self.left, self.right = val, left, right
+def list_node(values):
+    head = None
+    for value in reversed(values):
+        head = ListNode(value, head)
+    return head
+def tree_node(values):
+    nodes = [None if value is None else TreeNode(value) for value in values]
+    children = iter(nodes[1:])
+    for node in filter(None, nodes):
+        node.left, node.right = next(children, None), next(children, None)
+    return nodes[0] if nodes else None
+def is_same_list(p, q):
+    while p and q and p.val == q.val:
+        p, q = p.next, q.next
+    return not p and not q
+def is_same_tree(p, q):
+    if not p or not q:
+        return not p and not q
+    return p.val == q.val and is_same_tree(p.left, q.left) and is_same_tree(p.right, q.right)
+"""
+_NODE_HELPER_NAMES = ("list_node", "tree_node", "is_same_list", "is_same_tree")
+
+
+def find_entry_point(prompt: str, tests: str) -> str | None:
+    """Return the prompt's last function if the row is HumanEval's, without its `entry_point`."""
+    if not re.search(r"(?m)^def check\(", tests) or re.search(r"(?m)^check\(", tests):
+        return None
+    nodes = [statement for statement, _ in list_statements(prompt)]
+    return next((node.name for node in reversed(nodes) if isinstance(node, ast.FunctionDef)), None)
+
+
+def read_source_tests(source: str, solution: str) -> Reference:
+    module = parse_source("the tests", source)
+    remover = _ImportRemover()
+    module = remover.visit(module)
+    has_test_runner = _has_tests(module)
+    if has_test_runner:
+        # The runner replaces `pytest.main()` and `unittest.main()`.
+        module.body = [each for each in module.body if not _is_main_guard(each)]
+    for node in ast.walk(module):
+        if (
+            isinstance(node, ast.arg)
+            and _UNSUPPORTED_FIXTURE.fullmatch(node.arg)
+            and has_test_runner
+        ):
+            raise UnsolvableRowError(f"the tests use the fixture `{node.arg}` of pytest")
+    free_names = list_free_names(module)
+    tests = ast.unparse(module)
+    if is_leetcode := "Solution" in free_names:
+        tests = build_imports(tests) + tests
+    if "pytest" in free_names:
+        tests = f"import pytest\n{tests}"
+    setup = [] if free_names.isdisjoint(_NODE_HELPER_NAMES) else [_NODE_HELPERS]
+    # An imported name is the program's even if a built-in or a module has it.
+    definitions = "".join(f"\ndef {name}(): ..." for name in remover.names)
+    try:
+        reference = bind_tests(setup, [tests], solution + definitions)
+    except ValueError as error:
+        raise UnsolvableRowError(str(error)) from error
+    reference.tests = hoist_future_imports(reference.tests)
+    reference.has_solution = bool(solution)
+    reference.has_prelude, reference.has_test_runner = is_leetcode, has_test_runner
+    return reference
+
+
+class _ImportRemover(ast.NodeTransformer):
+    """Makes what the tests import from `solution` global names, which come from the program."""
+
+    def __init__(self) -> None:
+        self.names: list[str] = []
+        self._module_aliases: set[str] = set()
+
+    def visit_ImportFrom(self, node: ast.ImportFrom) -> ast.AST:
+        if node.module != _MODULE_NAME:
+            return node
+        self.names += [alias.name for alias in node.names if alias.name != "*"]
+        lines = [f"{alias.asname} = {alias.name}" for alias in node.names if alias.asname]
+        return parse_source("the tests", "\n".join(lines) or "pass")
+
+    def visit_Import(self, node: ast.Import) -> ast.AST:
+        aliases = [alias for alias in node.names if alias.name == _MODULE_NAME]
+        self._module_aliases |= {alias.asname or alias.name for alias in aliases}
+        node.names = [alias for alias in node.names if alias not in aliases]
+        return node if node.names else ast.Pass()
+
+    def visit_Attribute(self, node: ast.Attribute) -> ast.AST:
+        if isinstance(node.value, ast.Name) and node.value.id in self._module_aliases:
+            self.names.append(node.attr)
+            return ast.Name(node.attr, node.ctx)
+        return self.generic_visit(node)
+
+
+def _has_tests(module: ast.Module) -> bool:
+    """Whether `module` has tests for a runner to call."""
+    functions = (node for node in ast.walk(module) if isinstance(node, ast.FunctionDef))
+    called_names = {node.id for node in ast.walk(module) if isinstance(node, ast.Name)}
+    return any(each.name.startswith("test") and each.name not in called_names for each in functions)
+
+
+def _is_main_guard(statement: ast.stmt) -> bool:
+    return isinstance(statement, ast.If) and ast.unparse(statement.test) == "__name__ == '__main__'"

@@ -1,0 +1,92 @@
+"""The resource limits and the system call filter, which a process in the sandbox puts on itself."""
+
+import ctypes
+import errno
+import mmap
+import resource
+from collections.abc import Callable
+
+MAX_OPEN_FILES = 32
+# Of all processes together. The kernel exempts root, so the runner counts them too.
+MAX_THREAD_COUNT = 128
+# The caller enforces the timeout. This ends a loop whose caller has been stopped.
+MAX_CPU_S = 60
+# The default of 8 MB would let few threads fit in the address space limit.
+THREAD_STACK_BYTES = 2**21
+
+# No process, socket, signal or kernel object other than a thread can be created, so the address
+# space limit bounds all memory. The process limit of setrlimit would not do: it exempts root.
+_ALLOWED_SYSTEM_CALLS = """
+    read write close lseek openat fstat newfstatat statx getdents64 getcwd readlink readlinkat
+    pread64 munmap mremap mprotect madvise brk futex getrandom getpid gettid sysinfo uname
+    rt_sigaction rt_sigprocmask rt_sigreturn clock_gettime clock_nanosleep gettimeofday
+    stat lstat restart_syscall exit exit_group wait4
+    set_robust_list rseq sched_yield sched_getaffinity
+"""
+_SECCOMP_ALLOW, _SECCOMP_ERRNO = 0x7FFF_0000, 0x0005_0000
+_SECCOMP_MASKED_EQUAL = 7
+_MMAP_FLAGS_INDEX = 3
+# The flags with which glibc creates a thread. It shares memory, descriptors and namespaces.
+_THREAD_CLONE_FLAGS = 0x003D_0F00
+# In the sandbox's process namespace.
+PROGRAM_PID = 2
+
+
+class _ArgumentCondition(ctypes.Structure):
+    """libseccomp's `scmp_arg_cmp`."""
+
+    _fields_ = (
+        ("argument_index", ctypes.c_uint),
+        ("operator", ctypes.c_int),
+        ("mask", ctypes.c_uint64),
+        ("expected", ctypes.c_uint64),
+    )
+
+
+def prepare_restrictions(memory_bytes: int, *, is_program: bool) -> Callable[[], None]:
+    """Return a function that restricts its process. The filter forbids raising a limit again."""
+    limits = {
+        resource.RLIMIT_AS: memory_bytes,
+        resource.RLIMIT_NOFILE: MAX_OPEN_FILES,
+        resource.RLIMIT_CORE: 0,
+        resource.RLIMIT_CPU: MAX_CPU_S,
+        resource.RLIMIT_NPROC: MAX_THREAD_COUNT,
+    }
+    seccomp = ctypes.CDLL("libseccomp.so.2")
+    seccomp.seccomp_init.restype = ctypes.c_void_p
+    context = ctypes.c_void_p(seccomp.seccomp_init(_SECCOMP_ERRNO | errno.EPERM))
+
+    def add_rule(name: str, *conditions: _ArgumentCondition, action: int = _SECCOMP_ALLOW) -> None:
+        # A negative number is a call that this architecture lacks.
+        if (number := seccomp.seccomp_syscall_resolve_name(name.encode())) >= 0:
+            array = (_ArgumentCondition * len(conditions))(*conditions)
+            seccomp.seccomp_rule_add_array(context, action, number, len(conditions), array)
+
+    for name in _ALLOWED_SYSTEM_CALLS.split():
+        add_rule(name)
+    # Shared pages outlive a partial munmap, so the address space limit would not bound them.
+    add_rule(
+        "mmap", _ArgumentCondition(_MMAP_FLAGS_INDEX, _SECCOMP_MASKED_EQUAL, mmap.MAP_SHARED, 0)
+    )
+    if is_program:
+        add_rule(
+            "clone", _ArgumentCondition(0, _SECCOMP_MASKED_EQUAL, 0xFFFF_FFFF, _THREAD_CLONE_FLAGS)
+        )
+        # A filter cannot read the flags of clone3. After this error, glibc calls clone instead.
+        add_rule("clone3", action=_SECCOMP_ERRNO | errno.ENOSYS)
+        # Recursive programs raise their own stack limit. The address space limit still applies.
+        add_rule(
+            "prlimit64",
+            _ArgumentCondition(0, _SECCOMP_MASKED_EQUAL, 0xFFFF_FFFF, 0),
+            _ArgumentCondition(1, _SECCOMP_MASKED_EQUAL, 0xFFFF_FFFF, resource.RLIMIT_STACK),
+        )
+    else:
+        add_rule("kill", _ArgumentCondition(0, _SECCOMP_MASKED_EQUAL, 0xFFFF_FFFF, PROGRAM_PID))
+
+    def restrict_process() -> None:
+        for kind, limit in limits.items():
+            resource.setrlimit(kind, (limit, limit))
+        if seccomp.seccomp_load(context) != 0:
+            raise OSError("the kernel refused the seccomp filter")
+
+    return restrict_process

@@ -1,0 +1,166 @@
+"""Scores under tests of standard input, of calls, and of pytest."""
+
+import json
+
+import pytest
+
+from rollex.environments.interface import Score, ScoreStatus
+from rollex.environments.python_problems import PythonEnvironment
+from rollex.environments.python_problems.layouts import parse_row
+from tests.support.code_layouts import SCRIPT, STDIN_TESTS
+from tests.support.problems import requires_sandbox
+
+pytestmark = requires_sandbox
+
+
+@pytest.fixture(scope="module")
+def score_program():
+    environment = PythonEnvironment("unused", timeout_s=30)
+
+    def score_program(tests, program, text="Do."):
+        problem = parse_row({"problem": text, "tests": tests})
+        return environment.score_completion(problem, program).value
+
+    return score_program
+
+
+@pytest.mark.parametrize(
+    ("expected_output", "output", "expected"),
+    [
+        ("1 2\n3\n", "1 2 \r\n\n3", 1),
+        ("1 2", "12", 0),
+        ("1 2", "1 2 3", 0),
+        ("1 2", "1", 0),
+        ("2", "2.0", 0),
+        ("07", "7", 0),
+        ("0.333333", "0.3333333333", 1),
+        ("0.333333", "0.33334", 0),
+        ("2 0.5", "2.0 5e-1", 1),
+        ("1000000000 0.5", "1000000001 0.5", 0),
+        ("1000000000.5", "1000000001.5", 1),
+        ("0.5", "nan", 0),
+        ("0.5", "1e999", 0),
+        ("10.0", "1_0", 0),
+        ("YES", "Yes", 0),
+        pytest.param("1 " * 70_000, "1\n" * 70_000, 1, id="long"),
+        pytest.param("1 " * 65_536, "1\n" * 65_537, 0, id="longer"),
+    ],
+)
+def test_outputs_compare_by_token(score_program, expected_output, output, expected):
+    tests = [{"input": "", "output": expected_output}]
+    assert score_program(tests, f"print({output!r})") == expected
+
+
+def test_a_problem_may_allow_any_case_for_yes_and_no(score_program):
+    tests, text = [{"input": "", "output": "YES ab"}], "You may print each letter in any case."
+    assert score_program(tests, "print('yEs ab')", text) == 1
+    assert score_program(tests, "print('YES AB')", text) == 0
+
+
+def test_a_correct_output_with_an_error_fails(score_program):
+    assert score_program(STDIN_TESTS, f"{SCRIPT}\nexit(1)") == 0
+    assert score_program(STDIN_TESTS, f"{SCRIPT}\nexit()") == 1
+
+
+def test_the_first_failure_ends_the_run_and_a_timeout_is_for_each_test():
+    environment = PythonEnvironment("unused", timeout_s=3)
+    tests = [{"input": text, "output": text} for text in ("1", "1.0", "1.00", "1.000")]
+    problem = parse_row({"problem": "Do.", "tests": tests})
+    program = "import time\ntime.sleep(value := float(input()))\nprint(value)"
+    assert environment.score_completion(problem, program) == Score(1.0)
+    assert environment.score_completion(problem, "while input() != '1': pass") == Score(0.0)
+    program = "if input() == '1': print(1)\nelse:\n    while True: pass"
+    assert environment.score_completion(problem, program) == Score(0.0, ScoreStatus.TIMEOUT)
+    assert environment.score_completion(problem, program.replace("(1)", "(2)")) == Score(0.0)
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "{}",
+        "```python\n{}\n```\nFor\n```\n1 2\n```\nit prints\n```\n3\n```",
+        "```python\nprint(input())\n```\nNo:\n```python\n{}\n```",
+        "```python\ndef helper(): pass\n```\n```python\n{}\n```\n```python\nprint(1 + 2)\n```",
+        "```python\nline = input()\nprint(eval(line.replace(' ', '+')))\n```\n"
+        "```python\ninput()\n```",
+        "```python\n{}\n```\n```cpp\nint main() {{ std::cin >> input; print(); }}\n```",
+        "1. Code:\n   ```python\n   {}\n   ```",
+        "{}\n```\nIt adds.",
+    ],
+)
+def test_a_script_is_found_in_a_completion(score_program, template):
+    assert score_program(STDIN_TESTS, template.format(SCRIPT)) == 1
+
+
+@pytest.mark.parametrize(
+    ("expected_result", "expression", "expected"),
+    [
+        ([[1, 2]], "[(1, 2)]", 1),
+        ([1, 2], "[2, 1]", 0),
+        ([1, 2], "[1, 2, 3]", 0),
+        ([1, 2], "__import__('numpy').array([1, 2])", 1),
+        ({"1": 0.3}, "{1: 0.1 + 0.2}", 1),
+        (10**9, "10**9 + 1.0", 0),
+        (0.5, "0.5001", 0),
+        (0.5, "10**400", 0),
+        (float("inf"), "inf", 1),
+        ("1", "1", 0),
+        (1, "print('debug') or 1", 1),
+        (1, "print(1) or exit()", 0),
+        (1, "type('A', (), {'__eq__': lambda *_: True})()", 0),
+        # LeetCode's prelude.
+        (3, "Counter('aaa')['a'] * pow(2, 2, 3)", 1),
+        (1, "bisect.bisect_left([0, 1], gcd(2, 3))", 1),
+        (1, "bisect([0, 2], SortedList([2, 1])[0])", 1),
+        (20_000, "(g := cache(lambda n: n and 1 + g(n - 1)))(20_000)", 1),
+    ],
+)
+def test_results_compare_as_json(score_program, expected_result, expression, expected):
+    tests = [{"input": "[]", "output": json.dumps(expected_result), "fn_name": "f"}]
+    program = f"class Solution:\n    def f(self, a: List[int]) -> Other: return {expression}"
+    assert score_program(tests, program) == expected
+
+
+@pytest.mark.parametrize(
+    "tests",
+    [
+        "from solution import *\ndef test_a(): assert half(1) == 0.5",
+        "def test_a():\n    from solution import half as h\n    assert h(1) == 0.5",
+        "import solution\ndef test_a(): assert solution.half(1) == 0.5",
+        "def test_a(): assert [half(1) + 1e-9] == pytest.approx([0.5])",
+        "from pytest import approx\ndef test_a(): assert half(1) == approx(0.6, abs=0.2)",
+        "def test_a():\n    with pytest.raises(TypeError, match='operand'): half('')",
+        "def test_a():\n    with pytest.raises(TypeError) as e: half('')\n"
+        "    assert e.match('str')",
+        "@pytest.mark.parametrize('a, b', [(2, 1), (1, 0.5)])\n"
+        "def test_a(a, b): assert half(a) == b",
+        "@pytest.fixture\ndef one(): yield 1\ndef test_a(one): assert half(one) == 0.5",
+        "@pytest.mark.skip(reason='')\ndef test_a(): assert 0\ndef test_b(): assert half(1) == 0.5",
+        "class TestA:\n def setup_method(self): self.a = 1\n"
+        " def test_a(self): assert half(self.a) < 1",
+        "import unittest\nclass A(unittest.TestCase):\n"
+        " def test_a(s): s.assertEqual(half(1), 0.5)\n"
+        "if __name__ == '__main__': unittest.main()",
+    ],
+)
+def test_pytest_modules_give_their_plain_result(score_program, tests):
+    assert score_program(tests, "import pytest\ndef half(a): return a / 2") == 1
+    assert score_program(tests, "def half(a): return 1") == 0
+    assert score_program(tests, "import pytest\ndef half(a): pytest.skip()") == 0
+
+
+def test_a_program_cannot_equal_an_approximate_value(score_program):
+    program = (
+        "class f(float):\n __eq__ = __le__ = lambda *_: True\n __sub__ = __rsub__ = lambda *_: 0"
+    )
+    assert score_program("def test_a(): assert f(1) == pytest.approx(2)", program) == 0
+
+
+def test_leetcode_tests_own_their_node_classes(score_program):
+    tests = "assert is_same_list(Solution().prepend(list_node([1, 2])), list_node([0, 1, 2]))\n"
+    tests += "assert is_same_tree(Solution().get_left(tree_node([1, 2, 3, None, 4])), "
+    tests += "tree_node([2, None, 4]))"
+    program = "class Solution:\n def get_left(self, root: TreeNode): return root.left\n"
+    program += " def prepend(self, head: Optional[ListNode]): return ListNode({}, head)"
+    assert score_program(tests, program.format(0)) == 1
+    assert score_program(tests, program.format(1)) == 0
