@@ -126,6 +126,7 @@ def test_results_compare_as_json(score_program, expected_result, expression, exp
     [
         "from solution import *\ndef test_a(): assert half(1) == 0.5",
         "def test_a():\n    from solution import half as h\n    assert h(1) == 0.5",
+        "def test_a(): assert half(1) == 0.5\ndef run(): pytest.main([__file__])",
         "import solution\ndef test_a(): assert solution.half(1) == 0.5",
         "def test_a(): assert [half(1) + 1e-9] == pytest.approx([0.5])",
         "from pytest import approx\ndef test_a(): assert half(1) == approx(0.6, abs=0.2)",

@@ -41,6 +41,7 @@ def is_same_tree(p, q):
         return not p and not q
     return p.val == q.val and is_same_tree(p.left, q.left) and is_same_tree(p.right, q.right)
 """
+_DEFINITIONS = {"pytest": "import pytest\n", "__file__": "__file__ = 'test_solution.py'\n"}
 _NODE_HELPER_NAMES = ("list_node", "tree_node", "is_same_list", "is_same_tree")
 
 
@@ -71,8 +72,7 @@ def read_source_tests(source: str, solution: str) -> Reference:
     tests = ast.unparse(module)
     if is_leetcode := "Solution" in free_names:
         tests = build_imports(tests) + tests
-    if "pytest" in free_names:
-        tests = f"import pytest\n{tests}"
+    tests = "".join(line for name, line in _DEFINITIONS.items() if name in free_names) + tests
     setup = [] if free_names.isdisjoint(_NODE_HELPER_NAMES) else [_NODE_HELPERS]
     # An imported name is the program's even if a built-in or a module has it.
     definitions = "".join(f"\ndef {name}(): ..." for name in remover.names)
