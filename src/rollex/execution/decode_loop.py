@@ -61,7 +61,7 @@ class DecodeLoop:
         # Running jobs that wait for memory. Those that hold it may wait for the next version, so
         # these keep no version loaded.
         self._blocked_ids: set[int] = set()
-        # How many jobs the engine's memory holds, if it has said so.
+        # The engine's last `estimate_capacity`.
         self.capacity: int | None = None
         self._call_lock = asyncio.Lock()
         self._has_dropped_weights = asyncio.Event()

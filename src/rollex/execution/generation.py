@@ -62,7 +62,7 @@ class ProcessGenerationRunner:
 
     @property
     def slot_count(self) -> int:
-        """It falls while the engines' memory holds fewer sequences than a batch."""
+        """It falls while an engine's memory or speed suits fewer sequences than a batch."""
         size = self._engine_batch_size
         return sum(min(size, loop.capacity or size) for loop in self._loops) // self.batch_size
 

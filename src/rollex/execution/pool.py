@@ -58,7 +58,7 @@ class PoolOptions(msgspec.Struct, frozen=True):
     max_memory_bytes: int | None = None
     max_gpu_memory_bytes: int | None = None
 
-    def build_engine_options(self) -> EngineOptions | None:
+    def build_engine_options(self, *, is_auditing: bool = False) -> EngineOptions | None:
         if self.device is None:
             return None
         return EngineOptions(
@@ -68,6 +68,7 @@ class PoolOptions(msgspec.Struct, frozen=True):
             max_memory_bytes=self.max_memory_bytes,
             max_gpu_memory_bytes=self.max_gpu_memory_bytes,
             process_count=self.slot_count,
+            is_auditing=is_auditing,
         )
 
 
@@ -179,7 +180,7 @@ class ProcessRunner:
         run_fingerprint: bytes | None = None,
     ) -> Self:
         """Start the children, or raise `PluginError`. With no `environment`, nothing is scored."""
-        engine = options.build_engine_options()
+        engine = options.build_engine_options(is_auditing=True)
         setup = calls.Setup(policy, environment, sampling, None, run_fingerprint, engine)
         pool = ChildPool(setup, options.slot_count, options.thread_count)
         return cls(pool, await ChildPool.start_children([pool]), options)

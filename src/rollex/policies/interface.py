@@ -58,6 +58,7 @@ class EngineOptions(Struct, frozen=True, kw_only=True):
     max_gpu_memory_bytes: int | None = None
     # The engines that share these limits and that buffer.
     process_count: int = 1
+    is_auditing: bool = False
 
 
 class Policy(Protocol):
@@ -132,7 +133,7 @@ class BoundedDecoder(Protocol):
         """Return the sequences that cannot start until another one leaves."""
 
     def estimate_capacity(self) -> int | None:
-        """Return how many sequences like the present ones fit, or None if there are none."""
+        """Return how many sequences like the present ones suit the memory and speed, if known."""
 
 
 class Replay(Protocol):

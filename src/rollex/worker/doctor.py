@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from rollex.execution.generation import ProcessGenerationRunner
 from rollex.execution.pool import PoolOptions, ProcessRunner
 from rollex.plugins import load_entry_point
 from rollex.protocol.errors import RollexError
@@ -25,6 +26,7 @@ from rollex.worker.handshake import connect_gateway
 from rollex.worker.identity import IDENTITY_FILE_NAME, read_identity, resolve_invite
 from rollex.worker.link import WebSocketLink
 from rollex.worker.settings import resolve_settings
+from rollex.worker.slots import count_slots
 from rollex.worker.status import describe_engine
 from rollex.worker.trust import OperatorTrust
 
@@ -125,7 +127,7 @@ async def _check_plugins(directory: Path, run: RunDescription) -> AsyncIterator[
         if content is not None:
             run = replace(run, policy=run.policy.add_policy_file(content))
         one_process = replace(options, slot_count=1)
-        runner = await ProcessRunner.start(run.policy, None, run.sampling, one_process)
+        runner = await ProcessGenerationRunner.start(run.policy, None, run.sampling, one_process)
         try:
             if not has_sample:
                 await run_self_test(runner, run)
@@ -138,7 +140,7 @@ async def _check_plugins(directory: Path, run: RunDescription) -> AsyncIterator[
     if has_sample:
         result = "is exact on a sample model; the first start downloads and tests the run's"
     yield Finding("determinism", True, f"policy {run.policy.name!r} {result}")
-    sample_count = None if has_sample else options.slot_count * runner.batch_size
+    sample_count = None if has_sample else options.slot_count * count_slots(runner)
     yield Finding("engine", True, describe_engine(runner.device_name, options, sample_count))
     yield await _check_scoring(run)
 

@@ -35,6 +35,10 @@ class _Sequence:
     token_ids: list[int] = field(default_factory=list)
     log_probabilities: list[float] = field(default_factory=list)
 
+    @property
+    def can_advance(self) -> bool:
+        return self.pages is not None and len(self.token_ids) < self.token_limit
+
 
 class Int8Decoder:
     """A `BoundedDecoder`.
@@ -43,7 +47,8 @@ class Int8Decoder:
     free them, because the versions that computed its cache may be gone.
     """
 
-    def __init__(self, engine: Int8Engine, text: TextPolicy) -> None:
+    def __init__(self, engine: Int8Engine, text: TextPolicy, *, adapts_to_speed: bool) -> None:
+        self._adapts_to_speed = adapts_to_speed
         self._engine = engine
         self._text = text
         self._sequences: dict[int, _Sequence] = {}
@@ -80,7 +85,11 @@ class Int8Decoder:
 
     def estimate_capacity(self) -> int | None:
         counts = [count_pages(sequence.position_count) for sequence in self._sequences.values()]
-        return self._engine.page_count * len(counts) // sum(counts) if counts else None
+        if not counts:
+            return None
+        capacity = self._engine.page_count * len(counts) // sum(counts)
+        batch_size = self._engine.times.estimate_batch_size() if self._adapts_to_speed else None
+        return min(capacity, batch_size or capacity)
 
     def decode_step(self) -> dict[int, Generation]:
         chunks, sampled = self._take_chunks()
@@ -101,7 +110,13 @@ class Int8Decoder:
             if generation := self._append_token(sequence, token_id, log_probability):
                 generations[sequence_id] = generation
                 self.remove_sequence(sequence_id)
-        self._engine.check_hardware(_FINAL_CHECK_TIME_SHARE if generations else _CHECK_TIME_SHARE)
+        if any(sequence.can_advance for sequence in self._sequences.values()):
+            self._engine.check_hardware(
+                _FINAL_CHECK_TIME_SHARE if generations else _CHECK_TIME_SHARE
+            )
+        else:
+            # The weights may be replaced next, and a flipped bit with them.
+            self._engine.check_hardware()
         return generations
 
     def _admit_sequences(self) -> None:
@@ -115,7 +130,7 @@ class Int8Decoder:
         """Return the rows of a step, and by ID the sequences that it gives a token."""
         chunks, sampled, free_row_count = [], {}, self._engine.device.prefill_row_count
         for sequence_id, sequence in self._sequences.items():
-            if sequence.pages is None or len(sequence.token_ids) >= sequence.token_limit:
+            if not sequence.can_advance:
                 continue
             input_ids, start = sequence.input_ids, sequence.processed_count
             if len(input_ids) > 1:

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from rollex.policies.int8.architecture import Architecture
 from rollex.policies.int8.backend import PAGE_SIZE, Backend, Chunk, Draws, create_step
 from rollex.policies.int8.device import Device
+from rollex.policies.int8.pacing import StepTimes
 from rollex.policies.int8.sampling import compute_log_probabilities, create_draws
 from rollex.protocol.errors import RollexError
 from rollex.protocol.manifests import Weights
@@ -53,7 +54,7 @@ class Int8Engine:
         self._canary_step = create_step([Chunk(token_ids, 0, [_CANARY_PAGE], 1)])
         self._canary_draws = create_draws(0, 0, [SamplingParameters()])
         self._canary_result = b""
-        self._canary_duration_s = float("inf")
+        self.times = StepTimes()
         # The time of the steps since the last canary.
         self._unchecked_s = 0.0
 
@@ -87,14 +88,20 @@ class Int8Engine:
         self._weights = None
         self._get_backend().load_weights(weights)
         self._weights, self._canary_result = weights, self._compute_canary()
+        if loaded is None:
+            # The first step compiles kernels and commits memory, so its time says nothing.
+            self.check_hardware()
 
     def compute_tokens(
         self, chunks: Sequence[Chunk], draws: Draws
     ) -> tuple[NDArray[np.int64], NDArray[np.float32]]:
         """Return the token ID and its log-probability for each output row of `chunks`."""
-        started_at = time.perf_counter()
-        results = self._get_backend().compute_step(create_step(chunks), draws)
-        self._unchecked_s += time.perf_counter() - started_at
+        step, started_at = create_step(chunks), time.perf_counter()
+        results = self._get_backend().compute_step(step, draws)
+        duration_s = time.perf_counter() - started_at
+        self._unchecked_s += duration_s
+        if len(results) == len(chunks) == len(step.token_ids):
+            self.times.record_decoding_step(len(chunks), duration_s)
         return results[:, 0], compute_log_probabilities(results)
 
     def check_hardware(self, max_time_share: float | None = None) -> None:
@@ -103,7 +110,7 @@ class Int8Engine:
         It finds a flipped bit in the weights and a device that has become unstable, but no single
         error in another step.
         """
-        if max_time_share and self._canary_duration_s > max_time_share * self._unchecked_s:
+        if max_time_share and self.times.fixed_time_s > max_time_share * self._unchecked_s:
             return
         if self._compute_canary() != self._canary_result:
             self._backend = self._weights = None
@@ -117,8 +124,7 @@ class Int8Engine:
     def _compute_canary(self) -> bytes:
         started_at = time.perf_counter()
         result = self._get_backend().compute_step(self._canary_step, self._canary_draws)
-        # The first call may compile kernels.
-        self._canary_duration_s = min(self._canary_duration_s, time.perf_counter() - started_at)
+        self.times.record_small_step(time.perf_counter() - started_at)
         self._unchecked_s = 0.0
         return result.tobytes()
 

@@ -35,6 +35,7 @@ from rollex.protocol.run import SamplingParameters
 from rollex.subprocesses import count_usable_cores
 
 _DECODED_PROBE_TOKEN_COUNT = 512
+_STEPS_PER_AUDIT_CALL = 4
 
 
 class Int8Policy(TextPolicy):
@@ -72,6 +73,10 @@ class Int8Policy(TextPolicy):
         self._engine, self._engine_settings = None, (options, sampling.max_tokens)
         engine = self._get_engine()
         self.batch_size = engine.batch_size
+        if options.is_auditing and options.batch_size is None:
+            # A call's verdicts arrive together, so it gets only enough samples to fill its steps.
+            count = _STEPS_PER_AUDIT_CALL * engine.device.prefill_row_count // sampling.max_tokens
+            self.batch_size = min(max(2, count), engine.batch_size)
         return engine.device.name
 
     def compute_fingerprint(self) -> bytes:
@@ -85,7 +90,8 @@ class Int8Policy(TextPolicy):
         return blake3(digest + json.dumps(facts).encode()).digest()
 
     def create_decoder(self) -> Int8Decoder:
-        return Int8Decoder(self._get_engine(), self)
+        options, _ = self._engine_settings
+        return Int8Decoder(self._get_engine(), self, adapts_to_speed=options.batch_size is None)
 
     def generate_tokens(
         self, weights: Weights, requests: Sequence[GenerationRequest]

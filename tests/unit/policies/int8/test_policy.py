@@ -11,6 +11,7 @@ from rollex.policies.int8 import Int8Policy, selection
 from rollex.policies.int8.backend import count_page_bytes
 from rollex.policies.int8.device import Device
 from rollex.policies.int8.engine import HardwareFaultError
+from rollex.policies.int8.pacing import StepTimes
 from rollex.policies.int8.probe import create_seeded_weights
 from rollex.policies.int8.reference import ReferenceBackend
 from rollex.policies.interface import Agreement, EngineOptions, GenerationRequest
@@ -204,10 +205,30 @@ def test_bit_that_flips_in_the_weights_gives_no_sample_and_no_mismatch(use_devic
     weights.buffer[:] = original.buffer
     assert list_agreements(policy, weights, REQUESTS[:1], [honest]) == [Agreement.MATCH]
     flip_bit()
-    # The check is due after about 30 steps.
-    policy._engine._canary_duration_s = 0.0
     with pytest.raises(HardwareFaultError):
         policy.generate_tokens(weights, REQUESTS[:1])
+
+
+def test_bit_that_flips_before_a_change_of_version_is_found(use_devices):
+    policy, [original, *_] = start_policy(use_devices, stop_ids=())
+    decoder = policy.create_decoder()
+    decoder.load_weights(Weights(0, original.weights_hash, bytearray(original.buffer)))
+    decoder.add_sequence(0, REQUESTS[0])
+    decoder.limit_sequence(0, 2, None)
+    decoder.decode_step()
+    policy._engine._backend._tensors["1.qkv"][70, 7] ^= 64
+    with pytest.raises(HardwareFaultError):
+        decoder.decode_step()
+
+
+@pytest.mark.parametrize(("row_time_s", "expected"), [(0, None), (0.25, 64), (1, 16), (9, 8)])
+def test_batch_is_limited_once_its_rows_take_most_of_a_step(row_time_s, expected):
+    times = StepTimes()
+    for index in range(20):
+        pause_s = 100 * (index % 5 == 0)
+        times.record_small_step(2 + pause_s)
+        times.record_decoding_step(32, 2 + 32 * row_time_s + pause_s)
+    assert times.estimate_batch_size() == expected
 
 
 def test_policy_file_of_a_later_release_is_refused():
