@@ -1,17 +1,29 @@
 """An `int8` run on a real cluster, whose model directory only the learner has."""
 
+import contextlib
 import shutil
 
 import pytest
 
 from rollex import TrainerState, connect_learner
 from rollex.cluster.config.schema import LEDGER_NODE_COUNT
+from rollex.cluster.local.processes import LocalCluster
 from rollex.policies import load_policy
 from rollex.policies.int8.probe import create_seeded_weights
+from rollex.protocol.cells import get_sample_cell_index
 from rollex.protocol.queries import GetStatus
-from tests.support.cluster import open_cluster, run_rollex, start_worker, wait_for_status
+from tests.integration.cluster.test_cell_operations import wait_for_cell
+from tests.support.cluster import (
+    SYNTHETIC_RUN,
+    open_cluster,
+    run_rollex,
+    start_worker,
+    wait_for_status,
+)
 from tests.support.int8_models import write_model
 from tests.support.problems import write_rows
+from tests.support.scenario import poll_until
+from tests.support.waiting import wait_until
 
 torch = pytest.importorskip("torch")
 transformers = pytest.importorskip("transformers")
@@ -58,7 +70,7 @@ async def test_run_needs_no_model_files_after_its_creation(tmp_path):
         assert not (await cluster.ledger.query(GetStatus())).banned_worker_count
         shown = await run_rollex("sample", "show", samples[0].record.sample_id, *flags)
         assert "token IDs only" not in shown.stderr
-        [cached_path] = cluster.directory.rglob("rollex.policy")
+        [cached_path] = cluster.directory.rglob("rollex-run.policy")
         findings = (await run_rollex(*doctor, cached_path.parent)).stdout
         assert "gives the operator's result" in findings
         assert "processes: 1, threads in each: 1, samples at once: 32" in findings
@@ -97,3 +109,39 @@ async def test_restore_brings_back_the_model_files(tmp_path, has_ended):
         if not has_ended:
             await start_worker(cluster, "worker", "ana")
             await wait_for_status(cluster, lambda status: status.sample_counts["verified"])
+
+
+async def test_workers_of_every_cell_get_the_model_file_again_if_it_is_damaged(tmp_path):
+    overrides = SYNTHETIC_RUN | build_settings(tmp_path)
+    async with LocalCluster(tmp_path / "cluster", cell_count=2, overrides=overrides) as cluster:
+        async with connect_learner(cluster.directory) as client:
+            weights = create_seeded_weights(load_policy(client.settings.policy).architecture, 0)
+            await client.open_session(lambda: TrainerState(weights.buffer, b"0"))
+            await wait_for_cell(cluster, 1, lambda status: status.cell_count == 2)
+            shutil.rmtree(tmp_path / "model")
+            for index in range(2):
+                await start_worker(cluster, "worker", f"account-{index}")
+                await wait_for_cell(cluster, index, lambda status: status.enrolled_worker_count)
+            cell_indexes = set()
+
+            async def train_and_check_cells():
+                async for batch in client.stream_batches():
+                    cell_indexes.update(
+                        get_sample_cell_index(each.record.sample_id) for each in batch.samples
+                    )
+                await client.publish_version(TrainerState(weights.buffer, b"0"))
+                return len(cell_indexes) == 2
+
+            await poll_until(train_and_check_cells)
+        name = [*cluster.processes][-1]
+        await cluster.stop_process(name)
+        path = cluster.get_data_directory(name) / "rollex-run.policy"
+        content = path.read_bytes()
+        path.write_bytes(content[:-1])
+        cluster.start_process(name)
+
+        def is_repaired():
+            with contextlib.suppress(FileNotFoundError):
+                return path.read_bytes() == content
+
+        await wait_until(is_repaired)

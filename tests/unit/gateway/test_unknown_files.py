@@ -33,7 +33,7 @@ async def test_other_worker_gets_an_index_that_is_not_cached(key_count, is_liste
 
     service, app = WeightService(get_blobs, WeightServiceOptions()), web.Application()
     if is_listed:
-        service.list_files(Mock(problems=file), Mock(added_problems=(), artifacts=[]))
+        service.list_files(Mock(list_files=lambda: [file]), Mock(added_problems=(), artifacts=[]))
     app.add_routes(service.create_routes())
     async with serve_http(app, "127.0.0.1", 0) as port, aiohttp.ClientSession() as http:
 

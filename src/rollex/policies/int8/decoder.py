@@ -130,7 +130,7 @@ class Int8Decoder:
         """Return the rows of a step, and by ID the sequences that it gives a token."""
         chunks, sampled, free_row_count = [], {}, self._engine.device.prefill_row_count
         for sequence_id, sequence in self._sequences.items():
-            if not sequence.can_advance:
+            if sequence.pages is None or not sequence.can_advance:
                 continue
             input_ids, start = sequence.input_ids, sequence.processed_count
             if len(input_ids) > 1:

@@ -1,0 +1,49 @@
+# From an exact forward pass to a policy
+
+## Problem
+
+The backends compute one step. A user needs prompts, a bounded batch, audits and a choice of device, on volunteers' machines that have neither PyTorch nor a Hub account.
+
+## The tokenizer
+
+| Option | Result |
+|---|---|
+| Read `tokenizer.json` as it is | Rejected. `AutoTokenizer` rebuilds some tokenizers from their class and adds tokens from three other files; 0.6.0 trained on other prompts than it sampled for that reason |
+| Store every prompt's token IDs | Rejected. Decoding still needs a tokenizer, and tool outputs will need encoding |
+| **Store what `AutoTokenizer` has built, and compare the two at creation** | Chosen. All 14 tested layouts agree. `sanitize_control_tokens` does not, and the comparison refuses it without a rule of its own |
+
+The `huggingface` policy keeps `transformers` for its prompts, since its runs' fingerprints depend on it. Both share `policies/text.py`.
+
+## Getting the file before `hello`
+
+`hello` has the fingerprint and the slot count, which need the file, and the download token comes only in `welcome`.
+
+| Option | Result |
+|---|---|
+| Serve the file without a token | Rejected. Anyone could use the operator's egress, and read a private model's tokenizer |
+| Put it in the challenge | Rejected. 1.1 MB for each connection, before any authentication |
+| Attach first and start the policy later | Rejected. Every part of the worker would need a state without a runner |
+| **A `hello` with no fingerprint, which gets only `welcome`** | Chosen. It costs one more connection per run. A machine that then fails its self-test has used the invite, and `rollex doctor`, which must not enroll, tests a sample model until the first start |
+
+## A full cache
+
+Serving engines evict a sequence and recompute it. Here its cache came from versions that have been overwritten, so a sequence reserves its longest completion.
+Letting sequences grow while some order of completion remains possible would fit more, but deadlocks: a switch waits for all tokens that are reserved on the old
+version, and the sequences that hold the pages wait for the switch. Plain waiting before the first token has the same deadlock, so a waiting lease keeps no version loaded, and is returned.
+Swapping pages to host memory would lift the limit on GPUs, and needs a new operation in each backend. It is not built.
+
+## Hardware faults
+
+| Option | Cost | Finds |
+|---|---|---|
+| Audit each own sample | One prefill per sample, and old versions are gone | Single errors, but no flipped weight, which both passes share |
+| Repeat the probe | Small | An unstable device, but no flipped weight |
+| **Repeat four tokens on the real weights** | Bounded at 3% of the time | Both of the latter, if the flip changes a rounding in those tokens |
+
+The first version repeated it only by elapsed time. A flip shortly before a change of version then went unnoticed, because the next version's first result became the new expectation.
+The engine is idle before each change, so it now always checks there. No real fault has been observed; the tests flip bits.
+
+## A wrong export
+
+`safetensors.numpy` writes an array's memory and ignores its strides. Matrices of width 64 left the rotation transposed in memory, and the exported model loaded without an error and gave other
+log-probabilities. Only comparing it with the workers' samples showed that.
