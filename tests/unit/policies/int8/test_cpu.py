@@ -9,12 +9,13 @@ import pytest
 from msgspec.structs import replace
 
 from rollex.policies.int8.backend import Chunk, create_step
-from rollex.policies.int8.cpu import CpuBackend, list_instruction_sets
+from rollex.policies.int8.cpu import CpuBackend, list_devices, list_instruction_sets
 from rollex.policies.int8.cpu.compiler import build_module
 from rollex.policies.int8.cpu.instruction_sets import INSTRUCTION_SETS
 from rollex.policies.int8.reference import ReferenceBackend
 from rollex.policies.int8.sampling import create_draws
 from rollex.policies.int8.tensors import create_seeded_file, view_tensors
+from rollex.policies.interface import EngineOptions
 from rollex.protocol.manifests import Weights
 from rollex.protocol.run import SamplingParameters
 from tests.unit.policies.int8.backend_checks import ARCHITECTURES, check_backend, create_weights
@@ -77,6 +78,20 @@ def test_extreme_weights_give_the_results_of_the_reference(instruction_set, scal
     np.testing.assert_array_equal(backend.compute_step(step, draws), expected)
 
 
+@pytest.mark.parametrize("instruction_set", list_instruction_sets())
+def test_largest_products_do_not_saturate(instruction_set):
+    """One value per block makes every rotated input 127 or -127, and all weights are as large."""
+    architecture = replace(SMALL, layer_count=1, hidden_size=4096, intermediate_size=64)
+    weights = Weights(0, bytes(32), create_seeded_file(architecture))
+    tensors = view_tensors(architecture, weights.buffer)
+    tensors["embedding"][:] = np.where(tensors["embedding"][:, ::64] < 0, -127, 127).repeat(64, 1)
+    tensors["0.qkv"][:] = np.where(tensors["0.qkv"] < 0, -127, 127)
+    tensors["0.attention_norm"][:] = 1
+    reference, backend = create_backends(architecture, weights, instruction_set)
+    step = create_prefill(128, 128)
+    np.testing.assert_array_equal(backend.compute_logits(step), reference.compute_logits(step))
+
+
 @pytest.mark.parametrize("output_count", [0, 1, 300])
 def test_sampler_equals_the_reference_on_a_large_vocabulary(output_count):
     architecture = replace(SMALL, layer_count=1, vocabulary_size=5001)
@@ -108,6 +123,14 @@ def test_index_out_of_bounds_is_refused(field, value):
     getattr(step, field)[-1] = value
     with pytest.raises(ValueError, match=field):
         backend.compute_logits(step)
+
+
+def test_devices_leave_memory_for_weights_and_end_with_portable_code():
+    options = EngineOptions(thread_count=2, max_memory_bytes=10**8)
+    devices = list(list_devices(SMALL, options))
+    assert devices[0].name == f"cpu ({list_instruction_sets()[0]})"
+    assert devices[-1].name == "cpu (portable)"
+    assert 0 < devices[0].cache_bytes < 10**8 - len(create_seeded_file(SMALL))
 
 
 def test_threads_end_with_their_backend():

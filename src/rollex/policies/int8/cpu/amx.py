@@ -5,8 +5,8 @@ a second operand has four consecutive bytes of each of 16 columns.
 """
 
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
 
+from rollex.policies.int8.cpu.instruction_sets import InstructionSet
 from rollex.policies.int8.cpu.ir import (
     INT8,
     VOID,
@@ -17,6 +17,7 @@ from rollex.policies.int8.cpu.ir import (
     loop,
     make_constant,
     make_index,
+    when,
 )
 
 _ROW_COUNT, _ROW_BYTES = 16, 64
@@ -28,32 +29,51 @@ def _call(name: str, tiles: Sequence[int], *arguments: Value | Pointer) -> None:
     call_intrinsic(f"llvm.x86.{name}", VOID, *numbers, *arguments)
 
 
-@contextmanager
-def configure_tiles() -> Iterator[None]:
+def branch_on_rows(
+    instruction_set: InstructionSet, row_count: Value, minimum: int
+) -> Iterator[bool]:
+    """Emit one branch for vectors, and one for AMX if that exists. Yield which it is."""
+    if not instruction_set.has_amx:
+        yield False
+        return
+    with when(row_count < minimum):
+        yield False
+    with when(row_count >= minimum):
+        yield True
+
+
+def configure_tiles() -> None:
     """Other libraries may configure the same thread's tiles between two tasks."""
     _call("ldtilecfg", [], Variable(make_constant(_CONFIGURATION, INT8)).get_pointer())
-    yield
+
+
+def release_tiles() -> None:
+    """Without this, the system saves the tiles at every context switch."""
     _call("tilerelease", [])
 
 
-def loop_products(
-    sums: Pointer, first_count: int, second_count: int, depth: Value
-) -> Iterator[Value]:
-    """Yield each offset in `depth`, and then store the tiles of sums [second, first] in `sums`."""
-    tiles = [2 * second + first for second in range(second_count) for first in range(first_count)]
-    for tile in tiles:
+def loop_products(sums: Sequence[Pointer], stride_bytes: int, depth: Value) -> Iterator[Value]:
+    """Yield each offset in `depth`, and then store the tiles of sums [second, first]."""
+    for tile in range(len(sums)):
         _call("tilezero", [tile])
     yield from loop(0, depth, _ROW_BYTES)
-    for index, tile in enumerate(tiles):
-        _call("tilestored64", [tile], sums + index * _ROW_COUNT**2, make_index(_ROW_BYTES))
+    for tile, pointer in enumerate(sums):
+        _call("tilestored64", [tile], pointer, make_index(stride_bytes))
 
 
 def accumulate_tiles(
-    firsts: Sequence[Pointer], first_stride: Value, seconds: Sequence[Pointer]
+    firsts: Sequence[Pointer],
+    first_stride: Value | int,
+    seconds: Sequence[Pointer],
+    second_stride: Value | int,
+    *,
+    is_second_unsigned: bool = False,
 ) -> None:
-    for first, first_pointer in enumerate(firsts):
-        _call("tileloadd64", [4 + first], first_pointer, first_stride)
-        for second, second_pointer in enumerate(seconds):
-            if first == 0:
-                _call("tileloadd64", [6 + second], second_pointer, make_index(_ROW_BYTES))
-            _call("tdpbssd", [2 * second + first, 4 + first, 6 + second])
+    """The second operands are read once, so they are loaded past the L1 cache."""
+    name = "tdpbsud" if is_second_unsigned else "tdpbssd"
+    for second, second_pointer in enumerate(seconds):
+        _call("tileloaddt164", [6 + second % 2], second_pointer, make_index(second_stride))
+        for first, first_pointer in enumerate(firsts):
+            if second == 0:
+                _call("tileloadd64", [4 + first], first_pointer, make_index(first_stride))
+            _call(name, [second * len(firsts) + first, 4 + first, 6 + second % 2])

@@ -9,6 +9,7 @@ from operator import add
 from typing import NamedTuple
 
 from rollex.policies.int8.backend import PAGE_SIZE
+from rollex.policies.int8.cpu import amx
 from rollex.policies.int8.cpu.cache import Entry, locate_entry
 from rollex.policies.int8.cpu.instruction_sets import InstructionSet
 from rollex.policies.int8.cpu.ir import (
@@ -29,13 +30,7 @@ from rollex.policies.int8.cpu.ir import (
     when,
 )
 from rollex.policies.int8.cpu.kernel import CACHE_LINE_BYTES, Bytes, Float, Floats, Integers, Task
-from rollex.policies.int8.cpu.matmul import (
-    TILE_COLUMN_COUNT,
-    AddProducts,
-    accumulate_tile,
-    create_sums,
-    loop_tiles,
-)
+from rollex.policies.int8.cpu.tiles import STEP_BYTES, TileProduct
 from rollex.policies.int8.cpu.vectors import (
     LANE_COUNT,
     Operation,
@@ -51,6 +46,7 @@ from rollex.policies.int8.reference import DENOMINATOR_SCALE, MAX_ATTENTION_LEVE
 
 QUERY_BLOCK_SIZE = LANE_COUNT
 _MAX_HEAD_SIZE = 128
+_MIN_AMX_COUNT = 12
 # The elements in a row of a buffer.
 _STRIDE = _MAX_HEAD_SIZE
 _BUFFER_BYTES = QUERY_BLOCK_SIZE * _STRIDE * 4 + CACHE_LINE_BYTES
@@ -137,6 +133,9 @@ def attend_queries(task: Task, arguments: Attention) -> None:
     last_page = make_index(buffers.positions[count - 1]) // PAGE_SIZE
     exponents = Variable(make_constant(-float("inf"), FLOAT, LANE_COUNT))
     denominators = Variable(make_constant(0, FLOAT, LANE_COUNT))
+    if task.instruction_set.has_amx:
+        with when(count >= _MIN_AMX_COUNT):
+            amx.configure_tiles()
     for page in loop(0, last_page + 1):
         entry, next_entry = (
             locate_entry(arguments.cache + make_index(each) * arguments.page_bytes, kv_head, size)
@@ -144,6 +143,9 @@ def attend_queries(task: Task, arguments: Attention) -> None:
         )
         reducer = _PageReducer(task.instruction_set, buffers, count, size, page)
         reducer.add_page(entry, next_entry, exponents, denominators)
+    if task.instruction_set.has_amx:
+        with when(count >= _MIN_AMX_COUNT):
+            amx.release_tiles()
     buffers.new_factors[0] = make_constant(DENOMINATOR_SCALE, FLOAT) / denominators.value
     for query, row, head in loop_queries():
         output = arguments.outputs + row * arguments.output_stride + head * size
@@ -167,16 +169,10 @@ class _PageReducer(NamedTuple):
         for slot in range(0, PAGE_SIZE, LANE_COUNT):
             next_entry.key_scales.prefetch(slot)
             next_entry.value_scales.prefetch(slot)
-
-        def add_scores(sums: Value, query: Value, keys: Value) -> Value:
-            operands = (keys, query) if self.instruction_set.sign_mask else (query, keys)
-            return self.instruction_set.add_dot_products(sums, *operands)
-
-        self._multiply(add_scores, buffers.queries, entry.keys, next_entry.keys, size, page_size)
+        self._multiply(entry.keys, next_entry.keys, size, page_size, has_keys=True)
         page_exponents = self._compute_scores(entry)
         totals, level_scales = self._compute_levels(entry)
-        add_values = self.instruction_set.add_nonnegative_products
-        self._multiply(add_values, buffers.levels, entry.values, next_entry.values, page_size, size)
+        self._multiply(entry.values, next_entry.values, page_size, size, has_keys=False)
         maximum = compute_maximum(exponents.value, page_exponents)
         old = compute_exp2(exponents.value - maximum, is_negative=True)
         new = compute_exp2(page_exponents - maximum, is_negative=True)
@@ -193,7 +189,7 @@ class _PageReducer(NamedTuple):
         """Store the scores, and return the page's exponents."""
         buffers = self.buffers
         for query in loop(0, self.query_count):
-            offset = buffers.query_sums[query] * self.instruction_set.sign_mask
+            offset = buffers.query_sums[query] * self.instruction_set.key_mask
             scores = (buffers.sums.load(query * _STRIDE, PAGE_SIZE) + offset).convert(FLOAT)
             scores = scores * buffers.query_scales[query] * entry.key_scales.load(0, PAGE_SIZE)
             buffers.scores[query * _STRIDE] = scores = self._mask(query, scores, -3e38)
@@ -235,32 +231,43 @@ class _PageReducer(NamedTuple):
         return result.value
 
     def _multiply(
-        self,
-        add_products: AddProducts,
-        rows: Pointer,
-        matrix: Pointer,
-        next_matrix: Pointer,
-        depth: Value,
-        width: Value,
+        self, matrix: Pointer, next_matrix: Pointer, depth: Value, width: Value, *, has_keys: bool
     ) -> None:
-        """Store the product in `sums`, and prefetch `next_matrix`."""
-        lane_count = self.instruction_set.lane_count
-        vector_bytes = 4 * lane_count
-        offsets = range(0, TILE_COLUMN_COUNT * vector_bytes, vector_bytes)
-        for column in loop(0, width, TILE_COLUMN_COUNT * lane_count):
-            for row, size in loop_tiles(self.query_count, self.instruction_set.tile_row_count):
-                sums = create_sums(self.instruction_set, size)
-                starts = [(row + each) * _STRIDE for each in range(size)]
-                for index in loop(0, depth, 4):
-                    first = index * width + column * 4
-                    for line in range(0, offsets.stop, CACHE_LINE_BYTES):
-                        next_matrix.prefetch(first + line)
-                    quads = [(rows + start + index).view(INT32)[0] for start in starts]
-                    vectors = [quad.broadcast(lane_count).view(INT8) for quad in quads]
-                    columns = [matrix.load(first + offset, vector_bytes) for offset in offsets]
-                    accumulate_tile(add_products, sums, vectors, columns)
-                for start, row_sums in zip(starts, sums, strict=True):
-                    self.buffers.sums[start + column] = concatenate([s.value for s in row_sums])
+        """Store queries times keys, or else levels times values, in `sums`."""
+        instruction_set, results = self.instruction_set, self.buffers.sums
+        rows = self.buffers.queries if has_keys else self.buffers.levels
+        count = 4 * instruction_set.lane_count
+
+        def add_products(sums: Value, columns: Value, row: Value) -> Value:
+            if has_keys:
+                return instruction_set.add_signed_products(sums, columns, row)
+            return instruction_set.add_dot_products(sums, row, columns)
+
+        for column in loop(0, width, count):
+            columns, next_columns = matrix + column * 4, next_matrix + column * 4
+
+            def prefetch(step: Value) -> None:
+                for offset in range(0, STEP_BYTES, 4):
+                    for line in range(0, 4 * count, CACHE_LINE_BYTES):
+                        next_columns.prefetch((step + offset) * width + line)
+
+            for uses_amx in amx.branch_on_rows(instruction_set, self.query_count, _MIN_AMX_COUNT):
+                if uses_amx:
+                    starts = range(0, count, LANE_COUNT)
+                    tiles = [results + column + start for start in starts]
+                    for index in amx.loop_products(tiles, 4 * _STRIDE, depth):
+                        seconds = [columns + index * width + 4 * start for start in starts]
+                        amx.accumulate_tiles(
+                            [rows + index], _STRIDE, seconds, width * 4, is_second_unsigned=has_keys
+                        )
+                    for step in loop(0, depth, STEP_BYTES):
+                        prefetch(step)
+                    continue
+                product = TileProduct(instruction_set, add_products, columns, width, count)
+                for row, sums in product.loop_sums(
+                    rows, _STRIDE, self.query_count, depth, prefetch
+                ):
+                    results[row * _STRIDE + column] = concatenate([each.value for each in sums])
 
 
 def _reduce_rows(rows: Pointer, operation: Operation) -> Value:

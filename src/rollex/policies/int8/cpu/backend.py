@@ -46,7 +46,7 @@ class CpuBackend:
         self._rope_table = build_rope_table(architecture, length)
         self._builder = ProgramBuilder(architecture, library, thread_count, page_count)
         scratch_bytes = count_scratch_bytes(architecture)
-        self._pool = ThreadPool(library.runner_address, thread_count, scratch_bytes)
+        self._pool = ThreadPool(library.run_tasks, thread_count, scratch_bytes)
         self._program_key: object = None
         self._program = np.zeros(0, np.int64)
 

@@ -2,8 +2,8 @@
 
 The cache is an array [page, layer, key-value head] of entries. Keys are stored as
 [dimension // 4, position, dimension % 4] and values as [position // 4, dimension, position % 4],
-so that the four bytes of an int32 lane always belong to one dot product. Keys are 128 larger
-where the instruction set has an unsigned operand.
+so that the four bytes of an int32 lane always belong to one dot product. Keys are XORed with the
+instruction set's `key_mask`.
 """
 
 from typing import NamedTuple
@@ -99,7 +99,7 @@ def store_heads(task: Task, arguments: Heads) -> None:
                     key[index] = key.load(index, LANE_COUNT) - offsets
             entry.key_scales[slot] = encode_head(key, integers)
             for index in loop(0, size // 4):
-                quad = integers.load(index * 4, 4) ^ task.instruction_set.sign_mask
+                quad = integers.load(index * 4, 4) ^ task.instruction_set.key_mask
                 entry.keys.view(INT32)[index * PAGE_SIZE + slot] = quad.view(INT32)
             value = key + arguments.kv_head_count * size
             entry.value_scales[slot] = quantize_row(

@@ -1,5 +1,7 @@
 """Compile the kernels for one instruction set. Shapes are arguments, so all models share them."""
 
+import ctypes
+from collections.abc import Sequence
 from functools import cache
 from typing import Any
 
@@ -31,14 +33,16 @@ _KERNELS: tuple[Kernel, ...] = (
 )
 
 
-def build_module(instruction_set: InstructionSet, triple: str) -> tuple[Any, Any]:
+def build_module(
+    instruction_set: InstructionSet, triple: str, kernels: Sequence[Kernel] = _KERNELS
+) -> tuple[Any, Any]:
     """Return the optimized module and its target machine."""
     binding.initialize_all_targets()
     binding.initialize_all_asmprinters()
     source = ir.Module()
     source.triple = triple
     emit_runner(source)
-    for kernel in _KERNELS:
+    for kernel in kernels:
         emit_kernel(source, kernel, instruction_set)
     features = ",".join(f"+{feature}" for feature in instruction_set.features)
     machine = binding.Target.from_triple(triple).create_target_machine(features=features, jit=True)
@@ -53,16 +57,20 @@ def build_module(instruction_set: InstructionSet, triple: str) -> tuple[Any, Any
 
 
 class Library:
-    """Machine code, which is valid while this object exists."""
+    """Machine code, which is valid while `run_tasks` exists."""
 
-    def __init__(self, instruction_set: InstructionSet) -> None:
+    def __init__(
+        self, instruction_set: InstructionSet, kernels: Sequence[Kernel] = _KERNELS
+    ) -> None:
         self.instruction_set = instruction_set
-        module, machine = build_module(instruction_set, binding.get_process_triple())
-        self._engine = binding.create_mcjit_compiler(module, machine)
-        self._engine.finalize_object()
-        self.runner_address: int = self._engine.get_function_address(RUNNER_NAME)
+        module, machine = build_module(instruction_set, binding.get_process_triple(), kernels)
+        engine = binding.create_mcjit_compiler(module, machine)
+        engine.finalize_object()
+        runner_type: Any = ctypes.CFUNCTYPE(None, *[ctypes.c_int64] * 4)
+        self.run_tasks = runner_type(engine.get_function_address(RUNNER_NAME))
+        self.run_tasks.engine = engine
         self.addresses: dict[Kernel, int] = {
-            kernel: self._engine.get_function_address(kernel.__name__) for kernel in _KERNELS
+            kernel: engine.get_function_address(kernel.__name__) for kernel in kernels
         }
 
 

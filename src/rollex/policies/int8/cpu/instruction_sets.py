@@ -4,17 +4,17 @@ import ctypes
 import sys
 from dataclasses import dataclass
 from functools import cache
+from typing import ClassVar
 
+import numpy as np
 from llvmlite import binding
 
 from rollex.policies.int8.cpu.ir import (
-    INT8,
     INT16,
     INT32,
     Value,
     call_intrinsic,
     make_constant,
-    make_type,
 )
 
 _ARCH_PRCTL, _ARCH_REQ_XCOMP_PERM, _XFEATURE_XTILEDATA = 158, 0x1023, 18
@@ -28,25 +28,27 @@ class InstructionSet:
     features: tuple[str, ...] = ()
     # The int32 lanes of one register.
     lane_count: int = 4
-    # The rows of a product whose sums, in four registers each, stay in registers.
-    tile_row_count: int = 2
-    # If set, the first operand of `add_dot_products` is read as unsigned bytes.
-    has_unsigned_operand: bool = False
+    # The registers that hold the sums of a product.
+    sum_count: int = 8
     has_amx: bool = False
-
-    @property
-    def sign_mask(self) -> int:
-        """XOR with this byte adds 128 to a signed first operand, if that must be unsigned."""
-        return -128 if self.has_unsigned_operand else 0
-
-    def add_nonnegative_products(self, sums: Value, first: Value, second: Value) -> Value:
-        """Equals `add_dot_products` for a `first` in [0, 127]."""
-        return self.add_dot_products(sums, first, second)
+    # XOR with this byte adds 128 to a signed first operand, where that must be unsigned.
+    sign_mask: ClassVar[int] = 0
+    # If set, the sum of two adjacent products is clamped to int16.
+    saturates: ClassVar[bool] = False
 
     def add_dot_products(self, sums: Value, first: Value, second: Value) -> Value:
-        """Add to each int32 lane the products of its four bytes, none of which is -128."""
+        """Add to each int32 lane the products of its four bytes. No signed byte is -128."""
         products = first.convert(INT16) * second.convert(INT16)
         return sums + _add_pairs(_add_pairs(products).convert(INT32))
+
+    def add_signed_products(self, sums: Value, first: Value, second: Value) -> Value:
+        """Equals `add_dot_products` for any operands, if `first` was XORed with `key_mask`."""
+        return self.add_dot_products(sums, first, second)
+
+    @property
+    def key_mask(self) -> int:
+        """The byte that cached keys are XORed with."""
+        return 0 if self.saturates else self.sign_mask
 
 
 def _add_pairs(vector: Value) -> Value:
@@ -55,14 +57,11 @@ def _add_pairs(vector: Value) -> Value:
 
 
 class _Ssse3(InstructionSet):
-    """Also AVX2. Moving the sign to one operand keeps `pmaddubsw` from saturating."""
+    """Also AVX2."""
+
+    sign_mask, saturates = -128, True
 
     def add_dot_products(self, sums: Value, first: Value, second: Value) -> Value:
-        name = "llvm.x86.avx2.psign.b" if self.lane_count == 8 else "llvm.x86.ssse3.psign.b.128"
-        operands = (call_intrinsic(name, first.raw.type, each, first) for each in (first, second))
-        return self.add_nonnegative_products(sums, *operands)
-
-    def add_nonnegative_products(self, sums: Value, first: Value, second: Value) -> Value:
         multiply_bytes, multiply_words = {
             4: ("llvm.x86.ssse3.pmadd.ub.sw.128", "llvm.x86.sse2.pmadd.wd"),
             8: ("llvm.x86.avx2.pmadd.ub.sw", "llvm.x86.avx2.pmadd.wd"),
@@ -71,18 +70,25 @@ class _Ssse3(InstructionSet):
         pairs = call_intrinsic(multiply_bytes, ones.raw.type, first, second)
         return sums + call_intrinsic(multiply_words, sums.raw.type, pairs, ones)
 
+    def add_signed_products(self, sums: Value, first: Value, second: Value) -> Value:
+        """Moving both signs to one operand keeps the sums below 2**15."""
+        name = "llvm.x86.avx2.psign.b" if self.lane_count == 8 else "llvm.x86.ssse3.psign.b.128"
+        operands = (call_intrinsic(name, first.raw.type, each, second) for each in (second, first))
+        return self.add_dot_products(sums, *operands)
+
 
 class _Vnni(InstructionSet):
+    sign_mask = -128
+
     def add_dot_products(self, sums: Value, first: Value, second: Value) -> Value:
         name = f"llvm.x86.avx512.vpdpbusd.{32 * self.lane_count}"
-        # LLVM upgrades this signature, which every supported release accepts.
-        return call_intrinsic(name, sums.raw.type, sums, first.view(INT32), second.view(INT32))
+        return call_intrinsic(name, sums.raw.type, sums, first, second)
 
 
 class _NeonDotProduct(InstructionSet):
     def add_dot_products(self, sums: Value, first: Value, second: Value) -> Value:
         name = "llvm.aarch64.neon.sdot.v4i32.v16i8"
-        return call_intrinsic(name, make_type(INT32, 4), sums, first.view(INT8), second.view(INT8))
+        return call_intrinsic(name, sums.raw.type, sums, first, second)
 
 
 _AVX512 = ("avx2", "avx512f", "avx512bw", "avx512dq", "avx512vl", "avx512vnni")
@@ -90,12 +96,12 @@ _AVX512 = ("avx2", "avx512f", "avx512bw", "avx512dq", "avx512vl", "avx512vnni")
 INSTRUCTION_SETS = {
     instruction_set.name: instruction_set
     for instruction_set in (
-        _Vnni("amx", (*_AVX512, "amx-tile", "amx-int8"), 16, 4, True, has_amx=True),
-        _Vnni("avx512-vnni", _AVX512, 16, 4, True),
-        _Vnni("avx-vnni", ("avx2", "avxvnni"), 8, 3, True),
-        _Ssse3("avx2", ("avx2",), 8, 2),
-        _Ssse3("ssse3", ("ssse3",), 4, 2),
-        _NeonDotProduct("neon-dotprod", ("dotprod",), 4, 4),
+        _Vnni("amx", (*_AVX512, "amx-tile", "amx-int8"), 16, 16, has_amx=True),
+        _Vnni("avx512-vnni", _AVX512, 16, 16),
+        _Vnni("avx-vnni", ("avx2", "avxvnni"), 8, 12),
+        _Ssse3("avx2", ("avx2",), 8, 8),
+        _Ssse3("ssse3", ("ssse3",), 4, 8),
+        _NeonDotProduct("neon-dotprod", ("dotprod",), 4, 16),
         InstructionSet("portable"),
     )
 }
@@ -110,13 +116,15 @@ def _request_amx_permission() -> bool:
 
 
 def _read_host_features() -> set[str]:
-    if binding.get_process_triple().startswith("arm64-apple"):
-        # LLVM reports no features on macOS, where every AArch64 processor has this one.
-        return {"dotprod"}
     try:
-        return {name for name, is_set in binding.get_host_cpu_features().items() if is_set}
+        features = {name for name, is_set in binding.get_host_cpu_features().items() if is_set}
     except RuntimeError:
-        return set()
+        features = set()
+    # On AArch64, what LLVM detects depends on the operating system.
+    extensions = np.show_config("dicts")["SIMD Extensions"]
+    if "ASIMDDP" in [*extensions.get("baseline", ()), *extensions.get("found", ())]:
+        features.add("dotprod")
+    return features
 
 
 @cache

@@ -17,7 +17,7 @@ import numpy as np
 from llvmlite import ir
 
 Type = Any
-INT8, INT16, INT32, INT64 = (ir.IntType(bit_count) for bit_count in (8, 16, 32, 64))
+BOOLEAN, INT8, INT16, INT32, INT64 = (ir.IntType(bit_count) for bit_count in (1, 8, 16, 32, 64))
 FLOAT, DOUBLE, VOID, ADDRESS = ir.FloatType(), ir.DoubleType(), ir.VoidType(), ir.PointerType()
 _FLOAT_BIT_COUNTS = {FLOAT: 32, DOUBLE: 64}
 
@@ -85,6 +85,7 @@ class Value:
     __floordiv__, __mod__ = _define_operator("udiv"), _define_operator("urem")
     __and__, __or__, __xor__ = map(_define_operator, ("and_", "or_", "xor"))
     __lshift__, __rshift__ = _define_operator("shl"), _define_operator("lshr")
+    shift_signed = _define_operator("ashr")
     __lt__, __le__, __gt__, __ge__ = map(_define_comparison, ("<", "<=", ">", ">="))
     equals, differs_from = _define_comparison("=="), _define_comparison("!=")
 
@@ -123,8 +124,12 @@ class Value:
         mask = make_constant(list(indices), INT32)
         return Value(get_builder().shuffle_vector(self.raw, second.raw, mask.raw))
 
+    def collect_bits(self) -> Value:
+        """Return an int32 with one bit for each lane of a comparison."""
+        return Value(get_builder().zext(self.view(ir.IntType(self.lane_count)).raw, INT32))
+
     def has_true_lane(self) -> Value:
-        return self.view(ir.IntType(self.lane_count)).differs_from(0)
+        return self.collect_bits().differs_from(0)
 
     def split(self, lane_count: int) -> list[Value]:
         starts = range(0, self.lane_count, lane_count)
@@ -261,7 +266,7 @@ def loop_while(compute_condition: Callable[[], Value]) -> Iterator[None]:
 
 def loop(start: Value | int, stop: Value | int, step: Value | int = 1) -> Iterator[Value]:
     index = Variable(make_index(start))
-    for _ in loop_while(lambda: index.value < stop):
+    for _ in loop_while(lambda: index.value < make_index(stop)):
         yield index.value
         index.value += step
 

@@ -1,7 +1,7 @@
 """The product of int8 rows and the transpose of a row-major int8 matrix, which is read in place.
 
-A task computes a range of columns for a block of rows. Each thread first copies the block to its
-scratch memory, in the layout that its instructions need.
+A task computes a range of columns, in panels, for a block of rows. The instructions need one
+operand packed, which each thread does in its scratch memory: rows for AMX, and otherwise a panel.
 """
 
 from collections.abc import Callable, Iterator, Sequence
@@ -11,32 +11,36 @@ from typing import NamedTuple
 from rollex.policies.int8.cpu import amx
 from rollex.policies.int8.cpu.instruction_sets import InstructionSet
 from rollex.policies.int8.cpu.ir import (
+    BOOLEAN,
     FLOAT,
     INT8,
+    INT16,
     INT32,
     INT64,
     Pointer,
     Value,
     Variable,
+    call_intrinsic,
     compute_minimum,
+    concatenate,
     loop,
+    loop_while,
     make_constant,
     make_index,
+    select,
     when,
 )
 from rollex.policies.int8.cpu.kernel import CACHE_LINE_BYTES, Bytes, Floats, Task
-from rollex.policies.int8.cpu.vectors import LANE_COUNT, reduce_vectors, transpose_vectors
+from rollex.policies.int8.cpu.tiles import STEP_BYTES, TileProduct, loop_tiles
+from rollex.policies.int8.cpu.vectors import LANE_COUNT, fold_lanes, transpose_vectors
 
 # The columns of a task are a multiple of this, and a matrix has at least as many.
 PANEL_SIZE = 32
-TILE_COLUMN_COUNT = 4
-# The scratch memory before the packed rows: the identity of the block, and AMX's sums.
+# The scratch memory before the packed operand: the identity of the block, and AMX's sums.
 SCRATCH_HEADER_BYTES = CACHE_LINE_BYTES + 4 * PANEL_SIZE**2
-_PREFETCH_BYTES = 4096
 _MIN_AMX_ROW_COUNT = 5
-
-# Takes the sums, a row and a column.
-AddProducts = Callable[[Value, Value, Value], Value]
+# Prefetching from several pages at once keeps more requests in flight.
+_STREAM_COUNT = 4
 
 
 class Product(NamedTuple):
@@ -75,94 +79,127 @@ def multiply_matrices(task: Task, arguments: Product) -> None:
             # A last, partial panel overlaps the one before it, and writes equal values there.
             yield compute_minimum(column, block.column_count - PANEL_SIZE)
 
-    min_amx_row_count = _MIN_AMX_ROW_COUNT if task.instruction_set.has_amx else 2**62
-    with when(block.row_count < min_amx_row_count):
-        _multiply_with_vectors(task, block, is_new_block, loop_panels())
-    if task.instruction_set.has_amx:
-        with when(block.row_count >= min_amx_row_count):
-            _multiply_with_amx(task, block, is_new_block, loop_panels())
-
-
-def loop_tiles(row_count: Value, tile_row_count: int) -> Iterator[tuple[Value, int]]:
-    """Yield the first row and the row count of whole tiles, and then of the remainder."""
-    remainder = row_count % tile_row_count
-    for row in loop(0, row_count - remainder, tile_row_count):
-        yield row, tile_row_count
-    for size in range(1, tile_row_count):
-        with when(remainder.equals(size)):
-            yield row_count - size, size
-
-
-def create_sums(instruction_set: InstructionSet, row_count: int) -> list[list[Variable]]:
-    zeros = make_constant(0, INT32, instruction_set.lane_count)
-    return [[Variable(zeros) for _ in range(TILE_COLUMN_COUNT)] for _ in range(row_count)]
-
-
-def accumulate_tile(
-    add_products: AddProducts,
-    sums: list[list[Variable]],
-    rows: Sequence[Value],
-    columns: Sequence[Value],
-) -> None:
-    for index, column in enumerate(columns):
-        for row_sums, row in zip(sums, rows, strict=True):
-            total = row_sums[index]
-            total.value = add_products(total.value, row, column)
+    for uses_amx in amx.branch_on_rows(task.instruction_set, block.row_count, _MIN_AMX_ROW_COUNT):
+        multiply = _multiply_with_amx if uses_amx else _multiply_with_vectors
+        multiply(task, block, is_new_block, loop_panels())
 
 
 def _multiply_with_vectors(
     task: Task, block: Product, is_new_block: Value, panels: Iterator[Value]
 ) -> None:
-    """An unsigned operand is the input plus 128. A row of 128 yields the sums to subtract."""
+    """Each panel of weights is packed in scratch memory, while the next one is prefetched."""
     instruction_set, depth = task.instruction_set, block.depth
-    packed, vector_bytes = task.scratch + SCRATCH_HEADER_BYTES, 4 * instruction_set.lane_count
-    offset = instruction_set.sign_mask
+    panel = task.scratch + SCRATCH_HEADER_BYTES
+    rows = _locate_rows(instruction_set, block, panel + depth * PANEL_SIZE)
     with when(is_new_block):
-        for index in loop(0, block.row_count * depth, vector_bytes):
-            packed[index] = block.inputs.load(index, vector_bytes) ^ offset
-    tile_count = (block.row_count - 1) // instruction_set.tile_row_count + 1
-    # The tiles of some columns together prefetch as many weights as each of them reads.
-    prefetch_step = (make_index(vector_bytes) + tile_count - 1) // tile_count
-    for panel in panels:
-        for column in loop(panel, panel + PANEL_SIZE, TILE_COLUMN_COUNT):
-            weights = block.weights + column * depth
-            prefetched = Variable(depth * TILE_COLUMN_COUNT + _PREFETCH_BYTES)
-            weight_rows = [weights + depth * index for index in range(TILE_COLUMN_COUNT)]
-            offsets = make_constant(0, INT32, TILE_COLUMN_COUNT)
-            if offset:
-                sums = create_sums(instruction_set, 1)
-                for index in loop(0, depth, vector_bytes):
-                    columns = [each.load(index, vector_bytes) for each in weight_rows]
-                    rows = [make_constant(offset, INT8, vector_bytes)]
-                    accumulate_tile(instruction_set.add_dot_products, sums, rows, columns)
-                offsets = reduce_vectors([each.value for each in sums[0]], add)
-            for row, size in loop_tiles(block.row_count, instruction_set.tile_row_count):
-                sums = create_sums(instruction_set, size)
-                input_rows = [packed + (row + index) * depth for index in range(size)]
-                for index in loop(0, depth, vector_bytes):
-                    for line in range(TILE_COLUMN_COUNT * vector_bytes // CACHE_LINE_BYTES):
-                        weights.prefetch(prefetched.value + line * CACHE_LINE_BYTES)
-                    prefetched.value += prefetch_step * TILE_COLUMN_COUNT
-                    rows = [each.load(index, vector_bytes) for each in input_rows]
-                    columns = [each.load(index, vector_bytes) for each in weight_rows]
-                    accumulate_tile(instruction_set.add_dot_products, sums, rows, columns)
-                _store_tile(block, sums, offsets, row, column)
+        _prepare_rows(instruction_set, block, rows)
+    add_products = instruction_set.add_dot_products
+    product = TileProduct(instruction_set, add_products, panel, PANEL_SIZE, PANEL_SIZE)
+    tile_row_count = instruction_set.sum_count * instruction_set.lane_count // PANEL_SIZE
+    # Packing counts as one tile.
+    tile_count = (block.row_count - 1) // tile_row_count + 2
+    prefetch_bytes = (tile_count - 1 + STEP_BYTES * PANEL_SIZE) // tile_count
+    for column in panels:
+        weights = block.weights + column * depth
+        prefetched = Variable(depth * PANEL_SIZE)
+
+        def prefetch(_: Value) -> None:
+            weights.prefetch(prefetched.value)
+            weights.prefetch(prefetched.value + (prefetch_bytes >> 1))
+            prefetched.value += prefetch_bytes
+
+        _pack_panel(instruction_set, weights, depth, panel, prefetch)
+        for row, sums in product.loop_sums(rows.bytes, depth, block.row_count, depth, prefetch):
+            if instruction_set.saturates:
+                for index in loop(rows.starts[row], rows.starts[row + 1], 2):
+                    quad, offset = rows.remainders + index, rows.remainders[index + 1]
+                    product.add_quads([sums], [quad], make_index(offset))
+            totals = concatenate([each.value for each in sums]) + rows.offsets[row]
+            _store_products(block, totals, row, column)
 
 
-def _store_tile(
-    block: Product, sums: list[list[Variable]], offsets: Value, row: Value, column: Value
+class _Rows(NamedTuple):
+    """A block of rows, prepared for weights that `sign_mask` has increased by 128."""
+
+    bytes: Pointer
+    # What each row's sums need to cancel that increase.
+    offsets: Pointer
+    # Pairs of four bytes that were moved out of `bytes` and their offset, and each row's first.
+    remainders: Pointer
+    starts: Pointer
+
+
+def _locate_rows(instruction_set: InstructionSet, block: Product, memory: Pointer) -> _Rows:
+    size = block.row_count * block.depth
+    offsets = (memory + size).view(INT32)
+    starts = offsets + block.row_count
+    inputs = memory if instruction_set.saturates else block.inputs
+    return _Rows(inputs, offsets, starts + block.row_count + 1, starts)
+
+
+def _prepare_rows(instruction_set: InstructionSet, block: Product, rows: _Rows) -> None:
+    lane_count = instruction_set.lane_count
+    ones = make_constant(1, INT8, 4 * lane_count)
+    count = Variable(make_constant(0, INT32))
+    rows.starts[0] = 0
+    for row in loop(0, block.row_count):
+        sums, start = Variable(make_constant(0, INT32, lane_count)), row * block.depth
+        for index in loop(0, block.depth, ones.lane_count):
+            vector = block.inputs.load(start + index, ones.lane_count)
+            sums.value = instruction_set.add_dot_products(sums.value, ones, vector)
+            if instruction_set.saturates:
+                rows.bytes[start + index] = _extract_remainders(vector, index, rows, count)
+        rows.offsets[row] = fold_lanes(sums.value, add) * instruction_set.sign_mask
+        rows.starts[row + 1] = count.value
+
+
+def _extract_remainders(vector: Value, offset: Value, rows: _Rows, count: Variable) -> Value:
+    """Move out the second byte of each pair whose products with bytes up to 255 could saturate.
+
+    After the Hadamard transform, about one pair in a hundred has such a sum.
+    """
+    pairs = vector.view(INT16)
+    sums = (pairs << 8).shift_signed(8) + pairs.shift_signed(8)
+    remainders = select((sums > 128) | (sums < -128), pairs & -256, 0)
+    quads = Variable(remainders.view(INT32))
+    mask = Variable(quads.value.differs_from(0).collect_bits())
+    for _ in loop_while(lambda: mask.value.differs_from(0)):
+        lane = call_intrinsic("llvm.cttz.i32", INT32, mask.value, make_constant(1, BOOLEAN))
+        rows.remainders[count.value] = quads.get_pointer()[lane]
+        rows.remainders[count.value + 1] = offset.convert(INT32) + lane * 4
+        count.value += 2
+        mask.value &= mask.value - 1
+    return (pairs ^ remainders).view(INT8)
+
+
+def _pack_panel(
+    instruction_set: InstructionSet,
+    weights: Pointer,
+    depth: Value,
+    panel: Pointer,
+    prefetch: Callable[[Value], None],
 ) -> None:
-    padded = sums + sums[-1:] if len(sums) == 3 else sums
-    totals = reduce_vectors([each.value for row_sums in padded for each in row_sums], add)
-    lanes = range(totals.lane_count)
-    rows, columns = zip(*(divmod(lane, TILE_COLUMN_COUNT) for lane in lanes), strict=True)
-    values = (
-        (totals - offsets.shuffle(columns)).convert(FLOAT)
-        * block.input_scales.load(row, 4).shuffle(rows)
-        * block.weight_scales.load(column, TILE_COLUMN_COUNT).shuffle(columns)
-    )
-    for index, part in enumerate(values.split(TILE_COLUMN_COUNT)[: len(sums)]):
-        block.outputs[(row + index) * block.output_stride + column] = part
+    size = instruction_set.lane_count
+    for column in loop(0, PANEL_SIZE, size):
+        for index in loop(0, depth, 4 * size):
+            for _ in range(max(1, 4 * size * size // (STEP_BYTES * PANEL_SIZE))):
+                prefetch(index)
+            lines = _load_transposed(weights + column * depth + index, depth, size)
+            for line_index, line in enumerate(lines):
+                target = (index + 4 * line_index) * PANEL_SIZE + column * 4
+                panel[target] = line.view(INT8) ^ instruction_set.sign_mask
+
+
+def _load_transposed(source: Pointer, stride: Value, size: int) -> Sequence[Value]:
+    """Transpose a square of int32, whose rows are `stride` bytes apart."""
+    rows = [(source + stride * index).view(INT32) for index in range(size)]
+    return transpose_vectors([row.load(0, size) for row in rows])
+
+
+def _store_products(block: Product, sums: Value, row: Value, column: Value) -> None:
+    weight_scales = block.weight_scales.load(column, sums.lane_count)
+    values = sums.convert(FLOAT) * block.input_scales[row] * weight_scales
+    block.outputs[row * block.output_stride + column] = values
 
 
 def _multiply_with_amx(
@@ -177,40 +214,34 @@ def _multiply_with_amx(
             for index in loop(0, depth, CACHE_LINE_BYTES):
                 source = block.inputs + row * depth + index
                 target = (packed + row * depth + index * LANE_COUNT).view(INT32)
-                lines = [(source + depth * each).view(INT32) for each in range(LANE_COUNT)]
-                vectors = transpose_vectors([line.load(0, LANE_COUNT) for line in lines])
+                vectors = _load_transposed(source, depth, LANE_COUNT)
                 for line_index, vector in enumerate(vectors):
                     target[line_index * LANE_COUNT] = vector
     tile_count = (group_count + 1) // 2
     prefetch_line_count = (tile_count + PANEL_SIZE - 1) // tile_count
-    with amx.configure_tiles():
-        for column in panels:
-            weights = block.weights + column * depth
-            prefetched = Variable(depth * PANEL_SIZE)
-            for group, size in loop_tiles(group_count, 2):
-                row = group * LANE_COUNT
-                for index in amx.loop_products(sums, 2, size, depth):
-                    for _ in loop(0, prefetch_line_count):
-                        weights.prefetch(prefetched.value)
-                        prefetched.value += CACHE_LINE_BYTES
-                    inputs = packed + row * depth + index * LANE_COUNT
-                    amx.accumulate_tiles(
-                        [weights + index + depth * (each * LANE_COUNT) for each in range(2)],
-                        depth,
-                        [inputs + depth * (each * LANE_COUNT) for each in range(size)],
-                    )
-                for tile in loop(0, 2 * size):
-                    _store_transposed_tile(
-                        block,
-                        sums + tile * LANE_COUNT**2,
-                        row + tile // 2 * LANE_COUNT,
-                        column + tile % 2 * LANE_COUNT,
-                    )
+    amx.configure_tiles()
+    for column in panels:
+        weights = block.weights + column * depth
+        prefetched = Variable(depth * PANEL_SIZE)
+        for group, size in loop_tiles(group_count, 2):
+            row = group * LANE_COUNT
+            tiles = [sums + tile * LANE_COUNT**2 for tile in range(2 * size)]
+            for index in amx.loop_products(tiles, CACHE_LINE_BYTES, depth):
+                for _ in loop(0, prefetch_line_count, _STREAM_COUNT):
+                    for stream in range(0, PANEL_SIZE, PANEL_SIZE // _STREAM_COUNT):
+                        weights.prefetch(prefetched.value + depth * stream)
+                    prefetched.value += CACHE_LINE_BYTES
+                inputs = packed + row * depth + index * LANE_COUNT
+                firsts = [weights + index + depth * (each * LANE_COUNT) for each in range(2)]
+                seconds = [inputs + depth * (each * LANE_COUNT) for each in range(size)]
+                amx.accumulate_tiles(firsts, depth, seconds, CACHE_LINE_BYTES)
+            for tile in loop(0, 2 * size):
+                corner = row + tile // 2 * LANE_COUNT, column + tile % 2 * LANE_COUNT
+                _store_transposed_tile(block, sums + tile * LANE_COUNT**2, *corner)
+    amx.release_tiles()
 
 
 def _store_transposed_tile(block: Product, sums: Pointer, row: Value, column: Value) -> None:
     lines = [sums.load(index * LANE_COUNT, LANE_COUNT) for index in range(LANE_COUNT)]
-    weight_scales = block.weight_scales.load(column, LANE_COUNT)
     for index, totals in enumerate(transpose_vectors(lines)):
-        values = totals.convert(FLOAT) * block.input_scales[row + index] * weight_scales
-        block.outputs[(row + index) * block.output_stride + column] = values
+        _store_products(block, totals, row + index, column)

@@ -49,7 +49,8 @@ def compute_stride(width: int) -> int:
 
 def count_scratch_bytes(architecture: Architecture) -> int:
     max_depth = max(depth for _, depth in architecture.list_matrices().values())
-    block_bytes = max(_AMX_BLOCK_BYTES, matmul.PANEL_SIZE * max_depth)
+    # A panel, a block, its remainders at their largest, and two int32 per row of 64 bytes or more.
+    block_bytes = 5 * max(_AMX_BLOCK_BYTES, matmul.PANEL_SIZE * max_depth)
     logit_bytes = 4 * compute_stride(architecture.vocabulary_size)
     return matmul.SCRATCH_HEADER_BYTES + max(block_bytes, logit_bytes, attention.SCRATCH_BYTES)
 

@@ -148,8 +148,10 @@ _acquire_lock, _release_lock, _free_lock = (
 class ThreadPool:
     """`thread_count` includes the caller of `run_program`, of which there is one at a time."""
 
-    def __init__(self, runner_address: int, thread_count: int, scratch_bytes: int) -> None:
-        self._run_tasks = ctypes.CFUNCTYPE(None, *[ctypes.c_int64] * 4)(runner_address)
+    def __init__(
+        self, run_tasks: Callable[..., None], thread_count: int, scratch_bytes: int
+    ) -> None:
+        self._run_tasks = run_tasks
         state = allocate_array(_Field.THREADS + 2 * thread_count, np.int64)
         state[_Field.IS_RUNNING], state[_Field.THREAD_COUNT] = 1, thread_count
         state[_Field.ACQUIRE_FUNCTION] = ctypes.cast(_acquire_lock, ctypes.c_void_p).value

@@ -1,6 +1,6 @@
 """Reductions, transposition and the primitives of `arithmetic.py`, on vectors."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 from rollex.policies.int8.arithmetic import EXP2_COEFFICIENTS, MAX_EXPONENT, MIN_MAGNITUDE, F
 from rollex.policies.int8.cpu.ir import (
@@ -28,30 +28,36 @@ def fold_lanes(vector: Value, operation: Operation, lane_count: int = 1) -> Valu
     return vector
 
 
-def reduce_vectors(vectors: Sequence[Value], operation: Operation) -> Value:
-    """Return a vector whose lane `i` reduces `vectors[i]`, for 4, 8 or 16 vectors.
+def _pair_lanes(lane_count: int) -> Iterator[tuple[int, list[int], list[int]]]:
+    """Yield the rounds of a transposition: the distance of two vectors, and two shuffles of them.
 
-    This takes three instructions per vector. The first two rounds shuffle within groups of four
-    lanes and the others move whole groups, which every instruction set does in one instruction.
+    Two rounds shuffle within groups of four lanes and the others move whole groups, which every
+    instruction set does in one instruction.
     """
-    lanes = range(vectors[0].lane_count)
-    inner = [lane // 4 * 4 + lane % 2 * 2 + lane // 2 % 2 * len(lanes) for lane in lanes]
+    lanes = range(lane_count)
+    inner = [lane // 4 * 4 + lane % 2 * 2 + lane // 2 % 2 * lane_count for lane in lanes]
     outer = [lane // 4 * 8 + lane % 4 for lane in lanes]
-    result_count = len(vectors)
-    for even_lanes, distance in [(inner, 1)] * 2 + [(outer, 4)] * (len(lanes).bit_length() - 3):
-        odd_lanes = [lane + distance for lane in even_lanes]
-        pairs = zip(vectors[::2], vectors[1::2] or vectors, strict=True)
-        vectors = [operation(a.shuffle(even_lanes, b), a.shuffle(odd_lanes, b)) for a, b in pairs]
-    return concatenate(vectors).shuffle(range(result_count))
+    for index in range(lane_count.bit_length() - 1):
+        even_lanes, step = (inner, 1) if index < 2 else (outer, 4)
+        yield 2**index, even_lanes, [lane + step for lane in even_lanes]
+
+
+def reduce_vectors(vectors: Sequence[Value], operation: Operation) -> Value:
+    """Return a vector whose lane `i` reduces `vectors[i]`, for a square matrix."""
+    for _, even, odd in _pair_lanes(len(vectors)):
+        pairs = zip(vectors[::2], vectors[1::2], strict=True)
+        vectors = [operation(a.shuffle(even, b), a.shuffle(odd, b)) for a, b in pairs]
+    return vectors[0]
 
 
 def transpose_vectors(vectors: Sequence[Value]) -> Sequence[Value]:
-    """Transpose a square matrix, by interleaving its halves once per bit of an index."""
-    size, half = len(vectors), len(vectors) // 2
-    masks = [[start + lane // 2 + lane % 2 * size for lane in range(size)] for start in (0, half)]
-    for _ in range(size.bit_length() - 1):
-        pairs = zip(vectors[:half], vectors[half:], strict=True)
-        vectors = [first.shuffle(mask, second) for first, second in pairs for mask in masks]
+    for distance, even, odd in _pair_lanes(len(vectors)):
+        vectors = [
+            vectors[index & ~distance].shuffle(
+                odd if index & distance else even, vectors[index | distance]
+            )
+            for index in range(len(vectors))
+        ]
     return vectors
 
 
