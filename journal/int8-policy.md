@@ -43,6 +43,23 @@ Swapping pages to host memory would lift the limit on GPUs, and needs a new oper
 The first version repeated it only by elapsed time. A flip shortly before a change of version then went unnoticed, because the next version's first result became the new expectation.
 The engine is idle before each change, so it now always checks there. No real fault has been observed; the tests flip bits.
 
+## Batch size
+
+SmolLM2-135M's shape on one busy thread with AMX, in tokens per CPU second, from one run of 30 steps each:
+
+| Context | Batch of 8 | 16 | 32 | Limit from the step times |
+|---|---|---|---|---|
+| About 70 tokens | 375 | 568 | 779 | 160 or more |
+| About 930 tokens | 235 | 399 | 446 | 71 or more |
+
+The decoder's own code took 1 to 2% of that time. The limit did not bind here; it is meant for CPUs without VNNI and for long contexts, where it is not measured.
+
+## On a cluster
+
+Two workers with SmolLM2-135M-Instruct, one of them with memory for five samples, and every sample audited. Over 58 versions, a fault came every 6 to 14 s: a kill of an engine, an audit process, a gateway,
+a worker or a replica, or a pause. All 464 trained samples had passed, 314 of them across versions, and nobody was banned. In a second run, a worker that lowered one log-probability
+by one unit in the last place was banned on version 0, and `rollex ban verify` reproduced it.
+
 ## A wrong export
 
 `safetensors.numpy` writes an array's memory and ignores its strides. Matrices of width 64 left the rotation transposed in memory, and the exported model loaded without an error and gave other

@@ -68,6 +68,9 @@ worker of 0.7.0 must already understand them, so they belong before its release.
 | New values of `wait_reason` or a refusal's `reason`, new fields in swarm messages | The shipped worker cannot parse them, and reconnects. They may go only to a worker that lists them in `hello` |
 | New keys in `sampling` | The shipped worker rightly refuses them, but reports a gateway of another operator. The minimum release must be checked before the description is decoded, and so cannot wait for `hello` |
 
+The first and the last two are closed: `policy_file` ([why a second `hello`](int8-policy.md#getting-the-file-before-hello)), a `slot_count` in `demand`, reasons and swarm notices
+that a worker reads leniently, and `min_release`.
+
 ## Passing a task to a colluder
 
 A reissued task keeps its seeds, and the design assumed that a colluder gets it as rarely as its share of the workers. But reopened tasks go first, and the colluder knows when this one reopens.
