@@ -64,7 +64,7 @@ def choose_matrix_tiling(
 def choose_attention_tilings(group_size: int) -> tuple[AttentionTiling, AttentionTiling]:
     """Return those for a sequence with one row, and with more."""
     lane_count = round_up_to_power(group_size)
-    return AttentionTiling(max(lane_count, 16), 4, 3), AttentionTiling(max(lane_count, 64), 4, 3)
+    return AttentionTiling(max(lane_count, 8), 4, 5), AttentionTiling(max(lane_count, 64), 4, 5)
 
 
 def choose_page_split_count(hardware: Hardware, program_count: int, page_count: int) -> int:
