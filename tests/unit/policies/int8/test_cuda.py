@@ -127,6 +127,15 @@ def test_recorded_versions_are_restored_without_their_buffers():
         history.load_version(version, has_buffer=False)
 
 
+def test_flipped_bit_does_not_outlast_a_change_of_version():
+    history = VersionHistory(0.001, 3)
+    for version in 0, 1, 0, 2:
+        history.load_version(version)
+    history.weights.tensors["0.qkv"][5, 7] ^= 4
+    for version in 1, 2, 0, 1:
+        history.load_version(version)
+
+
 def test_worker_records_no_versions():
     history = VersionHistory(0.001, 3)
     for version in range(3):

@@ -22,6 +22,7 @@ _CONTEXT_BYTES = 600 * 10**6
 _RESERVED_BYTES = 300 * 10**6
 _BATCH_SIZE = 128
 _TEST_PAGE_COUNT = 6
+_REPEATED_COUNT = 8
 
 
 def list_devices(architecture: Architecture, options: EngineOptions) -> list[Device]:
@@ -82,15 +83,18 @@ def compare_row_counts(
         draws = create_draws(0, np.zeros(len(samplings), int), samplings)
         return {row.tobytes() for row in backend.compute_step(step, draws)}
 
-    expected = compute_results([Chunk(token_ids, 0, pages, 1)])
-    for row_count in row_counts:
-        # The rows share a position, and write the same values to it.
-        chunks = [
-            Chunk(token_ids[-1:], length - 1, pages, int(row < workspace.MAX_OUTPUT_COUNT))
-            for row in reversed(range(row_count))
-        ]
-        if compute_results(chunks) != expected:
-            raise ConfigError(
-                f"its results for {row_count} rows differ from those of a prefill; "
-                "the GPU or this release of Triton is faulty"
-            )
+    # A call runs from a CUDA graph only when it is repeated.
+    for last_token_id, counts in (0, row_counts), (1, row_counts[:_REPEATED_COUNT]):
+        token_ids[-1] = last_token_id
+        expected = compute_results([Chunk(token_ids, 0, pages, 1)])
+        for row_count in counts:
+            # The rows share a position, and write the same values to it.
+            chunks = [
+                Chunk(token_ids[-1:], length - 1, pages, int(row < workspace.MAX_OUTPUT_COUNT))
+                for row in reversed(range(row_count))
+            ]
+            if compute_results(chunks) != expected:
+                raise ConfigError(
+                    f"its results for {row_count} rows differ from those of a prefill; "
+                    "the GPU or this release of Triton is faulty"
+                )

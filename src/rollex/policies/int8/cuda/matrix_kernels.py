@@ -38,7 +38,7 @@ def multiply_tile(
         block = tl.load(inputs, rows[:, None] < row_count, 0)
         first = accumulate_product(block, tl.load(weights), first, is_transposed)
         if second_offset is not None:
-            second_weights = tl.load(weights + second_offset * input_size)
+            second_weights = tl.load(weights + second_offset.to(tl.int64) * input_size)
             second = accumulate_product(block, second_weights, second, is_transposed)
         inputs += block_size
         weights += block_size

@@ -27,7 +27,7 @@ UPLOAD_BYTES = 5 * _THREAD_COUNT * _PIECE_BYTES
 _ALIGNMENT_BYTES = 256
 # The host memory for recorded changes, as a share of the model's size.
 MAX_HISTORY_SHARE = 1 / 8
-_REMEMBERED_HASH_COUNT = 64
+_MAX_VERSION_COUNT = 64
 _RANDOM_SCALE = 3e-5
 
 # Bytes of a tensor, and their offset on the device.
@@ -65,7 +65,8 @@ class DeviceWeights:
             for _ in range(_THREAD_COUNT)
         ]
         self._weights_hash: bytes | None = None
-        self._seen_hashes: deque[bytes] = deque(maxlen=_REMEMBERED_HASH_COUNT)
+        # Of the last versions that were uploaded, by their hashes.
+        self._checksums: dict[bytes, int] = {}
         self._is_recording = False
         self._differences: deque[_Difference] = deque()
 
@@ -80,27 +81,39 @@ class DeviceWeights:
                 tensor.fill_(_RANDOM_SCALE if name.endswith(".scale") else 1)
 
     def load_version(self, weights: Weights) -> None:
-        if weights.weights_hash == self._weights_hash:
+        target = weights.weights_hash
+        if target == self._weights_hash:
             return
         # After an interruption, the device holds no known version.
         source, self._weights_hash = self._weights_hash, None
-        if weights.weights_hash in self._seen_hashes:
-            self._is_recording = True
-        else:
-            self._seen_hashes.append(weights.weights_hash)
-        if (route := self._find_route(source, weights.weights_hash)) is not None:
+        self._is_recording |= target in self._checksums
+        if target in self._checksums and (route := self._find_route(source, target)):
             for difference in route:
                 self._apply_changes(difference.changes)
-        elif source is None or not self._is_recording:
+            # Unlike an upload, the changes would keep a bit that has flipped on the device.
+            if self._compute_checksum() == self._checksums[target]:
+                self._weights_hash = target
+                return
+            self._differences.clear()
+            source = None
+        if source is None or not self._is_recording:
             self._upload_version(weights, None)
         elif changes := self._upload_version(weights, self._max_change_count):
-            hashes = frozenset((source, weights.weights_hash))
-            self._differences.append(_Difference(hashes, changes))
-            while sum(len(each.changes[0]) + 1 for each in self._differences) > (
-                self._max_change_count
-            ):
-                self._differences.popleft()
-        self._weights_hash = weights.weights_hash
+            self._differences.append(_Difference(frozenset((source, target)), changes))
+        self._weights_hash, self._checksums[target] = target, self._compute_checksum()
+        self._trim_history()
+
+    def _compute_checksum(self) -> int:
+        return int(self._bytes.view(torch.int64).sum())
+
+    def _trim_history(self) -> None:
+        if len(self._checksums) > _MAX_VERSION_COUNT:
+            del self._checksums[next(iter(self._checksums))]
+        while (
+            len(self._differences) >= _MAX_VERSION_COUNT
+            or sum(len(each.changes[0]) for each in self._differences) > self._max_change_count
+        ):
+            self._differences.popleft()
 
     def _find_route(self, source: bytes | None, target: bytes) -> list[_Difference] | None:
         routes: dict[bytes | None, list[_Difference]] = {source: []}
