@@ -6,6 +6,9 @@ Each FILE is one of these from GitHub:
   XZC888/MavenCoder    results/{lcb,code_contests}_*.jsonl
   KodCode-AI/kodcode   demo/KodCode_*.json, with every program in `trials`
   rllm-org/rllm        rllm/data/train/code/leetcode.json, of which every fourth row is used
+  Md-Ashraful-Pramanik/MapCoder
+                       final-results/GPT4/CodeContest/*MapCoder*-0-1.jsonl, whose published verdicts
+                       replace plain execution
 
 Plain execution is a new interpreter for each test, or pytest, with exact comparison of tokens.
 It runs in bubblewrap without a network, and only /tmp is writable.
@@ -56,6 +59,8 @@ def run_plainly(files, arguments, stdin=""):
 
 
 def passes_plainly(row, program):
+    if "is_solved" in row:
+        return row["is_solved"]
     if "test_code" in row:
         tests = f"from solution import *\n{row['test_code']}"
         files = {"solution.py": program, "test_solution.py": tests}
@@ -82,6 +87,9 @@ def list_programs(path):
             for name, trial in row["trials"].items():
                 fields = {"test_code": trial["test_code"], "solution": trial["solution_code"]}
                 yield f"{location} {name}", row | fields, trial["solution_code"]
+        elif "is_solved" in row:
+            tests = [case | {"output": case["output"][0]} for case in row["test_list"]]
+            yield location, row | {"test_list": None, "tests": tests}, row["source_codes"][-1]
         elif "public_test_cases" in row:
             yield location, row, row["solution"]
         elif "tests" in row and index % 4 == 0:

@@ -1,5 +1,6 @@
 """Turns the rows of a problem file into problems, without the bad and the repeated ones."""
 
+import itertools
 import logging
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -9,7 +10,7 @@ from typing import Any, NamedTuple
 import psutil
 
 from rollex.environments.row_files import ProblemFileError as ProblemFileError
-from rollex.environments.row_files import iterate_rows
+from rollex.environments.row_files import ProgressLog, iterate_rows
 from rollex.protocol.blobs import compute_digest
 from rollex.protocol.prompts import encode_conversation, get_content, parse_messages
 from rollex.protocol.run import Problem, encode_problems
@@ -57,12 +58,6 @@ class _SkippedRows:
         omitted_count = self.count - len(self._messages)
         summary = [f"and {omitted_count} more"] if omitted_count else []
         return "".join(f"\n  {line}" for line in self._messages + summary)
-
-
-def read_problems(
-    path: str, sha256: str | None, parse_row: Callable[[Row], Problem]
-) -> list[Problem]:
-    return list(iterate_file_problems(path, sha256, parse_row))
 
 
 def iterate_file_problems(
@@ -151,6 +146,15 @@ def _map_in_threads(
     """Like `Executor.map`, which would read all of `candidates` first."""
     pending: deque[tuple[_Candidate, Future[str | None]]] = deque()
     pending_bytes = 0
+    progress = ProgressLog("checked")
+
+    def finish_check(
+        candidate: _Candidate, future: Future[str | None]
+    ) -> tuple[_Candidate, str | None]:
+        defect = future.result()
+        progress.add_row(candidate.location)
+        return candidate, defect
+
     executor = ThreadPoolExecutor(len(psutil.Process().cpu_affinity() or [0]) + 1)
     try:
         for candidate in candidates:
@@ -163,8 +167,8 @@ def _map_in_threads(
             ):
                 oldest, future = pending.popleft()
                 pending_bytes -= oldest.size
-                yield oldest, future.result()
-        yield from ((oldest, future.result()) for oldest, future in pending)
+                yield finish_check(oldest, future)
+        yield from itertools.starmap(finish_check, pending)
     finally:
         executor.shutdown(cancel_futures=True)
 

@@ -42,6 +42,19 @@ class _RepeatedKeyError(Exception):
     """A parser would silently keep the last value."""
 
 
+class ProgressLog:
+    """Logs a count of rows every `_PROGRESS_INTERVAL_S`."""
+
+    def __init__(self, verb: str) -> None:
+        self._verb, self._row_count, self._logged_at = verb, 0, time.monotonic()
+
+    def add_row(self, location: str) -> None:
+        self._row_count += 1
+        if time.monotonic() - self._logged_at > _PROGRESS_INTERVAL_S:
+            self._logged_at = time.monotonic()
+            logger.info("%s %s rows, up to %s", self._verb, f"{self._row_count:,}", location)
+
+
 def iterate_rows(
     path: str, sha256: str | None = None, *, allows_repeated_keys: bool = False
 ) -> Iterator[tuple[str, object]]:
@@ -53,8 +66,7 @@ def iterate_rows(
     full_path = Path(path).expanduser()
     pattern_matches = glob.iglob(str(full_path), recursive=True)  # noqa: PTH207
     matches = [] if full_path.exists() else sorted(pattern_matches)
-    row_count, logged_at = 0, time.monotonic()
-    name = path
+    progress, name = ProgressLog("read"), path
     try:
         if sha256 is not None and (digest := _hash_files(matches or [path])) != sha256.lower():
             raise ProblemFileError(f"{path} has the SHA-256 {digest}, but sha256 is {sha256}")
@@ -62,10 +74,7 @@ def iterate_rows(
             with Path(name).expanduser().open("rb") as file:
                 for location, row in _read_file(name, file, allows_repeated_keys):
                     yield location, row
-                    row_count += 1
-                    if time.monotonic() - logged_at > _PROGRESS_INTERVAL_S:
-                        logged_at = time.monotonic()
-                        logger.info("read %s rows, up to %s", f"{row_count:,}", location)
+                    progress.add_row(location)
     except (OSError, EOFError, zlib.error) as error:
         raise ProblemFileError(f"cannot read {name}: {error}") from error
 

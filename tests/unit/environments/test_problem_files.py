@@ -15,7 +15,6 @@ from rollex.environments.problem_files import (
     UnsolvableRowError,
     get_text,
     iterate_file_problems,
-    read_problems,
 )
 from rollex.protocol.run import Problem
 from tests.support.problems import write_rows
@@ -25,6 +24,10 @@ def parse_row(row):
     if row.get("is_unsolvable"):
         raise UnsolvableRowError("it has no solution")
     return Problem(get_text(row, "question"))
+
+
+def read_problems(*arguments):
+    return list(iterate_file_problems(*arguments))
 
 
 def read_rows(tmp_path, valid_count, malformed_count=0, unsolvable_count=0):

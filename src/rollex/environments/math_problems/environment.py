@@ -3,7 +3,7 @@
 import logging
 import math
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 import msgspec
@@ -17,8 +17,8 @@ from rollex.environments.problem_files import (
     Row,
     find_field,
     get_text,
+    iterate_file_problems,
     read_conversation,
-    read_problems,
 )
 from rollex.plugins import load_entry_point
 from rollex.protocol.errors import ConfigError
@@ -75,12 +75,16 @@ class MathEnvironment:
         self.is_deterministic = not function_names
 
     def load_problems(self) -> list[Problem]:
-        problems = read_problems(self._path, self._sha256, self._parse_row)
-        answers = (problem.reference.get("answer", "") for problem in problems)
-        if pairs := list(filter(_INTEGER_PAIR.fullmatch, answers)):
+        return list(self.iterate_problems())
+
+    def iterate_problems(self) -> Iterator[Problem]:
+        pairs: list[str] = []
+        for problem in iterate_file_problems(self._path, self._sha256, self._parse_row):
+            pairs += filter(_INTEGER_PAIR.fullmatch, [problem.reference.get("answer", "")])
+            yield problem
+        if pairs:
             message = "%s: %d answers such as %r are read as lists; a decimal number needs a point"
             logger.warning(message, self._path, len(pairs), pairs[0])
-        return problems
 
     def reload_problems(self, stored: Sequence[Problem]) -> Sequence[Problem]:
         if _has_current_rules(stored[0]):

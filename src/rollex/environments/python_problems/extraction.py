@@ -34,6 +34,8 @@ _LEADING_FENCE = re.compile(r"^[ \t]*```|```\w+ *$", re.MULTILINE)
 # A closing fence on the last line of code.
 _TRAILING_FENCE = re.compile(r"(?<=[^\s`])``` *$", re.MULTILINE)
 _FUNCTION_BODY = re.compile(r"\n* (?:.*\n)*?[^#\n]*\breturn\b")
+# Bounds the time for a completion that repeats itself.
+_MAX_SCRIPT_COUNT = 50
 _INPUT_USE = re.compile(r"\binput\b|stdin|fileinput|(?:open|read)\(0")
 _OUTPUT_USE = re.compile(r"\bprint\b|stdout|write\(")
 # A completion keeps the stop string that ended it.
@@ -101,6 +103,7 @@ def extract_script(completion: str) -> str:
     if not (best_rank := max(ranks, default=0)):
         return extract_code(completion, [])
     best = [script for script, rank in zip(scripts, ranks, strict=True) if rank == best_rank]
+    del best[:-_MAX_SCRIPT_COUNT]
     while _is_quotation(best[-1], best[:-1]):
         best.pop()
     return best[-1]

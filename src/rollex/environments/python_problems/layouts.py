@@ -35,7 +35,7 @@ _FORMAT_INSTRUCTION = "Answer with one Python code block."
 _METHOD = re.compile(r"class Solution\b.*:\s+def (\w+)")
 _NODE_ANNOTATION = re.compile(r"(?:[:\[]|->) ?'?(?:List|Tree)Node\b")
 _ANY_CASE = re.compile(
-    r"(?i)\b(?:any|either|arbitrary) (?:letter )?(?:case|register)\b(?! [a-z]+ is)|case.insensitive"
+    r"(?i)\b(?:any|either|arbitrary) (?:letter )?(?:case|register)\b|case.insensitive"
 )
 
 
