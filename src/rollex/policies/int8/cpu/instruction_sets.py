@@ -101,7 +101,7 @@ INSTRUCTION_SETS = {
         _Vnni("avx-vnni", ("avx2", "avxvnni"), 8, 12),
         _Ssse3("avx2", ("avx2",), 8, 8),
         _Ssse3("ssse3", ("ssse3",), 4, 8),
-        _NeonDotProduct("neon-dotprod", ("dotprod",), 4, 16),
+        _NeonDotProduct("neon-dotprod", ("dotprod",), 4, 24),
         InstructionSet("portable"),
     )
 }

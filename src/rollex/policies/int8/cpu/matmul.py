@@ -42,6 +42,9 @@ _MIN_AMX_ROW_COUNT = 5
 # Prefetching from several pages at once keeps more requests in flight.
 _STREAM_COUNT = 4
 
+# Yields the first column of each panel, and the offset from it of the weights to prefetch.
+_Panels = Iterator[tuple[Value, Value]]
+
 
 class Product(NamedTuple):
     """`inputs`, `input_scales` and `outputs` have room for a multiple of 16 rows."""
@@ -73,11 +76,13 @@ def multiply_matrices(task: Task, arguments: Product) -> None:
     is_new_block = identity[0].differs_from(task.phase_id) | identity[1].differs_from(first_row)
     identity[0], identity[1] = task.phase_id, first_row
 
-    def loop_panels() -> Iterator[Value]:
+    def loop_panels() -> _Panels:
         stop = compute_minimum(first_column + width, block.column_count)
         for column in loop(first_column, stop, PANEL_SIZE):
             # A last, partial panel overlaps the one before it, and writes equal values there.
-            yield compute_minimum(column, block.column_count - PANEL_SIZE)
+            start = compute_minimum(column, block.column_count - PANEL_SIZE)
+            # The panel after the last is another thread's, so the last prefetches itself.
+            yield start, select(column + PANEL_SIZE < stop, block.depth * PANEL_SIZE, 0)
 
     for uses_amx in amx.branch_on_rows(task.instruction_set, block.row_count, _MIN_AMX_ROW_COUNT):
         multiply = _multiply_with_amx if uses_amx else _multiply_with_vectors
@@ -85,7 +90,7 @@ def multiply_matrices(task: Task, arguments: Product) -> None:
 
 
 def _multiply_with_vectors(
-    task: Task, block: Product, is_new_block: Value, panels: Iterator[Value]
+    task: Task, block: Product, is_new_block: Value, panels: _Panels
 ) -> None:
     """Each panel of weights is packed in scratch memory, while the next one is prefetched."""
     instruction_set, depth = task.instruction_set, block.depth
@@ -99,9 +104,9 @@ def _multiply_with_vectors(
     # Packing counts as one tile.
     tile_count = (block.row_count - 1) // tile_row_count + 2
     prefetch_bytes = (tile_count - 1 + STEP_BYTES * PANEL_SIZE) // tile_count
-    for column in panels:
+    for column, prefetch_offset in panels:
         weights = block.weights + column * depth
-        prefetched = Variable(depth * PANEL_SIZE)
+        prefetched = Variable(prefetch_offset)
 
         def prefetch(_: Value) -> None:
             weights.prefetch(prefetched.value)
@@ -202,9 +207,7 @@ def _store_products(block: Product, sums: Value, row: Value, column: Value) -> N
     block.outputs[row * block.output_stride + column] = values
 
 
-def _multiply_with_amx(
-    task: Task, block: Product, is_new_block: Value, panels: Iterator[Value]
-) -> None:
+def _multiply_with_amx(task: Task, block: Product, is_new_block: Value, panels: _Panels) -> None:
     """Weights are the first operand, which alone is row-major, so the sums are transposed."""
     depth, packed = block.depth, task.scratch + SCRATCH_HEADER_BYTES
     sums = (task.scratch + CACHE_LINE_BYTES).view(INT32)
@@ -220,9 +223,9 @@ def _multiply_with_amx(
     tile_count = (group_count + 1) // 2
     prefetch_line_count = (tile_count + PANEL_SIZE - 1) // tile_count
     amx.configure_tiles()
-    for column in panels:
+    for column, prefetch_offset in panels:
         weights = block.weights + column * depth
-        prefetched = Variable(depth * PANEL_SIZE)
+        prefetched = Variable(prefetch_offset)
         for group, size in loop_tiles(group_count, 2):
             row = group * LANE_COUNT
             tiles = [sums + tile * LANE_COUNT**2 for tile in range(2 * size)]
