@@ -167,6 +167,7 @@ class Simulation(Harness):
             is_final = part / part_count >= 0.75 - expiring_count / self.batch_size
             self.take_samples(capacity, scope if is_final else ClaimScope.COMPLETE)
             self.run_fleet(step_ms / part_count)
+        started_at_ms = self.time_ms
         if not part_count:
             while self.get_supply().ready_count < self.settings.min_batch_samples:
                 self.run_fleet(TICK_MS)
@@ -174,8 +175,9 @@ class Simulation(Harness):
         while sum(self.state.step.lag_counts) < self.settings.min_batch_samples:
             self.run_fleet(TICK_MS)
             self.take_samples(self.batch_size, ClaimScope.COMPLETE)
+        wait_ms = self.time_ms - started_at_ms
         self.run_fleet(0 if part_count else step_ms)
-        self.publish()
+        self.publish(wait_ms=wait_ms)
         self.call_later(VERSION_DELAY_MS, lambda: self.switch_times_ms.append(self.time_ms))
         self.run_fleet(TICK_MS)
 

@@ -307,11 +307,11 @@ class Harness:
         sample_ids, _ = self.claim_samples(allow_partial=allow_partial, **options)
         return self.seal_samples(sample_ids, allow_partial=allow_partial).samples
 
-    def publish(self, count=1, has_checkpoint=True):
+    def publish(self, count=1, has_checkpoint=True, wait_ms=0):
         for _ in range(count):
             seal_count = len(self.root.batches[self.root.version])
             publication = create_publication(self.state.version + 1, has_checkpoint)
-            self.apply(commands.PublishVersion(self.epoch, seal_count, publication))
+            self.apply(commands.PublishVersion(self.epoch, seal_count, publication, wait_ms))
 
     def archive_pages(self):
         for page_index in self.exchange.query(ListFinishedPages()):

@@ -138,7 +138,7 @@ def publish_version(state: State, command: PublishVersion) -> None:
     if versions.check_new_version(state.root, state.cell, command):
         cells.check_no_cell_is_ahead(state.root)
         disk_limit.check_publication(state, command.publication)
-        record_step_end(state.root, state.cell.time_ms)
+        record_step_end(state.root, state.cell.time_ms, command.wait_ms)
         state.root.audit_versions = list_audit_versions(state.cell)
         versions.apply_publication(state.root, state.cell, command.publication)
         _follow_files(state)

@@ -130,7 +130,7 @@ class DemandTracker:
 
     def retry_if_throttled(self) -> None:
         """Call after an acknowledgement, which frees a lease under the worker's limit."""
-        if self._wait_reason is WaitReason.THROTTLED:
+        if self._wait_reason in (WaitReason.THROTTLED, WaitReason.STANDBY):
             self._has_new_demand = True
             self._request_for_new_demand()
 

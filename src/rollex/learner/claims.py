@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections import deque
 from collections.abc import AsyncIterator
 from itertools import count, groupby
@@ -14,6 +15,7 @@ from rollex.protocol.commands import ClaimSamples, ClaimScope
 from rollex.protocol.queries import CountReadySamples
 
 POLL_S = 5.0
+MIN_BUSY_TRAINING_S = 1.0
 
 
 class _Read:
@@ -51,6 +53,14 @@ class ClaimBuffer:
         self.byte_count = 0
         # As of the ledger's last answer.
         self.unclaimed = SampleCounts()
+        # The open step's time in `wait_for_samples`.
+        self.waited_s = 0.0
+        # Whether the last step took longer to train than to wait.
+        self.is_trainer_busy = False
+        # The samples that were taken together with expiring groups, in this step and in the last.
+        self._final_count = 0
+        self.last_final_count = math.inf
+        self._step_started_at = asyncio.get_running_loop().time()
         self._supply = supply
         self._epoch = epoch
         self._rank = rank
@@ -73,13 +83,22 @@ class ClaimBuffer:
             polling = asyncio.create_task(
                 self.poll_ready_count(missing_count, deadline - loop.time(), allow_partial)
             )
+            started_at = loop.time()
             try:
                 await asyncio.wait([polling, addition], return_when=asyncio.FIRST_COMPLETED)
             finally:
+                self.waited_s += loop.time() - started_at
                 polling.cancel()
             if polling.done():
                 return polling.result() >= missing_count
         return True
+
+    def end_step(self) -> None:
+        now = asyncio.get_running_loop().time()
+        training_s = now - self._step_started_at - self.waited_s
+        self.is_trainer_busy = training_s >= max(self.waited_s, MIN_BUSY_TRAINING_S)
+        self.waited_s, self._step_started_at = 0.0, now
+        self.last_final_count, self._final_count = self._final_count, 0
 
     async def poll_ready_count(
         self, min_count: int, wait_s: float, allow_partial: bool = False
@@ -126,6 +145,8 @@ class ClaimBuffer:
         except BaseException:
             self._restore_groups(groups)
             raise
+        if scope is not ClaimScope.COMPLETE:
+            self._final_count += len(samples)
         return Claim(
             [sample for sample in samples.values() if sample is not None],
             [sample_id for sample_id, sample in samples.items() if sample is None],

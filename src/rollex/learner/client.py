@@ -214,7 +214,7 @@ class LearnerClient(LoopOwner):
     ) -> AsyncIterator[Batch]:
         """Yield this rank's batches of one step, each of up to `seal_size` samples.
 
-        It waits until whole groups make up the rank's share of `min_batch_samples`, and takes up
+        It waits until groups make up the rank's share of `min_batch_samples`, and takes up
         to its share of `max_batch_samples`: what is ready, or what arrives within `duration_s`.
         Up to `read_ahead_mb` of payloads are read ahead, also for the next step. Each batch is
         sealed only when it is asked for. `screen` runs in a thread.
@@ -344,6 +344,7 @@ class LearnerClient(LoopOwner):
             await self._wait_for_phase(StepPhase.PUBLISHED, self.step)
         self._begin_step(self.step + 1)
         buffer.discard_stale_samples(self.step)
+        buffer.end_step()
         await self._supply.wait_for_cells()
         return self.step
 
@@ -503,7 +504,8 @@ class LearnerClient(LoopOwner):
         base = await self._versions.fetch_base_weights(self.step)
         seal_count = self._batches.seal_count
         await self._wait_for_phase(StepPhase.FINISHED, self.step)
-        await self._versions.publish_version(self.epoch, seal_count, base, weights, state)
+        wait_ms = int(1000 * self._get_buffer().waited_s)
+        await self._versions.publish_version(self.epoch, seal_count, wait_ms, base, weights, state)
 
     async def _finish_step(self) -> None:
         await self._ledger.submit(

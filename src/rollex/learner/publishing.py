@@ -138,16 +138,21 @@ class Publisher:
         return weights
 
     async def publish_version(
-        self, epoch: int, seal_count: int, base: Weights, weights: Weights, state: TrainerState
+        self,
+        epoch: int,
+        seal_count: int,
+        wait_ms: int,
+        base: Weights,
+        weights: Weights,
+        state: TrainerState,
     ) -> None:
         await asyncio.to_thread(self._check_weights, weights)
         await self._reserve_space(epoch, _measure_files(weights, state.checkpoint))
 
         async def build_command(uploader: Uploader) -> PublishVersion:
             delta = self._store_delta(uploader, epoch, base, weights)
-            return PublishVersion(
-                epoch, seal_count, await self._store_version(uploader, delta, weights, state)
-            )
+            publication = await self._store_version(uploader, delta, weights, state)
+            return PublishVersion(epoch, seal_count, publication, wait_ms)
 
         await self._submit_with_uploads(build_command)
         self.bases.follow_version(epoch, weights)

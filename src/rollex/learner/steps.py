@@ -20,9 +20,13 @@ logger = logging.getLogger(__name__)
 # Incomplete groups in their last fresh step may yet complete. They are taken once the rest of the
 # step has room only for them and for this share of its samples.
 _FINAL_SHARE_OF_STEP = 1 / 4
+# A trainer with time to spare takes them later: when the rest of the step has room for this many
+# times the last step's (journal/groups-finish-together.md).
+_FINAL_COUNT_MARGIN = 1.25
 # In a step of fixed length. Small batches end the step on time, and frequent ones are fresh.
 _MAX_BATCH_SHARE_OF_STEP = 1 / 16
 _CLAIM_INTERVAL_SHARE_OF_STEP = 1 / 64
+_EXPIRING_POLL_S = 0.5
 
 
 class StepOptions(Struct, frozen=True):
@@ -78,6 +82,8 @@ class StepPlanner:
         self._rank_count = rank.count
         # Whether the last claim left less than a batch for each rank, and room for over two.
         self._is_supply_limited = False
+        # If so, the step must not end before a claim has taken the last of them.
+        self._has_deferred_expiring_groups = False
 
     async def take_claim(self) -> Claim | None:
         """Return the samples to seal next, or None when the step is over."""
@@ -139,7 +145,8 @@ class StepPlanner:
 
     def _is_complete(self, end_margin_s: float = 0.0) -> bool:
         is_due = time.monotonic() + end_margin_s >= self._ends_at
-        has_ended = is_due if self._duration_s else self._is_drained
+        must_drain = self._has_deferred_expiring_groups or not self._duration_s
+        has_ended = (is_due or not self._duration_s) and (self._is_drained or not must_drain)
         return self._sealed_count >= (
             self._min_count if has_ended and self._is_final else self._max_count
         )
@@ -162,7 +169,14 @@ class StepPlanner:
         else:
             expected_count = self._count_ready_samples()
         remaining_count = min(free_count, max(expected_count, self._min_count - self._sealed_count))
-        return remaining_count <= self._count_final_samples() + unclaimed.expiring_count
+        if remaining_count > self._count_final_samples() + unclaimed.expiring_count:
+            return False
+        # `expiring_count` includes unfinished samples, so it is only an upper bound.
+        final_count = max(self._batch_size, _FINAL_COUNT_MARGIN * self._buffer.last_final_count)
+        if self._duration_s and self._is_supply_limited and expected_count > final_count:
+            self._has_deferred_expiring_groups = True
+            return False
+        return True
 
     def _count_final_samples(self) -> float:
         step_size = self._max_count if self._duration_s else self._min_count
@@ -184,8 +198,22 @@ class StepPlanner:
             count = (
                 missing_count if missing_count <= self._count_final_samples() else self._batch_size
             )
-            while not await self._buffer.wait_for_samples(count, POLL_S):
+            while not await self._poll_samples(count):
                 logger.debug("step %d waits for %d samples in whole groups", self._step, count)
+
+    async def _poll_samples(self, count: int) -> bool:
+        """Groups that would go stale are part of this step anyway, so they count toward `count`.
+
+        Not for a trainer that mostly waits: each step that they end makes more groups stale.
+        """
+        buffer = self._buffer
+        if not (buffer.is_trainer_busy and self._settings.max_lag and self._is_in_final_part()):
+            return await buffer.wait_for_samples(count, POLL_S)
+        if (missing_count := count - self._count_ready_samples()) > 0:
+            # A claim divides no group, so it needs room for one more.
+            max_count = min(missing_count + self._settings.group_size, MAX_SAMPLES_PER_COMMAND)
+            await buffer.add_samples(max_count, ClaimScope.EXPIRING)
+        return await buffer.wait_for_samples(count, _EXPIRING_POLL_S)
 
     def _read_next_step(self) -> None:
         # With max_lag 0, no sample outlives this step.

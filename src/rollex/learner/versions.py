@@ -98,9 +98,15 @@ class VersionChain:
             await self._publisher.add_checkpoint(epoch, weights, state.checkpoint)
 
     async def publish_version(
-        self, epoch: int, seal_count: int, base: Weights, weights: Weights, state: TrainerState
+        self,
+        epoch: int,
+        seal_count: int,
+        wait_ms: int,
+        base: Weights,
+        weights: Weights,
+        state: TrainerState,
     ) -> None:
-        await self._publisher.publish_version(epoch, seal_count, base, weights, state)
+        await self._publisher.publish_version(epoch, seal_count, wait_ms, base, weights, state)
         self._weights_hashes, self._held_weights = {weights.version: weights.weights_hash}, weights
 
     async def close(self) -> None:

@@ -83,6 +83,8 @@ class RootView(Struct):
     reward_priors: SetRewards = {}
     # From the last seal of the step that gave `version` until its publication.
     seal_to_publication_ms: int = 0
+    # That step's `PublishVersion.wait_ms`.
+    step_wait_ms: int = 0
 
 
 class TransferredCounts(Struct, array_like=True):

@@ -474,6 +474,8 @@ class PublishVersion(Command[None]):
     epoch: int
     seal_count: int
     publication: Publication
+    # How long rank 0 waited for samples in the step.
+    wait_ms: Natural = 0
 
 
 class AddSnapshot(Command[None]):

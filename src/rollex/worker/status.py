@@ -33,7 +33,7 @@ _WAIT_DESCRIPTIONS: dict[IdleReason | WaitReason, str] = {
     IdleReason.OUTBOX_FULL: "waiting for finished samples to be accepted",
     IdleReason.FAILING: "backing off after repeated failures; run `rollex doctor`",
     WaitReason.LEARNER_BUSY: "waiting for the learner, which has enough samples for now",
-    WaitReason.STANDBY: "on standby, while faster machines supply all that the learner takes",
+    WaitReason.STANDBY: "on standby, while other machines supply all that the learner takes",
     WaitReason.VERIFIERS_BUSY: "waiting for the verifiers to catch up",
     WaitReason.PROBATION_QUEUE: "waiting for the verifiers, which check most work of new machines",
     WaitReason.AUDIT_QUEUE: "waiting for the verifiers, while this machine still earns trust",
@@ -44,7 +44,7 @@ _WAIT_DESCRIPTIONS: dict[IdleReason | WaitReason, str] = {
 }
 _LOSS_THROTTLE_DESCRIPTION = (
     "waiting: this machine is throttled for a while, because it returned or lost over a quarter "
-    "of its recent leases, as after frequent pauses, or because a check of its samples is late"
+    "of its recent leases, as after frequent pauses, or because a check of its samples is disputed"
 )
 _LOSS_DESCRIPTIONS: dict[str, str] = {
     Reason.STALE: "the model had moved on too far",

@@ -22,7 +22,7 @@ def test_samples_behind_a_long_audit_do_not_fill_the_task_limit():
         harness.take_checks()
         for volunteer in (audited, other):
             volunteer.request_grant(0)
-    assert audited.request_grant(1).wait_reason is WaitReason.THROTTLED
+    assert audited.request_grant(1).wait_reason is WaitReason.STANDBY
     for lease in other.request_grant(64).leases:
         other.submit(lease)
     harness.rescore_all()

@@ -138,7 +138,7 @@ def test_lease_from_a_reopened_group_does_not_shorten_the_search_of_open_groups(
     first, _, slow = harness.add_volunteer(), harness.add_volunteer(), harness.add_volunteer()
     reopened = first.request_grant(19).leases[0]
     first.release(reopened)
-    harness.skip_reissue_wait()
+    harness.state.sessions[slow.session_id].delivery_credit = 1
     harness.state.sessions[slow.session_id].tokens_per_ms = 0.001
     for group_id in range(1, 18):
         harness.state.groups[group_id].expected_token_count = 16_000
@@ -257,7 +257,7 @@ def test_expired_samples_count_as_lost_only_if_revealed_in_their_last_step(
         volunteer.submit(lease)
     harness.publish(3 - reveal_lag)
     harness.advance_time()
-    assert (volunteer.request_grant(1).wait_reason is WaitReason.THROTTLED) == is_throttled
+    assert len(volunteer.request_grant(8).leases) == (3 if is_throttled else 8)
 
 
 @pytest.mark.parametrize("slot_count", [1, 2, 16])

@@ -1,12 +1,16 @@
 """The task limit fills the learner's steps, and prefers fast sessions in an oversupply."""
 
+from pathlib import Path
+
 import pytest
 
-from benchmarks import admission
+from benchmarks import admission, scheduling
 from rollex.exchange.cell.task_limit import adapt_task_limit
 from rollex.protocol.messages import WaitReason
 from rollex.protocol.operations import DetachSession
 from tests.support.exchange import Harness
+
+CAPACITY_LOSS_PATH = Path(scheduling.__file__).parent / "workloads" / "capacity-loss.toml"
 
 
 @pytest.fixture
@@ -35,7 +39,7 @@ def test_fast_sessions_shorten_the_steps_of_a_learner_that_waits_for_its_batch(s
 
 
 def create_fleet(task_count):
-    """The first step ends with `task_count` unfinished tasks of 20 allowed. Then 14 remain."""
+    """The first step ends with `task_count` unfinished tasks of 20 allowed. Then 16 remain."""
     harness = Harness(max_batch_samples=8)
     fast, slow = harness.add_volunteer(), harness.add_volunteer()
     fast.submit_samples(7)
@@ -47,7 +51,8 @@ def create_fleet(task_count):
     fast.submit_samples(task_count)
     harness.verify_all()
     harness.publish()
-    harness.consume(max_count=task_count - 14)
+    if task_count > 16:
+        harness.consume(max_count=task_count - 16)
     return harness, fast, slow
 
 
@@ -129,3 +134,41 @@ def test_leases_within_an_account_share_cannot_stall_a_run_whose_limit_is_one_ba
     for _ in range(20):
         supply_samples()
     assert harness.state.complete_sample_count >= 256
+
+
+def test_session_on_standby_gets_a_reopened_task_that_no_faster_one_takes():
+    harness, fast, slow = create_fleet(20)
+    lease = fast.take_lease()
+    harness.apply_operation(DetachSession(fast.worker_id, fast.session_id))
+    assert slow.request_grant(1).wait_reason is WaitReason.STANDBY
+    harness.advance_time(6)
+    grant = slow.request_grant(2)
+    assert [each.task_id for each in grant.leases] == [lease.task_id]
+    assert grant.wait_reason is WaitReason.STANDBY
+
+
+@pytest.mark.parametrize(("wait_s", "expected_limit"), [(0, 20), (10, 24)])
+def test_wait_of_a_learner_with_a_fixed_batch_raises_the_limit(wait_s, expected_limit):
+    harness = Harness(min_batch_samples=8, max_batch_samples=8)
+    volunteer = harness.add_volunteer()
+    leases = volunteer.request_grant(32).leases
+    for first_index in (0, 8):
+        while harness.add_volunteer().request_grant(1).leases:
+            pass
+        for lease in leases[first_index : first_index + 8]:
+            volunteer.submit(lease)
+        harness.verify_all()
+        harness.consume()
+        harness.advance_time_while_online(10 + wait_s)
+        harness.publish(wait_ms=1000 * wait_s)
+    assert harness.state.task_limit == expected_limit
+
+
+def test_steps_and_reissues_stay_on_time_when_the_fastest_machines_leave():
+    overrides = ["fleet.worker_count=250", "fleet.account_count=140", "samples.problem_count=80"]
+    overrides += ["learner.min_batch_samples=96", "learner.max_batch_samples=128"]
+    overrides += ["environment.verifier_slots=25", "duration_s=700"]
+    result = scheduling.simulate_workload(CAPACITY_LOSS_PATH, overrides)
+    assert result["step_rate"] > 0.85
+    assert 30 < result["max_reissue_s"] < 60
+    assert result.get("idle_throttled", 0) < 0.005

@@ -45,11 +45,11 @@ def enforce_retention(state: CellState, limit: int) -> bool:
     return state.blobs.enforce_retention(state.time_ms, max_bytes, max_age_ms, limit)
 
 
-def update_pace(state: CellState, total_count: int) -> None:
+def update_pace(state: CellState, total_count: int, wait_ms: int) -> None:
     """Follow what the learner took in the step that has just ended."""
     step = state.step
     elapsed_ms = state.time_ms - step.started_at_ms
-    adapt_task_limit(state, total_count)
+    adapt_task_limit(state, total_count, wait_ms)
     if step.awaited_count and is_step_overdue(state) and count_free_bytes(state) <= 0:
         # The step had to become overdue to get its samples, so each would lengthen the next.
         elapsed_ms = max(state.step_duration_ms, elapsed_ms // 2)

@@ -88,7 +88,7 @@ def _end_step(state: CellState, view: RootView) -> None:
     if view.version == 0:
         state.initial_metrics = view.metrics
     elif is_next_version:
-        update_pace(state, view.step_sample_count)
+        update_pace(state, view.step_sample_count, view.step_wait_ms)
         decay_worker_errors(state)
     if view.version > 0:
         end_signal_step(state)

@@ -44,7 +44,9 @@ def detach_lease(state: CellState, sample: Sample) -> Session:
     return session
 
 
-def lose_lease(state: CellState, sample: Sample, loss: LeaseLoss) -> None:
+def lose_lease(
+    state: CellState, sample: Sample, loss: LeaseLoss, *, is_charged: bool = True
+) -> None:
     """Take a held lease from its session and reopen the task.
 
     The sample stays valid while its version is fresh, because the first reveal of a task wins.
@@ -55,7 +57,7 @@ def lose_lease(state: CellState, sample: Sample, loss: LeaseLoss) -> None:
     state.totals.lost_slot_ms += elapsed_ms
     if loss is LeaseLoss.CANCELLED:
         session.cancelled_ids = (*session.cancelled_ids, sample.sample_id)[-MAX_LEASES_PER_SESSION:]
-    elif state.time_ms >= state.drain_end_ms:
+    elif is_charged and state.time_ms >= state.drain_end_ms:
         failure_weight = attribute_loss(state, sample, loss)
         charge_failed_key(state, state.workers[sample.worker_id])
     if sample.repeated_sample_id is not None:

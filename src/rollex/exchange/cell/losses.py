@@ -4,7 +4,7 @@ import re
 
 from rollex.exchange.cell.placement import are_samples_long
 from rollex.exchange.cell.shares import get_share, get_supply_count
-from rollex.exchange.cell.state import CellState, Group, LeaseLoss, Share, Worker
+from rollex.exchange.cell.state import CellState, Group, LeaseLoss, Share, TaskWorkerPairs, Worker
 from rollex.exchange.cell.throttling import (
     get_fleet_window,
     is_outage,
@@ -41,8 +41,7 @@ def attribute_loss(state: CellState, sample: Sample, loss: LeaseLoss) -> float:
     if is_too_long and worker.acknowledged_count and _can_blame_problem(share, sample):
         # The task is too long, and a retry would age out too (journal/placement.md).
         if sample.state < SampleState.ACKNOWLEDGED:
-            group = state.get_group(sample.task_id)
-            group.reported_failures += ((sample.task_id, worker.worker_id),)
+            state.get_group(sample.task_id).age_outs += ((sample.task_id, worker.worker_id),)
         return state.settings.max_attempts
     # Otherwise withholders and new keys could delete tasks by using up their attempts.
     is_credible = worker.acknowledged_count > 0 and is_reliable(worker)
@@ -54,7 +53,7 @@ def attribute_loss(state: CellState, sample: Sample, loss: LeaseLoss) -> float:
         if is_credible and worker.account not in group.failed_accounts:
             group.failed_accounts += (worker.account,)
     else:
-        record_loss(state, worker)
+        record_loss(state, worker, is_age_out=loss is LeaseLoss.AGED_OUT)
     if not loss.is_task_failure:
         return 0.0
     return 1.0 if is_credible else _EXTERNAL_FAILURE_WEIGHT
@@ -90,14 +89,15 @@ def list_retryable_tasks(state: CellState, group: Group, account: str) -> list[i
 
 def settle_reported_failures(state: CellState, group: Group, task_id: int) -> None:
     """Count the failures of a task against the workers, now that a sample has won it."""
-    for failed_task_id, worker_id in group.reported_failures:
-        if failed_task_id == task_id:
-            record_loss(state, state.workers[worker_id])
-    group.reported_failures = tuple(
-        reported_failure
-        for reported_failure in group.reported_failures
-        if reported_failure[0] != task_id
-    )
+
+    def settle(failures: TaskWorkerPairs, *, is_age_out: bool) -> TaskWorkerPairs:
+        for failed_task_id, worker_id in failures:
+            if failed_task_id == task_id:
+                record_loss(state, state.workers[worker_id], is_age_out=is_age_out)
+        return tuple(failure for failure in failures if failure[0] != task_id)
+
+    group.age_outs = settle(group.age_outs, is_age_out=True)
+    group.reported_failures = settle(group.reported_failures, is_age_out=False)
 
 
 def record_worker_error(state: CellState, detail: str) -> None:

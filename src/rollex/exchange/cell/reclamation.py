@@ -47,16 +47,18 @@ def reclaim_leases(
     late_ids, reclaimed_count = state.late_lease_ids, 0
     for sample in state.samples.find_all([*islice(late_ids, count + _MAX_SKIPPED_LEASES)]):
         holder = state.workers[sample.worker_id]
-        if (
+        if is_borrowed := (
             holder.account != requester.account
-            and (holder.probation_remaining or not only_newcomers)
+            and (holder.probation_remaining > 0 or not only_newcomers)
             and is_borrowing(state, holder)
         ):
             restrict_borrower(state, holder)
         elif only_newcomers or not _is_blocking_step(state, sample, requester):
             late_ids[sample.sample_id] = late_ids.pop(sample.sample_id)
             continue
-        lose_lease(state, sample, LeaseLoss.RECLAIMED)
+        # A borrower that delivers may only be slow, and its restriction already bounds it.
+        is_charged = not (is_borrowed and holder.acknowledged_count)
+        lose_lease(state, sample, LeaseLoss.RECLAIMED, is_charged=is_charged)
         reclaimed_count += 1
         if reclaimed_count == count:
             break

@@ -22,6 +22,7 @@ from rollex.exchange.cell.shares import (
     can_borrow,
     compute_account_capacity,
     compute_newcomer_capacity,
+    count_contended_leases,
     record_contention,
 )
 from rollex.exchange.cell.state import CellState, Group, Session
@@ -111,8 +112,12 @@ def _grant_leases(
     is_standby = is_on_standby(state, session)
     if is_standby:
         _record_refusal(state, session)
-    elif count:
-        count = _lease_tasks(state, session, version, count, leases)
+    # Without verifiers, each expiry reopens its task, whose next sample would expire too.
+    if count and not (state.verification.is_behind and lacks_verifiers(state)):
+        if state.reopened_group_ids:
+            count = _lease_waiting_tasks(state, session, version, count, leases)
+        if count and not is_standby:
+            count = _lease_tasks(state, session, version, count, leases)
     if count and state.settings.verification.check_with_idle_slots:
         checks = lease_volunteer_checks(state, session, version, count)
         leases += checks
@@ -126,9 +131,6 @@ def _lease_tasks(
     state: CellState, session: Session, version: int, count: int, leases: list[Sample]
 ) -> int:
     """Lease open, new and then reclaimed tasks, and return how many of `count` are missing."""
-    if state.verification.is_behind and lacks_verifiers(state):
-        # Each expiry reopens its task, whose next sample would expire too.
-        return count
     count -= _lease_open_tasks(state, session, version, count, leases)
     while count and find_admission_block(state) is None:
         group = open_group(state)
@@ -148,6 +150,21 @@ def _lease_tasks(
     return count
 
 
+def _lease_waiting_tasks(
+    state: CellState, session: Session, version: int, count: int, leases: list[Sample]
+) -> int:
+    """Lease the reopened tasks that no better session has taken, and return the missing count."""
+    for group_id in [*islice(state.reopened_group_ids, count + _MAX_SKIPPED_GROUPS)]:
+        group = state.groups[group_id]
+        if count and _has_waited_for_match(state, group):
+            count -= _lease_from(state, session, version, group, count, leases)
+    return count
+
+
+def _has_waited_for_match(state: CellState, group: Group) -> bool:
+    return state.time_ms - group.opened_at_ms >= min(_MAX_MATCHING_WAIT_MS, state.step_duration_ms)
+
+
 def _record_refusal(state: CellState, session: Session) -> None:
     state.step.is_limited = True
     record_contention(state, state.workers[session.worker_id])
@@ -156,17 +173,20 @@ def _record_refusal(state: CellState, session: Session) -> None:
 def _limit_demand(state: CellState, session: Session, count: int) -> tuple[int, WaitReason | None]:
     """Return how many of `count` leases the session may take, and the reason if they are fewer."""
     worker, wait_reason = state.workers[session.worker_id], None
-    if worker.worker_id in state.verification.suspicions or is_held_by_long_audit(
-        state, worker.worker_id
-    ):
-        # Its samples would be held, and would fill the task limit.
+    # In both cases its samples would be held, and would fill the task limit.
+    if worker.worker_id in state.verification.suspicions:
         return 0, WaitReason.THROTTLED
-    is_restricted = state.time_ms < state.contended_until_ms or not can_borrow(state, worker)
+    if is_held_by_long_audit(state, worker.worker_id):
+        return 0, WaitReason.STANDBY
     allowed_count = count_allowed_leases(state, worker, session)
-    if is_restricted:
+    if is_restricted := not can_borrow(state, worker):
         allowed_count = max(0, min(allowed_count, compute_account_capacity(state, worker)))
     if allowed_count < count:
         count, wait_reason = allowed_count, WaitReason.THROTTLED
+    if state.time_ms < state.contended_until_ms:
+        is_restricted = True
+        if (allowed_count := count_contended_leases(state, worker)) < count:
+            count, wait_reason = allowed_count, WaitReason.STANDBY
     if worker.probation_remaining:
         missing_count = count - _count_newcomer_leases(state, is_restricted)
         # While newcomers' audits are queued, their late leases leave no verifier idle.
@@ -203,7 +223,10 @@ def _find_open_groups(
 ) -> Iterable[Group]:
     while len(state.open_group_ids) < pool_size and find_admission_block(state) is None:
         open_group(state)
-    group_ids = [*islice(state.reopened_group_ids, limit), *islice(state.open_group_ids, limit)]
+    # `_lease_waiting_tasks` has given the session its share of the other reopened groups.
+    reopened_ids = islice(state.reopened_group_ids, limit)
+    group_ids = [key for key in reopened_ids if not _has_waited_for_match(state, state.groups[key])]
+    group_ids += islice(state.open_group_ids, limit)
     groups = map(state.groups.__getitem__, group_ids)
     return sort_by_fit(state, session, list(groups)) if pool_size else groups
 
@@ -242,15 +265,14 @@ def _describe_lease(sample: Sample) -> Lease:
 
 def _is_suitable(state: CellState, session: Session, group: Group, is_placed: bool = False) -> bool:
     """Return whether the session is likely to finish a task of `group` well inside the window."""
-    waited_ms = state.time_ms - group.opened_at_ms
-    if waited_ms >= _MAX_MATCHING_WAIT_MS or waited_ms >= state.step_duration_ms:
+    if _has_waited_for_match(state, group):
         return True
     if group.avoided_worker_id is not None:
         # Not after a timeout: the worker may still reveal the lost lease's sample.
         if state.online_worker_count == 1 and group.reported_failures:
             return True
         # Each chance at a reopened task costs a delivery, and the time to use it is unknown.
-        if waited_ms < 0 or not session.delivery_credit:
+        if state.time_ms < group.opened_at_ms or not session.delivery_credit:
             return False
         if group.avoided_worker_id == session.worker_id or not is_reliable(
             state.workers[session.worker_id]

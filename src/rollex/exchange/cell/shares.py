@@ -13,6 +13,8 @@ from rollex.exchange.cell.task_limit import compute_task_limit
 
 # Leases that a worker is entitled to with no recent delivery.
 _BASE_LEASE_COUNT = 2
+# Declared slots are free, so this bounds what a worker with a long history can hoard.
+_MAX_PROVEN_SLOTS = 64
 # Newcomers with no recent delivery may delay this share of the admitted groups.
 _NEWCOMER_SHARE_OF_GROUPS = 1 / 8
 # A machine of average speed has one to two times this many recent deliveries per lease.
@@ -106,6 +108,19 @@ def compute_account_capacity(state: CellState, worker: Worker) -> int:
     share = get_share(state, worker)
     held_count = sum(len(state.sessions[key].leases) for key in worker.session_ids)
     return _BASE_LEASE_COUNT + max(int(share.delivery_count) - share.lease_count, -held_count)
+
+
+def count_contended_leases(state: CellState, worker: Worker) -> int:
+    """Return how many more leases `worker` may take while the task limit binds.
+
+    Its share decays while it is on standby, so it may also fill as many slots as it has ever
+    delivered samples. Those leases are borrowed, and can be reclaimed.
+    """
+    sessions = [state.sessions[key] for key in worker.session_ids]
+    slot_count = max(session.slot_count for session in sessions)
+    proven_count = min(slot_count, worker.acknowledged_count, _MAX_PROVEN_SLOTS)
+    held_count = sum(len(session.leases) for session in sessions)
+    return max(0, proven_count - held_count, compute_account_capacity(state, worker))
 
 
 def compute_newcomer_capacity(state: CellState) -> int:

@@ -2,7 +2,8 @@
 
 By Little's law the right number is a step's samples times the steps that a group takes. That
 depends on the fleet, so the limit follows what the learner lacks or leaves. A second
-controller gives those tasks to the fastest sessions that can take them all (journal/task-limit.md).
+controller gives those tasks to the fastest sessions that can take them all (journal/task-limit.md,
+journal/capacity-loss.md).
 """
 
 import math
@@ -18,12 +19,19 @@ _BACKLOG_GAIN = 0.5
 # In version windows' worth of samples. A task that goes stale is repeated, so it exceeds one.
 _MAX_WINDOW_COUNT = 2
 _MIN_FULL_STEP_FILL = 0.97
-# A session of half the standby speed or less has this much lower a limit.
+# A session of half the standby speed or less has a limit that is lower by this share of a step's
+# samples. So it gets tasks within a step once the faster sessions have left.
 _SLOW_SESSION_MARGIN = 0.5
 # The standby speed is adapted until this share of the limit is unused at the end of a step.
 _TARGET_UNUSED_SHARE = 0.05
+# It falls this much faster than it rises: a slow session that starts late leaves steps short.
+_STANDBY_RELEASE_GAIN = 4
 # A step is overdue once it takes this much longer than usual.
 _OVERDUE_STEP_FACTOR = 1.5
+# In a sample's mean duration: the shortest version window that admission causes, and the time
+# until a task's sample is verified.
+_WINDOW_SAMPLE_DURATIONS, _TASK_SAMPLE_DURATIONS = 3, 1.5
+_MIN_STEP_MS = 100
 _SPEED_WEIGHT = 1 / 512
 
 
@@ -32,24 +40,17 @@ def compute_task_limit(state: CellState) -> float:
 
 
 def is_task_limit_reached(state: CellState) -> bool:
-    """The limit adapts only when a step ends, so a few held leases must not keep one from ending.
+    """The limit adapts only when a step ends, so a step that lacks samples does not wait for that.
 
-    An overdue step that lacks samples therefore gets the initial limit, and at least two batches
-    if the second can still be trained on in the next step.
+    Once it is late, it gets further tasks at the rate at which the learner would have taken them.
     """
     task_count = state.unfinished_task_count - state.verification.delayed_task_count
-    if task_count < compute_task_limit(state):
+    if task_count < (limit := compute_task_limit(state)):
         return False
-    if not (state.task_limit and is_step_overdue(state)):
-        return True
-    batch_count = 2 if state.settings.max_lag else 1
-    overdue_limit = max(
-        _compute_initial_limit(state), batch_count * state.settings.min_batch_samples
-    )
-    if task_count >= overdue_limit:
-        return True
     # What one rank has sealed or claimed is of no use to another.
-    return state.complete_sample_count >= state.settings.min_batch_samples
+    if not state.task_limit or state.complete_sample_count >= state.settings.min_batch_samples:
+        return True
+    return task_count >= _add_missed_tasks(state, limit)
 
 
 def is_held_by_long_audit(state: CellState, worker_id: int) -> bool:
@@ -84,7 +85,8 @@ def is_on_standby(state: CellState, session: Session) -> bool:
     if not 0 < session.tokens_per_ms < standby_tokens_per_ms or is_step_overdue(state):
         return False
     slowness = min(1.0, standby_tokens_per_ms / session.tokens_per_ms - 1)
-    limit = state.task_limit * (1 - _SLOW_SESSION_MARGIN * slowness)
+    margin = _SLOW_SESSION_MARGIN * min(state.task_limit, state.last_consumed_count)
+    limit = state.task_limit - margin * slowness
     # Open tasks do not count: with every session on standby, they would stay open.
     return sum(state.state_counts[:CONSUMED]) >= max(limit, state.settings.min_batch_samples)
 
@@ -94,18 +96,20 @@ def reset_task_limit(state: CellState) -> None:
     state.task_limit, state.standby_speed_ratio = 0, 0.0
 
 
-def adapt_task_limit(state: CellState, total_count: int) -> None:
-    """Call at the end of each step, which had `total_count` samples from all cells."""
+def adapt_task_limit(state: CellState, total_count: int, wait_ms: int = 0) -> None:
+    """Call at the end of each step, whose learner waited `wait_ms` and took `total_count`."""
     step, settings = state.step, state.settings
     state.samples_per_step = capacity = settings.max_batch_samples
     limit, consumed_count = compute_task_limit(state), sum(step.lag_counts)
     if step.min_backlog is None or consumed_count == 0:
         return
+    state.training_ms = state.time_ms - step.started_at_ms - wait_ms
+    state.last_consumed_count = consumed_count
     if not state.task_limit:
         # Every cell starts with the whole initial limit, since its share of the fleet is unknown.
         limit *= max(consumed_count / total_count, 1 / state.cell_count)
-    _adapt_standby_speed(state, limit)
     spare_count, fill = step.min_backlog, total_count / capacity
+    _adapt_standby_speed(state, limit)
     if total_count < settings.min_batch_samples + settings.group_size:
         # If this is negative, the learner had to wait for that many samples.
         spare_count = min(spare_count, step.initial_backlog - consumed_count)
@@ -124,20 +128,41 @@ def adapt_task_limit(state: CellState, total_count: int) -> None:
     # The run's first step lacks samples at any limit, because its groups have only just started.
     elif step.is_limited and state.version > 0:
         # A learner that waits for its minimum steps faster with more supply, which raises the
-        # lag in proportion. So only a step that is not full passes the initial limit.
+        # lag in proportion. So only its unused capacity passes the initial limit.
         increase = correction + max(0, -spare_count)
         limit += max(0, min(increase, _compute_initial_limit(state) - limit))
         limit += max(0, consumed_count / fill - consumed_count)
+    if state.version > 0 and step.is_limited:
+        used_limit = min(limit, state.unfinished_task_count + consumed_count)
+        limit = max(limit, _add_missed_tasks(state, used_limit))
     max_limit = _MAX_WINDOW_COUNT * (settings.context_lag_limit + 1) * capacity
     min_limit = math.ceil(max(settings.min_batch_samples, consumed_count) / state.cell_count)
     state.task_limit = max(min_limit, round(min(limit, max_limit)))
+
+
+def _add_missed_tasks(state: CellState, limit: float) -> float:
+    """Add to `limit` what the learner would have taken since the open step was due to end."""
+    settings, sample_ms = state.settings, state.mean_sample_ms
+    # Faster steps would make too many tokens stale, however little time the learner needs.
+    min_step_ms = sample_ms * max(
+        _WINDOW_SAMPLE_DURATIONS / (settings.context_lag_limit + 1), 1 / (settings.max_lag + 1)
+    )
+    step_ms = max(state.training_ms, min_step_ms, _MIN_STEP_MS)
+    late_step_count = (state.time_ms - state.step.started_at_ms) / step_ms - 1
+    if late_step_count <= 0 or not settings.max_lag:
+        return limit
+    # More tasks would only queue until they are stale, unless their samples take that long.
+    max_step_count = max(2, settings.max_lag - 1, 1 + _TASK_SAMPLE_DURATIONS * sample_ms / step_ms)
+    raised_limit = limit + state.last_consumed_count * late_step_count
+    return max(limit, min(raised_limit, max_step_count * state.samples_per_step))
 
 
 def _adapt_standby_speed(state: CellState, limit: float) -> None:
     """Raise the standby speed while faster sessions fill `limit`, and lower it otherwise."""
     ratio, unused_share = state.standby_speed_ratio, 1 - state.unfinished_task_count / limit
     if unused_share > 0:
-        ratio += _TARGET_UNUSED_SHARE - unused_share
+        error = _TARGET_UNUSED_SHARE - unused_share
+        ratio += error if error > 0 else _STANDBY_RELEASE_GAIN * error
     else:
         # The size of the excess demand is unknown. If it took only one step, it is large.
         ratio = (1 + ratio) / 2 if state.version > 0 else 1.0

@@ -14,6 +14,10 @@ _DELIVERIES_PER_LOSS = 3
 # When this share of all leases times out, the cause is on the operator's side.
 _OUTAGE_LOSS_RATE = 0.12
 _MIN_FLEET_WINDOW = 256
+# A slow machine, or one with old weights, ages out through no fault of its own. Each such lease
+# takes a whole version window, so this limit bounds a withholder as a pause does.
+_AGE_OUT_LEASE_LIMIT = 3
+_HOARDING_LOSS_RATE = 0.75
 _MAX_THROTTLE_LEVEL = 10
 _MAX_PAUSE_MS = 600_000
 # A worker cannot slow its detection further by declaring more slots than this.
@@ -44,7 +48,7 @@ def record_fleet_timeout(state: CellState) -> None:
     state.fleet_loss_rate += (1 - state.fleet_loss_rate) / get_fleet_window(state)
 
 
-def record_loss(state: CellState, worker: Worker) -> None:
+def record_loss(state: CellState, worker: Worker, *, is_age_out: bool = False) -> None:
     worker.loss_rate += worker.loss_weight * (1 - worker.loss_rate)
     if worker.throttle_credit >= _DELIVERIES_PER_LOSS:
         # `loss_rate` falls slowly under the lower limit, so it still reflects earlier losses.
@@ -54,6 +58,9 @@ def record_loss(state: CellState, worker: Worker) -> None:
         pause_ms = min(state.step_duration_ms << worker.throttle_level, _MAX_PAUSE_MS)
         worker.throttled_until_ms = state.time_ms + pause_ms
         worker.throttle_level = min(worker.throttle_level + 1, _MAX_THROTTLE_LEVEL)
+        worker.min_lease_limit = _AGE_OUT_LEASE_LIMIT
+    if not is_age_out or worker.loss_rate > _HOARDING_LOSS_RATE:
+        worker.min_lease_limit = 0
 
 
 def is_reliable(worker: Worker) -> bool:
@@ -67,15 +74,16 @@ def is_outage(state: CellState) -> bool:
 def count_allowed_leases(state: CellState, worker: Worker, session: Session) -> int:
     """Return how many more leases the session may hold."""
     if _is_paused(state, worker):
-        return 0
-    if worker.throttle_level:
+        limit = worker.min_lease_limit
+    elif worker.throttle_level:
         slot_count = min(session.slot_count, _MAX_AVERAGED_SLOTS)
         # Losing all of these would keep it within the rate that is not throttled.
         earned_count = worker.throttle_credit // _DELIVERIES_PER_LOSS // len(worker.session_ids)
         limit = max(1, slot_count >> worker.throttle_level, min(earned_count, slot_count))
+        limit = max(limit, worker.min_lease_limit)
     else:
-        # Per slot: one generating, one prefetched and one being submitted.
-        limit = 3 * session.slot_count + 8
+        # Per slot: one prefetched, one generating, one being scored and one being submitted.
+        limit = 4 * session.slot_count + 8
         if limit > _INITIAL_LEASE_LIMIT:
             limit = min(limit, _INITIAL_LEASE_LIMIT + worker.acknowledged_count)
     remaining_capacity = limit - len(session.leases)

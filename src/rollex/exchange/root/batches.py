@@ -57,8 +57,8 @@ def list_batches(state: RootState, query: ListBatches) -> list[CommittedBatch]:
     return state.batches[query.step]
 
 
-def record_step_end(state: RootState, time_ms: int) -> None:
-    batches = state.batches[state.version]
+def record_step_end(state: RootState, time_ms: int, wait_ms: int) -> None:
+    batches, state.step_wait_ms = state.batches[state.version], wait_ms
     state.step_sample_count = sum(batch.sample_count for batch in batches)
     state.seal_to_publication_ms = time_ms - state.last_seal_at_ms if batches else 0
 

@@ -144,9 +144,10 @@ class RootState(Struct):
     metrics: dict[str, float] = {}
     # The samples that `version` was trained on. It is 0 for a version of 0.4.0 or earlier.
     step_sample_count: int = 0
-    # The time of the latest seal, and what `RootView` derives from it.
     last_seal_at_ms: int = 0
+    # See `RootView`.
     seal_to_publication_ms: int = 0
+    step_wait_ms: int = 0
     artifacts: list[PinnedArtifact] = []
     checkpoint: Checkpoint | None = None
     checkpoint_blobs: BlobList = []

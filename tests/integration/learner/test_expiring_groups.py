@@ -1,0 +1,44 @@
+"""When a step takes the incomplete groups that would go stale in the next."""
+
+import asyncio
+
+import pytest
+
+from rollex.learner import claims
+from tests.support.learners import create_learner_harness
+
+
+async def create_expiring_groups(**settings):
+    """Return two groups' leases, of which three members each are in their last fresh step."""
+    harness = await create_learner_harness(group_size=4, max_lag=1, max_context_lag=4, **settings)
+    leases = harness.lease_tasks(8)
+    harness.deliver_samples(leases[:3] + leases[4:7])
+    await harness.publish_version()
+    return harness, leases
+
+
+async def test_they_count_toward_the_minimum_of_a_busy_trainer(monkeypatch):
+    monkeypatch.setattr(claims, "MIN_BUSY_TRAINING_S", 0)
+    harness, _ = await create_expiring_groups(min_batch_samples=6)
+    assert len(await harness.collect_samples()) == 6
+
+
+async def test_trainer_that_mostly_waits_waits_for_whole_groups(monkeypatch):
+    monkeypatch.setattr(claims, "MIN_BUSY_TRAINING_S", 3600)
+    harness, leases = await create_expiring_groups(min_batch_samples=6)
+    step = asyncio.create_task(harness.collect_samples())
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(asyncio.shield(step), 0.3)
+    harness.deliver_samples([leases[3], leases[7]])
+    assert len(await step) == 8
+
+
+async def test_timed_step_that_defers_them_takes_all_before_it_ends():
+    harness = await create_learner_harness(
+        group_size=4, max_lag=1, min_batch_samples=1, max_batch_samples=256
+    )
+    leases = harness.lease_tasks(64)
+    harness.deliver_samples([lease for lease in leases if lease.task_id % 4])
+    await harness.publish_version()
+    harness.deliver_samples(harness.lease_tasks(4))
+    assert len(await harness.collect_samples(duration_s=0.5)) == 52

@@ -1,0 +1,78 @@
+"""A worker is not throttled for what it did not cause, and a withholder stays bounded."""
+
+import pytest
+
+from rollex.protocol.messages import WaitReason
+from rollex.protocol.settings import VerificationSettings
+from tests.support.exchange import Harness, check_invariants
+
+VERIFICATION = VerificationSettings(min_audit_rate=0, max_audit_rate=0, probation_count=0)
+
+
+def age_out_leases(harness, volunteer, count):
+    leases = volunteer.request_grant(count).leases
+    harness.publish(2)
+    harness.advance_time()
+    harness.skip_reissue_wait()
+    return len(leases)
+
+
+def create_throttled_worker():
+    harness = Harness(verification=VERIFICATION, max_lag=1)
+    volunteer = harness.add_volunteer(slot_count=2)
+    volunteer.submit_samples(1)
+    harness.verify_all()
+    harness.consume()
+    age_out_leases(harness, volunteer, 4)
+    assert harness.state.workers[volunteer.worker_id].throttled_until_ms > harness.time_ms
+    return harness, volunteer
+
+
+def test_worker_whose_leases_age_out_keeps_three():
+    harness, volunteer = create_throttled_worker()
+    grant = volunteer.request_grant(16)
+    assert (len(grant.leases), grant.wait_reason) == (3, WaitReason.THROTTLED)
+    check_invariants(harness.state)
+
+
+def test_it_is_paused_once_it_returns_a_lease():
+    _, volunteer = create_throttled_worker()
+    volunteer.release(volunteer.take_lease())
+    assert volunteer.request_grant(1).leases == []
+
+
+def test_it_is_paused_once_nearly_all_of_its_leases_age_out():
+    harness, volunteer = create_throttled_worker()
+    assert [age_out_leases(harness, volunteer, 16) for _ in range(6)][-1] == 0
+
+
+@pytest.mark.parametrize(("delivered_count", "expected_count"), [(0, 2), (5, 5), (40, 16)])
+def test_idle_worker_keeps_the_slots_that_it_has_filled_while_the_limit_binds(
+    delivered_count, expected_count
+):
+    harness = Harness(verification=VERIFICATION)
+    volunteer = harness.add_volunteer(slot_count=16)
+    volunteer.submit_samples(delivered_count)
+    for _ in range(10):
+        harness.advance_time(1)
+    harness.state.contended_until_ms = harness.time_ms + 1000
+    grant = volunteer.request_grant(32)
+    assert (len(grant.leases), grant.wait_reason) == (expected_count, WaitReason.STANDBY)
+
+
+@pytest.mark.parametrize("has_delivered", [True, False])
+def test_reclaimed_leases_pause_only_a_borrower_that_has_never_delivered(has_delivered):
+    harness = Harness(verification=VERIFICATION, max_batch_samples=8)
+    borrower, other = harness.add_volunteer(slot_count=4), harness.add_volunteer()
+    borrower.submit_samples(has_delivered)
+    harness.verify_all()
+    borrower.request_grant(20)
+    harness.advance_time(29)
+    borrower.request_grant(0)
+    other.request_grant(0)
+    harness.advance_time(2)
+    other.request_grant(16)
+    assert harness.state.totals.lost_lease_counts["reclaimed"] > 8
+    assert bool(harness.state.workers[borrower.worker_id].throttle_level) != has_delivered
+    # Either way it can no longer borrow.
+    assert borrower.request_grant(1).wait_reason is WaitReason.THROTTLED
