@@ -1,7 +1,7 @@
 """Measure the KL divergence from a float32 model to the int8 engine, bfloat16 and llama.cpp's Q8_0.
 
-The tokens are sampled from the float32 model. It needs `llama-cpp-python` and `gguf`, and a model of
-the Llama architecture without scaled RoPE.
+The tokens are sampled from the float32 model. It needs `llama-cpp-python` and `gguf`, and a model
+of the Llama architecture without scaled RoPE.
 """
 
 import argparse
@@ -57,7 +57,9 @@ def write_gguf(model, path):
 
 def create_llama_engine(path, length):
     llama_cpp.llama_backend_init()
-    model = llama_cpp.llama_model_load_from_file(bytes(path), llama_cpp.llama_model_default_params())
+    model = llama_cpp.llama_model_load_from_file(
+        bytes(path), llama_cpp.llama_model_default_params()
+    )
     parameters = llama_cpp.llama_context_default_params()
     parameters.n_ctx = parameters.n_batch = length
     parameters.n_threads = parameters.n_threads_batch = torch.get_num_threads()
@@ -119,7 +121,9 @@ def main():
 
     with tempfile.TemporaryDirectory() as directory:
         write_gguf(model, path := Path(directory) / "model.gguf")
-        expected = [normalize_logits(model(torch.tensor([ids[:-1]])).logits[0]) for ids in sequences]
+        expected = [
+            normalize_logits(model(torch.tensor([ids[:-1]])).logits[0]) for ids in sequences
+        ]
         # llama.cpp goes first, since it crashes once another library has reset its AMX registers.
         engines = {
             "Q8_0": create_llama_engine(path, length),

@@ -68,23 +68,37 @@ def quantize_parameters(architecture: Architecture, read_parameter: Callable[[st
     """
     import torch
 
+    from rollex.policies.int8.balancing import balance_layers
+
     buffer = create_file(architecture)
     tensors = view_tensors(architecture, buffer)
+    targets = {}
     for name, parts in list_sources(architecture).items():
         start = 0
         for part, row_count in parts.items():
-            values = torch.as_tensor(read_parameter(part)).detach()
-            rows = slice(start, start := start + row_count)
-            target = tensors[name][rows]
-            if values.shape != target.shape:
-                raise ValueError(
-                    f"parameter {part!r} has the shape {tuple(values.shape)}; the run's "
-                    f"config.json gives {target.shape}"
-                )
-            if target.ndim == 2:
-                _quantize_matrix(values, target, tensors[f"{name}.scale"][rows])
-            else:
-                target[:] = values.cpu().float().numpy()
+            targets[part] = name, slice(start, start := start + row_count)
+
+    def read_tensor(part: str) -> Any:
+        values, (name, rows) = torch.as_tensor(read_parameter(part)).detach(), targets[part]
+        if values.shape != tensors[name][rows].shape:
+            raise ValueError(
+                f"parameter {part!r} has the shape {tuple(values.shape)}; the run's "
+                f"config.json gives {tensors[name][rows].shape}"
+            )
+        # Apple's GPUs have no float64.
+        return (values.cpu() if values.is_mps else values).float()
+
+    def write_tensor(part: str, values: Any) -> None:
+        name, rows = targets.pop(part)
+        if values.ndim == 2:
+            _quantize_matrix(values, tensors[name][rows], tensors[f"{name}.scale"][rows])
+        else:
+            tensors[name][rows] = values.cpu().numpy()
+
+    for part, values in balance_layers(architecture.layer_count, read_tensor):
+        write_tensor(part, values)
+    for part in list(targets):
+        write_tensor(part, read_tensor(part))
     if architecture.has_qkv_bias:
         _write_key_offsets(architecture, tensors)
     return bytes(buffer)
@@ -93,7 +107,7 @@ def quantize_parameters(architecture: Architecture, read_parameter: Callable[[st
 def dequantize_parameters(
     architecture: Architecture, buffer: Buffer
 ) -> Iterator[tuple[str, Floats]]:
-    """Yield the float32 parameters that a version's file stands for, by their trainer's names."""
+    """Yield a version's float32 parameters by their trainer's names. They stay balanced."""
     tensors = view_tensors(architecture, buffer)
     for name, parts in list_sources(architecture).items():
         values = tensors[name]
@@ -107,8 +121,7 @@ def _quantize_matrix(values: Any, integers: NDArray[np.int8], scales: Floats) ->
     """Each row's scale follows its largest value, so no weight is ever clipped."""
     import torch
 
-    # Apple's GPUs have no float64, in which a rotation is exact for nearly all weights.
-    values = values.cpu() if values.is_mps else values
+    # In float64, a rotation is exact for nearly all weights.
     rotation = torch.from_numpy(rotate_rows(np.eye(BLOCK_SIZE)) / BLOCK_SIZE).to(values.device)
     row_count = max(1, (2**18 if values.is_cpu else 2**24) // values.shape[1])
     for start in range(0, len(values), row_count):

@@ -7,9 +7,10 @@ from rollex.policies.int8.export import dequantize_parameters, export_model
 from rollex.policies.int8.tensors import check_tensors, view_tensors
 from rollex.protocol.errors import ConfigError, RefusedError
 from rollex.weights.format.tensors import list_tensors
-from tests.unit.policies.int8.test_reference import create_model, load_backend
+from tests.unit.policies.int8.test_reference import create_model, load_backend, measure_logit_error
 
 torch = pytest.importorskip("torch")
+balancing = pytest.importorskip("rollex.policies.int8.balancing")
 fidelity = pytest.importorskip("rollex.policies.int8.fidelity")
 
 
@@ -19,7 +20,24 @@ def export_values(architecture, model):
 
 
 def list_values(model):
-    return torch.cat([each.detach().flatten() for each in model.parameters()]).numpy()
+    parameters = {name: each.detach() for name, each in model.named_parameters()}
+    parameters |= dict(balancing.balance_layers(2, parameters.__getitem__))
+    return torch.cat([each.flatten() for each in parameters.values()]).numpy()
+
+
+def test_balancing_keeps_the_function_and_reduces_the_error(monkeypatch):
+    architecture, model = create_model("llama3")
+    for layer in model.model.layers:
+        layer.mlp.up_proj.weight.data[::64] *= 32
+        layer.mlp.down_proj.weight.data[:, ::64] /= 32
+    error = measure_logit_error(architecture, model)
+    with monkeypatch.context() as patch:
+        patch.setattr(balancing, "_MAX_EXPONENT", 0)
+        assert measure_logit_error(architecture, model) > 1.5 * error
+    token_ids, state = torch.arange(50)[None], model.state_dict()
+    expected = model(token_ids).logits
+    model.load_state_dict(state | dict(balancing.balance_layers(2, state.__getitem__)))
+    assert torch.equal(model(token_ids).logits, expected)
 
 
 @pytest.mark.parametrize("name", ["smollm2", "qwen2", "qwen3"])
