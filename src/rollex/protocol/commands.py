@@ -173,7 +173,7 @@ class TakeChecks(Command[Checks]):
 
     `host` is that of the sender's credential. It and `peers` join the cell's voters for good,
     unless they are retired. `verifier_id` is random per process. Repeating `sequence` repeats the
-    assignment. `audit_capacity` is the number of samples that the process can re-execute at once.
+    assignment. `audit_capacity` is how many audits the process can run at once beside its rescores.
     A check that is neither reported nor renewed within `CHECK_LEASE_MS` is also offered to other
     verifiers, and so are all checks of one that sends nothing for a few seconds.
     """

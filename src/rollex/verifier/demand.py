@@ -21,6 +21,8 @@ class CheckDemand(NamedTuple):
     rescore_count: int
     audit_count: int
     idle_audit_count: int
+    # The part of the audit pool's capacity that rescores leave now.
+    audit_capacity: int
 
 
 def compute_demand(
@@ -30,7 +32,7 @@ def compute_demand(
     open_audit_count: int,
 ) -> CheckDemand:
     """In a shared pool, audits yield to rescores, which every worker's samples need."""
-    rescore_limit = audit_limit = idle_count = 0
+    rescore_limit = audit_limit = idle_count = capacity = 0
     if rescore_slots is not None:
         rescore_limit = min(
             _RESCORES_PER_CAPACITY * rescore_slots.capacity, 2 * MAX_SAMPLES_PER_COMMAND
@@ -46,9 +48,13 @@ def compute_demand(
             if audit_slots.is_scoring_slow:
                 min_limit = max(1, int(_MIN_AUDIT_SHARE * capacity))
                 audit_limit = max(min_limit, audit_limit - open_rescore_count)
-    counts = (
-        rescore_limit - open_rescore_count,
-        audit_limit - open_audit_count,
-        idle_count - open_audit_count,
+                capacity = max(min_limit, capacity - open_rescore_count)
+    rescore_count, audit_count, idle_count = (
+        max(0, min(limit - open_count, MAX_SAMPLES_PER_COMMAND))
+        for limit, open_count in (
+            (rescore_limit, open_rescore_count),
+            (audit_limit, open_audit_count),
+            (idle_count, open_audit_count),
+        )
     )
-    return CheckDemand(*(max(0, min(count, MAX_SAMPLES_PER_COMMAND)) for count in counts))
+    return CheckDemand(rescore_count, audit_count, idle_count, capacity)

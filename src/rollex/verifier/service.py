@@ -52,6 +52,8 @@ _COMMAND_INTERVAL_S = 0.05
 _IDLE_POLL_S = 1.0
 _BUSY_POLL_S = 0.1
 _STORE_PROBE_INTERVAL_S = 1.0
+# Per poll, so that the reported audit capacity averages over a few seconds.
+_CAPACITY_SMOOTHING = 1 / 32
 _EXIT_REPORT_TIMEOUT_S = 1.0
 # A verifier whose scorer has never worked takes one rescore at a time: with three errors on a
 # sample, its host abstains.
@@ -150,6 +152,7 @@ class _Verifier:
             if runner is runners.audit and weights is not None:
                 self._auditor = Auditor(runner, stored.problems, weights, *shared)
                 self._audit_slots = slots
+        self._audit_capacity = 0.0
         self._tasks = asyncio.TaskGroup()
         # Checks taken and not finished, keyed by `is_audit`.
         self._open_counts = {False: 0, True: 0}
@@ -184,10 +187,12 @@ class _Verifier:
             raise
 
     def _build_poll(self, sequence: int) -> TakeChecks:
-        options, open_counts, audit_slots = self._options, self._open_counts, self._audit_slots
+        options, open_counts = self._options, self._open_counts
         demand = compute_demand(
-            self._rescore_slots, audit_slots, open_counts[False], open_counts[True]
+            self._rescore_slots, self._audit_slots, open_counts[False], open_counts[True]
         )
+        weight = _CAPACITY_SMOOTHING if sequence else 1.0
+        self._audit_capacity += weight * (demand.audit_capacity - self._audit_capacity)
         rescore_count = demand.rescore_count
         if self._rescorer is not None and self._rescorer.error_test.has_only_errors:
             is_due = sequence % _TAKES_PER_TRIAL_RESCORE == 0
@@ -197,7 +202,7 @@ class _Verifier:
             options.host,
             self._verifier_id,
             sequence,
-            audit_slots.capacity if audit_slots else 0,
+            round(self._audit_capacity),
             rescore_count,
             demand.audit_count,
             [sample_id for rescore_ids, _ in renewals for sample_id in rescore_ids],

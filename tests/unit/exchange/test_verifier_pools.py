@@ -116,3 +116,5 @@ def test_newcomers_get_what_the_audit_pool_can_finish_during_a_lease():
     harness.take_checks(0, 0, 2, capacity=900, host="b", pools=RESCORES)
     harness.take_checks(0, 0, 3, capacity=900, host="c", pools=BOTH, is_standby=True)
     assert compute_probation_capacity(harness.state) == 5000
+    harness.take_checks(0, 0, 1, capacity=10, host="a", pools=AUDITS)
+    assert compute_probation_capacity(harness.state) == 1000

@@ -47,7 +47,7 @@ def take_checks(state: CellState, command: TakeChecks) -> Checks:
         verification.verifiers[verifier_id] = verifier
     verifier.last_seen_ms = state.time_ms
     if command.sequence > verifier.sequence:
-        verifier.sequence = command.sequence
+        verifier.sequence, verifier.audit_capacity = command.sequence, command.audit_capacity
         _renew_leases(state, verifier, False, command.renewed_rescore_ids)
         _renew_leases(state, verifier, True, command.renewed_audit_ids)
         _assign_checks(state, verifier_id, False, command.rescore_count)
