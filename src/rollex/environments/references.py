@@ -15,7 +15,7 @@ import zstandard
 from msgspec.msgpack import Ext
 
 from rollex.protocol.errors import ConfigError
-from rollex.protocol.run import Problem
+from rollex.protocol.run import Problem, encode_problems
 
 # A list keeps its first references up to this total, and every small one.
 MAX_INLINE_TOTAL_BYTES = 16 * 2**20
@@ -85,6 +85,10 @@ class SpooledProblems(Sequence[Problem]):
 
     def __len__(self) -> int:
         return len(self.listed)
+
+    def count_stored_bytes(self) -> int:
+        """Return the least that the problems take in the ledger."""
+        return len(encode_problems(self.listed)) + len(self.file or ())
 
     @overload
     def __getitem__(self, index: int) -> Problem: ...

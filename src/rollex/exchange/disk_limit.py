@@ -27,12 +27,16 @@ from rollex.protocol.commands import CreateRun, OpenSession, Publication, Reserv
 from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.limits import BLOB_SHARE_OF_DISK
 from rollex.protocol.queries import IsCheckpointDue
+from rollex.protocol.records import Run
 from rollex.protocol.settings import RunSettings
 
 
 def reserve_space(state: State, command: ReserveSpace) -> None:
     root = state.root
-    if command.new_run_settings is None:
+    if command.new_run_settings is None and command.problem_bytes:
+        root.get_run()
+        _check_reservation(state, root, command.problem_bytes)
+    elif command.new_run_settings is None:
         check_epoch(root, command.epoch)
         reservation = command.reservation.merge_sizes(root.reservation)
         if reservation.merged_delta_bytes > root.reservation.merged_delta_bytes:
@@ -41,9 +45,8 @@ def reserve_space(state: State, command: ReserveSpace) -> None:
         root.reservation = reservation
         limit_checkpoints(state)
     elif root.run is None:
-        _check_files(
-            state, RootState(settings=command.new_run_settings, reservation=command.reservation)
-        )
+        new_root = RootState(settings=command.new_run_settings, reservation=command.reservation)
+        _check_files(state, new_root, command.problem_bytes)
         # An interrupted creation had no session whose successor would release its uploads.
         end_upload_stagings(state.cell)
 
@@ -51,6 +54,11 @@ def reserve_space(state: State, command: ReserveSpace) -> None:
 def check_new_run(state: State, command: CreateRun) -> None:
     root = RootState(run=command.run, settings=command.settings)
     _check_files(state, _preview_publication(root, command.publication))
+
+
+def check_added_set(state: State, run: Run) -> None:
+    """A set cannot be removed, so one that leaves no space for a step would stop the run."""
+    _check_files(state, replace(state.root, run=run))
 
 
 def check_new_session(state: State, command: OpenSession) -> None:
@@ -131,9 +139,9 @@ def _check_merged_deltas(state: State, root: RootState) -> None:
         )
 
 
-def _check_reservation(state: State, root: RootState) -> None:
+def _check_reservation(state: State, root: RootState, problem_bytes: int = 0) -> None:
     """No sample is evicted, so a larger file must fit beside those that the cell has."""
-    cell, files = state.cell, _check_files(state, root)
+    cell, files = state.cell, _check_files(state, root, problem_bytes)
     if None in (root.settings.retention.disk_limit_mb, cell.settings.retention.disk_limit_mb):
         return
     # The first checkpoint of a new size releases the sealed batches before the second is uploaded.
@@ -149,9 +157,10 @@ def _check_reservation(state: State, root: RootState) -> None:
         _check_required_bytes(root.settings, used_bytes + added_bytes, HOST_CELL_INDEX)
 
 
-def _check_files(state: State, root: RootState) -> FileUse:
-    """Refuse unless the files of `root` and one step fit after a checkpoint."""
+def _check_files(state: State, root: RootState, problem_bytes: int = 0) -> FileUse:
+    """Refuse unless the files of `root`, `problem_bytes` and one step fit after a checkpoint."""
     files, reservation = measure_file_use(root), get_reservation(root)
+    files.required_bytes += problem_bytes
     cell_bytes = disk_space.estimate_required_bytes(state.cell, root.settings)
     # The size in the error also holds the deltas that will accumulate until the next snapshot.
     delta_count = count_window_versions(root) + reservation.snapshot_interval

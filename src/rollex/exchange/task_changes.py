@@ -6,6 +6,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
+from rollex.exchange.disk_limit import check_added_set
 from rollex.exchange.eviction import update_file_use
 from rollex.exchange.hosting import update_host_cell
 from rollex.exchange.root.idempotency import find_first_result, record_call
@@ -74,10 +75,12 @@ def add_problem_set(state: State, command: AddProblemSet) -> None:
     if len(sets) >= _MAX_SET_COUNT:
         raise RefusedError(Reason.OVERSIZED, f"a run has at most {_MAX_SET_COUNT} problem sets")
     _check_environment_sizes(root, [new_set.added.environment])
+    problem_count = run.problem_count + new_set.problem_count
+    run = replace(run, problem_count=problem_count, problem_sets=(*sets, new_set))
+    check_added_set(state, run)
     check_uploads(state.cell, command.uploads)
     pin_uploads(state.cell, command.uploads)
-    problem_count = run.problem_count + new_set.problem_count
-    root.run = replace(run, problem_count=problem_count, problem_sets=(*sets, new_set))
+    root.run = run
     _update_schedule(state, root.task_schedule.changes, 0)
     update_file_use(state)
 

@@ -101,7 +101,8 @@ class Publisher:
         cases = await create_scoring_cases(settings.environment, problems, set_sizes)
         sizes = self._reservation.merge_sizes(_measure_files(weights, initial.checkpoint))
         if settings.retention.disk_limit_mb:
-            await self._ledger.submit(ReserveSpace(sizes, new_run_settings=settings))
+            problem_bytes = await asyncio.to_thread(problems.count_stored_bytes)
+            await self._ledger.submit(ReserveSpace(sizes, 0, settings, problem_bytes))
 
         async def build_command(uploader: Uploader) -> CreateRun:
             files = await store_problems(

@@ -323,6 +323,7 @@ class ReserveSpace(Command[None]):
     """Raises the session's reservation before an upload, or refuses with the limit that it needs.
 
     With `new_run_settings` it precedes `CreateRun`, and only checks that such a run would fit.
+    With only `problem_bytes` it precedes `AddProblemSet`, and only checks that the set would fit.
     """
 
     role = Role.LEARNER
@@ -330,6 +331,7 @@ class ReserveSpace(Command[None]):
     reservation: DiskReservation
     epoch: int = 0
     new_run_settings: RunSettings | None = None
+    problem_bytes: Natural = 0
 
 
 class JoinSession(Command[Resumption]):

@@ -1,12 +1,15 @@
 """References beyond the inline total reach verifiers one at a time, and never workers."""
 
 import pytest
+from msgspec.structs import replace
 
 from rollex import ConfigError, RefusedError, connect_learner
 from rollex.cluster.local.processes import LocalCluster
-from rollex.environments.references import MAX_INLINE_TOTAL_BYTES
+from rollex.environments.references import MAX_INLINE_TOTAL_BYTES, SpooledProblems
+from rollex.ledger.client.blobs import BlobClient
 from rollex.protocol.payloads import decode_payload
 from rollex.protocol.queries import GetRun, GetStatus
+from rollex.protocol.run import PluginSpec
 from tests.integration.user_needs.test_task_changes import has_both_cells, train_until
 from tests.support.cluster import SYNTHETIC_RUN, build_trainer_state, start_worker
 from tests.support.plugins import LargeEnvironment, install_plugins
@@ -61,3 +64,29 @@ async def test_every_sample_is_scored_with_its_own_reference(tmp_path, monkeypat
             await train_until(resumed, lambda new: {1400, 2400} <= {s.record.reward for s in new})
         status = await cluster.ledger.query(GetStatus())
         assert status.ban_count == status.sample_counts["rejected"] == 0
+
+
+async def test_problems_that_exceed_the_disk_limit_are_refused(tmp_path, monkeypatch):
+    install_plugins(tmp_path / "plugins", monkeypatch)
+    overrides = SYNTHETIC_RUN | {"run.retention.disk_limit_mb": 30}
+    cluster = LocalCluster(tmp_path / "run", overrides=overrides)
+    refusal = pytest.raises(RefusedError, match=r"disk_limit_mb is 30, but cell 0 needs at least")
+    async with cluster, connect_learner(cluster.config_path) as client:
+        with monkeypatch.context() as patch:
+            patch.setattr(BlobClient, "put_blobs", lambda *_, **__: pytest.fail("an upload began"))
+            patch.setattr(
+                client, "settings", replace(client.settings, environment=PluginSpec("large"))
+            )
+            with refusal:
+                await client.open_session(lambda: build_trainer_state(0))
+        await client.open_session(lambda: build_trainer_state(0))
+        with monkeypatch.context() as patch, refusal:
+            patch.setattr(BlobClient, "put_blobs", lambda *_, **__: pytest.fail("an upload began"))
+            await client.add_problem_set("large", name="large")
+        # The ledger checks again, since other files may grow during the upload.
+        with monkeypatch.context() as patch, refusal:
+            patch.setattr(SpooledProblems, "count_stored_bytes", lambda _: 1)
+            await client.add_problem_set("large", name="large")
+        await client.add_problem_set("small", name="large", options={"problem_count": 2})
+        await start_worker(cluster, "laptop", "ana")
+        await train_until(client, lambda _: client.step >= 2)
