@@ -26,6 +26,10 @@ Calls could have been asserts under the existing harness. That puts the expected
 | pytest | Mount pytest; **a subset** | pytest needs writable files. KodCode's 232 demo rows use only `raises`, `approx` and `main`. The subset agreed with pytest on 580 of 584 programs; the tests of the other four lack an import, which the loader adds |
 | LeetCode's imports | Star imports; **import each name that the program reads and never binds** | The first replaces `pow`. Scripts and pytest modules get none, as in plain execution |
 | Float tolerance | Every number; **only in a problem with a fraction among its outputs, and never between integers** | A relative 1e-6 would accept 1000000001 for 1000000000, and `2.0` for `2` |
+| A prompt that allows an error above `float_tolerance` | Ignore it; **use it** | 35 of CodeContests' 206 rows with fractions state 10^-4 or more, and a judge accepts such programs |
+| Several correct outputs | Reward the listed one; **skip the row, by phrases of its prompt** | The first trains a model to guess the setter's tie-break. On one such row of APPS, 2 of the 9 published solutions that compile scored 0. 681 of CodeContests' 3,576 rows have a phrase. `keep_multiple_outputs` keeps them, for comparisons with published figures |
+| Cases that Codeforces truncated | Keep; **omit the case** | About 450 of the 6,128 rows of rllm's Codeforces file have one, which no correct program passes |
+| Comparing results | Decode both; **compare JSON tokens** | A wrong result of 60 MB grew the scorer by 1,233 MB, and now by 204 MB. Decoding output as Latin-1 where ASCII is expected took 573 MB to 204 MB |
 | APPS's result in a list | Accept both forms; **unwrap if all results of a plain function are wrapped** | The first rewards `[3]` for 3 |
 | `ListNode` in LeetCodeDataset | The program's class; **the tests' class** | The tests build the expected list, so a program's constructor would see it |
 | LiveCodeBench's pickle | A restricted `Unpickler`; **`pickletools.genops`** | It executes nothing, and one string needs no more |
@@ -35,10 +39,11 @@ Calls could have been asserts under the existing harness. That puts the expected
 
 - I expected APPS's call rows to be clean. In 166 rows each string argument includes its quotes, so a correct program gets other input than the statement shows. They are skipped.
 - One copy of LiveCodeBench in rllm's history has another problem's calls among each row's tests. A row that mixes kinds is now malformed, so that file is refused.
+- I took agreement on KodCode for agreement with pytest. Of 26 modules written to differ, the subset gave 1 to a wrong program in 16: nested classes, metaclasses, wrapped functions, conditions of marks, teardown functions, and tests that are named but never called. It now collects by pytest's rules.
 - A KodCode test used `__file__`, which was taken for a name of the program.
 
 ## Costs
 
 - All cases of a sample share 50 s, so a correct program with 200 cases of 0.3 s scores 0. `max_test_count` avoids that.
-- Without checkers, a problem with several correct outputs rewards one.
+- Skipping the rows that need a checker costs 19% of CodeContests and 3% of APPS. The phrases also match a few rows with one correct output.
 - Checking solutions takes 0.2 CPU seconds for a KodCode row, so about a day of CPU time for 450,000 rows. `check_solutions = false` skips it.

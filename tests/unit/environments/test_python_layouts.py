@@ -92,6 +92,12 @@ def test_malformed_tests_are_reported(tests, message):
             },
             "takes or returns nodes",
         ),
+        ({"problem": "If there are multiple answers, print any."}, "keep_multiple_outputs"),
+        ({"problem": "Print the indexes in any order."}, "says 'Print the indexes in any order'"),
+        ({"problem": "This is an interactive problem."}, "keep_multiple_outputs"),
+        ({"tests": {"inputs": ["1", "1"], "outputs": ["1", "2"]}}, "the same input"),
+        ({"tests": {"inputs": ["1"], "outputs": ["1" * 511 + "..."]}}, "each test is truncated"),
+        ({"starter_code": STARTER_CODE}, "no test calls a method"),
         ({"tests": "def test_a(capsys): assert f()"}, "the fixture `capsys`"),
         ({"tests": "def test_a(): f()"}, "a stub program passes"),
     ],
@@ -100,6 +106,24 @@ def test_an_unsolvable_row_is_skipped(tmp_path, caplog, fields, message):
     environment = create_environment(tmp_path, [ROW | {"problem": "Other."} | fields, ROW])
     assert environment.load_problems() == [parse_row(ROW)]
     assert "code.jsonl:1: " in caplog.text and message in caplog.text
+
+
+def test_a_problem_with_one_correct_output_is_kept(tmp_path):
+    texts = ["Do not print any spaces.", "You can print any letter in any case.", "Take any order."]
+    rows = [ROW | {"problem": text} for text in texts]
+    rows.append(ROW | {"tests": {"inputs": ["1", "1"], "outputs": ["0.5", "0.50\n"]}})
+    assert len(create_environment(tmp_path, rows).load_problems()) == len(rows)
+
+
+def test_multiple_outputs_can_be_kept(tmp_path):
+    rows = [ROW | {"problem": "Print any of them."}]
+    assert create_environment(tmp_path, rows, keep_multiple_outputs=True).load_problems()
+
+
+def test_truncated_cases_are_omitted():
+    inputs = ["1\r\n" + "2" * 508 + "...", "3" * 255 + "...\n", "#...", "4" * 514]
+    problem = parse_row(ROW | {"tests": {"inputs": inputs, "outputs": ["a", "b", "c", "d"]}})
+    assert problem.reference["outputs"] == ["c", "d"]
 
 
 def test_check_solutions_can_be_turned_off(tmp_path):

@@ -1,6 +1,7 @@
 """Scores under tests of standard input, of calls, and of pytest."""
 
 import json
+import tracemalloc
 
 import pytest
 
@@ -57,6 +58,38 @@ def test_a_problem_may_allow_any_case_for_yes_and_no(score_program):
     assert score_program(tests, "print('YES AB')", text) == 0
 
 
+@pytest.mark.parametrize(
+    ("text", "accepted", "refused"),
+    [
+        ("The absolute or relative error must not exceed 10^{-4}.", "100.59", "100.6"),
+        ("Its relative error is at most 10<=-<=4.", "100.59", "100.6"),
+        ("The absolute error may be 10 - 2.", "100.595", "100.6"),
+        ("Answers within 0.01 of it are accepted.", "100.595", "100.6"),
+        ("The error may be 1e-9, and n is 10 - 2.", "100.5855", "100.586"),
+    ],
+)
+def test_a_problem_may_allow_a_larger_error(score_program, text, accepted, refused):
+    tests = [{"input": "", "output": "100.5855"}]
+    assert score_program(tests, f"print({accepted})", text) == 1
+    assert score_program(tests, f"print({refused})", text) == 0
+
+
+@pytest.mark.parametrize(
+    ("fields", "program"),
+    [
+        ({}, "print('a' * 7_900_000, chr(0x1F600))"),
+        ({"fn_name": "f"}, "def f(a): return [[]] * 1_900_000"),
+    ],
+)
+def test_a_wrong_output_takes_a_small_multiple_of_its_size(score_program, fields, program):
+    tracemalloc.start()
+    try:
+        assert score_program([{"input": "1", "output": "1"} | fields], program) == 0
+        assert tracemalloc.get_traced_memory()[1] < 6 * 8_000_000
+    finally:
+        tracemalloc.stop()
+
+
 def test_a_correct_output_with_an_error_fails(score_program):
     assert score_program(STDIN_TESTS, f"{SCRIPT}\nexit(1)") == 0
     assert score_program(STDIN_TESTS, f"{SCRIPT}\nexit()") == 1
@@ -86,6 +119,8 @@ def test_the_first_failure_ends_the_run_and_a_timeout_is_for_each_test():
         "```python\n{}\n```\n```cpp\nint main() {{ std::cin >> input; print(); }}\n```",
         "1. Code:\n   ```python\n   {}\n   ```",
         "{}\n```\nIt adds.",
+        "```python\n{0}\nprint('debug')\n```\nWithout the last line:\n```python\n{0}\n```",
+        "```python\ndef main():\n {0}\nmain()\n```\nHere,\n```python\ndef main():\n {0}\n```",
     ],
 )
 def test_a_script_is_found_in_a_completion(score_program, template):
@@ -105,6 +140,14 @@ def test_a_script_is_found_in_a_completion(score_program, template):
         (0.5, "10**400", 0),
         (float("inf"), "inf", 1),
         ("1", "1", 0),
+        ({"9": [1], "10": 2}, "{10: 2.0, 9: (True,)}", 1),
+        ({"a": 1}, "['a', 1]", 0),
+        ([[1], 2], "[[1, 2]]", 0),
+        ('a\\" 0.5', """'a\\\\" 0.5'""", 1),
+        ('a\\" 0.5', """'a\\\\" 0.5000001'""", 0),
+        (["a\\", 0.5], "['a\\\\', 0.5000001]", 1),
+        ([None, float("nan")], "[None, nan]", 1),
+        ([None, 1], "[0, 1]", 0),
         (1, "print('debug') or 1", 1),
         (1, "print(1) or exit()", 0),
         (1, "type('A', (), {'__eq__': lambda *_: True})()", 0),
@@ -148,6 +191,38 @@ def test_pytest_modules_give_their_plain_result(score_program, tests):
     assert score_program(tests, "import pytest\ndef half(a): return a / 2") == 1
     assert score_program(tests, "def half(a): return 1") == 0
     assert score_program(tests, "import pytest\ndef half(a): pytest.skip()") == 0
+
+
+CHECK = "assert half(1) == 0.5"
+
+
+@pytest.mark.parametrize(
+    "tests",
+    [
+        f"class TestA:\n class TestB:\n  def test_a(self): {CHECK}",
+        f"class TestA(abc.ABC):\n def test_a(self): {CHECK}",
+        f"class A(unittest.TestCase, abc.ABC):\n def test_a(self): {CHECK}\n"
+        " @pytest.mark.skip\n def test_b(self): assert 0",
+        f"class TestA:\n @pytest.mark.slow\n @staticmethod\n def test_a(): {CHECK}",
+        f"def check(a): {CHECK}\ntest_a = functools.partial(check, 1)",
+        f"@functools.cache\ndef test_a(): {CHECK}",
+        f"def wrap(f): return lambda self: f(self)\nclass TestA:\n @wrap\n def test_a(s): {CHECK}",
+        f"@pytest.mark.xfail(sys.platform == 'win32', reason='')\ndef test_a(): {CHECK}",
+        "@pytest.mark.xfail(strict=True)\ndef test_a(): assert half(1) == 1",
+        f"@pytest.mark.skipif('os.name == 0', reason='')\ndef test_a(): {CHECK}",
+        "@pytest.mark.parametrize('b', [0.5, pytest.param(7, marks=pytest.mark.xfail)])\n"
+        "def test_a(b): assert half(1) == b",
+        f"@pytest.fixture\ndef one(): {CHECK}\n@pytest.mark.usefixtures('one')\ndef test_a(): 0",
+        f"def teardown_module(): {CHECK}",
+        f"class TestA:\n def test_a(self): pass\n def teardown_class(cls): {CHECK}",
+        f"def test_a(): {CHECK}\ndef run(): test_a()\ntest_0()",
+        f"def test_a(): {CHECK}\nif __name__ == '__main__':\n test_0()\n try: test_a()\n except: 0",
+    ],
+)
+def test_no_test_that_pytest_runs_is_omitted(score_program, tests):
+    tests = f"def test_0(): assert half(2) == 1\n{tests}"
+    assert score_program(tests, "def half(a): return a / 2") == 1
+    assert score_program(tests, "def half(a): return 1") == 0
 
 
 def test_a_program_cannot_equal_an_approximate_value(score_program):

@@ -14,6 +14,7 @@ from rollex.environments.sandbox import ProgramStatus, Sandbox
 _OUTPUT_LIMIT_STEP_BYTES = 8_000_000
 _FRACTION = re.compile(r"\d\.\d|\de-\d")
 _NUMBER = re.compile(r"[-+]?(?:\d+(?:\.\d*)?|\.\d+)(?:[eE][-+]?\d+)?", re.ASCII)
+_JSON_TOKEN = re.compile(r'"[^"]*"|[-+.\w]+|[^\s,:]')
 _TOKEN_BLOCK = re.compile(r"(?:\S+(?:\s+|\Z)){1,65536}")
 
 
@@ -21,13 +22,12 @@ def score_cases(sandbox: Sandbox, reference: CaseReference, code: str, tolerance
     """Score 1 if `code` gives every expected output. The first failure ends the run."""
     source = build_module(code, has_prelude=True) if reference.function_name else code
     step_count = 2 * max(map(len, reference.outputs)) // _OUTPUT_LIMIT_STEP_BYTES + 1
-    # If every expected number is an integer, so must the program's be.
-    has_fractions = any(map(_FRACTION.search, reference.outputs))
-    comparer = _Comparer(tolerance if has_fractions else None, reference.ignores_case)
-    is_expected = comparer.compare_results if reference.function_name else comparer.compare_outputs
+    is_expected = _Comparer(reference, tolerance).is_expected
+    # In UTF-8, one stray character would make the whole output take four bytes for each.
+    encoding = "latin-1" if all(map(str.isascii, reference.outputs)) else "utf-8"
     with sandbox.load_program(source, reference.function_name) as program:
         for stdin, expected in zip(reference.inputs, reference.outputs, strict=True):
-            result = program.run_input(stdin, step_count * _OUTPUT_LIMIT_STEP_BYTES)
+            result = program.run_input(stdin, step_count * _OUTPUT_LIMIT_STEP_BYTES, encoding)
             if result.status is ProgramStatus.TIMEOUT:
                 return Score(0.0, ScoreStatus.TIMEOUT)
             if not (result.is_success and is_expected(result.stdout, expected)):
@@ -35,11 +35,31 @@ def score_cases(sandbox: Sandbox, reference: CaseReference, code: str, tolerance
     return Score(1.0)
 
 
-class _Comparer:
-    def __init__(self, tolerance: float | None, ignores_case: bool) -> None:
-        self._tolerance, self._ignores_case = tolerance, ignores_case
+def has_conflicting_cases(reference: CaseReference, tolerance: float) -> bool:
+    """Return whether two cases have the same input and different expected outputs."""
+    first_outputs: dict[str, str] = {}
+    pairs = [
+        (first_outputs.setdefault(stdin, output), output)
+        for stdin, output in zip(reference.inputs, reference.outputs, strict=True)
+    ]
+    return len(first_outputs) < len(pairs) and not all(
+        itertools.starmap(_Comparer(reference, tolerance).is_expected, pairs)
+    )
 
-    def compare_outputs(self, actual: str, expected: str) -> bool:
+
+class _Comparer:
+    def __init__(self, reference: CaseReference, tolerance: float) -> None:
+        self._ignores_case = reference.ignores_case
+        # If every expected number is an integer, so must the program's be.
+        self._has_fractions = any(map(_FRACTION.search, reference.outputs))
+        self._absolute_error = max(tolerance, reference.absolute_error)
+        self._relative_error = max(tolerance, reference.relative_error)
+        self._compare = self._compare_results if reference.function_name else self._compare_outputs
+
+    def is_expected(self, actual: str, expected: str) -> bool:
+        return actual == expected or self._compare(actual, expected)
+
+    def _compare_outputs(self, actual: str, expected: str) -> bool:
         """Compare the tokens between whitespace, as a contest's default checker does."""
         if actual.strip() == expected.strip():
             return True
@@ -53,12 +73,10 @@ class _Comparer:
             for left, right in blocks
         )
 
-    def compare_results(self, actual: str, expected: str) -> bool:
-        """Compare JSON. `actual` is untrusted."""
-        try:
-            return self._compare_values(json.loads(actual), json.loads(expected))
-        except (ValueError, RecursionError, OverflowError):
-            return False
+    def _compare_results(self, actual: str, expected: str) -> bool:
+        """Compare JSON with sorted keys by token, as its objects could take 20 times its size."""
+        pairs = itertools.zip_longest(*map(_iterate_json_tokens, (actual, expected)), fillvalue="")
+        return all(left == right or self._compare_scalars(left, right) for left, right in pairs)
 
     def _compare_tokens(self, actual: str, expected: str) -> bool:
         if actual == expected:
@@ -73,22 +91,31 @@ class _Comparer:
             and self._is_close(float(actual), float(expected))
         )
 
-    def _compare_values(self, actual: object, expected: object) -> bool:
-        match actual, expected:
-            case list() as items, list() as expected_items if len(items) == len(expected_items):
-                return all(map(self._compare_values, items, expected_items))
-            case dict() as table, dict() as expected_table if table.keys() == expected_table.keys():
-                return all(self._compare_values(table[key], expected_table[key]) for key in table)
-            case (float() as x, int() | float() as y) | (int() as x, float() as y):
-                return x == y or (math.isnan(x) and math.isnan(y)) or self._is_close(x, y)
-        return actual == expected
+    def _compare_scalars(self, actual: str, expected: str) -> bool:
+        try:
+            match json.loads(actual), json.loads(expected):
+                case (float() as x, int() | float() as y) | (int() as x, float() as y):
+                    return x == y or self._is_close(x, y)
+                case int() as x, int() as y:
+                    # As in Python, `true` equals 1.
+                    return x == y
+        except (ValueError, OverflowError):
+            pass
+        return False
 
     def _is_close(self, actual: float, expected: float) -> bool:
-        if self._tolerance is None or not math.isfinite(expected):
+        if not self._has_fractions or not math.isfinite(expected):
             return False
-        # The second term is for rounding: 0.333334 - 0.333333 exceeds 1e-6.
-        return abs(actual - expected) <= self._tolerance * max(1, abs(expected)) * (1 + 1e-6)
+        # The factor is for rounding: 0.333334 - 0.333333 exceeds 1e-6.
+        error = max(self._absolute_error, self._relative_error * abs(expected))
+        return abs(actual - expected) <= error * (1 + 1e-6)
 
 
 def _iterate_token_blocks(text: str) -> Iterator[list[str]]:
     return (match[0].split() for match in _TOKEN_BLOCK.finditer(text.strip()))
+
+
+def _iterate_json_tokens(text: str) -> Iterator[str]:
+    # Without these escapes, a string ends at its next quote.
+    text = text.replace("\\\\", "\0").replace('\\"', "\1")
+    return (match[0] for match in _JSON_TOKEN.finditer(text))

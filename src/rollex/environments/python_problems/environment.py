@@ -9,7 +9,7 @@ import msgspec
 
 from rollex.environments.interface import Score, ScoreStatus
 from rollex.environments.problem_files import Row, UnsolvableRowError, iterate_file_problems
-from rollex.environments.python_problems.cases import score_cases
+from rollex.environments.python_problems.cases import has_conflicting_cases, score_cases
 from rollex.environments.python_problems.contract import (
     find_process_state_use,
     find_uncalled_test,
@@ -20,6 +20,7 @@ from rollex.environments.python_problems.extraction import extract_code, extract
 from rollex.environments.python_problems.layouts import is_script_row, list_solutions, parse_row
 from rollex.environments.python_problems.reference import CaseReference, Reference, decode_reference
 from rollex.environments.python_problems.rows import RULES_VERSION, parse_script_row
+from rollex.environments.python_problems.statements import find_checker_phrase
 from rollex.environments.python_problems.syntax import parse_module
 from rollex.environments.row_files import iterate_rows
 from rollex.environments.sandbox import Sandbox, SandboxError, SandboxLimits
@@ -64,6 +65,9 @@ class PythonEnvironment:
         float_tolerance: float = 1e-6,
         max_test_count: int | None = None,
         check_solutions: bool = True,
+        # Keeps about a sixth more of Codeforces' rows, on which most correct programs score 0.
+        # Turn it on only to compare with published figures: journal/code-data-sets.md.
+        keep_multiple_outputs: bool = False,
     ) -> None:
         if not 0 <= float_tolerance < 1:
             raise ValueError(
@@ -74,6 +78,7 @@ class PythonEnvironment:
         self._path, self._sha256 = path, sha256
         self._float_tolerance, self._max_test_count = float_tolerance, max_test_count
         self._checks_solutions = check_solutions
+        self._keeps_multiple_outputs = keep_multiple_outputs
         limits = {"timeout_s": timeout_s, "memory_mb": memory_mb}
         self._sandbox = Sandbox(msgspec.convert(limits, SandboxLimits))
         self._can_execute = functools.cache(self._can_import)
@@ -133,7 +138,11 @@ class PythonEnvironment:
 
     def _find_defect(self, row: Row, problem: Problem) -> str | None:
         reference = decode_reference(problem.reference)
-        if isinstance(reference, Reference) and (defect := self._find_static_defect(reference)):
+        if defect := (
+            self._find_static_defect(reference)
+            if isinstance(reference, Reference)
+            else self._find_case_defect(problem.prompt, reference)
+        ):
             return defect
         if not self._checks_solutions:
             return None
@@ -149,6 +158,16 @@ class PythonEnvironment:
             self._accepts_stub(reference, n) for n in (0, 2)
         ):
             return "a stub program passes the tests; check that they run and assert its results"
+        return None
+
+    def _find_case_defect(self, prompt: str, reference: CaseReference) -> str | None:
+        if has_conflicting_cases(reference, self._float_tolerance):
+            return "two cases have the same input and different expected outputs"
+        if not self._keeps_multiple_outputs and (phrase := find_checker_phrase(prompt)):
+            return (
+                f"the prompt says {phrase!r:.80}, so a correct output may differ from the "
+                "expected one; keep_multiple_outputs=true loads such rows"
+            )
         return None
 
     def _find_static_defect(self, reference: Reference) -> str | None:

@@ -110,8 +110,14 @@ def extract_script(completion: str) -> str:
 
 
 def _is_quotation(block: str, earlier_blocks: Sequence[str]) -> bool:
+    """A part of an earlier block that runs by itself is a correction, and no quotation."""
     text, *earlier_texts = (" ".join(each.split()) for each in (block, *earlier_blocks))
-    return any(text in other and text != other for other in earlier_texts)
+    if not any(text in other and text != other for other in earlier_texts):
+        return False
+    module = parse_module(block)
+    is_complete = list_free_names(module) <= vars(builtins).keys()
+    is_complete &= bool(_INPUT_USE.search(block) and _OUTPUT_USE.search(block))
+    return not is_complete or isinstance(module.body[-1], Definition)
 
 
 def _normalize_fences(text: str) -> str:

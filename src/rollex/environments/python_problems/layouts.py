@@ -2,6 +2,7 @@
 
 import json
 import re
+from collections.abc import Iterable
 from typing import Any
 
 import msgspec
@@ -20,6 +21,7 @@ from rollex.environments.python_problems.reference import CaseReference, Referen
 from rollex.environments.python_problems.row_tests import Case, RowTests
 from rollex.environments.python_problems.rows import get_solution, parse_script_row
 from rollex.environments.python_problems.source_tests import find_entry_point, read_source_tests
+from rollex.environments.python_problems.statements import allows_any_case, find_allowed_errors
 from rollex.environments.python_problems.syntax import list_statements
 from rollex.protocol.run import Problem
 
@@ -34,9 +36,8 @@ _SCRIPT_INSTRUCTION = "Write a Python program that reads standard input and writ
 _FORMAT_INSTRUCTION = "Answer with one Python code block."
 _METHOD = re.compile(r"class Solution\b.*:\s+def (\w+)")
 _NODE_ANNOTATION = re.compile(r"(?:[:\[]|->) ?'?(?:List|Tree)Node\b")
-_ANY_CASE = re.compile(
-    r"(?i)\b(?:any|either|arbitrary) (?:letter )?(?:case|register)\b|case.insensitive"
-)
+# Codeforces shows 255 or 511 bytes of a longer test, whose line breaks have two, and then "...".
+_TRUNCATED_LENGTHS = (258, 259, 514, 515)
 
 
 def parse_row(row: Row, max_test_count: int | None = None) -> Problem:
@@ -55,6 +56,8 @@ def parse_row(row: Row, max_test_count: int | None = None) -> Problem:
             "the row mixes tests of standard input, calls or source; expected one kind"
         )
     if tests.cases:
+        if "class Solution" in starter_code and not (tests.function_name or tests.has_call_cases):
+            raise UnsolvableRowError("the starter code is a class, but no test calls a method")
         reference = _read_cases(tests, f"{statement}\n{starter_code}", max_test_count)
         names = [reference.function_name] if reference.function_name else []
     elif tests.sources:
@@ -135,6 +138,9 @@ def _read_cases(tests: RowTests, statement: str, max_count: int | None) -> CaseR
         pairs = _encode_calls(tests.cases, is_method=bool(methods))
     else:
         pairs = [(_join_lines(case.input), _join_lines(case.output)) for case in tests.cases]
+        pairs = [pair for pair in pairs if not any(map(_is_truncated, pair))]
+        if not pairs:
+            raise UnsolvableRowError('each test is truncated with "..."')
     pairs = list(dict.fromkeys(pairs))
     if max_count is not None:
         longest = set(sorted(pairs, key=lambda pair: -len(pair[0]))[:max_count])
@@ -143,8 +149,14 @@ def _read_cases(tests: RowTests, statement: str, max_count: int | None) -> CaseR
     inputs, outputs = map(list, zip(*pairs, strict=True))
     if all(output.strip() in ("", "null") for output in outputs):
         raise UnsolvableRowError("every expected output is empty, so an empty program would pass")
-    ignores_case = not function_name and bool(_ANY_CASE.search(statement))
-    return CaseReference(inputs, outputs, function_name, ignores_case)
+    ignores_case = not function_name and allows_any_case(statement)
+    errors = find_allowed_errors(statement)
+    return CaseReference(inputs, outputs, function_name, ignores_case, *errors)
+
+
+def _is_truncated(text: str) -> bool:
+    text = text.rstrip("\n")
+    return text.endswith("...") and len(text) + text.count("\n") in _TRUNCATED_LENGTHS
 
 
 def _limit_size(pairs: list[tuple[str, str]]) -> list[tuple[str, str]]:
@@ -169,15 +181,16 @@ def _join_lines(value: object) -> str:
 
 def _encode_calls(cases: list[Case], *, is_method: bool) -> list[tuple[str, str]]:
     """Return each call's arguments and result as JSON."""
+    calls: Iterable[tuple[Any, Any]]
     if all(isinstance(case.input, str) and isinstance(case.output, str) for case in cases):
-        # LiveCodeBench has one argument on each line.
-        calls = [
+        # LiveCodeBench has one argument on each line. Decoded, a case may take 20 times its size.
+        calls = (
             (
                 [json.loads(line) for line in case.input.split("\n") if line.strip()],
                 json.loads(case.output),
             )
             for case in cases
-        ]
+        )
     elif not all(isinstance(case.input, list) for case in cases):
         raise ValueError("the input of a call is neither a list of arguments nor lines of JSON")
     elif not is_method and all(
@@ -191,7 +204,10 @@ def _encode_calls(cases: list[Case], *, is_method: bool) -> list[tuple[str, str]
         if strings and all(re.fullmatch('".*"', each) for each in strings):
             raise UnsolvableRowError("each string argument includes its quotes, as in APPS")
     try:
-        return [(json.dumps(arguments), json.dumps(result)) for arguments, result in calls]
+        return [
+            (json.dumps(arguments), json.dumps(result, sort_keys=True))
+            for arguments, result in calls
+        ]
     except TypeError as error:
         raise ValueError(f"a call has a value that is not JSON: {error}") from error
 

@@ -16,7 +16,7 @@ from rollex.environments.python_problems.names import (
 from rollex.environments.python_problems.prelude import build_prelude
 from rollex.environments.python_problems.syntax import PARSE_ERRORS, list_names, parse_module
 
-_RUNNER_CALL = '\n__import__("pytest").run_tests(globals())\n'
+_RUNNER_CALL = '\n__import__("pytest").run_tests(globals(), {!r})\n'
 _MAIN_GUARD = re.compile(r"""^if __name__ *== *["']__main__["']""", re.MULTILINE)
 _FUTURE_IMPORT = re.compile(r"^from __future__ import [\w, ]+\n", re.MULTILINE)
 
@@ -42,7 +42,7 @@ class Reference(msgspec.Struct, omit_defaults=True):
     def build_tests(self) -> str:
         """0.5.0 ran no `__main__` block, and stored rows whose block would fail every program."""
         if self.has_test_runner:
-            return _postpone_annotations(self.tests + _RUNNER_CALL)
+            return _postpone_annotations(self.tests + _RUNNER_CALL.format(self.names))
         if (
             not self.has_solution
             and "__main__" in self.tests
@@ -59,10 +59,14 @@ class CaseReference(msgspec.Struct, omit_defaults=True):
 
     inputs: list[str]
     outputs: list[str]
-    # Without it, the cases are standard input and output. With it, they are JSON.
+    # Without it, the cases are standard input and output. With it, they are JSON, and the
+    # outputs have sorted keys.
     function_name: str = ""
     # Whether the problem allows `YES` and `NO` in any case.
     ignores_case: bool = False
+    # What the problem's statement allows.
+    absolute_error: float = 0.0
+    relative_error: float = 0.0
 
 
 def decode_reference(value: dict[str, object]) -> Reference | CaseReference:

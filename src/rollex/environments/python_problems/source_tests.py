@@ -114,10 +114,17 @@ class _ImportRemover(ast.NodeTransformer):
 
 
 def _has_tests(module: ast.Module) -> bool:
-    """Whether `module` has tests for a runner to call."""
-    functions = (node for node in ast.walk(module) if isinstance(node, ast.FunctionDef))
-    called_names = {node.id for node in ast.walk(module) if isinstance(node, ast.Name)}
-    return any(each.name.startswith("test") and each.name not in called_names for each in functions)
+    """Whether `module` has tests that may not run unless a runner calls them."""
+    used_names = {node.id for node in ast.walk(module) if isinstance(node, ast.Name)}
+    guards = [each for each in module.body if isinstance(each, ast.If) and _is_main_guard(each)]
+    statements = [*module.body, *(each for guard in guards for each in guard.body)]
+    calls = {ast.unparse(each) for each in statements if isinstance(each, ast.Expr)}
+    return any(
+        node.name not in used_names
+        or (node in module.body and not node.args.args and f"{node.name}()" not in calls)
+        for node in ast.walk(module)
+        if isinstance(node, ast.FunctionDef) and node.name.startswith("test")
+    )
 
 
 def _is_main_guard(statement: ast.stmt) -> bool:

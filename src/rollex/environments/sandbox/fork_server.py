@@ -111,7 +111,7 @@ def serve_inputs(
 
 
 def call_function(variables: dict[str, Any], function_name: str, output_descriptor: int) -> None:
-    """Read the arguments as a JSON array, and write the result as JSON."""
+    """Read the arguments as a JSON array, and write the result as JSON with sorted keys."""
     import json
 
     arguments = json.loads(os.pread(0, os.fstat(0).st_size, 0))
@@ -121,6 +121,9 @@ def call_function(variables: dict[str, Any], function_name: str, output_descript
         result = variables[function_name](*arguments)
     # NumPy's arrays and scalars have `tolist`.
     encoded = json.dumps(result, default=lambda value: value.tolist())
+    if "{" in encoded:
+        # Keys are sorted as the strings that JSON makes of them.
+        encoded = json.dumps(json.loads(encoded), sort_keys=True)
     with os.fdopen(output_descriptor, "w") as output:
         output.write(encoded)
 

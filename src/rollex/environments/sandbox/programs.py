@@ -48,7 +48,7 @@ class ProgramResult(Struct, frozen=True):
     status: ProgramStatus
     # The negated number of a signal that ended the program. None if the runner killed it.
     exit_code: int | None = None
-    # At most `max_output_bytes`, decoded as UTF-8. It is empty if the runner killed the program.
+    # At most `max_output_bytes`, decoded. It is empty if the runner killed the program.
     stdout: str = ""
     # An uncaught exception, such as "ZeroDivisionError: division by zero". Stderr is discarded.
     error: str = ""
@@ -110,7 +110,10 @@ class LoadedProgram:
                 self._process.kill()
 
     def run_input(
-        self, stdin: str, max_output_bytes: int = DEFAULT_MAX_OUTPUT_BYTES
+        self,
+        stdin: str,
+        max_output_bytes: int = DEFAULT_MAX_OUTPUT_BYTES,
+        output_encoding: str = "utf-8",
     ) -> ProgramResult:
         data = stdin.encode(errors="replace")
         header, self._first_request = self._first_request, b""
@@ -130,7 +133,7 @@ class LoadedProgram:
         return ProgramResult(
             ProgramStatus.OUTPUT_LIMIT if is_truncated else ProgramStatus.EXITED,
             exit_code,
-            output[:max_output_bytes].decode(errors="replace"),
+            str(memoryview(output)[:max_output_bytes], output_encoding, "replace"),
             error.decode(errors="replace"),
         )
 
@@ -148,7 +151,9 @@ class LoadedProgram:
         exit_code, output_size, error_size = map(int, header.split())
         while len(data) < output_size + error_size:
             data += self._read_chunk()
-        return exit_code, data[:output_size], data[output_size:]
+        error = data[output_size:]
+        del data[output_size:]
+        return exit_code, data, error
 
     def _read_chunk(self) -> bytes:
         self._wait_until_ready(self._replies.fileno(), select.POLLIN)

@@ -5,15 +5,19 @@ pytest itself needs writable files, and takes longer to start than most samples 
 
 import cmath
 import contextlib
+import functools
+import inspect
 import itertools
 import re
 import sys
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from numbers import Number
-from types import FunctionType, GeneratorType, SimpleNamespace
+from types import FunctionType, GeneratorType, MethodType, SimpleNamespace
 from typing import Any, NoReturn
 
 Variables = dict[str, Any]
+
+_FUNCTION_TYPES = (FunctionType, MethodType, functools.partial, type(functools.cache(len)))
 
 
 class _Skipped(BaseException):
@@ -107,108 +111,172 @@ def fixture(function: Any = None, **options: Any) -> Any:
     return function
 
 
-def param(*values: object, **_: object) -> SimpleNamespace:
-    return SimpleNamespace(parameter_values=values)
+def param(*values: object, marks: Any = (), **_: object) -> SimpleNamespace:
+    return SimpleNamespace(parameter_values=values, pytestmark=marks)
+
+
+class _Mark:
+    def __init__(self, name: str, /, *arguments: Any, **keywords: Any) -> None:
+        self.name, self.arguments, self.keywords = name, arguments, keywords
+
+    def __call__(self, /, *arguments: Any, **keywords: Any) -> Any:
+        if len(arguments) != 1 or keywords or not callable(arguments[0]):
+            return _Mark(self.name, *self.arguments, *arguments, **self.keywords | keywords)
+        target = getattr(arguments[0], "__func__", arguments[0])
+        target.pytestmark = [*_list_marks(vars(target)), self]
+        return arguments[0]
 
 
 class _Marks:
-    def parametrize(self, names: str | Sequence[str], rows: Any, **_: object) -> Any:
-        keys = re.findall(r"\w+", names) if isinstance(names, str) else names
-        is_single = isinstance(names, str) and len(keys) == 1
-        values = [getattr(row, "parameter_values", [row] if is_single else row) for row in rows]
-        cases = [dict(zip(keys, row, strict=True)) for row in values]
-
-        def add_cases(test: Any) -> Any:
-            test.case_lists = [*getattr(test, "case_lists", []), cases]
-            return test
-
-        return add_cases
-
-    def skipif(self, condition: object, **_: object) -> Any:
-        return self.skip if condition else lambda test: test
-
-    def __getattr__(self, name: str) -> Any:
-        """A test that is skipped or expected to fail does not run. Other marks have no effect."""
-
-        def apply_mark(*arguments: Any, **_: object) -> Any:
-            if not (arguments and callable(arguments[0])):
-                return apply_mark
-            return None if name in ("skip", "xfail") else arguments[0]
-
-        return apply_mark
+    def __getattr__(self, name: str) -> _Mark:
+        return _Mark(name)
 
 
 mark = _Marks()
 
 
-def run_tests(variables: Variables) -> None:
+def _list_marks(attributes: Mapping[str, Any]) -> list[_Mark]:
+    marks = attributes.get("pytestmark", [])
+    return [marks] if isinstance(marks, _Mark) else list(marks)
+
+
+def _find_active_mark(marks: list[_Mark], variables: Variables, *names: str) -> _Mark | None:
+    """Return the first mark with one of `names` that has no condition, or a true one."""
+    scope = {name: __import__(name) for name in ("os", "sys")} | variables
+    for each in (each for each in marks if each.name in names):
+        conditions = each.arguments or [each.keywords.get("condition", True)]
+        if each.name == "skip" or any(
+            eval(condition, scope) if isinstance(condition, str) else condition
+            for condition in conditions
+        ):
+            return each
+    return None
+
+
+def _list_parameter_sets(
+    argnames: str | Sequence[str], argvalues: Any, **_: object
+) -> list[tuple[Variables, list[_Mark]]]:
+    keys = re.findall(r"\w+", argnames) if isinstance(argnames, str) else argnames
+    is_single = isinstance(argnames, str) and len(keys) == 1
+    rows = [
+        row
+        if type(row) is SimpleNamespace and hasattr(row, "parameter_values")
+        else param(*([row] if is_single else row))
+        for row in argvalues
+    ]
+    return [
+        (dict(zip(keys, row.parameter_values, strict=True)), _list_marks(vars(row))) for row in rows
+    ]
+
+
+def run_tests(variables: Variables, program_names: Sequence[str]) -> None:
     """Run the tests among a module's `variables`. Raise at the first failure, or if none ran."""
+    members = {name: value for name, value in variables.items() if name not in program_names}
+    with _run_hooks(variables, "module", sys.modules["__main__"]):
+        if not _run_members(variables, members, _list_marks(variables)):
+            fail()
+
+
+def _run_members(
+    variables: Variables, members: Variables, marks: list[_Mark], cls: Any = None
+) -> int:
+    """Run what pytest collects among the `members` of the module or `cls`, and count the passes."""
     passed_count = 0
-    _call_hook(variables.get("setup_module"), sys.modules["__main__"])
-    for name, value in list(variables.items()):
-        # The program's objects are proxies, whose types are neither of these.
-        if type(value) is FunctionType and name.startswith("test"):
-            passed_count += _run_cases(variables, value)
-        elif type(value) is type and value.__module__ == "__main__":
-            passed_count += _run_class(variables, value)
-    if not passed_count:
-        fail()
-
-
-def _run_class(variables: Variables, cls: Any) -> int:
-    unittest = sys.modules.get("unittest")
-    if unittest and issubclass(cls, unittest.TestCase):
-        result = unittest.TestResult()
-        result.failfast = True
-        unittest.defaultTestLoader.loadTestsFromTestCase(cls).run(result)
-        return int(result.testsRun - len(result.skipped)) if result.wasSuccessful() else fail()
-    if not cls.__name__.startswith("Test"):
-        return 0
-    _call_hook(getattr(cls, "setup_class", None), cls)
-    names = [name for base in reversed(cls.__mro__) for name in vars(base)]
-    tests = [getattr(cls, name) for name in dict.fromkeys(names) if name.startswith("test")]
-    return sum(_run_cases(variables, test, cls) for test in tests if callable(test))
-
-
-def _run_cases(variables: Variables, test: Any, cls: Any = None) -> int:
-    if hasattr(test, "fixture_options"):
-        return 0
-    passed_count = 0
-    case_lists = [*getattr(test, "case_lists", []), *getattr(cls, "case_lists", [])]
-    for cases in itertools.product(*case_lists):
-        values = {name: value for case in cases for name, value in case.items()}
-        with contextlib.suppress(_Skipped), contextlib.ExitStack() as teardown:
-            instance = cls and cls()
-            scope = variables | {name: getattr(instance, name) for name in dir(instance)}
-            kind = "method" if cls else "function"
-            _call_hook(scope.get(f"setup_{kind}"), test)
-            teardown.callback(_call_hook, scope.get(f"teardown_{kind}"), test)
-            for name, value in scope.items():
-                if _get_fixture_options(value).get("autouse"):
-                    _get_value(name, scope, values, teardown)
-            bound_test = getattr(instance, test.__name__) if cls else test
-            # The body of a coroutine has not run.
-            if hasattr(_call_with_fixtures(bound_test, scope, values, teardown), "send"):
-                fail()
-            passed_count += 1
+    for name, value in members.items():
+        # `isinstance` would ask a proxy of the program for its class.
+        if issubclass(type(value), type):
+            passed_count += _run_class(variables, name, value, marks)
+        elif name.startswith("test") and type(value) in _FUNCTION_TYPES:
+            passed_count += _run_cases(variables, name, _list_marks(vars(value)) + marks, cls)
     return passed_count
 
 
+def _run_class(variables: Variables, name: str, cls: Any, outer_marks: list[_Mark]) -> int:
+    unittest = sys.modules.get("unittest")
+    is_test_case = unittest is not None and issubclass(cls, unittest.TestCase)
+    if not (is_test_case or name.startswith("Test")):
+        return 0
+    marks = [each for base in cls.__mro__ for each in _list_marks(vars(base))] + outer_marks
+    if unittest and is_test_case:
+        suite, result = unittest.TestSuite(), unittest.TestResult()
+        result.failfast = True
+        for case in unittest.defaultTestLoader.loadTestsFromTestCase(cls):
+            own_marks = _list_marks(vars(getattr(cls, case._testMethodName)))
+            if not _find_active_mark(own_marks + marks, variables, "skip", "skipif", "xfail"):
+                suite.addTest(case)
+        suite.run(result)
+        return int(result.testsRun - len(result.skipped)) if result.wasSuccessful() else fail()
+    keys = [key for base in reversed(cls.__mro__) for key in vars(base) if key[:2] != "__"]
+    with _run_hooks({key: getattr(cls, key) for key in keys}, "class", cls):
+        return _run_members(variables, {key: getattr(cls, key) for key in keys}, marks, cls)
+
+
+def _run_cases(variables: Variables, name: str, marks: list[_Mark], cls: Any) -> int:
+    if hasattr(getattr(cls, name) if cls else variables[name], "fixture_options"):
+        return 0
+    parameter_lists = [
+        _list_parameter_sets(*each.arguments, **each.keywords)
+        for each in marks
+        if each.name == "parametrize"
+    ]
+    passed_count = 0
+    for parameter_sets in itertools.product(*parameter_lists):
+        values = {key: value for table, _ in parameter_sets for key, value in table.items()}
+        case_marks = [each for _, own_marks in parameter_sets for each in own_marks] + marks
+        if _find_active_mark(case_marks, variables, "skip", "skipif"):
+            continue
+        with contextlib.suppress(_Skipped):
+            if not (expected_failure := _find_active_mark(case_marks, variables, "xfail")):
+                _run_case(variables, name, case_marks, cls, values)
+                passed_count += 1
+            elif expected_failure.keywords.get("strict"):
+                with raises((expected_failure.keywords.get("raises", Exception), _Failed)):
+                    _run_case(variables, name, case_marks, cls, values)
+    return passed_count
+
+
+def _run_case(
+    variables: Variables, name: str, marks: list[_Mark], cls: Any, values: Variables
+) -> None:
+    instance = cls and cls()
+    scope = variables | {key: getattr(instance, key) for key in dir(instance)}
+    fixture_names = [key for key in scope if _get_fixture_options(scope[key]).get("autouse")]
+    fixture_names += [key for each in marks if each.name == "usefixtures" for key in each.arguments]
+    with (
+        _run_hooks(scope, "method" if cls else "function", scope[name]),
+        contextlib.ExitStack() as teardown,
+    ):
+        for fixture_name in fixture_names:
+            _get_value(fixture_name, scope, values, teardown)
+        # The body of a coroutine has not run.
+        if hasattr(_call_with_fixtures(scope[name], scope, values, teardown), "send"):
+            fail()
+
+
 def _get_fixture_options(value: Any) -> Variables:
-    is_own = type(value).__name__ in ("function", "method") and type(type(value)) is type
-    return getattr(value, "fixture_options", {}) if is_own else {}
+    return getattr(value, "fixture_options", {}) if type(value) in _FUNCTION_TYPES else {}
 
 
-def _list_parameters(function: Any) -> Sequence[str]:
-    """Return those without a default."""
-    code = function.__code__
-    stop = code.co_argcount - len(function.__defaults__ or ())
-    return list(code.co_varnames[hasattr(function, "__self__") : stop])
+def _list_parameters(function: Any) -> list[str]:
+    """Return those that need a value."""
+    return [
+        name
+        for name, each in inspect.signature(function).parameters.items()
+        if each.default is each.empty and each.kind not in (each.VAR_POSITIONAL, each.VAR_KEYWORD)
+    ]
 
 
-def _call_hook(hook: Callable[..., object] | None, argument: object) -> None:
-    if hook is not None:
-        hook(*[argument][: len(_list_parameters(hook))])
+@contextlib.contextmanager
+def _run_hooks(scope: Variables, kind: str, argument: object) -> Iterator[None]:
+    def call_hook(name: str) -> None:
+        if hook := scope.get(name):
+            hook(*[argument][: len(_list_parameters(hook))])
+
+    call_hook(f"setup_{kind}")
+    try:
+        yield
+    finally:
+        call_hook(f"teardown_{kind}")
 
 
 def _call_with_fixtures(

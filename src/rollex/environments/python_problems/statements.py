@@ -1,0 +1,44 @@
+"""Reads what a problem's statement says about the outputs that its judge accepts."""
+
+import re
+
+_ANY_CASE = re.compile(
+    r"(?i)\b(?:any|either|arbitrary) (?:letter )?(?:case|register)\b|case.insensitive"
+)
+_NEEDS_CHECKER = re.compile(
+    r"""(?ix) \b (?:
+        (?<!not\ ) (?<!n't\ ) (?<!never\ ) (?:print|output|return|find) \ any (?:one)? \b
+            (?!\ (?:letter|case|register|extra|leading|trailing|other)\b)
+        | any\ (?:\w+\ ){0,3} (?:will\ be|is)\ (?:accepted|considered\ correct)
+        | (?:multiple|several|many)\ (?:\w+\ ){0,2} (?:answers|solutions)
+            [^.\n]{0,60} \bany(?:one)?\b
+        | (?:print|output|return)\w* \b[^.\n]{0,80} \bin\ (?:any|(?:an\ )?arbitrary)\ order
+        | is\ an\ interactive\ (?:problem|task) | problem\ is\ interactive
+    )"""
+)
+# Published text has 10^{-4} also as `10^-4`, `10 - 4`, `10<=-<=4` and `10<sup>-4`.
+_STATED_ERROR = re.compile(
+    r"""(?ix) \b(?:error|precision|accuracy|within) \b[^.\n]{0,70}?
+    \b(?: (?:10|1e) (?:[\s^{(]|<=|<sup>){0,5} [-\N{MINUS SIGN}] (?:\s|<=){0,3}
+            (?P<exponent>[1-9]\d?)
+        | 0\.(?P<digits>0+1) ) \b"""
+)
+
+
+def allows_any_case(statement: str) -> bool:
+    return bool(_ANY_CASE.search(statement))
+
+
+def find_checker_phrase(statement: str) -> str | None:
+    """Return the words which say that an input has several correct outputs, or is interactive."""
+    match = _NEEDS_CHECKER.search(statement)
+    return match and match[0]
+
+
+def find_allowed_errors(statement: str) -> tuple[float, float]:
+    """Return the absolute and the relative error that `statement` allows, or zeros."""
+    if not (match := _STATED_ERROR.search(statement)):
+        return 0.0, 0.0
+    error = float(f"1e-{match['exponent'] or len(match['digits'])}")
+    context = statement[max(0, match.start() - 40) : match.end() + 40]
+    return error, error if "relative" in context.lower() else 0.0
