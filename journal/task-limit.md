@@ -1,6 +1,6 @@
 # The task limit and standby
 
-The first design is described first; [the second](#second-design-where-the-age-accrues) is the current one.
+The first design is described first; [the second](#second-design-where-the-age-accrues) is the current one, with [later changes](capacity-loss.md).
 
 **Problem.** Admission allowed (K + 1) / 2 steps' worth of unfinished tasks, however long a group took. With 15 s steps
 and groups of 32, steps were 69% full while a third of the fleet idled with `learner_busy`. With 30 s steps and twice the

@@ -74,6 +74,7 @@ One run each on a quiet 32-core machine, beside other runs on separate cores. Th
 | `beacon-faults` | 0.949, void | 0.943 | 1.41% | The workload also disconnects 40% of the fleet for 15 s. Acknowledgement p99 was 126 ms against a criterion of 50; 0.6.0's void run had 277 |
 
 The target was a loss of at most 0.01. `home` meets it. `reasoning` loses 0.011 on average, of which context and suspension explain 0.005; two short runs cannot tell those apart.
+Later, [a model](capacity-loss.md) with the same random draws on both sides gave 0.879 without a switch delay and 0.874 with one of 2 s. So about half of that loss is real.
 Two earlier runs on 7 cores each were void, at 0.826 and 0.823.
 
 On a busy machine with 10 cores, one run each: `exhaustion` passed at 0.937. `collusion` met every criterion at 0.924, with 1.5% suspended, but was void for a scheduling delay of 53 ms.
