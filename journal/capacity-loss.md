@@ -61,12 +61,12 @@ Without context, the weaker standby lets in slow machines whose samples go stale
 | Cause | Rule |
 |---|---|
 | A slow machine or old weights make leases age out | Age-outs lower a worker's limit to three leases per session, and pause it only above a loss rate of three quarters. Each takes a whole version window, so a withholder that uses them drops at most three samples per session and window |
+| A lost gateway or a sleep ends a session that holds more leases than slots | The loss rate's weight follows the leases that it held, up to 64, so one timeout stays below the threshold. Declaring slots already gave that weight |
 | A machine's share decays on standby, and it could then fill only two slots | It may borrow as many slots as it has ever delivered samples, at most 64 |
 | A long lease of a borrower was reclaimed | That restricts borrowing, but is no loss if the worker has delivered |
 | The limit binds, and a worker is beyond its share or behind a long audit | It is told `standby`. This changes only the label: the learner has no use for its samples |
 
 I considered excusing an age-out by the worker's speed or by the age of its weights. A withholder can choose both, and could then drop any number of failures.
-A session that times out is still charged for all its leases, which throttles it only if it held over a quarter more than its slots.
 
 ## What remains
 

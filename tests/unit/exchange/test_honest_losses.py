@@ -76,3 +76,16 @@ def test_reclaimed_leases_pause_only_a_borrower_that_has_never_delivered(has_del
     assert bool(harness.state.workers[borrower.worker_id].throttle_level) != has_delivered
     # Either way it can no longer borrow.
     assert borrower.request_grant(1).wait_reason is WaitReason.THROTTLED
+
+
+@pytest.mark.parametrize(("timeout_count", "is_throttled"), [(1, False), (2, True)])
+def test_one_timeout_does_not_throttle_a_session_with_more_leases_than_slots(
+    timeout_count, is_throttled
+):
+    harness = Harness(verification=VERIFICATION)
+    volunteer = harness.add_volunteer(slot_count=4)
+    for _ in range(timeout_count):
+        assert len(volunteer.request_grant(12).leases) == 12
+        harness.advance_time(31)
+        volunteer.attach([])
+    assert (volunteer.request_grant(1).wait_reason is WaitReason.THROTTLED) == is_throttled

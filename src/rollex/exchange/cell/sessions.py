@@ -138,6 +138,7 @@ def expire_sessions(state: CellState, limit: int) -> bool:
             break
         expired.append(session)
     for session in expired:
+        record_session(state.workers[session.worker_id], session)
         end_session(state, session, LeaseLoss.TIMED_OUT)
     return len(expired) == limit
 

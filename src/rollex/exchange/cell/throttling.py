@@ -28,7 +28,9 @@ _INITIAL_LEASE_LIMIT = 64
 
 def record_session(worker: Worker, session: Session) -> None:
     """Use one weight for all sessions, so that a small one cannot offset a large one's losses."""
-    weight = 1 / (4 + 4 * min(session.slot_count, _MAX_AVERAGED_SLOTS))
+    # Leases that are prefetched or being scored are lost together with those of the slots.
+    lease_count = max(session.slot_count, len(session.leases))
+    weight = 1 / (4 + 4 * min(lease_count, _MAX_AVERAGED_SLOTS))
     worker.loss_weight = min(worker.loss_weight, weight)
 
 
