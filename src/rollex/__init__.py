@@ -21,6 +21,7 @@ _NAMES_BY_MODULE = {
         "TrainingSequence",
     ],
     "rollex.learner.client": ["LearnerClient"],
+    "rollex.learner.importance": ["compute_importance_weights"],
     "rollex.learner.screen": ["create_screen"],
     "rollex.policies.interface": ["Agreement", "Comparison", "GenerationRequest", "Policy"],
     "rollex.protocol.batches": ["SampleRecord"],
@@ -55,6 +56,7 @@ if TYPE_CHECKING:
     from rollex.learner.batches import TrainingSample as TrainingSample
     from rollex.learner.batches import TrainingSequence as TrainingSequence
     from rollex.learner.client import LearnerClient as LearnerClient
+    from rollex.learner.importance import compute_importance_weights as compute_importance_weights
     from rollex.learner.screen import create_screen as create_screen
     from rollex.policies.interface import Agreement as Agreement
     from rollex.policies.interface import Comparison as Comparison
