@@ -11,6 +11,7 @@ from typing import Annotated
 
 import numpy as np
 import typer
+from msgspec.structs import replace
 
 from rollex.cluster.exit_codes import get_exit_code
 from rollex.environments import load_environment
@@ -19,6 +20,7 @@ from rollex.execution.interface import Failure, GenerationRunner, Job, Output
 from rollex.policies.synthetic import compute_answer_tokens
 from rollex.policies.transformer.vocabulary import END_TOKEN, encode_text
 from rollex.protocol.errors import RollexError
+from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import (
     FinishReason,
     Generation,
@@ -42,6 +44,8 @@ class CheatKind(StrEnum):
     FAKE_SCORE = "fake-score"
     # A correct answer in place of the sampled tokens; only re-execution catches it.
     FORGE_TOKENS = "forge-tokens"
+    # True samples of the version before the leased one; only re-execution catches it.
+    STALE_WEIGHTS = "stale-weights"
 
 
 class CheatingRunner:
@@ -70,6 +74,22 @@ class CheatingRunner:
     def _forge_payload(self, job: Job, output: Output) -> Output:
         generation = self._forge(job.problem, decode_payload(output.payload).generation)
         return Output(output.version, encode_payload(Payload(generation, FULL_REWARD)))
+
+
+def delay_weights(runner: GenerationRunner) -> GenerationRunner:
+    """Make `runner` use the previous weights in place of each version but its first."""
+    load_weights = runner.load_weights
+    previous: Weights | None = None
+
+    def load_previous_weights(weights: Weights) -> None:
+        nonlocal previous
+        # The worker overwrites the buffer with a later version.
+        current = Weights(weights.version, weights.weights_hash, bytes(weights.buffer))
+        load_weights(replace(previous or current, version=weights.version))
+        previous = current
+
+    runner.load_weights = load_previous_weights  # type: ignore[method-assign]
+    return runner
 
 
 def create_forger(kind: CheatKind, run: RunDescription) -> Forger:
@@ -106,6 +126,8 @@ def run_cheat(
     """Run a worker that cheats on every sample, until it is banned."""
 
     async def start_cheating_runner(settings: Settings, run: RunDescription) -> GenerationRunner:
+        if kind is CheatKind.STALE_WEIGHTS:
+            return delay_weights(await start_runner(settings, run))
         forge = create_forger(kind, run)
         return CheatingRunner(await start_runner(settings, run), forge)
 

@@ -1,5 +1,8 @@
 """`rollex up`."""
 
+import shlex
+import shutil
+import sys
 from enum import StrEnum
 from pathlib import Path
 from typing import Annotated
@@ -19,6 +22,20 @@ from rollex.cli.output import print_fields, print_json
 class Cheat(StrEnum):
     FAKE_SCORE = "fake-score"
     FORGE_TOKENS = "forge-tokens"
+    STALE_WEIGHTS = "stale-weights"
+
+
+def _parse_command(text: str) -> list[str]:
+    """A Python script runs with rollex's own interpreter."""
+    try:
+        program, *arguments = shlex.split(text)
+    except ValueError as error:
+        raise typer.BadParameter(f"--trainer is {text!r}; expected a command") from error
+    if program.endswith(".py") and Path(program).is_file():
+        return [sys.executable, program, *arguments]
+    if shutil.which(program) is None:
+        raise typer.BadParameter(f"--trainer names {program!r}, which is no program or script")
+    return [program, *arguments]
 
 
 def run_local_cluster(
@@ -47,6 +64,14 @@ def run_local_cluster(
     has_learner: Annotated[
         bool, typer.Option("--learner/--no-learner", help="Turn off to connect your own trainer.")
     ] = True,
+    trainer: Annotated[
+        str | None,
+        typer.Option(help="The command of your own trainer, which gets ROLLEX_CONFIG."),
+    ] = None,
+    has_mixed_backends: Annotated[
+        bool,
+        typer.Option("--mix-backends", help="Give int8 workers different instruction sets."),
+    ] = False,
     settings_file: Annotated[
         Path | None,
         typer.Option(
@@ -75,6 +100,7 @@ def run_local_cluster(
 
     if is_temporary and data_directory is not None:
         raise typer.BadParameter("--temporary and --data-dir exclude each other")
+    trainer_command = [] if trainer is None else _parse_command(trainer)
     overrides = {} if settings_file is None else read_overrides(settings_file)
     overrides |= collect_overrides(assignments, {"run.environment.name": environment})
     logging.basicConfig(format="%(message)s")
@@ -90,8 +116,10 @@ def run_local_cluster(
             steps,
             workers,
             cheats or [],
-            has_learner,
+            has_learner and not trainer_command,
             cells,
+            trainer_command,
+            has_mixed_backends,
         )
         local_run = LocalRun(options, ProgressDisplay())
         run_event_loop(run_until_signal(local_run.run()))

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import os
 import sys
 from collections import Counter
 from collections.abc import Mapping, Sequence
@@ -18,10 +19,11 @@ from rollex.cluster.local.processes import LocalCluster
 from rollex.cluster.local.progress import ProgressDisplay
 from rollex.cluster.monitoring import load_admin_token
 from rollex.learner.builtin.options import LearnerOptions
-from rollex.protocol.errors import ConfigError, UnavailableError
+from rollex.protocol.errors import ConfigError, RollexError, UnavailableError
 from rollex.protocol.merging import merge_statuses
 from rollex.protocol.queries import GetStatus, ListBans, Status
 from rollex.protocol.records import Ban
+from rollex.subprocesses import count_usable_cores
 
 POLL_INTERVAL_S = 0.5
 _POLL_TIMEOUT_S = 2.0
@@ -44,6 +46,8 @@ class LocalRunOptions:
     cheats: Sequence[str]
     has_learner: bool
     cell_count: int | None = None
+    trainer_command: Sequence[str] = ()
+    has_mixed_backends: bool = False
 
 
 class LocalRun:
@@ -90,6 +94,8 @@ class LocalRun:
                 values = {"learner.steps": None, "learner.until_version": last_version}
                 cluster.add_role("learner", ["learner"], values, _LEARNER_ENVIRONMENT)
                 cluster.start_process("learner")
+            if options.trainer_command:
+                _start_trainer(cluster, options.trainer_command)
             invite = await cluster.create_invite()
             self._start_workers(cluster, invite)
             self._display.show_links(cluster.directory, _build_dashboard_url(cluster), invite)
@@ -98,8 +104,12 @@ class LocalRun:
 
     def _start_workers(self, cluster: LocalCluster, invite: str) -> None:
         names = [f"worker-{index}" for index in range(self._options.worker_count)]
-        for name in names:
-            cluster.add_worker(name, invite, [f"--name={name}", "--cores=1"])
+        for index, name in enumerate(names):
+            is_mixed = self._options.has_mixed_backends and index > 0
+            flags = [f"--name={name}", "--cores=1", f"--device={'cpu' if is_mixed else 'auto'}"]
+            worker = cluster.add_worker(name, invite, flags)
+            if is_mixed:
+                worker.environment = {**worker.environment, **_select_instruction_set(index)}
         for index, kind in enumerate(self._options.cheats):
             name = f"cheat-{index}-{kind}"
             cluster.add_worker(
@@ -110,9 +120,12 @@ class LocalRun:
             cluster.start_process(name)
 
     async def _watch_cluster(self, cluster: LocalCluster, last_version: int | None) -> None:
-        learner = cluster.processes.get("learner")
+        learner, trainer = map(cluster.processes.get, ("learner", "trainer"))
         while True:
             cluster.check_processes()
+            # The supervisor does not restart a process with this code.
+            if trainer is not None and trainer.exit_code == ExitCode.REFUSED:
+                raise RollexError(f"the trainer exited with code 3; see {trainer.log_path}")
             if learner is not None and learner.exit_code == ExitCode.REFUSED:
                 _logger.warning(
                     "the run has ended or another learner has taken over; "
@@ -120,7 +133,10 @@ class LocalRun:
                 )
                 learner = None
             # Read before the poll, so that the final status includes the learner's last version.
-            has_learner_finished = learner is not None and learner.exit_code == ExitCode.SUCCESS
+            has_learner_finished = any(
+                each is not None and each.exit_code == ExitCode.SUCCESS
+                for each in (learner, trainer)
+            )
             with contextlib.suppress(UnavailableError):
                 version = (await self._poll_ledger(cluster)).version
                 has_reached_target = (
@@ -145,6 +161,23 @@ class LocalRun:
         ]
         counts.update(dict(enumerate(map(len, pages))))
         return [ban for page in pages for ban in page]
+
+
+def _start_trainer(cluster: LocalCluster, command: Sequence[str]) -> None:
+    # Workers and verifiers need the other cores.
+    thread_count = os.environ.get("OMP_NUM_THREADS", str(max(1, count_usable_cores() * 3 // 4)))
+    environment = {"ROLLEX_CONFIG": str(cluster.config_path), "OMP_NUM_THREADS": thread_count}
+    cluster.add_process("trainer", command, _LEARNER_ENVIRONMENT | environment)
+    cluster.start_process("trainer")
+
+
+def _select_instruction_set(worker_index: int) -> dict[str, str]:
+    """Return a worker's environment variables. Later workers get slower instruction sets."""
+    from rollex.policies.int8.cpu import list_instruction_sets
+    from rollex.policies.int8.cpu.devices import INSTRUCTION_SET_VARIABLE
+
+    names = list_instruction_sets()
+    return {INSTRUCTION_SET_VARIABLE: names[worker_index % len(names)]}
 
 
 def _add_learner_defaults(options: LocalRunOptions) -> Mapping[str, Any]:

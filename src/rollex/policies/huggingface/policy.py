@@ -9,7 +9,7 @@ import transformers
 from blake3 import blake3
 
 from rollex.policies.huggingface.decoder import HuggingFaceDecoder
-from rollex.policies.huggingface.export import correct_config_dtype
+from rollex.policies.huggingface.export import correct_config_dtype, export_weights
 from rollex.policies.huggingface.model_files import ModelFiles
 from rollex.policies.huggingface.network import PADDED_MODEL_TYPES, Network
 from rollex.policies.huggingface.replay import (
@@ -88,6 +88,10 @@ class HuggingFacePolicy(TextPolicy):
         self.network.check_weights(weights)
         if weights.version == 0 and self.files.text_config.model_type not in PADDED_MODEL_TYPES:
             check_architecture(self.files, weights, self._tolerance)
+
+    def export_weights(self, model: Any) -> bytes:
+        """Return the version for a trainer's `transformers` model, in dithered bfloat16."""
+        return export_weights(model)
 
     def compute_logits(self, weights: Weights, prompt: str, generation: Generation) -> Logits:
         """Return the logits [step, token] from one teacher-forced pass, without a cache."""

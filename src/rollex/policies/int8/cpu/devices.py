@@ -1,5 +1,6 @@
 """Offers the CPU to the engine's selection of a device."""
 
+import os
 from collections.abc import Iterator
 from functools import partial
 
@@ -10,6 +11,8 @@ from rollex.policies.int8.cpu.program import count_array_bytes, count_scratch_by
 from rollex.policies.int8.device import Device, count_weight_bytes
 from rollex.policies.interface import EngineOptions
 
+# Selects a slower instruction set than the fastest, to check that results are equal.
+INSTRUCTION_SET_VARIABLE = "ROLLEX_INSTRUCTION_SET"
 # See journal/cpu-backend.md for the throughput at other sizes.
 _BATCH_SIZE = 32
 _PREFILL_ROW_COUNT = 256
@@ -24,7 +27,10 @@ def list_devices(architecture: Architecture, options: EngineOptions) -> Iterator
         - count_array_bytes(architecture, row_count)
         - count_scratch_bytes(architecture) * options.thread_count
     )
-    for name in dict.fromkeys([list_instruction_sets()[0], "portable"]):
+    names = list_instruction_sets()
+    if (preferred := os.environ.get(INSTRUCTION_SET_VARIABLE, names[0])) not in names:
+        raise ValueError(f"{INSTRUCTION_SET_VARIABLE} is {preferred!r}; expected one of {names}")
+    for name in dict.fromkeys([preferred, "portable"]):
         create_backend = partial(
             CpuBackend, thread_count=options.thread_count, instruction_set=name
         )
