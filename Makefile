@@ -3,14 +3,23 @@
 PYTHON ?= $(shell for name in python3 python3.13 python3.12 python3.11 python; do \
 	$$name -c 'import sys; sys.exit(sys.version_info < (3, 11))' 2>/dev/null && echo $$name && break; done)
 SEEDS ?= 1000
+LLM_STEPS ?= 40
 BIN := .venv/bin
 PIP_INSTALL := $(BIN)/pip install --quiet --disable-pip-version-check --constraint requirements.lock
 
-.PHONY: demo test lint simulate install install-huggingface test-lowest lock
+.PHONY: demo demo-llm test lint simulate install install-huggingface test-lowest lock
 
 # Flags for `rollex up` go in ARGS: make demo ARGS="--environment stack"
 demo: .venv/runtime-installed
 	$(BIN)/rollex up --temporary --steps 100 --cheat fake-score --cheat forge-tokens $(ARGS)
+
+# Trains SmolLM2-135M-Instruct. Run it again to resume; delete demo-llm/ to start over.
+demo-llm: .venv/huggingface-installed
+	$(BIN)/python examples/word_problems.py demo-llm
+	$(BIN)/rollex up --data-dir demo-llm/cluster --config examples/word_problems.toml \
+		--mix-backends --cheat stale-weights $(ARGS) --trainer "examples/train_huggingface.py \
+		--checkpoint-dir demo-llm/checkpoints --held-out demo-llm/held-out.jsonl \
+		--learning-rate 5e-6 --until-version $(LLM_STEPS)"
 
 # Each process gets one test at a time, in the order that tests/conftest.py sets.
 test: .venv/dev-installed
@@ -47,6 +56,10 @@ test-lowest: .venv/runtime-installed
 	test -x $(BIN)/pip || $(PYTHON) -m venv .venv
 	$(PIP_INSTALL) hatchling editables
 	$(PIP_INSTALL) --no-build-isolation --editable .
+	touch $@
+
+.venv/huggingface-installed: .venv/runtime-installed
+	$(PIP_INSTALL) --no-build-isolation --editable '.[huggingface]'
 	touch $@
 
 .venv/dev-installed: .venv/runtime-installed

@@ -1,4 +1,4 @@
-"""GRPO in PyTorch on a rollex run whose policy is `huggingface`. Run it again to resume."""
+"""GRPO in PyTorch on a run whose policy is `int8` or `huggingface`. Run it again to resume."""
 
 import argparse
 import asyncio
@@ -8,21 +8,31 @@ from pathlib import Path
 
 import safetensors.torch
 import torch
+from msgspec.structs import replace
 from transformers import AutoModelForCausalLM
 
-from rollex import ExternalCheckpoint, TrainerState, compute_digest, connect_learner, create_screen
-from rollex.policies.huggingface import HuggingFacePolicy, export_weights
+from rollex import (
+    ExternalCheckpoint,
+    FinishReason,
+    GenerationRequest,
+    TrainerState,
+    Weights,
+    compute_digest,
+    compute_importance_weights,
+    connect_learner,
+    create_screen,
+)
+from rollex.environments import load_environment
+from rollex.policies import load_policy
 
-# Samples are up to max_lag steps old, so importance ratios are clipped. The cap also bounds the
-# loss of a sample with a negative advantage and a false log-probability.
-MIN_RATIO, MAX_RATIO, MAX_LOG_RATIO = 0.8, 1.28, 1.5
+EVALUATION_INTERVAL = 10
 
 
 class Trainer:
     def __init__(self, settings, learning_rate, checkpoint_directory):
-        options = settings.policy.options
-        self.policy = HuggingFacePolicy(**options)
-        self.model = self.load_model(options)
+        self.settings = settings
+        self.policy = load_policy(settings.policy)
+        self.model = self.load_model(settings.policy.options)
         self.optimizer = torch.optim.Adam(self.model.parameters(), learning_rate)
         self.directory = checkpoint_directory.resolve()
         self.directory.mkdir(parents=True, exist_ok=True)
@@ -65,11 +75,11 @@ class Trainer:
         sequence = sample.build_sequence([])
         completion = torch.tensor(sequence.target_ids)
         logits = logits[-len(completion) :] / sample.record.sampling.temperature
-        current = logits.log_softmax(-1).gather(1, completion[:, None])
-        behavior = torch.tensor(sequence.log_probabilities)
-        ratios = (current[:, 0] - behavior).clamp(max=MAX_LOG_RATIO).exp()
-        clipped = ratios.clamp(MIN_RATIO, MAX_RATIO)
-        return torch.minimum(ratios * sample.advantage, clipped * sample.advantage).sum()
+        current = logits.log_softmax(-1).gather(1, completion[:, None])[:, 0]
+        # Workers are up to max_lag versions behind, and round differently. A step has one update,
+        # so PPO's ratio is 1 and needs no clipping.
+        weights = compute_importance_weights(current, sequence.log_probabilities)
+        return (weights * current).sum() * sample.advantage
 
     def finish_step(self, samples, total_loss):
         token_count = count_trained_tokens(samples)
@@ -94,7 +104,28 @@ class Trainer:
         }
         # The order of a loaded state differs between processes, and all ranks must gather alike.
         checkpoint = self.save_checkpoint(dict(sorted(tensors.items())))
-        return TrainerState(export_weights(self.model), checkpoint, metrics)
+        return TrainerState(self.policy.export_weights(self.model), checkpoint, metrics)
+
+    def add_accuracy(self, state, version, arguments):
+        """Add the mean score of greedy answers to the held-out problems, if it is due."""
+        is_due = version % EVALUATION_INTERVAL == 0 or version == arguments.until_version
+        if not (is_due and arguments.held_out):
+            return state
+        spec = self.settings.environment
+        options = spec.options | {"path": arguments.held_out, "sha256": None}
+        environment = load_environment(replace(spec, options=options))
+        problems = environment.load_problems()
+        greedy = replace(self.settings.sampling, top_p=1e-9)
+        generations = self.policy.generate_tokens(
+            Weights(version, compute_digest(state.weights), state.weights),
+            [GenerationRequest(problem.prompt, 0, greedy) for problem in problems],
+        )
+        score_sum = sum(
+            environment.score_completion(problem, self.policy.decode_tokens(generation)).value
+            for problem, generation in zip(problems, generations, strict=True)
+            if generation.finish_reason is FinishReason.STOP
+        )
+        return replace(state, metrics={**state.metrics, "accuracy": score_sum / len(problems)})
 
     def save_checkpoint(self, tensors):
         """The checkpoint must be durable before the ledger names it."""
@@ -136,8 +167,10 @@ def sync_path(path):
 async def train_model(arguments):
     async with connect_learner(arguments.config) as client:
         trainer = Trainer(client.settings, arguments.learning_rate, arguments.checkpoint_dir)
-        checkpoint = (await client.open_session(lambda: trainer.export_state({}))).checkpoint
-        await asyncio.to_thread(trainer.load_checkpoint, checkpoint)
+        resume = await client.open_session(
+            lambda: trainer.add_accuracy(trainer.export_state({}), 0, arguments)
+        )
+        await asyncio.to_thread(trainer.load_checkpoint, resume.checkpoint)
         screen = create_screen(client, trainer.compute_screen_logits)
         while client.step < arguments.until_version:
             samples, loss = [], 0.0
@@ -146,6 +179,7 @@ async def train_model(arguments):
                 samples += batch.samples
                 loss += await asyncio.to_thread(trainer.accumulate_gradients, batch.samples)
             state = await asyncio.to_thread(trainer.finish_step, samples, loss)
+            state = await asyncio.to_thread(trainer.add_accuracy, state, client.step + 1, arguments)
             print("version", await client.publish_version(state), state.metrics, flush=True)
             await delete_released_checkpoints(client)
 
@@ -157,7 +191,9 @@ async def delete_released_checkpoints(client):
 
 def parse_arguments(description):
     parser = argparse.ArgumentParser(description=description)
-    parser.add_argument("--config", default="rollex-data", help="rollex.toml or its directory")
+    config_path = os.environ.get("ROLLEX_CONFIG", "rollex-data")
+    parser.add_argument("--config", default=config_path, help="rollex.toml or its directory")
+    parser.add_argument("--held-out", help="a file of problems on which to measure accuracy")
     parser.add_argument("--checkpoint-dir", type=Path, default=Path("checkpoints"))
     parser.add_argument("--until-version", type=int, default=5)
     parser.add_argument("--learning-rate", type=float, default=1e-6)

@@ -12,7 +12,7 @@ import secrets
 import torch
 import torch.distributed as distributed
 from torch.distributed.device_mesh import init_device_mesh
-from torch.distributed.fsdp import fully_shard
+from torch.distributed.fsdp import FSDPModule, fully_shard
 from torch.distributed.tensor import DTensor, distribute_tensor
 from train_huggingface import (
     Trainer,
@@ -22,7 +22,6 @@ from train_huggingface import (
 )
 
 from rollex import Rank, TrainerState, connect_learner, create_screen
-from rollex.policies.huggingface import export_weights
 
 # Version 0 needs no checkpoint file, since every rank starts from the pretrained model.
 PRETRAINED = b"pretrained"
@@ -43,6 +42,13 @@ class ShardedTrainer(Trainer):
     def gather_parameters(self):
         """Ranks screen different numbers of samples, so those passes must not communicate."""
         self.model(torch.zeros(1, 1, dtype=torch.long))
+
+    def load_checkpoint(self, checkpoint):
+        # The first export of `int8` makes a forward pass, which leaves the parameters gathered.
+        for module in self.model.modules():
+            if isinstance(module, FSDPModule):
+                module.reshard()
+        super().load_checkpoint(checkpoint)
 
     @torch.no_grad()
     def compute_screen_logits(self, samples):
@@ -88,8 +94,10 @@ async def train_model(arguments):
     rank = Rank(distributed.get_rank(), distributed.get_world_size(), token[0])
     async with connect_learner(arguments.config) as client:
         trainer = ShardedTrainer(client.settings, arguments.learning_rate, arguments.checkpoint_dir)
-        initial_state = TrainerState(export_weights(trainer.model), PRETRAINED)
-        resume = await client.open_session(lambda: initial_state, rank)
+        initial_state = TrainerState(trainer.policy.export_weights(trainer.model), PRETRAINED)
+        resume = await client.open_session(
+            lambda: trainer.add_accuracy(initial_state, 0, arguments), rank
+        )
         if resume.checkpoint != PRETRAINED:
             trainer.load_checkpoint(resume.checkpoint)
         screen = create_screen(client, trainer.compute_screen_logits)
@@ -99,6 +107,11 @@ async def train_model(arguments):
                 sample async for batch in client.stream_batches(screen) for sample in batch.samples
             ]
             state = await asyncio.to_thread(trainer.train_step, samples)
+            if rank.index == 0:
+                next_version = client.step + 1
+                state = await asyncio.to_thread(
+                    trainer.add_accuracy, state, next_version, arguments
+                )
             version = await client.publish_version(state)
             print(f"rank {rank.index}: version {version} from {len(samples)} samples", flush=True)
             if rank.index == 0:

@@ -2,6 +2,7 @@
 
 import json
 
+import pytest
 import tokenizers
 
 from rollex.policies.int8 import Int8Policy
@@ -51,3 +52,13 @@ def write_model(directory, **config):
     settings = {"tokenizer_class": "PreTrainedTokenizerFast"}
     (directory / "tokenizer_config.json").write_text(json.dumps(settings))
     return str(directory)
+
+
+def write_seeded_model(directory, **config):
+    """Also write the weights that a trainer starts from."""
+    torch, transformers = map(pytest.importorskip, ("torch", "transformers"))
+    write_model(directory, **config)
+    torch.manual_seed(0)
+    model_config = transformers.AutoConfig.from_pretrained(directory)
+    transformers.AutoModelForCausalLM.from_config(model_config).save_pretrained(directory)
+    return directory

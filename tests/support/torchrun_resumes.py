@@ -1,7 +1,7 @@
 """Runs under torchrun: trains the example on fixed batches, without and with resumes.
 
-Usage: torchrun_resumes.py MODEL_DIRECTORY OUTPUT_DIRECTORY. Each of the two runs leaves its last
-checkpoint in a subdirectory, `uninterrupted` or `resumed`.
+Usage: torchrun_resumes.py POLICY MODEL_DIRECTORY OUTPUT_DIRECTORY. Each of the two runs leaves its
+last checkpoint in a subdirectory, `uninterrupted` or `resumed`.
 """
 
 import asyncio
@@ -26,8 +26,8 @@ LAST_VERSION = 4
 class FixedBatchClient:
     """The calls of `LearnerClient` that the example makes. A batch depends on its step and rank."""
 
-    def __init__(self, model_directory):
-        self.settings = RunSettings(policy=PluginSpec("huggingface", {"model": model_directory}))
+    def __init__(self, policy_name, model_directory):
+        self.settings = RunSettings(policy=PluginSpec(policy_name, {"model": model_directory}))
         self.step, self._checkpoint = 0, None
         self._released_uris = set()
 
@@ -58,7 +58,7 @@ def create_sample(random):
     return TrainingSample(record, Problem("a b"), generation, b"", random.normal())
 
 
-def main(model_directory, output_directory):
+def main(policy_name, model_directory, output_directory):
     sys.path.insert(0, str(Path(__file__).parents[2] / "examples"))
     import train_torchrun as example
 
@@ -67,11 +67,12 @@ def main(model_directory, output_directory):
     load, is_reversed = safetensors.torch.load, distributed.get_rank() == 1
     safetensors.torch.load = lambda data: dict(sorted(load(data).items(), reverse=is_reversed))
     for name, first_stop in (("uninterrupted", LAST_VERSION), ("resumed", 1)):
-        connection = contextlib.nullcontext(FixedBatchClient(model_directory))
+        connection = contextlib.nullcontext(FixedBatchClient(policy_name, model_directory))
         example.connect_learner = lambda _, connection=connection: connection
         for version in range(first_stop, LAST_VERSION + 1):
             arguments = SimpleNamespace(
                 config=None,
+                held_out=None,
                 learning_rate=0.01,
                 checkpoint_dir=Path(output_directory, name),
                 until_version=version,

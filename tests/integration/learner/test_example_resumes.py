@@ -9,6 +9,7 @@ import pytest
 
 from rollex.protocol.run import PluginSpec
 from rollex.protocol.settings import RunSettings
+from tests.support.int8_models import write_seeded_model
 from tests.unit.policies.test_huggingface import create_policy, torch
 
 ROOT = Path(__file__).parents[3]
@@ -22,15 +23,18 @@ def model_directory(tmp_path):
     return directory
 
 
+@pytest.mark.parametrize("policy_name", ["huggingface", "int8"])
 def test_resumed_ranks_reach_the_state_of_an_uninterrupted_run(
-    model_directory, tmp_path, monkeypatch
+    policy_name, model_directory, tmp_path, monkeypatch
 ):
     from safetensors.torch import load_file
 
+    if policy_name == "int8":
+        model_directory = write_seeded_model(tmp_path / "int8-model")
     monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo" if sys.platform == "linux" else "lo0")
     command = [sys.executable, "-m", "torch.distributed.run", "--nproc-per-node=2"]
     command += ["--rdzv-backend=c10d", "--rdzv-endpoint=127.0.0.1:0", "--local-addr=127.0.0.1"]
-    command += [ROOT / "tests/support/torchrun_resumes.py", model_directory, tmp_path]
+    command += [ROOT / "tests/support/torchrun_resumes.py", policy_name, model_directory, tmp_path]
     result = subprocess.run(command, capture_output=True, text=True)
     assert result.returncode == 0, result.stderr
 
