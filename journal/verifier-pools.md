@@ -58,3 +58,4 @@ Every run had at most four cores of a busy host and is **void** by its schedulin
 - The all-new fleet's minutes 2 to 5 were 0.87 to 0.91, of which about 0.07 went to the slow driver. Its first minute reads 1.14, since samples count where they start and all start together.
 - With 16 slots per 1,000 machines, as in `home-7b`, no scheduler reaches 0.9 in five minutes: the model gives 0.853 in the fifth minute and 0.888 in the sixth. It needs about 24.
 - The run before the change shared its cores with other runs from its fifth minute on. Its first four minutes gave 0.09, 0.16, 0.36 and 0.48, against 0.58, 0.58, 0.53 and 0.60.
+- `collusion` has no usable run yet. On four saturated cores, shared with tests at first, it was void by 807 ms and gave 0.385, of which 0.24 waited for seeds. That neither shows nor excludes a regression. `surge` was not run.
