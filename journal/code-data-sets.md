@@ -27,7 +27,7 @@ Calls could have been asserts under the existing harness. That puts the expected
 | LeetCode's imports | Star imports; **import each name that the program reads and never binds** | The first replaces `pow`. Scripts and pytest modules get none, as in plain execution |
 | Float tolerance | Every number; **only in a problem with a fraction among its outputs, and never between integers** | A relative 1e-6 would accept 1000000001 for 1000000000, and `2.0` for `2` |
 | A prompt that allows an error above `float_tolerance` | Ignore it; **use it** | 35 of CodeContests' 206 rows with fractions state 10^-4 or more, and a judge accepts such programs |
-| Several correct outputs | Reward the listed one; **skip the row, by phrases of its prompt** | The first trains a model to guess the setter's tie-break. On one such row of APPS, 2 of the 9 published solutions that compile scored 0. 681 of CodeContests' 3,576 rows have a phrase. `keep_multiple_outputs` keeps them, for comparisons with published figures |
+| Several correct outputs | Reward the listed one; **skip the row, by phrases of its prompt** | The first trains a model to guess the setter's tie-break. On one such row of APPS, 2 of the 9 published solutions that compile scored 0. 661 of CodeContests' 3,576 rows have a phrase. `keep_multiple_outputs` keeps them, for comparisons with published figures |
 | Cases that Codeforces truncated | Keep; **omit the case** | About 450 of the 6,128 rows of rllm's Codeforces file have one, which no correct program passes |
 | Comparing results | Decode both; **compare JSON tokens** | A wrong result of 60 MB grew the scorer by 1,233 MB, and now by 204 MB. Decoding output as Latin-1 where ASCII is expected took 573 MB to 204 MB |
 | APPS's result in a list | Accept both forms; **unwrap if all results of a plain function are wrapped** | The first rewards `[3]` for 3 |
@@ -45,5 +45,5 @@ Calls could have been asserts under the existing harness. That puts the expected
 ## Costs
 
 - All cases of a sample share 50 s, so a correct program with 200 cases of 0.3 s scores 0. `max_test_count` avoids that.
-- Skipping the rows that need a checker costs 19% of CodeContests and 3% of APPS. The phrases also match a few rows with one correct output.
+- Skipping the rows that need a checker costs 18% of CodeContests, 3% of APPS and 2% of LiveCodeBench. The phrases also match a few rows with one correct output.
 - Checking solutions takes 0.2 CPU seconds for a KodCode row, so about a day of CPU time for 450,000 rows. `check_solutions = false` skips it.

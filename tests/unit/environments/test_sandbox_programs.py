@@ -1,7 +1,9 @@
 """`Sandbox.run_program` and `load_program`. test_sandbox.py checks their isolation too."""
 
 import asyncio
+import os
 import signal
+import sys
 
 import psutil
 import pytest
@@ -12,6 +14,7 @@ from rollex.environments.sandbox import (
     Sandbox,
     SandboxError,
     SandboxLimits,
+    restrictions,
 )
 from tests.support.problems import requires_sandbox
 from tests.support.waiting import wait_until
@@ -139,3 +142,14 @@ async def test_a_killed_process_is_an_error_and_no_failure(sandbox, depth):
     list_processes()[depth - 1].kill()
     with pytest.raises(SandboxError):
         await run
+
+
+@pytest.mark.parametrize(
+    ("statement", "expected_signal"),
+    [("while True: pass", signal.SIGXCPU), ("os.kill(os.getpid(), 9)", signal.SIGKILL)],
+)
+def test_the_cpu_limit_is_not_taken_for_an_external_kill(monkeypatch, statement, expected_signal):
+    monkeypatch.setattr(restrictions, "MAX_CPU_S", 3)
+    source = f"import os, resource\nresource.setrlimit(resource.RLIMIT_CPU, (3, 3))\n{statement}"
+    pid = os.posix_spawn(sys.executable, [sys.executable, "-S", "-c", source], {})
+    assert restrictions.wait_for_program(pid) == -expected_signal

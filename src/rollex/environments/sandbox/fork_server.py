@@ -26,7 +26,11 @@ from types import ModuleType
 from typing import Any, NoReturn
 
 from rollex.environments.sandbox.event_loop import EventLoopFinder
-from rollex.environments.sandbox.restrictions import THREAD_STACK_BYTES, prepare_restrictions
+from rollex.environments.sandbox.restrictions import (
+    THREAD_STACK_BYTES,
+    prepare_restrictions,
+    wait_for_program,
+)
 
 _CHUNK_BYTES = 2**20
 _MAX_ERROR_BYTES = 4096
@@ -103,7 +107,7 @@ def serve_inputs(
             resource.setrlimit(resource.RLIMIT_FSIZE, (file_bytes, file_bytes))
             restrict_process()
             return output_descriptor, error_descriptor
-        exit_code = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
+        exit_code = wait_for_program(pid)
         send_reply(exit_code, output_descriptor, error_descriptor)
         for descriptor in (input_descriptor, output_descriptor, error_descriptor):
             os.close(descriptor)

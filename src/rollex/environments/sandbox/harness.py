@@ -13,7 +13,7 @@ import os
 import signal
 import sys
 from _thread import stack_size
-from os import getpid, kill, wait  # The tests may patch `os`.
+from os import getpid, kill  # The tests may patch `os`.
 from typing import NoReturn
 
 from rollex.environments.sandbox.channel import TEST_MODULE_NAME, Channel
@@ -22,6 +22,7 @@ from rollex.environments.sandbox.restrictions import (
     PROGRAM_PID,
     THREAD_STACK_BYTES,
     prepare_restrictions,
+    wait_for_program,
 )
 
 EXIT_PASSED, EXIT_FAILED = 64, 65
@@ -69,8 +70,7 @@ def exit_process(channel: Channel, exit_code: int) -> NoReturn:
         with contextlib.suppress(ProcessLookupError, ChildProcessError):
             if not channel.has_peer_closed:
                 kill(PROGRAM_PID, signal.SIGKILL)
-            _, status = wait()
-            if channel.has_peer_closed and os.WTERMSIG(status) in EXTERNAL_SIGNALS:
+            if -wait_for_program(PROGRAM_PID) in EXTERNAL_SIGNALS and channel.has_peer_closed:
                 exit_code = EXIT_KILLED
     os._exit(exit_code)
 

@@ -4,7 +4,9 @@ import ctypes
 import errno
 import mmap
 import resource
+import signal
 from collections.abc import Callable
+from os import wait4, waitstatus_to_exitcode  # The tests may patch `os`.
 
 MAX_OPEN_FILES = 32
 # Of all processes together. The kernel exempts root, so the runner counts them too.
@@ -41,6 +43,18 @@ class _ArgumentCondition(ctypes.Structure):
         ("mask", ctypes.c_uint64),
         ("expected", ctypes.c_uint64),
     )
+
+
+def wait_for_program(pid: int) -> int:
+    """Return the exit code or the negated signal, which is SIGKILL only if another process sent it.
+
+    Threads can use up `MAX_CPU_S` before the timeout, and the kernel then sends SIGKILL too.
+    """
+    _, status, usage = wait4(pid, 0)
+    # The kernel's check counts in ticks, so it is less exact than `usage`.
+    has_reached_limit = usage.ru_utime + usage.ru_stime > 0.8 * MAX_CPU_S
+    exit_code = waitstatus_to_exitcode(status)
+    return -signal.SIGXCPU if exit_code == -signal.SIGKILL and has_reached_limit else exit_code
 
 
 def prepare_restrictions(memory_bytes: int, *, is_program: bool) -> Callable[[], None]:
