@@ -275,6 +275,7 @@ class _Gateway:
             member = Member(
                 welcome.worker_id, request.remote, channel.send_message, hello.slot_count
             )
+            member.is_on_probation = welcome.probation_remaining > 0
             self._tracker.add_worker(member)
             self._attached[channel] = member
             with metrics.CONNECTED_WORKERS.track_inprogress():

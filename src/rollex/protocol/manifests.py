@@ -28,6 +28,8 @@ class Artifact(Struct, frozen=True, array_like=True):
     base_version: int | None
     weights_hash: Digest
     file: StoredFile
+    # Peers exchange the file in at least this many pieces, if it has that many chunks.
+    min_piece_count: int = 1
 
     @property
     def is_step_delta(self) -> bool:

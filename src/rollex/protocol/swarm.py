@@ -12,7 +12,7 @@ from msgspec import Meta, Struct
 from rollex.protocol.limits import Digest, DownloadToken, Natural
 
 # The links from which one worker downloads, and to which it uploads.
-MAX_SOURCE_COUNT = 12
+MAX_SOURCE_COUNT = 24
 MAX_RECEIVER_COUNT = 256
 MAX_PIECE_COUNT = 1024
 MAX_PEER_DATA_BYTES = 256 * 1024
@@ -64,9 +64,13 @@ class LinkChanged(_Message, frozen=True, tag="link_changed"):
 
 
 class GrantRequest(_Message, frozen=True, tag="grant_request"):
-    """Asks for one `DownloadGrant` for a file of the manifest. It replaces an earlier request."""
+    """Asks for one `DownloadGrant` for a file of the manifest. It replaces an earlier request.
+
+    With `is_forwarded` it replaces none, and offers to pass on a piece of the newest delta.
+    """
 
     index_digest: Digest
+    is_forwarded: bool = False
 
 
 class GrantEnded(_Message, frozen=True, tag="grant_ended"):
@@ -141,11 +145,15 @@ class LinkReady(_Message, frozen=True, tag=0):
 
 
 class PiecesMissing(_Message, frozen=True, tag=1):
-    """The pieces that the receiver would accept. With `is_reply`, it declines the last offer."""
+    """The pieces that the receiver would accept. With `is_reply`, it declines the last offer.
+
+    A receiver has two requests: for the file that it needs, and for one that it only forwards.
+    """
 
     index_digest: Digest
     mask: _PieceMask
     is_reply: bool = False
+    is_forwarded: bool = False
 
 
 class PiecesOffered(_Message, frozen=True, tag=2):
@@ -156,7 +164,7 @@ class PiecesOffered(_Message, frozen=True, tag=2):
 
 
 class PieceChosen(_Message, frozen=True, tag=3):
-    """Accepts the last offer. `mask` has the pieces that the receiver would accept next."""
+    """Accepts the last offer. `mask` has the pieces of that file that it would accept next."""
 
     piece_index: Annotated[int, Meta(ge=0, lt=MAX_PIECE_COUNT)]
     mask: _PieceMask

@@ -20,6 +20,7 @@ from rollex.weights.cache.sources import ChunkSource
 from rollex.weights.cache.storage import check_hash
 from rollex.weights.files import PutBlobs, store_file
 from rollex.weights.format.delta import Delta, can_revert, encode_delta, merge_deltas
+from rollex.weights.format.index import choose_min_piece_count
 from rollex.weights.format.tensors import check_finite
 from rollex.weights.parallel import Buffer, compute_weights_hash, run_by_size
 
@@ -60,7 +61,8 @@ async def store_delta(
     if reserve_bytes:
         await reserve_bytes(len(delta))
     file, uploads = await store_file(put, delta, byte_scale=byte_scale)
-    return Artifact(target.version, base.version, target.weights_hash, file), uploads
+    piece_count = choose_min_piece_count(len(delta), byte_scale)
+    return Artifact(target.version, base.version, target.weights_hash, file, piece_count), uploads
 
 
 async def store_snapshot(

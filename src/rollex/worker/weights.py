@@ -24,6 +24,8 @@ MIN_RETRY_DELAY_S = 0.25
 MAX_RETRY_DELAY_S = 15.0
 # What a cold join usually needs after the merged delta. They also rebuild a base when it is listed.
 _RETAINED_FILE_COUNT = 32
+# A worker that is catching up waits this long for the next delta before it uses an old version.
+_CATCH_UP_SHARE_OF_STEP, _MAX_CATCH_UP_S = 0.1, 5.0
 
 
 class FollowerOptions(Struct, frozen=True, kw_only=True):
@@ -62,7 +64,8 @@ class WeightFollower:
         self.store.keeps_merged_deltas = self.network.is_sharing
         self._saved = storage.saved
         self._manifest: Manifest | None = None
-        self._usable_version: int | None = None
+        self._usable_version = -1
+        self._announcement_timer: asyncio.TimerHandle | None = None
         # The saved base, which peers without weights download.
         self._served_base: tuple[Artifact, Download] | None = None
         # Of the last `fetch_file`, if that failed.
@@ -92,6 +95,8 @@ class WeightFollower:
                     retry_delay_s = backoff.draw_delay()
         finally:
             peering.cancel()
+            if self._announcement_timer is not None:
+                self._announcement_timer.cancel()
             # After a ban, the worker's task group cancels this task a second time.
             try:
                 await asyncio.wait([peering])
@@ -151,7 +156,7 @@ class WeightFollower:
             self.store.discard_conflicts(manifest)
             weights = self.store.get_newest(manifest.version)
             if weights is not None and weights.version >= manifest.min_version:
-                self._announce_weights(weights)
+                self._schedule_announcement(manifest, weights)
             # `follow_manifest` is called again when the pause ends.
             if self.network.is_paused:
                 return
@@ -180,7 +185,25 @@ class WeightFollower:
             return self._served_base[1]
         return self.store.get_download(index_digest)
 
+    def _schedule_announcement(self, manifest: Manifest, weights: Weights) -> None:
+        """A first sample that starts on an old version is likely to expire, so wait for a newer."""
+        is_generating = self._usable_version >= manifest.min_version
+        if is_generating or weights.version >= manifest.version - 1:
+            self._announce_weights(weights)
+            return
+
+        def announce_if_held(version: int) -> None:
+            # The store removes a version before it overwrites it.
+            if (held := self.store.get_newest(version)) is not None and held.version == version:
+                self._announce_weights(held)
+
+        delay_s = min(_CATCH_UP_SHARE_OF_STEP * manifest.step_duration_s, _MAX_CATCH_UP_S)
+        if self._announcement_timer is not None:
+            self._announcement_timer.cancel()
+        loop = asyncio.get_running_loop()
+        self._announcement_timer = loop.call_later(delay_s, announce_if_held, weights.version)
+
     def _announce_weights(self, weights: Weights) -> None:
-        if self._usable_version is None or weights.version > self._usable_version:
+        if weights.version > self._usable_version:
             self._usable_version = weights.version
             self._on_weights(weights)

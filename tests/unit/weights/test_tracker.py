@@ -4,11 +4,13 @@ import asyncio
 import weakref
 
 import pytest
+from msgspec.structs import replace
 
 from rollex.protocol import swarm
+from rollex.protocol.manifests import StoredFile
 from rollex.weights.cache.chunks import ChunkCache
 from rollex.weights.swarm.grants import Root
-from rollex.weights.swarm.member import Member
+from rollex.weights.swarm.member import Member, Reach
 from rollex.weights.swarm.prober import Prober
 from rollex.weights.swarm.tracker import Tracker
 from tests.support.waiting import wait_until
@@ -129,18 +131,70 @@ async def test_sources_get_receivers_by_rate_whenever_they_join(gateway):
     await wait_until(lambda: count_receivers(fast) > count_receivers(slow))
 
 
-async def test_source_that_falls_behind_keeps_only_receivers_that_are_behind_too(gateway):
-    fresh, stale, fresh_source, stale_source = (
-        gateway.add_member(upload_bytes_per_s=rate) for rate in (0, 0, 1e6, 1e6)
-    )
-    await wait_until(lambda: len(stale_source.receivers) == 3)
-    for _ in range(3):
+async def test_valuable_worker_gets_more_sources_while_bandwidth_is_scarce(gateway):
+    for _ in range(120):
+        gateway.add_member(token_count=10, upload_bytes_per_s=1e4)
+    server, laptop = (gateway.add_member(1, count, upload_bytes_per_s=0) for count in (1000, 1))
+    await wait_until(lambda: len(server.sources) == len(laptop.sources) == 4)
+    laptop.has_open_port = False
+    await gateway.publish_versions(2)
+    await wait_until(lambda: len(server.sources) == swarm.MAX_SOURCE_COUNT)
+    assert len(laptop.sources) <= 2
+
+
+async def test_worker_keeps_its_value_while_its_weights_are_stale(gateway):
+    server, idle, laptop = (gateway.add_member(token_count=each) for each in (8000, 8000, 1000))
+    await gateway.publish_versions()
+    for _ in range(12):
+        gateway.request_version(server, 1)
+        for member in (idle, laptop):
+            gateway.request_version(member, -1)
+        laptop.token_count = 1000
+        gateway.add_member(token_count=100_000)
         await gateway.publish_versions()
-        report = swarm.FileReceived(gateway.chain.artifacts[-1].file.index_digest, {})
-        for member in (fresh, fresh_source):
-            gateway.tracker.handle_request(member, report)
-    await wait_until(lambda: len(stale_source.receivers) == 1)
-    assert [edge.receiver for edge in stale_source.receivers.values()] == [stale]
+    assert server.value > laptop.value
+    assert server.value > 10 * idle.value
+
+
+async def test_claimed_slots_count_once_and_only_after_probation(gateway):
+    laptop = gateway.add_member(token_count=1000)
+    await gateway.publish_versions()
+    values = []
+    for worker_id, is_on_probation in ((1, True), (2, False), (2, False)):
+        member = Member(worker_id, LOOPBACK, lambda _: None, 1024, is_on_probation=is_on_probation)
+        gateway.tracker.add_worker(member)
+        gateway.request_version(member, 0)
+        values.append(member.value)
+        gateway.request_version(member, -1)
+        for _ in range(3):
+            laptop.token_count = 1000
+            gateway.request_version(laptop, -1)
+            await gateway.publish_versions()
+        gateway.tracker.remove_worker(member)
+    assert values[0] == 1
+    assert values[1] >= 16
+    assert values[2] < values[1] / 2
+
+
+async def test_worker_that_needs_a_merged_delta_is_linked_to_one_that_has_it(gateway):
+    members = [gateway.add_member(upload_bytes_per_s=1e6) for _ in range(200)]
+    await wait_until(lambda: all(len(member.sources) == 4 for member in members))
+    merged = replace(gateway.chain.artifacts[-1], base_version=0, file=StoredFile(bytes(32), 10**4))
+    gateway.chain.artifacts.append(merged)
+    await gateway.tracker.update_manifest(gateway.chain.manifest)
+    for member in members[:2]:
+        gateway.request_version(member, -1)
+    assert members[0] in {edge.source for edge in members[1].sources.values()}
+
+
+async def test_worker_whose_punches_failed_tries_again(gateway):
+    member = gateway.add_member(upload_bytes_per_s=1e6)
+    await wait_until(lambda: member.address)
+    member.has_open_port, member.punch_failure_count = False, 50
+    assert member.reach is Reach.OUTBOUND_ONLY
+    for _ in range(400):
+        gateway.tracker._mesh.start_version()
+    assert member.reach is Reach.PUNCHABLE
 
 
 async def test_repeated_reports_credit_one_copy(gateway):
@@ -164,4 +218,4 @@ async def test_worker_that_rejects_every_source_learns_few_addresses(gateway):
             seen.add(edge.source)
             gateway.tracker.handle_request(member, swarm.LinkChanged(link_id, False))
         await asyncio.sleep(0.01)
-    assert len(seen) == 3 * swarm.MAX_SOURCE_COUNT
+    assert len(seen) == 36

@@ -14,6 +14,8 @@ INDEX_FORMAT = 1
 DIGEST_BYTES = 32
 # Peers pass on a piece only when it is whole, so each hop costs this fraction of a delta's time.
 DELTA_PIECE_COUNT = 32
+# A home uplink sends this much in a few seconds. Larger pieces are often sent twice.
+_MAX_PIECE_BYTES = 2 * 1024 * 1024
 SMALL_CHUNK_BYTES = 64 * 1024
 MAX_CHUNK_BYTES = 4 * 1024 * 1024
 # Chunks grow beyond that to keep a file within this many blobs.
@@ -81,6 +83,11 @@ def choose_chunk_size(file_size: int, byte_scale: float = 1.0) -> int:
     if chunk_count > DELTA_PIECE_COUNT // 2:
         chunk_count += -chunk_count % DELTA_PIECE_COUNT
     return max(1, math.ceil(file_size / max(1, chunk_count)))
+
+
+def choose_min_piece_count(delta_size: int, byte_scale: float = 1.0) -> int:
+    """Return a power of two, which divides the chunks evenly more often than any other number."""
+    return 1 << int(delta_size / byte_scale / _MAX_PIECE_BYTES).bit_length()
 
 
 def decode_index(data: bytes, index_digest: bytes) -> FileIndex:

@@ -46,8 +46,9 @@ class _Source:
     # The next offer is answered only when the last piece is written, which bounds the memory.
     writing: asyncio.Task[None] | None = None
     waiting_offer: PiecesOffered | None = None
-    # Whether the source believes that this worker lacks a piece.
+    # Whether the source believes that this worker lacks a piece, and that it would forward one.
     is_asked: bool = False
+    is_asked_to_forward: bool = False
     # Both of the current transfer.
     offered_mask: int = 0
     byte_count: int = 0
@@ -60,11 +61,17 @@ class Downloader:
         self._send_request = send_request
         self._sources: dict[Link, _Source] = {}
         self._transfer: Transfer | None = None
+        self._forwarded: Transfer | None = None
 
     def set_transfer(self, transfer: Transfer | None) -> None:
         self._transfer = transfer
         for source in self._sources.values():
             source.offered_mask = source.byte_count = 0
+
+    def request_forwarded(self, transfer: Transfer | None) -> None:
+        self._forwarded = transfer
+        for source in self._sources.values():
+            self._announce_forwarded(source)
 
     def get_byte_counts(self) -> dict[int, int]:
         sources = list(self._sources.values())[:MAX_SOURCE_COUNT]
@@ -78,6 +85,7 @@ class Downloader:
         self._sources[link] = _Source(link)
         self._send_request(LinkChanged(link.link_id, is_open=True))
         self._announce_to(self._sources[link])
+        self._announce_forwarded(self._sources[link])
 
     def handle_close(self, link: Link) -> None:
         source = self._sources.pop(link, None)
@@ -103,22 +111,37 @@ class Downloader:
             source.is_asked = mask > 0
             source.link.send_message(PiecesMissing(digest, encode_mask(mask), is_reply))
 
+    def _announce_forwarded(self, source: _Source) -> None:
+        transfer = self._forwarded
+        digest, mask = (transfer.index_digest, transfer.open_mask) if transfer else (bytes(32), 0)
+        if mask or source.is_asked_to_forward:
+            source.is_asked_to_forward = mask > 0
+            source.link.send_message(PiecesMissing(digest, encode_mask(mask), is_forwarded=True))
+
     def _answer_offer(self, source: _Source) -> None:
         transfer, offer = self._transfer, source.waiting_offer
         if offer is None or source.writing is not None or source.link.is_closed:
             return
         source.waiting_offer = None
-        is_current = transfer is not None and transfer.index_digest == offer.index_digest
-        source.offered_mask = decode_mask(offer.mask) if is_current else 0
-        if transfer is None or not (mask := source.offered_mask & transfer.open_mask):
+        offered_mask, forwarded = decode_mask(offer.mask), self._forwarded
+        if transfer is not None and transfer.index_digest == offer.index_digest:
+            source.offered_mask = offered_mask
+        elif forwarded is not None and forwarded.index_digest == offer.index_digest:
+            transfer = forwarded
+        else:
+            source.offered_mask = offered_mask = 0
+        if transfer is None or not (mask := offered_mask & transfer.open_mask):
             self._announce_to(source, is_reply=True)
+            self._announce_forwarded(source)
             return
         index = self._choose_piece(mask, transfer.file.piece_count)
         timer = transfer.reserve_pieces(1 << index)
         source.piece = _Piece(transfer, index, transfer.file.get_chunks(index), timer)
-        source.is_asked = transfer.open_mask > 0
         source.link.send_message(PieceChosen(index, encode_mask(transfer.open_mask)))
-        if not source.is_asked:
+        if transfer is forwarded:
+            self.request_forwarded(forwarded)
+        elif not transfer.open_mask:
+            source.is_asked = False
             self.announce_open_pieces()
 
     def _choose_piece(self, mask: int, piece_count: int) -> int:
@@ -145,7 +168,7 @@ class Downloader:
         piece.timer.cancel()
         piece.transfer.record_piece_time(piece.reserved_at)
         if not piece.transfer.outcome.done():
-            source.byte_count += expected_bytes
+            source.byte_count += expected_bytes * (piece.transfer is self._transfer)
             source.writing = piece.transfer.start_task(_write_piece(piece))
             source.writing.add_done_callback(lambda _: self._finish_writing(source))
 

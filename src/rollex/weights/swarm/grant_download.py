@@ -9,6 +9,7 @@ from contextlib import aclosing
 from rollex.protocol.errors import RollexError
 from rollex.protocol.swarm import DownloadGrant, GrantEnded
 from rollex.weights.cache.sources import ChunkSource
+from rollex.weights.format.index import DELTA_PIECE_COUNT
 from rollex.weights.swarm.pieces import find_piece
 from rollex.weights.swarm.relay_speed import MIN_RELAY_BYTES_PER_S, PROBE_DURATION_S, RelaySpeed
 from rollex.weights.swarm.transfer import RECEIVED_BYTES, Transfer
@@ -17,6 +18,8 @@ logger = logging.getLogger(__name__)
 
 # A relay has failed if a piece takes this long, plus its time at the lowest rate.
 RELAY_TIMEOUT_S = 5.0
+# The pieces that peers send cut a long grant into many requests, each of which takes a round trip.
+_LONG_GRANT_STREAM_COUNT = 3
 _OPERATOR_BYTES = RECEIVED_BYTES.labels("operator")
 
 
@@ -38,6 +41,15 @@ class GrantDownload:
         self._relay_speed = relay_speed
         self._byte_count = 0
         self._has_relay_failed = False
+        piece_bytes = transfer.file.piece_bytes
+        self._remaining_count = max(1, round(grant.byte_count / piece_bytes))
+        self._next_index = round(grant.offset / piece_bytes)
+
+    @property
+    def stream_count(self) -> int:
+        """The calls of `run` that should overlap."""
+        is_long = self._remaining_count > DELTA_PIECE_COUNT and not self._grant.relay_url
+        return _LONG_GRANT_STREAM_COUNT if is_long else 1
 
     def get_report(self) -> GrantEnded:
         unused_byte_count = max(0, self._grant.byte_count - self._byte_count)
@@ -45,20 +57,19 @@ class GrantDownload:
 
     async def run(self) -> None:
         """A relay's failure is reported, and the gateway's is raised."""
-        grant, transfer, piece_bytes = self._grant, self._transfer, self._transfer.file.piece_bytes
-        remaining_count = max(1, round(grant.byte_count / piece_bytes))
-        stop = round(grant.offset / piece_bytes)
-        while remaining_count and (mask := transfer.open_mask) and not self._has_relay_failed:
-            start = find_piece(mask, stop)
-            stop = start + 1
-            if grant.relay_url:
+        transfer = self._transfer
+        while self._remaining_count and (mask := transfer.open_mask) and not self._has_relay_failed:
+            start = find_piece(mask, self._next_index)
+            stop, max_count = start + 1, 1 if self._grant.relay_url else self._remaining_count
+            while stop - start < max_count and mask >> stop & 1:
+                stop += 1
+            self._next_index = stop
+            self._remaining_count -= stop - start
+            if self._grant.relay_url:
                 await self._fetch_from_relay(start)
                 self._has_relay_failed = self._has_relay_failed or await self._is_gateway_faster()
             else:
-                while stop - start < remaining_count and mask >> stop & 1:
-                    stop += 1
                 await self._fetch_pieces(range(start, stop), self._source)
-            remaining_count -= stop - start
 
     async def _fetch_from_relay(self, piece_index: int) -> None:
         """Every worker requests the same ranges, which an HTTP cache can then share."""

@@ -20,6 +20,12 @@ _MAX_BACKLOG_S = 0.2
 _MAX_GRANT_S = 0.5
 # A new delta starts with this many copies, spread piece by piece over workers that upload.
 _SEED_COPY_COUNT = 6
+# They take at most this share of the egress, on which workers that cannot punch depend.
+_MAX_SEED_SHARE = 0.15
+_MIN_SEED_RECEIVER_COUNT = 8
+# Uploaders that are still busy with an older file get up to this many of them. Otherwise nobody
+# could get ahead of those, and the whole fleet would fall behind together.
+_FORWARDED_COPY_COUNT = 2
 # A worker with peers takes at most this share of a file, or this much time, in one grant.
 _MAX_SHARE_WITH_PEERS = 0.3
 _MIN_GRANT_S = 0.002
@@ -51,7 +57,8 @@ class GrantQueue:
         self._roots = roots
         self._catalog = catalog
         self._step_s = math.inf
-        self._seed_count = 0
+        self._seed_count = self._forwarded_count = 0
+        self._forwarders: dict[Member, None] = {}
         # Grants cover a file in rotation, so that all pieces are equally common among peers.
         self._offsets: dict[bytes, int] = {}
         self._grants: dict[Member, tuple[Root, DownloadGrant]] = {}
@@ -65,7 +72,20 @@ class GrantQueue:
     def start_version(self, step_s: float) -> None:
         delta = self._catalog.newest_delta
         self._step_s, self._offsets, self._ranked_at = step_s, {}, 0.0
-        self._seed_count = _SEED_COPY_COUNT * count_pieces(delta) if delta else 0
+        self._seed_count = self._forwarded_count = 0
+        if delta is not None:
+            step_bytes = step_s * sum(root.bytes_per_s for root in self._roots)
+            copy_count = _MAX_SEED_SHARE * step_bytes / max(1, delta.file.size)
+            copy_count = min(max(copy_count, _FORWARDED_COPY_COUNT), _SEED_COPY_COUNT)
+            self._seed_count = round(copy_count * count_pieces(delta))
+            self._forwarded_count = _FORWARDED_COPY_COUNT * count_pieces(delta)
+        self._forwarders.clear()
+
+    def add_forwarder(self, member: Member, index_digest: bytes) -> None:
+        is_newest = self._catalog.artifacts.get(index_digest) is self._catalog.newest_delta
+        if is_newest and self._forwarded_count > 0 and _can_spread(member):
+            self._forwarders[member] = None
+            self._issue_grants()
 
     def add_request(self, member: Member, index_digest: bytes) -> None:
         if index_digest != member.index_digest:
@@ -93,6 +113,7 @@ class GrantQueue:
 
     def close(self) -> None:
         self._waiting.clear()
+        self._forwarders.clear()
 
     def _queue_member(self, member: Member) -> None:
         self._waiting[member] = next(self._sequence)
@@ -117,14 +138,15 @@ class GrantQueue:
 
     def _is_seed(self, member: Member, artifact: Artifact) -> bool:
         is_seeding = self._seed_count > 0 and artifact is self._catalog.newest_delta
-        can_spread = len(member.receivers) >= len(member.sources) > 0
-        return is_seeding and can_spread and not member.granted_bytes
+        is_first = artifact.file.index_digest not in member.granted_bytes
+        return is_seeding and is_first and _can_spread(member)
 
     def _issue_grants(self) -> None:
         now = time.monotonic()
         if now > self._ranked_at + _RANK_LIFETIME_S:
             self._ranked_at = now
             self._heap = sorted(map(self._create_entry, self._waiting))
+        self._seed_forwarders(now)
         while self._heap and (roots := self._list_free_roots(now)):
             *_, number, member = heapq.heappop(self._heap)
             if self._waiting.get(member) != number or member in self._grants:
@@ -136,10 +158,21 @@ class GrantQueue:
             if roots and (artifact := self._catalog.artifacts.get(member.index_digest or b"")):
                 del self._waiting[member]
                 self._send_grant(member, artifact, max(roots, key=lambda root: root.bytes_per_s))
-        if self._waiting and self._timer is None:
+        if (self._waiting or self._forwarders) and self._timer is None:
             free_at = min(root.idle_at for root in self._roots) - _MAX_BACKLOG_S
             delay_s = max(free_at - now, _MIN_TIMER_S)
             self._timer = asyncio.get_running_loop().call_later(delay_s, self._handle_timer)
+
+    def _seed_forwarders(self, now: float) -> None:
+        root, delta = self._roots[0], self._catalog.newest_delta
+        while self._forwarders and delta and root.idle_at < now + _MAX_BACKLOG_S:
+            member = max(self._forwarders, key=lambda each: each.upload_value)
+            del self._forwarders[member]
+            if member not in self._grants and self._is_seed(member, delta):
+                self._send_grant(member, delta, root)
+                self._forwarded_count -= 1
+            if self._forwarded_count <= 0:
+                self._forwarders.clear()
 
     def _handle_timer(self) -> None:
         self._timer = None
@@ -173,3 +206,7 @@ class GrantQueue:
         if artifact.base_version is None:
             return Priority.BULK
         return Priority.NEWEST if artifact is self._catalog.newest_delta else Priority.CATCH_UP
+
+
+def _can_spread(member: Member) -> bool:
+    return len(member.receivers) >= min(len(member.sources), _MIN_SEED_RECEIVER_COUNT) > 0

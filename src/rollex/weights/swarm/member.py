@@ -36,8 +36,13 @@ class Member:
     # What it has generated and uploaded since the last version: tokens, and copies of a delta.
     token_count: int = 0
     copy_count: float = 0.0
-    # Their moving average, in units of what an average worker generates or downloads in a step.
-    contribution: float = 0.0
+    # Their moving averages, in units of what an average worker generates or downloads in a step.
+    # The first changes little while its weights are stale, so it is what fresh ones would yield.
+    token_value: float = 0.0
+    upload_value: float = 0.0
+    is_on_probation: bool = True
+    # Whether its slots have been taken at their word, or its tokens been counted.
+    is_rated: bool = False
     # The version that its requests imply, and the newest for whose delta its sources have credit.
     held_version: int = -1
     credited_version: int = -1
@@ -52,6 +57,8 @@ class Member:
     reliability: float = 1.0
     # Bounds the links that it can have opened, and so the addresses that it learns.
     link_credit: int = 0
+    # The last merged delta to whose holders it was linked.
+    linked_digest: bytes = b""
     # Both by link ID.
     sources: dict[int, "Edge"] = field(default_factory=dict)
     receivers: dict[int, "Edge"] = field(default_factory=dict)
@@ -65,18 +72,30 @@ class Member:
     relay_failed_at: float = -math.inf
 
     @property
+    def claimed_slot_count(self) -> int:
+        return min(self.slot_count, _MAX_CLAIMED_SLOT_COUNT)
+
+    @property
     def value(self) -> float:
-        claimed_value = _VALUE_PER_CLAIMED_SLOT * min(self.slot_count, _MAX_CLAIMED_SLOT_COUNT)
+        claimed_value = _VALUE_PER_CLAIMED_SLOT * self.claimed_slot_count
         if self.receivers:
             claimed_value += _CLAIMED_UPLOAD_VALUE
-        return max(self.contribution, claimed_value)
+        return max(self.token_value + self.upload_value, claimed_value)
 
     @property
     def reach(self) -> Reach:
         if self.has_open_port:
             return Reach.OPEN_PORT
-        limit = _PUNCH_FAILURES_PER_SUCCESS * (1 + self.punch_success_count)
-        return Reach.PUNCHABLE if self.punch_failure_count < limit else Reach.OUTBOUND_ONLY
+        can_punch = self.punch_failure_count < self._max_punch_failure_count
+        return Reach.PUNCHABLE if can_punch else Reach.OUTBOUND_ONLY
+
+    @property
+    def _max_punch_failure_count(self) -> int:
+        return _PUNCH_FAILURES_PER_SUCCESS * (1 + self.punch_success_count)
+
+    def forgive_punch_failure(self) -> None:
+        """Allow at least one more attempt."""
+        self.punch_failure_count = min(self.punch_failure_count, self._max_punch_failure_count - 1)
 
     @property
     def is_dependent(self) -> bool:

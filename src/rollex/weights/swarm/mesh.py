@@ -1,6 +1,7 @@
 """Gives each worker a few random sources, and each source receivers in proportion to its rate."""
 
 import asyncio
+import heapq
 import itertools
 import random
 import secrets
@@ -9,6 +10,7 @@ from collections.abc import Iterable
 
 from prometheus_client import Counter, Gauge
 
+from rollex.protocol.manifests import Artifact
 from rollex.protocol.swarm import (
     MAX_RECEIVER_COUNT,
     MAX_SOURCE_COUNT,
@@ -16,24 +18,26 @@ from rollex.protocol.swarm import (
     OpenLink,
     ReceiverValues,
 )
+from rollex.weights.swarm.demand import count_usual_sources, plan_source_counts
 from rollex.weights.swarm.member import Edge, Member, Reach
+from rollex.weights.swarm.pieces import Catalog
 
-_MIN_SOURCE_COUNT = 3
-# In a small mesh, members get more sources, up to this many links in all.
-_SMALL_MESH_LINK_COUNT = 400
 # A link is replaced once it has carried nothing of this many deltas in a row.
 MAX_IDLE_COUNT = 4
 _RETRY_VERSION_COUNT = 8
+_HOLDER_COUNT = 6
+# For each version. Punches also fail while a gateway or a worker is overloaded.
+_PUNCH_RETRY_PROBABILITY = 1 / 16
+# Only receivers with an open port can use a source that cannot punch, so they prefer it.
+_OUTBOUND_ONLY_WEIGHT = 16.0
 _RELIABILITY_SMOOTHING = 0.05
 _MIN_RELIABILITY = 0.05
 # An offered rate counts for at most this many times the median one.
 _MAX_RATE_RATIO = 8.0
-# It is halved for each version that the source is behind, up to this many times.
-_MAX_LAG_EXPONENT = 4
 # A link moves to a source whose load would still be lower by this factor.
 _MIN_LOAD_RATIO = 1.5
-_MAX_LINK_CREDIT = 3 * MAX_SOURCE_COUNT
-_LINK_CREDIT_PER_VERSION = 2
+MAX_LINK_CREDIT = 36
+_LINK_CREDIT_PER_VERSION = 4
 # Few sources have an open port, and those that depend on them come first there.
 _DEPENDENT_VALUE_FACTOR = 64.0
 # Repairs are batched, and spread out so that they do not delay acknowledgements.
@@ -63,10 +67,15 @@ class _Pool:
 class Mesh:
     """Keep `run` running."""
 
-    def __init__(self) -> None:
+    def __init__(self, catalog: Catalog, operator_bytes_per_s: float) -> None:
+        self._catalog = catalog
         self._members: dict[Member, None] = {}
+        self._operator_bytes_per_s = operator_bytes_per_s
+        # Empty unless bytes are scarce.
+        self._source_counts: dict[Member, int] = {}
+        # By index digest of a merged delta, the uploaders that have begun to download it.
+        self._holders: dict[bytes, dict[Member, None]] = {}
         self._needs_repair = asyncio.Event()
-        self._version = 0
         self._link_count = 0
         self._paused_at_link_count = 0
 
@@ -77,7 +86,7 @@ class Mesh:
             await self._repair_links()
 
     def add_member(self, member: Member, address: tuple[str, int]) -> None:
-        member.address, member.link_credit = address, _MAX_LINK_CREDIT
+        member.address, member.link_credit = address, MAX_LINK_CREDIT
         self._members[member] = None
         self._needs_repair.set()
 
@@ -88,14 +97,36 @@ class Mesh:
         for edge in [*member.sources.values(), *member.receivers.values()]:
             self._remove_edge(edge)
 
-    def start_version(self, version: int) -> None:
-        self._version = version
+    def start_version(self) -> None:
+        self._source_counts = plan_source_counts(
+            self._members, self._catalog, self._operator_bytes_per_s
+        )
+        self._holders = {
+            digest: {member: None for member in holders if member in self._members}
+            for digest, holders in self._holders.items()
+            if digest in self._catalog.artifacts
+        }
         for member in self._members:
             credit = member.link_credit + _LINK_CREDIT_PER_VERSION
-            member.link_credit = min(credit, _MAX_LINK_CREDIT)
+            member.link_credit = min(credit, MAX_LINK_CREDIT)
+            if random.random() < _PUNCH_RETRY_PROBABILITY:
+                member.forgive_punch_failure()
             failures = member.failed_sources.items()
             member.failed_sources = {source: count - 1 for source, count in failures if count > 1}
         self._needs_repair.set()
+
+    def handle_request(self, member: Member, artifact: Artifact) -> None:
+        """Few workers have a merged delta, so one that needs it is linked to some of them."""
+        digest = artifact.file.index_digest
+        if not artifact.is_merged_delta or member.address is None or member.linked_digest == digest:
+            return
+        member.linked_digest, holders = digest, self._holders.setdefault(digest, {})
+        sources = [source for source in holders if _can_link(source, member)]
+        count = min(_HOLDER_COUNT, member.link_credit, MAX_SOURCE_COUNT - len(member.sources))
+        for source in heapq.nsmallest(count, sources, key=lambda source: len(source.receivers)):
+            self._add_edge(source, member)
+        if member.upload_bytes_per_s:
+            holders[member] = None
 
     def handle_link_change(self, receiver: Member, link_id: int, is_open: bool) -> None:
         if (edge := receiver.sources.get(link_id)) is None:
@@ -122,13 +153,18 @@ class Mesh:
                 self._reject_source(edge)
 
     async def _repair_links(self) -> None:
-        for source in list(self._members):
-            for edge in list(source.receivers.values()):
-                if _is_behind(source, edge.receiver):
-                    self._remove_edge(edge)
+        for receiver in list(self._source_counts):
+            # The slack keeps the links to the holders of a merged delta, and avoids oscillation.
+            excess_count = len(receiver.sources) - 2 * self._count_sources(receiver)
+            for edge in list(receiver.sources.values())[: max(0, excess_count)]:
+                self._remove_edge(edge)
         capacities = self._compute_capacities()
+        weights = {
+            member: capacity * (_OUTBOUND_ONLY_WEIGHT if member.reach is Reach.OUTBOUND_ONLY else 1)
+            for member, capacity in capacities.items()
+        }
         pools = {
-            Reach.OPEN_PORT: _Pool(capacities, Reach),
+            Reach.OPEN_PORT: _Pool(weights if self._source_counts else capacities, Reach),
             Reach.PUNCHABLE: _Pool(capacities, (Reach.OPEN_PORT, Reach.PUNCHABLE)),
             Reach.OUTBOUND_ONLY: _Pool(capacities, (Reach.OPEN_PORT,)),
         }
@@ -168,22 +204,19 @@ class Mesh:
             for member in self._members
             if member.upload_bytes_per_s
         }
-        max_rate = _MAX_RATE_RATIO * statistics.median_low(rates.values()) if rates else 0.0
+        median_rate = statistics.median_low(rates.values()) if rates else 0.0
+        # A source that only forwards needs several receivers for each piece.
+        min_rate = max(1.0, median_rate / 2 if self._source_counts else 0)
         return {
-            member: max(1.0, min(rate, max_rate)) * member.reliability / 2 ** self._get_lag(member)
+            member: max(min_rate, min(rate, _MAX_RATE_RATIO * median_rate)) * member.reliability
             for member, rate in rates.items()
         }
 
-    def _get_lag(self, member: Member) -> int:
-        return min(max(0, self._version - 1 - member.held_version), _MAX_LAG_EXPONENT)
+    def _count_sources(self, member: Member) -> int:
+        return self._source_counts.get(member) or count_usual_sources(member, len(self._members))
 
     def _count_missing_sources(self, member: Member) -> int:
-        """A machine with many slots gets more sources, so that it completes a file sooner."""
-        count = max(
-            _MIN_SOURCE_COUNT + member.slot_count.bit_length(),
-            _SMALL_MESH_LINK_COUNT // max(1, len(self._members)),
-        )
-        return min(min(count, MAX_SOURCE_COUNT) - len(member.sources), member.link_credit)
+        return min(self._count_sources(member) - len(member.sources), member.link_credit)
 
     async def _pause_if_due(self) -> None:
         if self._link_count >= self._paused_at_link_count + _LINKS_PER_BURST:
@@ -235,7 +268,6 @@ def _can_link(source: Member, receiver: Member) -> bool:
         and (Reach.OPEN_PORT in reaches or Reach.OUTBOUND_ONLY not in reaches)
         and len(source.receivers) < MAX_RECEIVER_COUNT
         and source not in receiver.failed_sources
-        and not _is_behind(source, receiver)
         and not _is_linked(source, receiver)
         # Both ports of a punched connection are fixed, so a pair can have only one.
         and (Reach.OPEN_PORT in reaches or not _is_linked(receiver, source))
@@ -244,11 +276,6 @@ def _can_link(source: Member, receiver: Member) -> bool:
 
 def _is_linked(source: Member, receiver: Member) -> bool:
     return any(edge.source is source for edge in receiver.sources.values())
-
-
-def _is_behind(source: Member, receiver: Member) -> bool:
-    """Within a step, any worker can be one version ahead of another."""
-    return source.held_version < receiver.held_version - 1
 
 
 def _update_reliability(source: Member, is_useful: bool) -> None:

@@ -1,5 +1,7 @@
 """Pieces, the runs of chunks that the swarm moves, and the order in which receivers get them."""
 
+import math
+
 from rollex.protocol.manifests import Artifact, Manifest
 from rollex.protocol.swarm import MAX_PIECE_COUNT
 from rollex.weights.cache.download import Download
@@ -8,7 +10,7 @@ from rollex.weights.format.index import DELTA_PIECE_COUNT
 # A smaller piece is not worth its three messages.
 _MIN_PIECE_BYTES = 1024
 # A receiver that has caught up is expected to stay for this many versions.
-_HORIZON_VERSION_COUNT = 8
+HORIZON_VERSION_COUNT = 8
 # A receiver that asks one sender for more copies of a file within a step comes after all others.
 MAX_COPY_COUNT = 3
 EXCESS_RANK_FACTOR = 1e-6
@@ -31,7 +33,8 @@ def find_piece(mask: int, start_index: int) -> int:
 def count_pieces(artifact: Artifact) -> int:
     """Return the number of pieces, unless the file has fewer chunks than that."""
     limit = DELTA_PIECE_COUNT if artifact.is_step_delta else MAX_PIECE_COUNT
-    return max(1, min(limit, artifact.file.size // _MIN_PIECE_BYTES))
+    count = max(artifact.min_piece_count, min(limit, artifact.file.size // _MIN_PIECE_BYTES))
+    return min(max(1, count), MAX_PIECE_COUNT)
 
 
 class PieceFile:
@@ -50,6 +53,12 @@ class PieceFile:
     def get_chunks(self, piece_index: int) -> range:
         return self.download.index.get_piece(piece_index, self.piece_count)
 
+    async def copy_pieces(self, target: Download) -> None:
+        for piece_index in range(self.piece_count):
+            if self.present_mask >> piece_index & 1:
+                chunks = self.get_chunks(piece_index)
+                await target.write_chunks(chunks.start, await self.download.read_chunks(chunks))
+
 
 class Catalog:
     """The files of the newest manifest, by index digest."""
@@ -57,16 +66,18 @@ class Catalog:
     def __init__(self) -> None:
         self.artifacts: dict[bytes, Artifact] = {}
         self.newest_delta: Artifact | None = None
+        self.step_s = math.inf
         self._costs: dict[bytes, float] = {}
 
     def set_manifest(self, manifest: Manifest) -> None:
+        self.step_s = manifest.step_duration_s
         # Two deltas can be the same file, as when the weights do not change; the newer one wins.
         artifacts = sorted(manifest.artifacts, key=lambda a: (a.version, a.base_version is None))
         self.artifacts = {artifact.file.index_digest: artifact for artifact in artifacts}
         deltas = [artifact for artifact in artifacts if artifact.is_step_delta]
         self.newest_delta = deltas[-1] if deltas else None
         sizes = sorted(delta.file.size for delta in deltas) or [0]
-        horizon_bytes = 1 + _HORIZON_VERSION_COUNT * sizes[len(sizes) // 2]
+        horizon_bytes = 1 + HORIZON_VERSION_COUNT * sizes[len(sizes) // 2]
         # By version, the bytes of the cheapest route from it to the newest one.
         later_bytes: dict[int | None, int] = {}
         self._costs = {}
@@ -76,6 +87,10 @@ class Catalog:
             later_bytes[artifact.base_version] = min(
                 cost, later_bytes.get(artifact.base_version, cost)
             )
+
+    def get_cost(self, index_digest: bytes) -> float:
+        """Return the bytes to catch up from this file on and then keep up; 0 if it is unlisted."""
+        return self._costs.get(index_digest, 0)
 
     def compute_rank(self, index_digest: bytes, receiver_value: float) -> float:
         """Return a receiver's value per byte that it needs to catch up and to keep up.

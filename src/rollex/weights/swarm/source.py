@@ -15,6 +15,7 @@ from rollex.runtime import run_with_restarts
 from rollex.weights.cache.download import Download
 from rollex.weights.format.index import FileIndex, decode_index
 from rollex.weights.swarm.downloader import Downloader
+from rollex.weights.swarm.forwarder import Forwarder
 from rollex.weights.swarm.grant_download import GrantDownload
 from rollex.weights.swarm.http_source import HttpSource
 from rollex.weights.swarm.links import LinkTable
@@ -27,6 +28,10 @@ from rollex.weights.swarm.uploader import Uploader
 
 logger = logging.getLogger(__name__)
 
+# One choice of pieces covers the messages of this long.
+_FORWARDING_DELAY_S = 0.2
+# The time of a smaller file is mostly round trips.
+_MIN_TIMED_PIECE_COUNT = 16
 _INTERRUPTED_DETAIL = "a new gateway connection interrupted the download"
 _PAUSED_DETAIL = "the worker is paused"
 
@@ -57,7 +62,14 @@ class SwarmSource:
         self._catalog = Catalog()
         self._links = LinkTable(self.network)
         self._downloader = Downloader(self._send_request)
-        self._uploader = Uploader(self.network, self._catalog, self._get_served_file)
+        self._uploader = Uploader(
+            self.network, self._catalog, self._get_served_file, self._schedule_forwarding
+        )
+        self._forwarder = Forwarder(
+            self._catalog,
+            self._uploader.make_offers,
+            lambda: self._downloader.request_forwarded(self._forwarder.transfer),
+        )
         self._gateway: _Gateway | None = None
         self._has_new_gateway = asyncio.Event()
         self._offer: swarm.PeerOffer | None = None
@@ -66,6 +78,8 @@ class SwarmSource:
         self._transfer: Transfer | None = None
         self._relay_speeds: dict[str, RelaySpeed] = {}
         self._is_grant_expected = False
+        self._seconds_per_byte = 0.0
+        self._forwarding_timer: asyncio.TimerHandle | None = None
 
     @property
     def current_download(self) -> Download | None:
@@ -112,8 +126,13 @@ class SwarmSource:
             self._abort_transfer(UnavailableError(_PAUSED_DETAIL))
 
     def set_manifest(self, manifest: Manifest) -> None:
+        previous = self._catalog.newest_delta
         self._catalog.set_manifest(manifest)
+        self._forwarder.set_manifest(manifest)
         self._uploader.start_version()
+        newest = self._catalog.newest_delta
+        if self._transfer and newest and newest != previous and self.network.upload_bytes_per_s:
+            self._send_request(swarm.GrantRequest(newest.file.index_digest, is_forwarded=True))
         if self._transfer and self._transfer.index_digest not in self._catalog.artifacts:
             self._abort_transfer(_create_unlisted_error(self._transfer.index_digest))
         if self._offer and self._offer.upload_bytes_per_s != self.network.upload_bytes_per_s:
@@ -133,6 +152,8 @@ class SwarmSource:
                     link.receiver_value = notice.values.get(link.link_id, 0.0)
             case swarm.PushedIndex():
                 self._pushed_index = notice.encoded_index
+                if self.network.is_sharing:
+                    self._forwarder.add_index(notice.encoded_index)
             case swarm.DownloadGrant():
                 self._start_grant(notice)
 
@@ -155,12 +176,16 @@ class SwarmSource:
     async def complete_download(self, download: Download) -> None:
         if (artifact := self._catalog.artifacts.get(download.index_digest)) is None:
             raise _create_unlisted_error(download.index_digest)
+        if (forwarded := self._forwarder.remove_file(download.index_digest)) is not None:
+            await forwarded.copy_pieces(download)
         file = PieceFile(artifact, download)
         if file.present_mask == file.full_mask:
             return
         if self.network.is_paused:
             raise UnavailableError(_PAUSED_DETAIL)
-        transfer = self._transfer = Transfer(file, self._uploader.make_offers, self._request_pieces)
+        transfer = self._transfer = Transfer(
+            file, self._uploader.make_offers, self._request_pieces, self._seconds_per_byte
+        )
         self._is_grant_expected = False
         self._downloader.set_transfer(transfer)
         try:
@@ -173,6 +198,8 @@ class SwarmSource:
             self._downloader.announce_open_pieces()
             self._downloader.set_transfer(None)
             self._transfer = None
+            if file.piece_count >= _MIN_TIMED_PIECE_COUNT:
+                self._seconds_per_byte = transfer.seconds_per_byte
             await transfer.close()
 
     async def _join_each_mesh(self) -> None:
@@ -197,6 +224,23 @@ class SwarmSource:
         if self._gateway is not None:
             self._gateway.send(request)
 
+    def _schedule_forwarding(self) -> None:
+        transfer, newest = self._transfer, self._catalog.newest_delta
+        is_behind = transfer and newest and transfer.index_digest != newest.file.index_digest
+        if is_behind and self._forwarding_timer is None:
+            self._forwarding_timer = asyncio.get_running_loop().call_later(
+                _FORWARDING_DELAY_S, self._choose_forwarded_pieces
+            )
+
+    def _choose_forwarded_pieces(self) -> None:
+        transfer, self._forwarding_timer = self._transfer, None
+        if transfer is not None and (
+            artifact := self._catalog.artifacts.get(transfer.index_digest)
+        ):
+            self._forwarder.choose_pieces(
+                self._uploader.list_requests(), artifact.version, self.network.upload_bytes_per_s
+            )
+
     def _request_pieces(self) -> None:
         self._downloader.announce_open_pieces()
         self._request_grant()
@@ -215,8 +259,9 @@ class SwarmSource:
                 self._send_request(report)
                 self._request_grant()
 
-        is_current = transfer is not None and transfer.index_digest == grant.index_digest
-        if gateway is None or transfer is None or not (is_current and transfer.open_mask):
+        if transfer is None or transfer.index_digest != grant.index_digest:
+            transfer = self._forwarder.accept_grant(grant.index_digest)
+        if gateway is None or transfer is None or not transfer.open_mask:
             end_grant(swarm.GrantEnded(grant.byte_count))
             return
         source = gateway_source = self.get_gateway_source()
@@ -224,8 +269,9 @@ class SwarmSource:
             source = HttpSource(self._transport, grant.relay_url, lambda _: grant.relay_token)
         relay_speed = self._relay_speeds.setdefault(grant.relay_url, RelaySpeed())
         download = GrantDownload(grant, transfer, source, gateway_source, relay_speed)
-        task = transfer.start_task(download.run())
-        task.add_done_callback(lambda _: end_grant(download.get_report()))
+        tasks = [transfer.start_task(download.run()) for _ in range(download.stream_count)]
+        streams = asyncio.gather(*tasks, return_exceptions=True)
+        streams.add_done_callback(lambda _: end_grant(download.get_report()))
 
     def _abort_transfer(self, error: Exception) -> None:
         if self._transfer is not None:
@@ -236,8 +282,9 @@ class SwarmSource:
             return None
         if self._transfer is not None and self._transfer.index_digest == index_digest:
             return self._transfer.file
-        download = self._get_download(index_digest)
-        return None if download is None else PieceFile(artifact, download)
+        if (download := self._get_download(index_digest)) is None:
+            return self._forwarder.get_file(index_digest)
+        return PieceFile(artifact, download)
 
 
 def _create_unlisted_error(index_digest: bytes) -> RefusedError:

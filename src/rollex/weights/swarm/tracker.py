@@ -19,14 +19,12 @@ from rollex.weights.swarm.member import Member
 from rollex.weights.swarm.mesh import Mesh, send_receiver_values
 from rollex.weights.swarm.pieces import Catalog
 from rollex.weights.swarm.prober import Prober
+from rollex.weights.swarm.values import INITIAL_UPLOAD_VALUE, ValueMeter
 
 logger = logging.getLogger(__name__)
 
 # An announcement waits this long for the delta's index. Workers then request it themselves.
 INDEX_TIMEOUT_S = 2.0
-_CONTRIBUTION_SMOOTHING = 0.25
-# A new uploader starts as an average worker, since it can deliver nothing before it gets a piece.
-_INITIAL_UPLOADER_CONTRIBUTION = 1.0
 
 DELIVERY_SECONDS = Histogram(
     "rollex_weight_delivery_seconds",
@@ -43,11 +41,13 @@ class Tracker:
         self._prober = prober
         self._catalog = Catalog()
         self.grants = GrantQueue(roots, self._catalog)
-        self._mesh = Mesh()
+        self._mesh = Mesh(self._catalog, sum(root.bytes_per_s for root in roots))
         self._mesh_task = asyncio.create_task(run_with_restarts(self._mesh.run, "the mesh repair"))
         # Each with the task that admits it to the mesh, once it has offered to join.
         self._members: dict[Member, asyncio.Task[None] | None] = {}
+        self._values = ValueMeter()
         self._version = -1
+        self._min_version = 0
         self._announced_at = -math.inf
         self._pushed_index: swarm.PushedIndex | None = None
 
@@ -60,7 +60,7 @@ class Tracker:
         is_new, self._version = manifest.version > self._version, manifest.version
         if not is_new or (delta := self._catalog.newest_delta) is None:
             return
-        self._start_version(delta, manifest.step_duration_s)
+        self._start_version(manifest)
         try:
             async with asyncio.timeout(INDEX_TIMEOUT_S):
                 index = await self._cache.fetch_listed_index(delta.file.index_digest)
@@ -78,12 +78,14 @@ class Tracker:
     def add_worker(self, member: Member) -> None:
         """Register an authenticated connection. Its `send` must neither block nor raise."""
         self._members[member] = None
+        self._values.restore_value(member)
         member.held_version = self._version
         member.credited_version = self._version - 1
 
     def remove_worker(self, member: Member) -> None:
         if joining := self._members.pop(member, None):
             joining.cancel()
+        self._values.remember_value(member)
         self._mesh.remove_member(member)
         self.grants.cancel_request(member)
         self.grants.end_grant(member, swarm.GrantEnded(0))
@@ -101,10 +103,15 @@ class Tracker:
                     self._members[member] = asyncio.create_task(self._join_mesh(member, request))
             case swarm.LinkChanged():
                 self._mesh.handle_link_change(member, request.link_id, request.is_open)
+            case swarm.GrantRequest(is_forwarded=True):
+                self.grants.add_forwarder(member, request.index_digest)
             case swarm.GrantRequest():
                 if artifact := self._catalog.artifacts.get(request.index_digest):
                     base_version = artifact.base_version
                     member.held_version = -1 if base_version is None else base_version
+                    if member.held_version < self._min_version:
+                        self._values.rate_claim(member)
+                    self._mesh.handle_request(member, artifact)
                 self.grants.add_request(member, request.index_digest)
             case swarm.GrantEnded():
                 self.grants.end_grant(member, request)
@@ -121,17 +128,13 @@ class Tracker:
             task.cancel()
         await asyncio.wait(tasks)
 
-    def _start_version(self, delta: Artifact, step_s: float) -> None:
-        self._announced_at = time.monotonic()
-        members = self._members
-        mean_token_count = sum(member.token_count for member in members) / max(1, len(members))
-        for member in members:
-            contribution = member.token_count / (mean_token_count or 1) + member.copy_count
-            member.contribution += _CONTRIBUTION_SMOOTHING * (contribution - member.contribution)
-            member.token_count, member.copy_count = 0, 0.0
+    def _start_version(self, manifest: Manifest) -> None:
+        self._announced_at, self._min_version = time.monotonic(), manifest.min_version
+        self._values.end_step(self._members, manifest.min_version)
+        for member in self._members:
             member.granted_bytes.clear()
-        self._mesh.start_version(self._version)
-        self.grants.start_version(step_s)
+        self._mesh.start_version()
+        self.grants.start_version(manifest.step_duration_s)
 
     def _credit_sources(
         self, member: Member, artifact: Artifact, byte_counts: dict[int, int]
@@ -152,5 +155,5 @@ class Tracker:
             address = host, offer.port
             member.has_open_port = await self._prober.probe_port(address, offer.probe_key)
             if member.upload_bytes_per_s:
-                member.contribution += _INITIAL_UPLOADER_CONTRIBUTION
+                member.upload_value += INITIAL_UPLOAD_VALUE
             self._mesh.add_member(member, address)

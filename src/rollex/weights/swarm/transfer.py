@@ -26,32 +26,60 @@ class Transfer:
     """
 
     def __init__(
-        self, file: PieceFile, on_piece: Callable[[], None], on_release: Callable[[], None]
+        self,
+        file: PieceFile,
+        on_piece: Callable[[], None],
+        on_release: Callable[[], None],
+        seconds_per_byte: float = 0.0,
     ) -> None:
         self.file = file
         self.index_digest = file.download.index_digest
         self.outcome: asyncio.Future[BaseException | None] = asyncio.Future()
         self._on_piece = on_piece
         self._on_release = on_release
-        self._reserved_mask = 0
-        self._piece_s = _INITIAL_PIECE_S
+        self._reserved_mask = self._overdue_mask = 0
+        # If it is set, the next reservation clears it.
+        self._accepted_mask: int | None = None
+        self._piece_s = seconds_per_byte * file.piece_bytes or _INITIAL_PIECE_S
         self._tasks: set[asyncio.Task[None]] = set()
 
     @property
+    def seconds_per_byte(self) -> float:
+        """Of one source, on average. The next transfer starts with it."""
+        return self._piece_s / max(1, self.file.piece_bytes)
+
+    @property
+    def taken_mask(self) -> int:
+        """The pieces that are present, or that a source is expected to deliver soon."""
+        return self.file.present_mask | self._reserved_mask
+
+    @property
     def open_mask(self) -> int:
-        """The missing pieces that no source is expected to deliver soon."""
-        taken_mask = self.file.present_mask | self._reserved_mask
-        return 0 if self.outcome.done() else self.file.full_mask & ~taken_mask
+        """The pieces to ask for. An overdue one may still arrive, so it waits for all others."""
+        if self.outcome.done():
+            return 0
+        mask = self.file.full_mask & ~self.taken_mask
+        if self._accepted_mask is not None:
+            return mask & self._accepted_mask
+        return mask & ~self._overdue_mask or mask
+
+    def accept_one_piece(self, mask: int) -> None:
+        self._accepted_mask = mask
 
     def reserve_pieces(self, mask: int) -> asyncio.TimerHandle:
         """Return the timer that releases the pieces when they are overdue."""
+        loop, open_mask = asyncio.get_running_loop(), self.open_mask
         self._reserved_mask |= mask
+        self._accepted_mask = self._accepted_mask and 0
+        if self.open_mask & ~open_mask:
+            loop.call_soon(self._on_release)
         delay_s = max(_MIN_OVERDUE_S, _OVERDUE_FACTOR * self._piece_s)
-        return asyncio.get_running_loop().call_later(delay_s, self.release_pieces, mask)
+        return loop.call_later(delay_s, self.release_pieces, mask, True)
 
-    def release_pieces(self, mask: int) -> None:
+    def release_pieces(self, mask: int, is_overdue: bool = False) -> None:
         open_mask = self.open_mask
         self._reserved_mask &= ~mask
+        self._overdue_mask = self._overdue_mask | mask if is_overdue else self._overdue_mask & ~mask
         if self.open_mask != open_mask:
             self._on_release()
 

@@ -31,13 +31,16 @@ _OFFER_TIMEOUT_S = 0.4
 _LOOKAHEAD_ROUND_TRIPS = 2.5
 _MIN_LOOKAHEAD_S = 0.02
 _SMOOTHING = 0.125
+# A forwarded piece is uploaded several times. It ranks higher for up to this share of a file.
+_FORWARDED_RANK_FACTOR = 32.0
+_MAX_FORWARDED_SHARE = 0.25
 
 
 @dataclass(eq=False, slots=True)
 class _Receiver:
     link: Link
-    index_digest: bytes = b""
-    missing_mask: int = 0
+    # The index digest and the missing pieces of its requests, by `PiecesMissing.is_forwarded`.
+    requests: dict[bool, tuple[bytes, int]] = field(default_factory=dict)
     # From an offer until it is declined or its piece is sent. The file itself is not kept,
     # because a receiver that never answers would keep a copy of the model in memory.
     offered_digest: bytes | None = None
@@ -47,11 +50,19 @@ class _Receiver:
 
 
 class Uploader:
-    """A `LinkHandler` that serves the checked pieces of the files that `get_file` finds."""
+    """A `LinkHandler` that serves the checked pieces of the files that `get_file` finds.
+
+    `on_demand` is called when the requests of its receivers or its pieces may have changed.
+    """
 
     def __init__(
-        self, network: PeerNetwork, catalog: Catalog, get_file: Callable[[bytes], PieceFile | None]
+        self,
+        network: PeerNetwork,
+        catalog: Catalog,
+        get_file: Callable[[bytes], PieceFile | None],
+        on_demand: Callable[[], None],
     ) -> None:
+        self._on_demand = on_demand
         self._network = network
         self._catalog = catalog
         self._get_file = get_file
@@ -86,6 +97,10 @@ class Uploader:
             receiver.offer_counts.clear()
         self.make_offers()
 
+    def list_requests(self) -> list[tuple[bytes, int]]:
+        """Return the index digest and the missing pieces of the file that each receiver needs."""
+        return [each.requests[False] for each in self._receivers.values() if False in each.requests]
+
     def handle_open(self, link: Link) -> None:
         self._receivers[link] = _Receiver(link)
 
@@ -95,21 +110,26 @@ class Uploader:
     def handle_message(self, link: Link, message: PeerMessage) -> None:
         receiver = self._receivers[link]
         if isinstance(message, PiecesMissing):
-            receiver.index_digest = message.index_digest
+            receiver.requests[message.is_forwarded] = (
+                message.index_digest,
+                decode_mask(message.mask),
+            )
             if message.is_reply:
                 self._end_offer(receiver)
                 receiver.offered_digest = None
         elif isinstance(message, PieceChosen):
-            file = self._get_file(self._end_offer(receiver))
+            file = self._get_file(digest := self._end_offer(receiver))
             if file is None or not file.present_mask >> message.piece_index & 1:
                 raise CorruptDataError(f"piece {message.piece_index} is not available")
             chunks = file.get_chunks(message.piece_index)
+            for is_forwarded, (requested_digest, _) in receiver.requests.items():
+                if requested_digest == digest:
+                    receiver.requests[is_forwarded] = digest, decode_mask(message.mask)
             receiver.is_queued = True
             self._queued_bytes += file.download.index.count_bytes(chunks)
             self._queue.put_nowait((receiver, file.download, chunks))
         else:
             raise CorruptDataError(f"a receiver sent {type(message).__name__}")
-        receiver.missing_mask = decode_mask(message.mask)
         if not receiver.is_queued:
             self.make_offers()
 
@@ -117,6 +137,7 @@ class Uploader:
         """Call this whenever a file has gained a piece."""
         if not (rate := self._network.upload_bytes_per_s):
             return
+        self._on_demand()
         if self._timer is not None:
             self._timer.cancel()
             self._timer = None
@@ -143,25 +164,30 @@ class Uploader:
         files: dict[bytes, PieceFile | None] = {}
         best, best_rank = None, -1.0
         for receiver in self._receivers.values():
-            if not receiver.missing_mask or receiver.offered_digest is not None:
+            if receiver.offered_digest is not None:
                 continue
-            digest = receiver.index_digest
-            if digest not in files:
-                files[digest] = self._get_file(digest)
-            if (file := files[digest]) is None or not file.present_mask & receiver.missing_mask:
-                continue
-            rank = self._catalog.compute_rank(digest, receiver.link.receiver_value)
-            if receiver.offer_counts[digest] >= pieces.MAX_COPY_COUNT * file.piece_count:
-                rank *= pieces.EXCESS_RANK_FACTOR
-            if rank > best_rank:
-                best, best_rank = (receiver, file), rank
+            for is_forwarded, (digest, missing_mask) in receiver.requests.items():
+                if not missing_mask:
+                    continue
+                if digest not in files:
+                    files[digest] = self._get_file(digest)
+                if (file := files[digest]) is None or not file.present_mask & missing_mask:
+                    continue
+                rank = self._catalog.compute_rank(digest, receiver.link.receiver_value)
+                copy_count = receiver.offer_counts[digest] / file.piece_count
+                if copy_count >= pieces.MAX_COPY_COUNT:
+                    rank *= pieces.EXCESS_RANK_FACTOR
+                elif is_forwarded and copy_count < _MAX_FORWARDED_SHARE:
+                    rank *= _FORWARDED_RANK_FACTOR
+                if rank > best_rank:
+                    best, best_rank = (receiver, digest, file), rank
         if best is None:
             return False
-        receiver, file = best
-        receiver.offered_digest = receiver.index_digest
-        receiver.offer_counts[receiver.index_digest] += 1
+        receiver, digest, file = best
+        receiver.offered_digest = digest
+        receiver.offer_counts[digest] += 1
         self._offers[receiver] = time.monotonic(), file.piece_bytes
-        offer = PiecesOffered(receiver.index_digest, encode_mask(file.present_mask))
+        offer = PiecesOffered(digest, encode_mask(file.present_mask))
         receiver.link.send_message(offer)
         return True
 
