@@ -299,3 +299,19 @@ async def test_downloads_go_through_the_configured_proxy(
         worker = swarm.add_worker(Peer())
         await swarm.wait_for_newest()
     assert worker.member.upload_bytes_per_s == 0
+
+
+@with_scarce_egress
+async def test_worker_without_weights_is_seeded_with_the_newest_delta(swarm):
+    receivers = [swarm.add_worker(Peer(0), held=swarm.chain.versions[0]) for _ in range(4)]
+    stale = swarm.add_worker(Peer())
+    # Its snapshot never arrives.
+    stale.follower._source._request_grant = lambda: None
+    await wait_until(lambda: sum(edge.is_open for edge in stale.member.receivers.values()) == 4)
+    # Nobody else uploads, so the operator's seeds are its only source.
+    await swarm.publish_version()
+    digest = swarm.chain.artifacts[-1].file.index_digest
+    get_file = stale.follower._source._get_served_file
+    await wait_until(lambda: (file := get_file(digest)) and file.present_mask)
+    await wait_until(lambda: all(each.installed[-1].version == 1 for each in receivers))
+    assert not stale.installed

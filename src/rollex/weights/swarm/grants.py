@@ -209,4 +209,4 @@ class GrantQueue:
 
 
 def _can_spread(member: Member) -> bool:
-    return len(member.receivers) >= min(len(member.sources), _MIN_SEED_RECEIVER_COUNT) > 0
+    return len(member.receivers) >= max(1, min(len(member.sources), _MIN_SEED_RECEIVER_COUNT))
