@@ -30,7 +30,7 @@ async def test_four_keys_cannot_block_a_relay_while_a_store_is_down(chain):
 
     chain.get_blobs = wait_if_absent
     async with open_swarm(chain, WeightServiceOptions()) as swarm:
-        swarm.service.list_files(Mock(), chain.manifest)
+        swarm.service.list_files(Mock(list_files=list), chain.manifest)
         relay = RelayService(RelayOptions(upstream_urls=[swarm.url], cache_bytes=10**7))
         async with contextlib.aclosing(relay), serve_routes(relay.create_routes()) as url:
             tokens = [*map(swarm.service.create_token, range(5))]
