@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING
 _NAMES_BY_MODULE = {
     "rollex.cluster.trainer": ["connect_learner"],
     "rollex.environments.interface": ["Environment", "Score", "ScoreStatus"],
+    "rollex.environments.tools": ["Tool"],
     "rollex.learner.batches": [
         "Batch",
         "Claim",
@@ -37,7 +38,7 @@ _NAMES_BY_MODULE = {
     "rollex.protocol.manifests": ["Weights"],
     "rollex.protocol.payloads": ["FinishReason", "Generation"],
     "rollex.protocol.rewards": ["Baseline"],
-    "rollex.protocol.run": ["Problem", "SamplingParameters"],
+    "rollex.protocol.run": ["PluginSpec", "Problem", "SamplingParameters"],
     "rollex.protocol.settings": ["RunSettings"],
 }
 _MODULES_BY_NAME = {name: module for module, names in _NAMES_BY_MODULE.items() for name in names}
@@ -47,6 +48,7 @@ if TYPE_CHECKING:
     from rollex.environments.interface import Environment as Environment
     from rollex.environments.interface import Score as Score
     from rollex.environments.interface import ScoreStatus as ScoreStatus
+    from rollex.environments.tools import Tool as Tool
     from rollex.learner.batches import Batch as Batch
     from rollex.learner.batches import Claim as Claim
     from rollex.learner.batches import ExternalCheckpoint as ExternalCheckpoint
@@ -74,6 +76,7 @@ if TYPE_CHECKING:
     from rollex.protocol.payloads import FinishReason as FinishReason
     from rollex.protocol.payloads import Generation as Generation
     from rollex.protocol.rewards import Baseline as Baseline
+    from rollex.protocol.run import PluginSpec as PluginSpec
     from rollex.protocol.run import Problem as Problem
     from rollex.protocol.run import SamplingParameters as SamplingParameters
     from rollex.protocol.settings import RunSettings as RunSettings

@@ -6,7 +6,9 @@ from collections.abc import Mapping, Sequence
 from functools import partial
 from typing import Self
 
+import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from rollex.admin.cells import check_cell_run, find_cell
 from rollex.admin.listing import get_run_view, list_machine_records
@@ -70,6 +72,9 @@ class SampleReport(Struct):
     completion: str | None = None
     token_ids: list[int] | None = None
     log_probabilities: list[float] | None = None
+    # The spans of `token_ids` that are a tool's output. Their log-probabilities are given as 0.
+    observation_starts: list[int] | None = None
+    observation_token_counts: list[int] | None = None
 
 
 def create_file_source(clients: Clients) -> BlobSource:
@@ -177,7 +182,12 @@ class SampleReporter:
         generation = payload.generation
         report.claimed_score = payload.score
         report.finish_reason = generation.finish_reason.value
-        report.token_ids = generation.token_ids.tolist()
-        report.log_probabilities = generation.log_probabilities.tolist()
+        token_ids, sampled_indexes = generation.merge_observations()
+        log_probabilities = np.zeros(len(token_ids), np.float32)
+        log_probabilities[sampled_indexes] = generation.log_probabilities
+        report.token_ids, report.log_probabilities = token_ids.tolist(), log_probabilities.tolist()
+        observations = generation.observations
+        report.observation_starts = [sampled_indexes.item(p - 1) + 1 for p, _ in observations]
+        report.observation_token_counts = [len(each.token_ids) for each in observations]
         if self._policy is not None:
-            report.completion = self._policy.decode_tokens(generation)
+            report.completion = self._policy.decode_tokens(replace(generation, token_ids=token_ids))

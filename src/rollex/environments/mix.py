@@ -131,7 +131,7 @@ def _is_training_set(spec: SetOptions) -> bool:
 def _wrap_problems(set_name: str, problems: Iterable[Problem]) -> Iterator[Problem]:
     problem = None
     for problem in problems:
-        yield Problem(problem.prompt, [set_name, problem.reference])
+        yield Problem(problem.prompt, [set_name, problem.reference], problem.tool)
     if problem is None:
         raise ConfigError(f"set {set_name!r} of run.environment has no problems")
 
@@ -157,4 +157,4 @@ class _SetProblems(Sequence[Problem]):
 
 
 def _unwrap_problem(problem: Problem) -> Problem:
-    return Problem(problem.prompt, problem.reference[1])
+    return Problem(problem.prompt, problem.reference[1], problem.tool)

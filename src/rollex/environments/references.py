@@ -36,7 +36,7 @@ def get_location(problem: Problem) -> range | None:
 
 def attach_reference(problem: Problem, compressed: bytes) -> Problem:
     """Return a problem for `expand_problem`. `compressed` has the bytes at its location."""
-    return Problem(problem.prompt, Ext(_COMPRESSED_CODE, compressed))
+    return Problem(problem.prompt, Ext(_COMPRESSED_CODE, compressed), problem.tool)
 
 
 def expand_problem(problem: Problem) -> Problem:
@@ -46,7 +46,7 @@ def expand_problem(problem: Problem) -> Problem:
     if problem.reference.code != _COMPRESSED_CODE:
         raise ValueError("the problem's reference is stored separately, and was not fetched")
     encoded = zstandard.decompress(memoryview(problem.reference.data))
-    return Problem(problem.prompt, msgspec.msgpack.decode(encoded))
+    return Problem(problem.prompt, msgspec.msgpack.decode(encoded), problem.tool)
 
 
 class ReferenceFile:
@@ -123,6 +123,6 @@ def spool_problems(problems: Iterable[Problem]) -> SpooledProblems:
                 start = len(file)
                 file.append_bytes(compressor.compress(encoded))
                 location = Ext(_LOCATION_CODE, _LOCATION.pack(start, len(file)))
-                problem = Problem(problem.prompt, location)
+                problem = Problem(problem.prompt, location, problem.tool)
         spooled.listed.append(problem)
     return spooled

@@ -63,7 +63,9 @@ def add_problem_set(state: State, command: AddProblemSet) -> None:
     if command.epoch is not None:
         check_epoch(root, command.epoch)
     run, _ = root.get_run()
-    sets = run.problem_sets or (ProblemSet(INITIAL_SET_NAME, run.problem_count, 1.0),)
+    sets = run.problem_sets or (
+        ProblemSet(INITIAL_SET_NAME, run.problem_count, 1.0, needs_tools=run.needs_tools(0)),
+    )
     if new_set in sets:
         return
     if new_set.added is None or new_set.problem_count < 1:

@@ -1,13 +1,21 @@
 """The sequences that one engine is generating, and the versions that generated their tokens."""
 
 from collections.abc import Collection, Mapping
+from typing import cast
 
+import numpy as np
 from msgspec.structs import replace
 
 from rollex.execution.interface import Failure, Output, TokenLimit, build_failure
-from rollex.policies.interface import BoundedDecoder, Decoder, GenerationRequest, Policy
+from rollex.policies.interface import (
+    BoundedDecoder,
+    Decoder,
+    EpisodeDecoder,
+    GenerationRequest,
+    Policy,
+)
 from rollex.protocol.manifests import Weights
-from rollex.protocol.payloads import Generation, Payload, encode_payload
+from rollex.protocol.payloads import Generation, Observation, Payload, encode_payload
 from rollex.protocol.seeds import ALL_POSITIONS, PositionSeeds
 from rollex.protocol.segments import Segments, extend_segments
 
@@ -22,6 +30,8 @@ class ContinuousBatch:
         # Of each running sequence, the segments before the current version.
         self._segments: dict[int, Segments] = {}
         self._token_limits: dict[int, int] = {}
+        # Only episodes have an entry. One that waits for its tool has no token limit.
+        self._observations: dict[int, tuple[Observation, ...]] = {}
         # Of the sequences that have ended since the last update.
         self._final_token_counts: dict[int, int] = {}
         decoder.load_weights(weights)
@@ -51,7 +61,9 @@ class ContinuousBatch:
             raise ValueError(f"samples {sorted(lost_ids)} were lost in a restart of the process")
         for sample_id in self._segments.keys() - kept_ids:
             self._decoder.remove_sequence(sample_id)
-            del self._segments[sample_id], self._token_limits[sample_id]
+            del self._segments[sample_id]
+            self._token_limits.pop(sample_id, None)
+            self._observations.pop(sample_id, None)
         self._final_token_counts = {}
         if weights.version != self._version:
             self._segments = {
@@ -65,24 +77,34 @@ class ContinuousBatch:
             try:
                 self._decoder.add_sequence(sample_id, request)
                 self._segments[sample_id], self._token_limits[sample_id] = (), ALL_POSITIONS
+                if request.is_episode:
+                    self._observations[sample_id] = ()
             except Exception as error:
                 failures[sample_id] = build_failure(error)
         return failures
 
     def limit_sequences(self, limits: Mapping[int, TokenLimit]) -> None:
         for sample_id, limit in limits.items():
+            if (token_ids := limit.observation_ids) is not None:
+                cast(EpisodeDecoder, self._decoder).extend_sequence(sample_id, token_ids)
+                position = self._decoder.count_tokens(sample_id)
+                observation = Observation(position, np.array(token_ids, np.uint32))
+                self._observations[sample_id] += (observation,)
             if sample_id in self._segments:
                 self._token_limits[sample_id] = limit.token_count
                 self._decoder.limit_sequence(sample_id, limit.token_count, limit.position_seeds)
 
     def decode_step(self) -> dict[int, Output]:
-        """Return the unscored payloads of the sequences that end in this step."""
+        """Return the unscored payloads of the sequences that end, or end a turn, in this step."""
         outputs = {}
         for sample_id, generation in self._decoder.decode_step().items():
             del self._token_limits[sample_id]
             token_count = self._final_token_counts[sample_id] = len(generation.token_ids)
-            segments = extend_segments(self._segments.pop(sample_id), self._version, token_count)
-            payload = Payload(replace(generation, segments=segments), None)
+            segments = extend_segments(self._segments[sample_id], self._version, token_count)
+            if (observations := self._observations.get(sample_id)) is None:
+                del self._segments[sample_id]
+            generation = replace(generation, segments=segments, observations=observations or ())
+            payload = Payload(generation, None)
             version = segments[0].version if segments else self._version
             outputs[sample_id] = Output(version, encode_payload(payload))
         return outputs

@@ -76,6 +76,21 @@ class ClaimScores(Request):
     payloads: list[bytes]
 
 
+class CheckTools(Request):
+    """Gives one reply: whether any of `tools` runs code. A failure says why one cannot be used."""
+
+    tools: tuple[PluginSpec, ...]
+    may_run_code: bool
+
+
+class ContinueEpisode(Request):
+    """Gives one reply: the result of `Engine.continue_episode`."""
+
+    job: Job
+    payload: bytes
+    may_run_code: bool
+
+
 class ScorePayloads(Request):
     jobs: list[Job]
     payloads: list[bytes]
@@ -105,6 +120,8 @@ AnyRequest = (
     | GetRunsCode
     | DecodeSteps
     | ClaimScores
+    | CheckTools
+    | ContinueEpisode
     | ScorePayloads
     | ScoreCases
     | VerifyPayloads
@@ -120,3 +137,4 @@ class Reply(Struct, Generic[T], array_like=True):
 
 
 bytes_decoder = msgpack.Decoder(Reply[bytes])
+bool_decoder = msgpack.Decoder(Reply[bool])

@@ -14,6 +14,7 @@ import msgspec
 from rollex.environments import load_environment
 from rollex.execution import calls
 from rollex.execution.engine import Engine, load_job_environment
+from rollex.execution.episodes import check_tools
 from rollex.execution.interface import Failure, build_failure
 from rollex.policies import load_policy
 from rollex.policies.interface import StepwisePolicy, ThreadedPolicy, can_switch_versions
@@ -50,6 +51,10 @@ class _Server:
                         yield engine.build_payload(job, decode_payload(payload).generation)
                     except RollexError as error:
                         yield build_failure(error)
+            case calls.CheckTools(tools, may_run_code):
+                yield check_tools(tools, may_run_code=may_run_code)
+            case calls.ContinueEpisode(job, payload, may_run_code):
+                yield engine.continue_episode(job, payload, may_run_code=may_run_code)
             case calls.ScorePayloads(jobs, payloads):
                 yield from map(engine.score_payload, jobs, payloads)
             case calls.ScoreCases(jobs, completions):

@@ -33,13 +33,17 @@ class EngineHandle(Protocol):
     ) -> Sequence[bytes | Failure]:
         """Return `payloads` with scores. Unless `is_idle`, this must not delay `decode_steps`."""
 
+    async def run_tool(self, job: Job, payload: bytes) -> list[int] | bytes | Failure:
+        """Return the result of `Engine.continue_episode`. It must not delay `decode_steps`."""
+
 
 class _TokenRun(NamedTuple):
     """A job's next tokens, up to position `stop`, are reserved on `version`."""
 
     version: int
     stop: int
-    has_seeds: bool
+    # It has the next token's seed, and waits for no tool.
+    can_advance: bool
 
 
 class DecodeLoop:
@@ -119,6 +123,7 @@ class DecodeLoop:
         del self._results[sample_id], self._progress.sequences[sample_id]
         self._waiting.pop(sample_id, None)
         self._suspect_ids.discard(sample_id)
+        self._progress.suspended_ids.discard(sample_id)
         if self._running.pop(sample_id, None) and not self._running and self._decode_task:
             # Nobody needs the current call, which may be long.
             self._decode_task.cancel()
@@ -149,12 +154,14 @@ class DecodeLoop:
         """Leave out the jobs that have generated all their reserved tokens."""
         runs, sequences = {}, self._progress.sequences
         for sample_id, job in (self._running | self._waiting).items():
-            token_count, stop = sequences[sample_id].token_count, 0
+            sequence = sequences[sample_id]
+            token_count, stop = sequence.token_count, 0
             for segment in job.reservations:
                 if (stop := stop + segment.token_count) > token_count:
                     seeds = job.position_seeds
                     stop = min(stop, seeds.token_count) if seeds else stop
-                    runs[sample_id] = _TokenRun(segment.version, stop, stop > token_count)
+                    can_advance = stop > token_count and not sequence.is_waiting_for_tool
+                    runs[sample_id] = _TokenRun(segment.version, stop, can_advance)
                     break
         return runs
 
@@ -184,7 +191,7 @@ class DecodeLoop:
         versions = {
             run.version
             for sample_id, run in runs.items()
-            if run.has_seeds
+            if run.can_advance
             and (can_admit or sample_id in self._running)
             and sample_id not in self._blocked_ids
         }
@@ -193,7 +200,7 @@ class DecodeLoop:
     def _count_active(self, runs: dict[int, _TokenRun]) -> int:
         """Suspended jobs may wait for those that are not admitted yet, so they do not count."""
         return sum(
-            run.has_seeds and run.version in self._weights
+            run.can_advance and run.version in self._weights
             for sample_id, run in runs.items()
             if sample_id in self._running
         )
@@ -206,10 +213,14 @@ class DecodeLoop:
         sequences = {key: self._progress.sequences[key] for key in self._running}
         started_at, limits = time.monotonic(), {}
         for sample_id, sequence in sequences.items():
+            if sequence.is_waiting_for_tool:
+                continue
             run = runs.get(sample_id)
             limit = run.stop if run and run.version == version else sequence.token_count
-            if limit != sequence.token_limit:
-                limits[sample_id] = TokenLimit(limit, self._running[sample_id].position_seeds)
+            if limit != sequence.token_limit or sequence.observation_ids is not None:
+                seeds = self._running[sample_id].position_seeds
+                limits[sample_id] = TokenLimit(limit, seeds, sequence.observation_ids)
+                sequence.observation_ids = None
             sequence.token_limit, sequence.call_started_at = limit, started_at
         steps = await self._engine.decode_steps(self._weights[version], kept_ids, added, limits)
         self._blocked_ids = set()
@@ -225,8 +236,43 @@ class DecodeLoop:
             sequence = sequences[sample_id]
             added_count = max(added_count, token_count - sequence.token_count)
             sequence.token_count, sequence.call_started_at = token_count, math.inf
+        ended = []
+        for sample_id, result in steps.results.items():
+            if (
+                (job := self._running.get(sample_id))
+                and job.problem.tool
+                and isinstance(result, Output)
+            ):
+                self._suspend_episode(job, result)
+            else:
+                ended.append((self._running.pop(sample_id, None), result))
         self._progress.record_call(added_count, time.monotonic() - started_at)
-        return [(self._running.pop(key, None), result) for key, result in steps.results.items()]
+        return ended
+
+    def _suspend_episode(self, job: Job, turn: Output) -> None:
+        sequence = self._progress.sequences[job.sample_id]
+        sequence.is_waiting_for_tool = True
+        # It keeps its attention cache, so its slot is of use only if another sequence fits.
+        if self.capacity is None or self.job_count < self.capacity:
+            self._progress.suspended_ids.add(job.sample_id)
+        self._start_task(self._answer_turn(job, turn, sequence))
+
+    async def _answer_turn(self, job: Job, turn: Output, sequence: SequenceProgress) -> None:
+        result, sample_id = await self._engine.run_tool(job, turn.payload), job.sample_id
+        # The job may have been cancelled or restarted meanwhile.
+        if sample_id not in self._running or self._progress.sequences[sample_id] is not sequence:
+            return
+        self._progress.suspended_ids.discard(sample_id)
+        self._resume_decoding()
+        if isinstance(result, list):
+            sequence.observation_ids, sequence.is_waiting_for_tool = result, False
+            return
+        del self._running[sample_id]
+        # The engine's next call frees the episode's memory.
+        self._blocked_ids = set()
+        self._drop_retired_weights()
+        output = result if isinstance(result, Failure) else Output(turn.version, result)
+        await self._score_outputs([(job, output)], is_idle=False)
 
     def _admit_jobs(self, version: int, runs: dict[int, _TokenRun]) -> list[Job]:
         sample_ids = [key for key in self._waiting if key in runs and runs[key].version == version]
@@ -244,6 +290,7 @@ class DecodeLoop:
         running, self._running = self._running, {}
         for sample_id in running:
             self._progress.sequences[sample_id] = SequenceProgress()
+            self._progress.suspended_ids.discard(sample_id)
         if batch_size == 1:
             self._suspect_ids.clear()
             for sample_id in running:

@@ -13,6 +13,7 @@ from rollex.environments.interface import Environment, Score
 from rollex.environments.references import expand_problem
 from rollex.execution.batch import ContinuousBatch, SingleStepDecoder
 from rollex.execution.decode_loop import DECODE_CALL_S
+from rollex.execution.episodes import Episode, build_request, check_consent, generate_episodes
 from rollex.execution.interface import DecodedSteps, Failure, Job, Output, TokenLimit, build_failure
 from rollex.policies.interface import (
     Agreement,
@@ -66,9 +67,11 @@ class Engine:
         self._scorer = None if environment is None else bind_scorer(environment)
 
     def generate_tokens(self, weights: Weights, jobs: Sequence[Job]) -> list[Generation | Failure]:
-        requests = self._build_requests(jobs)
+        requests, problems = self._build_requests(jobs), [job.problem for job in jobs]
         results = _run_batch(
-            lambda start, stop: self.policy.generate_tokens(weights, requests[start:stop]),
+            lambda start, stop: generate_episodes(
+                self.policy, weights, problems[start:stop], requests[start:stop]
+            ),
             0,
             len(jobs),
         )
@@ -108,6 +111,22 @@ class Engine:
             return DecodedSteps(results, self._batch.count_tokens(), *memory_state)
         except Exception as error:
             self._batch = None
+            return build_failure(error)
+
+    def continue_episode(
+        self, job: Job, payload: bytes, *, may_run_code: bool
+    ) -> list[int] | bytes | Failure:
+        """Return the observation after the last turn of `payload`, or else the final payload."""
+        try:
+            assert job.problem.tool is not None
+            check_consent(job.problem.tool, may_run_code=may_run_code)
+            episode = Episode(self.policy, job.problem.tool, *self._build_requests([job]))
+            generation = decode_payload(payload).generation
+            token_ids, finish_reason = episode.continue_generation(generation)
+            if token_ids is not None:
+                return token_ids
+            return encode_payload(Payload(replace(generation, finish_reason=finish_reason), None))
+        except Exception as error:
             return build_failure(error)
 
     def start_replay(
@@ -152,6 +171,14 @@ class Engine:
                 [request] = self._build_requests([job])
                 if reason := self._validating_policy.find_impossibility(request, generation):
                     return Failure(f"the sample is impossible: {reason}", is_impossible=True)
+            if job.problem.tool is not None:
+                episode = Episode(self.policy, job.problem.tool, *self._build_requests([job]))
+                if difference := episode.find_difference(generation):
+                    detail = f"the episode is irreproducible: {difference}"
+                    return Failure(detail, is_impossible=True)
+            elif generation.observations:
+                detail = "the sample has observations, but its problem has no tool"
+                return Failure(detail, is_impossible=True)
             return self._score_generation(job, generation)
         except Exception as error:
             return build_failure(error)
@@ -185,6 +212,14 @@ class Engine:
         return _load_scorer(job.encoded_environment) if job.encoded_environment else self._scorer
 
     def _score_generation(self, job: Job, generation: Generation) -> Score:
+        transcript = None
+        if generation.observations:
+            merged_ids, _ = generation.merge_observations()
+            transcript = self.policy.decode_tokens(replace(generation, token_ids=merged_ids))
+            # The final text is of the last turn, so a tool's output is never the answer.
+            generation = replace(
+                generation, token_ids=generation.split_turns()[-1], observations=()
+            )
         completion = self.policy.decode_tokens(generation)
         get_final_text = partial(self._decode_final_text, generation, completion)
         texts = self._decode_continuation(job.problem.prompt, generation, completion)
@@ -198,6 +233,7 @@ class Engine:
         )
         if texts is not None:
             completion, get_final_text = texts[0], partial(str, texts[1])
+        completion = completion if transcript is None else transcript
         score = self._select_scorer(job)(expand_problem(job.problem), completion, get_final_text)
         if has_other_text:
             score = replace(score, is_reproducible=False)
@@ -239,8 +275,8 @@ class Engine:
 
     def _build_requests(self, jobs: Sequence[Job]) -> list[GenerationRequest]:
         return [
-            GenerationRequest(
-                job.problem.prompt,
+            build_request(
+                job.problem,
                 job.seed,
                 job.sampling or self._sampling,
                 job.position_seeds if self._uses_position_seeds else None,

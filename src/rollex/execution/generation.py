@@ -42,6 +42,9 @@ class _ProcessEngine:
     ) -> Sequence[bytes | Failure]:
         return await self._scorers.claim_scores(jobs, payloads, self._pool if is_idle else None)
 
+    async def run_tool(self, job: Job, payload: bytes) -> list[int] | bytes | Failure:
+        return await self._scorers.run_tool(job, payload)
+
 
 class ProcessGenerationRunner:
     """Each of `options.slot_count` engines has a batch of its own. Construct it with `start`."""
@@ -51,6 +54,7 @@ class ProcessGenerationRunner:
     ) -> None:
         self.runs_code = capabilities.runs_code
         self.device_name = capabilities.device_name
+        self.can_run_tools = False
         self.is_stepwise = capabilities.can_switch_versions
         engine_batch_size = self._engine_batch_size = choose_batch_size(capabilities, options)
         self.batch_size = 1 if self.is_stepwise else engine_batch_size
@@ -80,6 +84,14 @@ class ProcessGenerationRunner:
         setup = calls.Setup(policy, environment, sampling, None, run_fingerprint, engine)
         pools = [ChildPool(setup, 1, options.thread_count) for _ in range(options.slot_count)]
         return cls(pools, await ChildPool.start_children(pools), options)
+
+    async def enable_tools(
+        self, tools: tuple[PluginSpec, ...], *, may_run_code: bool
+    ) -> bool | Failure:
+        """Return whether any of `tools` runs code, or why this machine cannot use one."""
+        result = await self._scorers.enable_tools(tools, may_run_code=may_run_code)
+        self.can_run_tools = not isinstance(result, Failure)
+        return result
 
     async def compute_fingerprint(self) -> bytes:
         return await self._pools[0].compute_fingerprint()

@@ -18,6 +18,7 @@ class InlineRunner:
     """For plug-ins that take microseconds and cannot hang: a call has no timeout."""
 
     is_stepwise = False
+    can_run_tools = True
 
     def __init__(
         self,

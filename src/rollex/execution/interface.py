@@ -65,10 +65,15 @@ class TokenLimit(Struct, frozen=True, array_like=True, gc=False):
 
     token_count: int
     position_seeds: PositionSeeds | None
+    # The observation with which a suspended episode resumes.
+    observation_ids: list[int] | None = None
 
 
 class DecodedSteps(Struct):
-    """By sample ID: the jobs that have ended, and the token counts of all jobs of the call."""
+    """By sample ID: the jobs that have ended, and the token counts of all jobs of the call.
+
+    The `Output` of an episode ends only a turn. The episode stays in the engine, suspended.
+    """
 
     results: dict[int, Output | Failure]
     token_counts: dict[int, int]
@@ -100,6 +105,7 @@ class GenerationRunner(BaseRunner, Protocol):
     """A worker's runner. Unless it `is_stepwise`, a job must reserve all tokens on one version."""
 
     progress: DecodeProgress
+    can_run_tools: bool
 
     def load_weights(self, weights: Weights) -> None:
         """Add a version. A job waits until the version of its next token is loaded."""

@@ -33,7 +33,6 @@ T = TypeVar("T")
 # Builds the request for a range of a call's jobs.
 _RequestBuilder = Callable[[slice], calls.Request]
 
-_bool_decoder = msgspec.msgpack.Decoder(calls.Reply[bool])
 _score_decoder = msgspec.msgpack.Decoder(calls.Reply[Score])
 _comparison_decoder = msgspec.msgpack.Decoder(calls.Reply[Comparison])
 
@@ -258,11 +257,11 @@ class ProcessRunner:
         environments = {job.encoded_environment for job in jobs}
         for environment in environments - runs_code.keys():
             build_request = partial(calls.GetRunsCode, environment)
-            result = await run_call(child, build_request, _bool_decoder, full_timeout_s)
+            result = await run_call(child, build_request, calls.bool_decoder, full_timeout_s)
             # If the environment does not load, scoring its jobs reports the error.
             if not isinstance(result, Failure):
                 runs_code[environment] = result
-        if any(map(runs_code.get, environments)):
+        if any(map(runs_code.get, environments)) or any(job.problem.tool for job in jobs):
             return full_timeout_s
         return min(self._rescore_timeout_s, full_timeout_s)
 

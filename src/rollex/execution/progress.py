@@ -17,6 +17,9 @@ class SequenceProgress:
     # The count at which the engine suspends it.
     token_limit: int = 0
     call_started_at: float = math.inf
+    is_waiting_for_tool: bool = False
+    # The tool's answer, until the engine's next call.
+    observation_ids: list[int] | None = None
 
 
 class DecodeProgress:
@@ -26,6 +29,8 @@ class DecodeProgress:
         # Of one sequence while it decodes; 0 until it is measured.
         self.tokens_per_s = 0.0
         self.sequences: dict[int, SequenceProgress] = {}
+        # The episodes that wait for their tools, and whose slots another sequence may use.
+        self.suspended_ids: set[int] = set()
         self.on_change: Callable[[], None] = lambda: None
         # Gets the sample IDs of the jobs that have left the batch, and whose scoring begins.
         self.on_generated: Callable[[Sequence[int]], None] = lambda _: None

@@ -104,7 +104,9 @@ class SubmissionHandler:
         generation = payload.generation
         token_count = len(generation.token_ids)
         max_tokens = max(run.sampling.max_tokens, self._context.largest_max_tokens)
-        check_token_count(token_count, max_tokens)
+        check_token_count(
+            generation.count_all_tokens() if generation.observations else token_count, max_tokens
+        )
         operation = RevealSample(
             self._worker_id,
             reveal.sample_id,

@@ -26,11 +26,13 @@ class TrainingSequence(Struct, frozen=True, eq=False):
     """A prompt, any context tokens, and then the tokens to train on.
 
     Only those have `log_probabilities`. The last `len(target_ids)` outputs of a forward pass over
-    `input_ids` predict `target_ids`.
+    `input_ids` predict `target_ids`. `loss_mask` is False for each of `target_ids` that is a tool's
+    output, whose log-probability is given as 0.
     """
 
     token_ids: NDArray[np.int64]
     log_probabilities: NDArray[np.float32]
+    loss_mask: NDArray[np.bool_]
 
     @property
     def input_ids(self) -> NDArray[np.int64]:
@@ -63,14 +65,38 @@ class TrainingSample(Struct, gc=False):
                 f"{self.record.sample_id} are context; with run.max_context_lag above "
                 "run.max_lag, use sample.build_sequence instead of sample.generation"
             )
+        self._check_no_observations()
         return self._generation
 
-    def build_sequence(self, prompt_ids: Sequence[int]) -> TrainingSequence:
-        generation = self._generation
+    @property
+    def completion_length(self) -> int:
+        """The number of tokens after the prompt, including context and observations."""
+        return self._generation.count_all_tokens()
+
+    def build_sequence(
+        self, prompt_ids: Sequence[int], *, applies_loss_mask: bool = False
+    ) -> TrainingSequence:
+        """An episode needs `applies_loss_mask`, so that no trainer trains on a tool's output."""
+        if not applies_loss_mask:
+            self._check_no_observations()
+        token_ids, sampled_indexes = self._generation.merge_observations()
+        log_probabilities = np.zeros(len(token_ids), np.float32)
+        loss_mask = np.zeros(len(token_ids), np.bool_)
+        log_probabilities[sampled_indexes] = self._generation.log_probabilities
+        loss_mask[sampled_indexes] = True
+        start = sampled_indexes[self.record.context_token_count]
         return TrainingSequence(
-            np.concatenate([np.array(prompt_ids, np.int64), generation.token_ids]),
-            generation.log_probabilities[self.record.context_token_count :].copy(),
+            np.concatenate([np.array(prompt_ids, np.int64), token_ids]),
+            log_probabilities[start:],
+            loss_mask[start:],
         )
+
+    def _check_no_observations(self) -> None:
+        if self._generation.observations:
+            raise ConfigError(
+                f"sample {self.record.sample_id} has a tool's output; use sample.build_sequence("
+                "prompt_ids, applies_loss_mask=True), and multiply the loss by its loss_mask"
+            )
 
 
 class Claim(Struct, frozen=True):

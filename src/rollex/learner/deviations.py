@@ -53,9 +53,9 @@ class Candidates(NamedTuple):
 
 
 def measure_sample(policy: GumbelPolicy, sample: TrainingSample, logits: Logits) -> Deviation:
-    """Compare an unsealed sample with raw `logits`, whose last rows predict its tokens."""
-    generation, record = sample.generation, sample.record
-    token_count = len(generation.token_ids)
+    """Compare an unsealed sample with raw `logits`, whose last rows predict its completion."""
+    generation, record = sample._generation, sample.record
+    token_count = sample.completion_length
     if logits.ndim != 2 or len(logits) < token_count:
         raise ValueError(
             f"the logits of sample {record.sample_id} have shape {tuple(logits.shape)}; expected "
@@ -63,10 +63,10 @@ def measure_sample(policy: GumbelPolicy, sample: TrainingSample, logits: Logits)
         )
     if generation.token_ids.max() >= logits.shape[1]:
         return _INFINITE_DEVIATION
-    sampling = record.sampling
-    candidates = select_candidates(
-        logits[-token_count:], generation.token_ids, sampling.temperature
-    )
+    sampling, logits = record.sampling, logits[-token_count:]
+    if generation.observations:
+        logits = logits[generation.merge_observations()[1]]
+    candidates = select_candidates(logits, generation.token_ids, sampling.temperature)
     noise = policy.draw_token_noise(derive_sample_seeds(policy, record), candidates.token_ids)
     return compare_candidates(generation, candidates, noise, sampling.top_p)
 

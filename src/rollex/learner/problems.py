@@ -2,8 +2,10 @@
 
 import asyncio
 import logging
-from collections.abc import Sequence
+from itertools import islice
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from rollex.environments import iterate_problems, load_environment
 from rollex.environments.interface import ResumableEnvironment
@@ -60,7 +62,10 @@ async def store_problems(
     encoded = public = encode_problems(problems.listed)
     if is_private or problems.file:
         public = encode_problems(
-            [Problem(p.prompt) if is_private or get_location(p) else p for p in problems.listed]
+            [
+                Problem(p.prompt, None, p.tool) if is_private or get_location(p) else p
+                for p in problems.listed
+            ]
         )
     public_file, uploads = await store_file(uploader.put_public, public)
     private_file, reference_file = public_file, None
@@ -76,9 +81,13 @@ async def store_problems(
     return ProblemFiles(public_file, private_file, reference_file, uploads)
 
 
-def describe_problem_sets(spec: PluginSpec, problems: Sequence[Problem]) -> tuple[ProblemSet, ...]:
+def describe_problem_sets(spec: PluginSpec, problems: SpooledProblems) -> tuple[ProblemSet, ...]:
     environment = load_environment(spec)
-    return environment.describe_sets(problems) if isinstance(environment, MixEnvironment) else ()
+    sets = environment.describe_sets(problems) if isinstance(environment, MixEnvironment) else ()
+    has_tools = (problem.tool is not None for problem in problems.listed)
+    return tuple(
+        replace(each, needs_tools=sum(islice(has_tools, each.problem_count)) > 0) for each in sets
+    )
 
 
 def check_problems(problems: list[Problem], run: Run) -> None:

@@ -9,6 +9,7 @@ from typing import Any
 from msgspec import Struct
 
 from rollex.environments.references import SpooledProblems
+from rollex.execution.episodes import list_tools
 from rollex.learner.bases import BasePublisher
 from rollex.learner.batches import ExternalCheckpoint, TrainerState
 from rollex.learner.problems import describe_problem_sets, store_problems
@@ -92,6 +93,7 @@ class Publisher:
     ) -> Weights:
         """Store the problems and version 0, and return that version's weights."""
         await asyncio.to_thread(lambda: check_sampling(self._policy, settings.sampling))
+        tools = await asyncio.to_thread(list_tools, self._policy, problems.listed)
         weights = await load_weights(0, initial.weights)
         await asyncio.to_thread(self._check_weights, weights)
         fingerprint = await asyncio.to_thread(self._policy.compute_fingerprint)
@@ -122,6 +124,7 @@ class Publisher:
                 policy_file,
                 is_threaded=isinstance(self._policy, ThreadedPolicy),
                 min_release=MIN_WORKER_RELEASE,
+                tools=tools,
             )
             problems_hash, count = compute_digest(encode_problems(problems.listed)), len(problems)
             run = Run(

@@ -26,6 +26,8 @@ class GenerationRequest(Struct, frozen=True):
     seed: int
     sampling: SamplingParameters
     position_seeds: PositionSeeds | None = None
+    # Only for an `EpisodePolicy`. `sampling.stop` then ends a turn.
+    is_episode: bool = False
 
     def derive_seed(self, position: int) -> int:
         """Return the seed for the noise of the generated token at `position`."""
@@ -157,6 +159,40 @@ class StepwisePolicy(Protocol):
     def create_decoder(self) -> Decoder: ...
 
     def start_replay(self, request: GenerationRequest, generation: Generation) -> Replay: ...
+
+
+class EpisodeDecoder(Decoder, Protocol):
+    """`decode_step` returns an episode's sampled tokens after each turn, and keeps it suspended."""
+
+    def extend_sequence(self, sequence_id: int, token_ids: Sequence[int]) -> None:
+        """Append an observation, and start the next turn. Seeds and limits count sampled tokens.
+
+        The version that yields the next token must process the observation and the token before it.
+        """
+
+
+@runtime_checkable
+class EpisodePolicy(Protocol):
+    """For a `StepwisePolicy` that supports tools.
+
+    Its replays take `Generation.observations` as given, and need not check where turns end.
+    """
+
+    def create_decoder(self) -> EpisodeDecoder: ...
+
+    def compute_max_length(self, request: GenerationRequest) -> int:
+        """Return the limit on the sampled tokens and the observations' tokens together."""
+
+    def find_turn_end(self, request: GenerationRequest, token_ids: list[int]) -> int | None:
+        """Return the length of the turn with which `token_ids` start, if it stops within them."""
+
+    def decode_turn(self, token_ids: list[int]) -> str:
+        """Return the text that a tool gets."""
+
+    def encode_observation(
+        self, prompt: str, turn_ids: list[int], text: str, role: str
+    ) -> list[int]:
+        """Return the tokens that follow `turn_ids`. Raise `ValueError` if `role` is unusable."""
 
 
 @runtime_checkable

@@ -15,7 +15,7 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from rollex.policies.exact import compare_exactly
-from rollex.policies.interface import Comparison, Decoder, GenerationRequest, Replay
+from rollex.policies.interface import Comparison, EpisodeDecoder, GenerationRequest, Replay
 from rollex.protocol.limits import MAX_TOKENS_PER_SAMPLE
 from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import FinishReason, Generation
@@ -24,6 +24,8 @@ from rollex.protocol.seeds import PositionSeeds
 
 ANSWER_TOKEN_COUNT = 8
 TOKENS_PER_STEP = 256
+# Every turn of an episode has this length, and ends with the answer if the episode is correct.
+TOKENS_PER_TURN = 16
 
 _POOL_OFFSET_COUNT = 1 << 16
 _MANTISSA_MASK = 0x007F_FFFF
@@ -83,13 +85,15 @@ class SyntheticPolicy:
         """
         digest = blake3(f"{request.seed} {version} {request.prompt}".encode()).digest(8)
         length_draw, outcome_draw = struct.unpack("<II", digest)
+        is_correct = outcome_draw < self._correct_share * 2**32
+        if request.is_episode:
+            return SamplePlan(request.sampling.max_tokens, is_correct)
         exponent = self._sample_sigma * _convert_to_normal(length_draw)
         if self._problem_sigma:
             problem_draw = int.from_bytes(blake3(f"length {request.prompt}".encode()).digest(4))
             exponent += self._problem_sigma * _convert_to_normal(problem_draw)
         length = round(self._median_tokens * length_factor * math.exp(exponent))
         count = min(max(length, self._min_tokens), self._max_tokens, request.sampling.max_tokens)
-        is_correct = outcome_draw < self._correct_share * 2**32
         return SamplePlan(count, is_correct and count >= ANSWER_TOKEN_COUNT)
 
     def generate_tokens(
@@ -110,9 +114,9 @@ class SyntheticPolicy:
         generations: Sequence[Generation],
     ) -> list[Comparison]:
         expected = self.generate_tokens(weights, requests)
-        return [compare_exactly(*pair) for pair in zip(generations, expected, strict=True)]
+        return list(map(_compare_generations, requests, generations, expected))
 
-    def create_decoder(self) -> Decoder:
+    def create_decoder(self) -> EpisodeDecoder:
         return SyntheticDecoder(self)
 
     def start_replay(self, request: GenerationRequest, generation: Generation) -> Replay:
@@ -121,6 +125,21 @@ class SyntheticPolicy:
     def decode_tokens(self, generation: Generation) -> str:
         """Return the last `ANSWER_TOKEN_COUNT` tokens in hexadecimal."""
         return generation.token_ids[-ANSWER_TOKEN_COUNT:].astype("<u4").tobytes().hex()
+
+    def compute_max_length(self, request: GenerationRequest) -> int:
+        return request.sampling.max_tokens
+
+    def find_turn_end(self, request: GenerationRequest, token_ids: list[int]) -> int | None:
+        return TOKENS_PER_TURN if len(token_ids) >= TOKENS_PER_TURN else None
+
+    def decode_turn(self, token_ids: list[int]) -> str:
+        return np.array(token_ids, "<u4").tobytes().hex()
+
+    def encode_observation(
+        self, prompt: str, turn_ids: list[int], text: str, role: str
+    ) -> list[int]:
+        """One token per byte. No sampled token depends on them."""
+        return list(text.encode(errors="replace"))
 
     def compute_fingerprint(self) -> bytes:
         request = GenerationRequest("fingerprint", 0, SamplingParameters(MAX_TOKENS_PER_SAMPLE))
@@ -165,6 +184,8 @@ class SyntheticDecoder:
     def __init__(self, policy: SyntheticPolicy) -> None:
         self._policy = policy
         self._sequences: dict[int, SyntheticSequence] = {}
+        # By the ID of an episode: the end of its turn, and its limit on sampled tokens.
+        self._turn_limits: dict[int, tuple[int, int]] = {}
 
     def load_weights(self, weights: Weights) -> None:
         self._weights = weights
@@ -175,6 +196,12 @@ class SyntheticDecoder:
     def add_sequence(self, sequence_id: int, request: GenerationRequest) -> None:
         plan = self._policy.plan_sample(request, self._weights.version)
         self._sequences[sequence_id] = SyntheticSequence(request, plan)
+        if request.is_episode:
+            self._turn_limits[sequence_id] = TOKENS_PER_TURN, plan.token_count
+
+    def extend_sequence(self, sequence_id: int, token_ids: Sequence[int]) -> None:
+        turn_end, max_count = self._turn_limits[sequence_id]
+        self._turn_limits[sequence_id] = turn_end + TOKENS_PER_TURN, max_count - len(token_ids)
 
     def limit_sequence(
         self, sequence_id: int, token_count: int, position_seeds: PositionSeeds | None
@@ -183,15 +210,26 @@ class SyntheticDecoder:
 
     def remove_sequence(self, sequence_id: int) -> None:
         del self._sequences[sequence_id]
+        self._turn_limits.pop(sequence_id, None)
 
     def count_tokens(self, sequence_id: int) -> int:
         return self._sequences[sequence_id].token_count
 
     def decode_step(self) -> dict[int, Generation]:
-        for sequence in self._sequences.values():
-            sequence.append_tokens(self._weights.weights_hash, TOKENS_PER_STEP)
-        ended_ids = [key for key, sequence in self._sequences.items() if sequence.is_finished]
-        return {key: self._sequences.pop(key).build_generation() for key in ended_ids}
+        generations = {}
+        for key, sequence in list(self._sequences.items()):
+            if key not in self._turn_limits:
+                sequence.append_tokens(self._weights.weights_hash, TOKENS_PER_STEP)
+                if sequence.is_finished:
+                    generations[key] = self._sequences.pop(key).build_generation()
+            elif (stop := min(self._turn_limits[key])) > sequence.token_count:
+                sequence.append_tokens(self._weights.weights_hash, stop - sequence.token_count)
+                if sequence.token_count == stop:
+                    reason = FinishReason.LENGTH if stop % TOKENS_PER_TURN else FinishReason.STOP
+                    generations[key] = _truncate_generation(
+                        sequence.build_generation(), stop, reason
+                    )
+        return generations
 
 
 class SyntheticReplay:
@@ -215,7 +253,23 @@ class SyntheticReplay:
         self._sequence.append_tokens(weights.weights_hash, token_count)
         self._checked_count += token_count
         expected = self._sequence.build_generation()
-        return compare_exactly(self._claimed, expected, self._checked_count)
+        return _compare_generations(self._request, self._claimed, expected, self._checked_count)
+
+
+def _compare_generations(
+    request: GenerationRequest,
+    claimed: Generation,
+    expected: Generation,
+    token_count: int | None = None,
+) -> Comparison:
+    """The rescore checks where an episode ends."""
+    if request.is_episode:
+        expected = _truncate_generation(expected, len(claimed.token_ids), claimed.finish_reason)
+    return compare_exactly(claimed, expected, token_count)
+
+
+def _truncate_generation(generation: Generation, count: int, reason: FinishReason) -> Generation:
+    return Generation(generation.token_ids[:count], generation.log_probabilities[:count], reason)
 
 
 def compute_answer_tokens(prompt: str) -> NDArray[np.uint32]:
@@ -236,7 +290,11 @@ def build_generation(
     token_ids = token_pool[token_offset : token_offset + plan.token_count] ^ token_mask
     values = value_pool[value_offset : value_offset + plan.token_count]
     log_probabilities = (values ^ (value_mask & _MANTISSA_MASK)).view(np.float32)
-    if plan.is_correct:
+    if plan.is_correct and request.is_episode:
+        turns = token_ids[: plan.token_count - plan.token_count % TOKENS_PER_TURN]
+        answer_ids = compute_answer_tokens(request.prompt)
+        turns.reshape(-1, TOKENS_PER_TURN)[:, -ANSWER_TOKEN_COUNT:] = answer_ids
+    elif plan.is_correct:
         token_ids[-ANSWER_TOKEN_COUNT:] = compute_answer_tokens(request.prompt)
     return Generation(token_ids, log_probabilities, FinishReason.STOP)
 

@@ -10,7 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from rollex.policies.interface import GenerationRequest
-from rollex.policies.tolerant import find_impossibility, has_stop_string
+from rollex.policies.tolerant import find_impossibility, find_invalid_value, has_stop_string
 from rollex.protocol.payloads import Generation
 from rollex.protocol.prompts import Message, decode_conversation, get_content
 from rollex.protocol.reasoning import find_open_delimiter, is_delimiter_token, strip_reasoning
@@ -89,6 +89,10 @@ class TextPolicy:
 
     def find_impossibility(self, request: GenerationRequest, generation: Generation) -> str | None:
         _, max_length = self.encode_request(request)
+        if request.is_episode or generation.observations:
+            # The rescore checks the turns, since their ends depend on the tool.
+            merged = replace(generation, token_ids=generation.merge_observations()[0])
+            return find_invalid_value(merged, max_length, self._vocabulary_size)
         stop, tokenizer = request.sampling.stop, self._tokenizer
         is_stopped = partial(has_stop_string, stop, tokenizer.decode_text) if stop else None
         return find_impossibility(

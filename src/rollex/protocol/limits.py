@@ -5,7 +5,9 @@ from typing import Annotated
 from msgspec import Meta
 
 MAX_TOKENS_PER_SAMPLE = 131_072
-# The header takes up to 33 bytes, and each of `MAX_LAG` + 1 segments up to 15.
+MAX_OBSERVATION_COUNT = 48
+# The header takes up to 36 bytes, each of `MAX_LAG` + 1 segments up to 15, and each observation up
+# to 8 more than its tokens' share.
 MAX_PAYLOAD_BYTES = 8 * MAX_TOKENS_PER_SAMPLE + 1024
 MAX_MESSAGE_BYTES = MAX_PAYLOAD_BYTES + 256
 # The largest `Hello` has about 10,000 bytes. The rest is for pings during a ledger outage.

@@ -32,6 +32,8 @@ PROTOCOL_VERSION = 3
 MIN_WORKER_RELEASE = "0.7.0"
 SESSION_PATH = f"/v{PROTOCOL_VERSION}/session"
 MAX_LISTED_GATEWAYS = 1024
+# In `Hello.capabilities`: the worker can run every tool of the run.
+TOOLS_CAPABILITY = "tools"
 
 SampleIds = Annotated[list[Natural], Meta(max_length=MAX_LEASES_PER_SESSION)]
 GatewayUrls = Annotated[list[str], Meta(max_length=MAX_LISTED_GATEWAYS)]
@@ -68,6 +70,8 @@ class Hello(Message):
     # The worker program and its version, for the operator's lists only.
     release: Name = ""
     connection_index: Natural = 0
+    # Unknown names are ignored.
+    capabilities: Annotated[list[Name], Meta(max_length=16)] = []
 
 
 class Reservation(Struct, frozen=True, array_like=True, gc=False):
@@ -207,6 +211,7 @@ class WaitReason(StrEnum):
     DISK_FULL = "disk_full"
     OLD_VERSION = "old_version"
     THROTTLED = "throttled"
+    NEEDS_TOOLS = "needs_tools"
     # Never sent. A worker reads a reason of a later release as this one.
     OTHER = "other"
 

@@ -25,6 +25,8 @@ class AttachSession(_Operation):
     # A keyed hash of the network address, by which enrollments are paced.
     source: bytes = b""
     release: str = ""
+    # The run has tools, and the worker cannot or may not run them.
+    lacks_tools: bool = False
 
 
 class RequestLeases(_Operation):

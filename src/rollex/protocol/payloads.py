@@ -2,7 +2,8 @@
 
 import math
 from enum import StrEnum
-from typing import Any
+from itertools import pairwise
+from typing import Annotated, Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -11,7 +12,7 @@ from numpy.typing import NDArray
 from rollex.protocol.blobs import compute_digest
 from rollex.protocol.decoding import decode_message
 from rollex.protocol.errors import Reason, RefusedError
-from rollex.protocol.limits import MAX_ABSOLUTE_SCORE
+from rollex.protocol.limits import MAX_ABSOLUTE_SCORE, MAX_OBSERVATION_COUNT
 from rollex.protocol.segments import Segments, check_segments
 
 PAYLOAD_FORMAT = 3
@@ -29,16 +30,42 @@ class FinishReason(StrEnum):
     LENGTH = "length"
 
 
+class Observation(NamedTuple):
+    """A tool's output, which follows the first `position` sampled tokens."""
+
+    position: int
+    token_ids: NDArray[np.uint32]
+
+
 class Generation(msgspec.Struct, frozen=True, eq=False, gc=False):
     """Sampled tokens, without the prompt, and their log-probabilities in nats.
 
-    `segments` is empty if one version generated all the tokens.
+    `segments` is empty if one version generated all the tokens. Only an episode has `observations`.
     """
 
     token_ids: NDArray[np.uint32]
     log_probabilities: NDArray[np.float32]
     finish_reason: FinishReason
     segments: Segments = ()
+    observations: tuple[Observation, ...] = ()
+
+    def count_all_tokens(self) -> int:
+        return len(self.token_ids) + sum([len(each.token_ids) for each in self.observations])
+
+    def split_turns(self) -> list[NDArray[np.uint32]]:
+        return np.split(self.token_ids, [each.position for each in self.observations])
+
+    def merge_observations(self) -> tuple[NDArray[np.uint32], NDArray[np.int64]]:
+        """Return all tokens in the order that the model saw, and the indexes of sampled ones."""
+        indexes = np.arange(len(self.token_ids))
+        if not self.observations:
+            return self.token_ids, indexes
+        turns = self.split_turns()
+        parts = turns[:1]
+        for (position, token_ids), turn in zip(self.observations, turns[1:], strict=True):
+            indexes[position:] += len(token_ids)
+            parts += (token_ids, turn)
+        return np.concatenate(parts), indexes
 
 
 class Payload(msgspec.Struct, frozen=True, eq=False):
@@ -60,10 +87,14 @@ class _EncodedPayload(msgspec.Struct, array_like=True, forbid_unknown_fields=Tru
     token_ids: msgspec.Raw
     log_probabilities: msgspec.Raw
     segments: msgspec.Raw = msgspec.Raw()
+    observations: msgspec.Raw = msgspec.Raw()
 
 
 _decoder = msgspec.msgpack.Decoder(_EncodedPayload)
 _segments_decoder = msgspec.msgpack.Decoder(Segments)
+_observations_decoder = msgspec.msgpack.Decoder(
+    Annotated[list[tuple[int, bytes]], msgspec.Meta(min_length=1, max_length=MAX_OBSERVATION_COUNT)]
+)
 
 
 def encode_payload(payload: Payload) -> bytes:
@@ -77,7 +108,13 @@ def encode_payload(payload: Payload) -> bytes:
         np.ascontiguousarray(generation.log_probabilities, _LOG_PROBABILITY_TYPE).data,
         generation.segments if len(generation.segments) > 1 else (),
     )
-    return msgspec.msgpack.encode(fields)
+    if not generation.observations:
+        return msgspec.msgpack.encode(fields)
+    observations = [
+        (position, np.ascontiguousarray(token_ids, _TOKEN_TYPE).data)
+        for position, token_ids in generation.observations
+    ]
+    return msgspec.msgpack.encode((*fields, observations))
 
 
 def compute_generation_digest(generation: Generation) -> bytes:
@@ -107,8 +144,9 @@ def decode_accepted_payload(data: bytes) -> Payload:
         )
     if (encoded.format == _PLAIN_FORMAT) == bool(encoded.segments):
         raise RefusedError(Reason.MALFORMED, "expected segments in every payload format but 1")
-    # Only the segments follow the arrays.
-    end = len(data) - len(encoded.segments)
+    # Only the segments and the observations follow the arrays.
+    segments_end = len(data) - len(encoded.observations)
+    end = segments_end - len(encoded.segments)
     boundary = end - len(encoded.log_probabilities)
     token_ids = _view_array(data, boundary - len(encoded.token_ids), boundary, _TOKEN_TYPE)
     log_probabilities = _view_array(data, boundary, end, _LOG_PROBABILITY_TYPE)
@@ -119,13 +157,30 @@ def decode_accepted_payload(data: bytes) -> Payload:
             f"{len(log_probabilities)}; expected the same positive number",
         )
     segments: Segments = ()
-    if encoded.segments and (encoded.format, data[end:]) != (PAYLOAD_FORMAT, _NO_SEGMENTS):
-        segments = decode_message(_segments_decoder, data[end:])
+    encoded_segments = data[end:segments_end]
+    if encoded_segments and (encoded.format, encoded_segments) != (PAYLOAD_FORMAT, _NO_SEGMENTS):
+        segments = decode_message(_segments_decoder, encoded_segments)
         check_segments(segments, len(token_ids))
-    generation = Generation(token_ids, log_probabilities, encoded.finish_reason, segments)
+    observations = (
+        _decode_observations(data[segments_end:], len(token_ids)) if encoded.observations else ()
+    )
+    generation = Generation(
+        token_ids, log_probabilities, encoded.finish_reason, segments, observations
+    )
     if isinstance(encoded.score, tuple):
         return Payload(generation, encoded.score[0], False, encoded.format)
     return Payload(generation, encoded.score, True, encoded.format)
+
+
+def _decode_observations(data: bytes, token_count: int) -> tuple[Observation, ...]:
+    pairs = decode_message(_observations_decoder, data)
+    bounds = [0, *(position for position, _ in pairs), token_count]
+    if any(a >= b for a, b in pairwise(bounds)) or any(len(ids) % 4 for _, ids in pairs):
+        raise RefusedError(
+            Reason.MALFORMED,
+            f"expected observations of 4-byte items at ascending positions below {token_count}",
+        )
+    return tuple(Observation(position, np.frombuffer(ids, _TOKEN_TYPE)) for position, ids in pairs)
 
 
 def _view_array(data: bytes, start: int, stop: int, item_type: np.dtype[Any]) -> NDArray[Any]:

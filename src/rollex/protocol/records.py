@@ -43,6 +43,8 @@ class RunDescription(Struct, frozen=True):
     is_threaded: bool = False
     # The oldest release of the shipped worker that can take part.
     min_release: str = ""
+    # One spec for each tool that the problems name. A worker can run all of them or none.
+    tools: tuple[PluginSpec, ...] = ()
 
     def list_files(self) -> list[StoredFile]:
         return [file for file in (self.problems, self.policy_file) if file is not None]
@@ -84,6 +86,13 @@ class Run(Struct, frozen=True):
         """Return the problem indexes of each set. Without sets, all problems form one range."""
         counts = [each.problem_count for each in self.problem_sets] or [self.problem_count]
         return list(starmap(range, pairwise(accumulate(counts, initial=0))))
+
+    def needs_tools(self, problem_index: int) -> bool:
+        """Return whether the problem is in a set that has tools."""
+        for problem_set in self.problem_sets:
+            if (problem_index := problem_index - problem_set.problem_count) < 0:
+                return problem_set.needs_tools
+        return bool(self.description.tools)
 
     def list_held_out_ranges(self) -> dict[str, range]:
         pairs = zip(self.problem_sets, self.list_set_ranges(), strict=False)

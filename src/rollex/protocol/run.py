@@ -46,11 +46,13 @@ class SamplingParameters(Struct, frozen=True, forbid_unknown_fields=True):
 class Problem(Struct, frozen=True, array_like=True):
     """A prompt and the JSON-like data that scores a completion of it.
 
-    `reference` is None on a worker when it is private or stored separately.
+    `reference` is None on a worker when it is private or stored separately. With a `tool`, which
+    is public, each sample of the problem is an episode.
     """
 
     prompt: str
     reference: Any = None
+    tool: PluginSpec | None = None
 
 
 class ScoringCase(Struct, frozen=True, array_like=True):
@@ -88,6 +90,8 @@ class ProblemSet(Struct, frozen=True):
     # Its samples are verified and counted, and never trained on.
     is_held_out: bool = False
     added: AddedProblems | None = None
+    # Whether any of its problems has a tool.
+    needs_tools: bool = False
 
 
 @cache
@@ -101,7 +105,9 @@ def check_token_count(token_count: int, max_tokens: int) -> None:
 
 
 def encode_problems(problems: Sequence[Problem]) -> bytes:
-    return msgspec.msgpack.encode((PROBLEMS_FORMAT, list(problems)), order="deterministic")
+    # A run's `problems_hash` covers these bytes, which had no `tool` in earlier releases.
+    rows = [each if each.tool else (each.prompt, each.reference) for each in problems]
+    return msgspec.msgpack.encode((PROBLEMS_FORMAT, rows), order="deterministic")
 
 
 def decode_problems(data: bytes) -> list[Problem]:

@@ -75,6 +75,7 @@ class Participant:
     ) -> None:
         self._machine = machine
         self._runner = runner
+        self.can_run_tools = runner.can_run_tools
         # Of the versions on which a running sample may have started.
         self._weights_hashes: dict[int, bytes] = {}
         self._observer = observer = machine.observer

@@ -265,7 +265,7 @@ class Scheduler:
             return
         problem = problems[lease.problem_index]
         if lease.has_changed_rewards:
-            problem = Problem(problem.prompt)
+            problem = Problem(problem.prompt, None, problem.tool)
         assignment = Assignment(
             lease, build_job(lease, problem), self._max_tokens, self._max_payload_bytes
         )
@@ -355,7 +355,7 @@ class Scheduler:
         )
 
     def _handle_progress(self) -> None:
-        if self._reserver.has_partial_leases:
+        if self._reserver.has_partial_leases or self._progress.suspended_ids:
             self.request_update()
 
     def _find_idle_reason(self, now: float) -> IdleReason | None:

@@ -16,6 +16,7 @@ from nacl.signing import SigningKey
 from rollex.protocol.errors import Reason, UnavailableError
 from rollex.protocol.invites import InviteCode
 from rollex.protocol.messages import (
+    TOOLS_CAPABILITY,
     GatewayList,
     GatewayMessage,
     Goodbye,
@@ -220,6 +221,7 @@ class Session:
             held_sample_ids=participant.list_held_sample_ids() if participant else [],
             release=_RELEASE,
             connection_index=next(self._connection_indexes),
+            capabilities=[TOOLS_CAPABILITY] if participant and participant.can_run_tools else [],
         )
 
     async def _serve_channel(

@@ -69,6 +69,7 @@ class Slots:
     A stepwise runner has a slot for each sequence, so its batches have one lease.
     A batch leaves its slot for scoring, and keeps its leases. If more batches are being scored than
     there are slots, the excess still takes slots, so that generation cannot outrun the scorers.
+    The same holds for episodes that wait for their tools, which may then overfill the slots.
     """
 
     def __init__(
@@ -88,7 +89,8 @@ class Slots:
     @property
     def free_slot_count(self) -> int:
         slot_count = self._runner.slot_count
-        return slot_count - len(self._tasks) - max(0, len(self._scoring_tasks) - slot_count)
+        running_count = len(self._tasks) - min(len(self._runner.progress.suspended_ids), slot_count)
+        return slot_count - running_count - max(0, len(self._scoring_tasks) - slot_count)
 
     @property
     def lease_count(self) -> int:

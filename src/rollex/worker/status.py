@@ -34,6 +34,7 @@ _WAIT_DESCRIPTIONS: dict[IdleReason | WaitReason, str] = {
     IdleReason.FAILING: "backing off after repeated failures; run `rollex doctor`",
     WaitReason.LEARNER_BUSY: "waiting for the learner, which has enough samples for now",
     WaitReason.STANDBY: "on standby, while other machines supply all that the learner takes",
+    WaitReason.NEEDS_TOOLS: "every problem needs a tool that this machine does not run",
     WaitReason.VERIFIERS_BUSY: "waiting for the verifiers to catch up",
     WaitReason.PROBATION_QUEUE: "waiting for the verifiers, which check most work of new machines",
     WaitReason.AUDIT_QUEUE: "waiting for the verifiers, while this machine still earns trust",

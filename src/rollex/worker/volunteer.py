@@ -18,7 +18,7 @@ from nacl.signing import SigningKey
 from rich.console import Console
 
 from rollex.execution.generation import ProcessGenerationRunner
-from rollex.execution.interface import GenerationRunner
+from rollex.execution.interface import Failure, GenerationRunner
 from rollex.plugins import PluginError, PolicyUnavailableError
 from rollex.protocol.errors import ConfigError
 from rollex.protocol.invites import InviteCode
@@ -72,6 +72,10 @@ CODE_NOTICE = (
     "this run scores samples by running model-generated code on this machine, in a sandbox "
     "without network or file access; pass --no-run-code to leave scoring to the operator"
 )
+TOOL_NOTICE = (
+    "this run's tools run model-generated code on this machine; pass --no-run-code to get only "
+    "problems without tools"
+)
 
 logger = logging.getLogger(__name__)
 
@@ -80,7 +84,26 @@ RunnerStarter = Callable[[Settings, RunDescription], Awaitable[GenerationRunner]
 
 
 async def start_runner(settings: Settings, description: RunDescription) -> ProcessGenerationRunner:
-    """Start the run's plug-ins. Without a usable environment, samples go out unscored."""
+    """Start the run's plug-ins. Without usable tools, the worker gets no lease that needs them."""
+    runner = await _start_engines(settings, description)
+    if not description.tools:
+        return runner
+    try:
+        result = await runner.enable_tools(description.tools, may_run_code=settings.run_code)
+    except BaseException:
+        await runner.close()
+        raise
+    if isinstance(result, Failure):
+        logger.warning("this machine gets no problem that needs a tool, because %s", result.detail)
+    elif result:
+        logger.warning(TOOL_NOTICE)
+    return runner
+
+
+async def _start_engines(
+    settings: Settings, description: RunDescription
+) -> ProcessGenerationRunner:
+    """Without a usable environment, samples go out unscored."""
     start = partial(
         ProcessGenerationRunner.start,
         description.policy,

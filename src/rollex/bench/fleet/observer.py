@@ -22,6 +22,7 @@ _IDLE_USES: dict[IdleReason | WaitReason | None, SlotUse] = {
     IdleReason.FAILING: SlotUse.FAILURE_BACKOFF,
     WaitReason.OLD_VERSION: SlotUse.STALE_WEIGHTS,
     WaitReason.LEARNER_BUSY: SlotUse.LEARNER_BUSY,
+    WaitReason.NEEDS_TOOLS: SlotUse.LEARNER_BUSY,
     WaitReason.STANDBY: SlotUse.LEARNER_BUSY,
     WaitReason.VERIFIERS_BUSY: SlotUse.VERIFIERS_BUSY,
     WaitReason.PROBATION_QUEUE: SlotUse.PROBATION_QUEUE,

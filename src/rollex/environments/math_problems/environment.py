@@ -20,11 +20,12 @@ from rollex.environments.problem_files import (
     iterate_file_problems,
     read_conversation,
 )
+from rollex.environments.tools import load_tool
 from rollex.plugins import load_entry_point
 from rollex.protocol.errors import ConfigError
 from rollex.protocol.prompts import decode_conversation, get_content
 from rollex.protocol.reasoning import strip_reasoning
-from rollex.protocol.run import Problem
+from rollex.protocol.run import PluginSpec, Problem
 
 logger = logging.getLogger(__name__)
 
@@ -54,10 +55,15 @@ class MathEnvironment:
         self,
         path: str,
         sha256: str | None = None,
-        instruction: str = DEFAULT_INSTRUCTION,
+        instruction: str | None = None,
         use_math_verify: bool = True,
         rewards: Mapping[str, float] | None = None,
+        tool: Mapping[str, Any] | None = None,
     ) -> None:
+        self._tool = msgspec.convert(tool, PluginSpec) if tool else None
+        if instruction is None:
+            tool_instruction = self._tool and getattr(load_tool(self._tool), "instruction", "")
+            instruction = f"{tool_instruction or ''} {DEFAULT_INSTRUCTION}".lstrip()
         self._path, self._sha256, self._instruction = path, sha256, instruction
         self._use_math_verify = use_math_verify
         self._weights = msgspec.convert(rewards or {CORRECTNESS: 1.0}, dict[str, float])
@@ -151,7 +157,7 @@ class MathEnvironment:
         if self._stores_columns:
             reference["is_conversation"] = isinstance(value, list)
             reference["columns"] = _select_columns(row)
-        return Problem(prompt, reference)
+        return Problem(prompt, reference, self._tool)
 
 
 def _has_current_rules(problem: Problem) -> bool:

@@ -27,7 +27,12 @@ from rollex.exchange.cell.shares import (
 )
 from rollex.exchange.cell.state import CellState, Group, Session
 from rollex.exchange.cell.task_limit import count_backlog, is_held_by_long_audit, is_on_standby
-from rollex.exchange.cell.tasks import open_group, take_open_task
+from rollex.exchange.cell.tasks import (
+    can_run_group,
+    has_sets_without_tools,
+    open_group,
+    take_open_task,
+)
 from rollex.exchange.cell.throttling import count_allowed_leases, is_reliable
 from rollex.exchange.cell.verification.checks import get_first_vote_queue
 from rollex.exchange.cell.verification.delays import lacks_verifiers
@@ -102,6 +107,8 @@ def _grant_leases(
     version = session.version
     if version is None or not is_leasable_version(state, version):
         return WaitReason.OLD_VERSION
+    if session.lacks_tools and not has_sets_without_tools(state):
+        return WaitReason.NEEDS_TOOLS
     count, wait_reason = _limit_demand(state, session, count)
     if state.verification.checker_credit >= 1:
         limit = min(count, int(state.verification.checker_credit))
@@ -133,7 +140,7 @@ def _lease_tasks(
     """Lease open, new and then reclaimed tasks, and return how many of `count` are missing."""
     count -= _lease_open_tasks(state, session, version, count, leases)
     while count and find_admission_block(state) is None:
-        group = open_group(state)
+        group = open_group(state, session.lacks_tools)
         # A slow machine leaves a long problem to others, until enough of them are waiting.
         if _is_suitable(state, session, group) or len(state.open_group_ids) > _MAX_SKIPPED_GROUPS:
             count -= _lease_from(state, session, version, group, count, leases)
@@ -154,7 +161,7 @@ def _lease_waiting_tasks(
     state: CellState, session: Session, version: int, count: int, leases: list[Sample]
 ) -> int:
     """Lease the reopened tasks that no better session has taken, and return the missing count."""
-    for group_id in [*islice(state.reopened_group_ids, count + _MAX_SKIPPED_GROUPS)]:
+    for group_id in [*_select_group_ids(state, session, state.reopened_group_ids, count + _MAX_SKIPPED_GROUPS)]:
         group = state.groups[group_id]
         if count and _has_waited_for_match(state, group):
             count -= _lease_from(state, session, version, group, count, leases)
@@ -222,13 +229,22 @@ def _find_open_groups(
     state: CellState, session: Session, pool_size: int, limit: int
 ) -> Iterable[Group]:
     while len(state.open_group_ids) < pool_size and find_admission_block(state) is None:
-        open_group(state)
+        open_group(state, session.lacks_tools)
     # `_lease_waiting_tasks` has given the session its share of the other reopened groups.
-    reopened_ids = islice(state.reopened_group_ids, limit)
+    reopened_ids = _select_group_ids(state, session, state.reopened_group_ids, limit)
     group_ids = [key for key in reopened_ids if not _has_waited_for_match(state, state.groups[key])]
-    group_ids += islice(state.open_group_ids, limit)
+    group_ids += _select_group_ids(state, session, state.open_group_ids, limit)
     groups = map(state.groups.__getitem__, group_ids)
     return sort_by_fit(state, session, list(groups)) if pool_size else groups
+
+
+def _select_group_ids(
+    state: CellState, session: Session, group_ids: Iterable[int], limit: int
+) -> Iterable[int]:
+    """Return the first `limit` groups that the session has the tools for."""
+    if session.lacks_tools:
+        group_ids = (key for key in group_ids if can_run_group(state, session, state.groups[key]))
+    return islice(group_ids, limit)
 
 
 def _lease_from(

@@ -43,7 +43,7 @@ def attach_session(
         session = _open_session(state, worker, operation)
     set_slot_count(state, session, operation.slot_count)
     renew_session(state, session)
-    worker.release = operation.release
+    worker.release, session.lacks_tools = operation.release, operation.lacks_tools
 
     held_ids = dict.fromkeys(operation.held_sample_ids)
     for sample_id in [sample_id for sample_id in session.leases if sample_id not in held_ids]:

@@ -8,7 +8,7 @@ Its last holder may know that seed, and must not choose the next (journal/task-r
 from collections.abc import Iterator
 
 from rollex.exchange.cell.problems import ProblemWeights
-from rollex.exchange.cell.state import CellState, Group, get_run
+from rollex.exchange.cell.state import CellState, Group, Session, get_run
 from rollex.protocol.samples import GroupStatistics, Sample
 
 _REPORTED_CLOSED_TASKS = 100
@@ -16,14 +16,17 @@ _MIN_FAILED_ACCOUNTS = 3
 _MAX_REISSUE_DELAY_MS = 5_000
 
 
-def open_group(state: CellState) -> Group:
-    """A group owns `settings.group_size` task IDs. A smaller one uses the first of them."""
+def open_group(state: CellState, lacks_tools: bool = False) -> Group:
+    """A group owns `settings.group_size` task IDs. A smaller one uses the first of them.
+
+    With `lacks_tools`, which requires `has_sets_without_tools`, it is of such a set.
+    """
     group_id = state.next_group_id
     state.next_group_id += 1
     template, first_task_id = state.group_template, group_id * state.settings.group_size
     size = template.task_count or state.settings.group_size
     task_ids = list(range(first_task_id, first_task_id + size))
-    problem_index, set_index = _draw_problem(state, group_id, state.problem_weights)
+    problem_index, set_index = _draw_problem(state, group_id, state.problem_weights, lacks_tools)
     sets = get_run(state).problem_sets
     group = state.groups[group_id] = Group(
         group_id,
@@ -42,6 +45,20 @@ def open_group(state: CellState) -> Group:
     state.waiting_group_flags.append(0)
     state.open_group_ids[group_id] = None
     return group
+
+
+def has_sets_without_tools(state: CellState) -> bool:
+    """Held-out sets do not count: drawn alone, they would fill the task limit."""
+    run = get_run(state)
+    if not run.problem_sets:
+        return False
+    pairs = zip(run.problem_sets, _list_weights_without_tools(state), strict=True)
+    set_weights = [0.0 if each.is_held_out else weight for each, weight in pairs]
+    return state.problem_weights.choose_set(run, set_weights, 0) is not None
+
+
+def can_run_group(state: CellState, session: Session, group: Group) -> bool:
+    return not (session.lacks_tools and get_run(state).needs_tools(group.problem_index))
 
 
 def is_task_open(state: CellState, task_id: int) -> bool:
@@ -125,12 +142,21 @@ def _draw_reissue_delay_ms(state: CellState, group: Group, task_id: int) -> int:
     return int(max_delay_ms * state.draw_uniform(b"reissue", task_id, holder_id))
 
 
-def _draw_problem(state: CellState, group_id: int, weights: ProblemWeights) -> tuple[int, int]:
+def _list_weights_without_tools(state: CellState) -> tuple[float, ...]:
+    pairs = zip(get_run(state).problem_sets, state.group_template.set_weights, strict=True)
+    return tuple(0.0 if each.needs_tools else weight for each, weight in pairs)
+
+
+def _draw_problem(
+    state: CellState, group_id: int, weights: ProblemWeights, lacks_tools: bool = False
+) -> tuple[int, int]:
     """Return the indexes of a problem and of its set."""
     run, draw = get_run(state), state.draw_integer(b"problem", group_id)
     if not (run.problem_sets or weights.nodes):
         return draw % run.problem_count, 0
-    set_weights = state.group_template.set_weights
+    set_weights = (
+        _list_weights_without_tools(state) if lacks_tools else state.group_template.set_weights
+    )
     set_index = weights.choose_set(run, set_weights, state.draw_integer(b"set", group_id))
     if set_index is None:
         # Every weight is 0, which the root refuses but a state of 0.5.0 can hold.

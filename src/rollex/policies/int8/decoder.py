@@ -1,5 +1,6 @@
 """Continuous batching. A step has one row of each decoding sequence, and part of the prompts."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -34,14 +35,18 @@ class _Sequence:
     token_limit: int = ALL_POSITIONS
     token_ids: list[int] = field(default_factory=list)
     log_probabilities: list[float] = field(default_factory=list)
+    # The sampled tokens since the last observation. A stop string cannot span one.
+    turn_ids: list[int] = field(default_factory=list)
+    has_ended_turn: bool = False
 
     @property
     def can_advance(self) -> bool:
-        return self.pages is not None and len(self.token_ids) < self.token_limit
+        is_suspended = self.has_ended_turn or len(self.token_ids) >= self.token_limit
+        return self.pages is not None and not is_suspended
 
 
 class Int8Decoder:
-    """A `BoundedDecoder`.
+    """A `BoundedDecoder` and an `EpisodeDecoder`.
 
     A sequence starts only with the pages for its longest completion. It could not be suspended to
     free them, because the versions that computed its cache may be gone.
@@ -72,6 +77,12 @@ class Int8Decoder:
         sequence = self._sequences[sequence_id]
         sequence.token_limit = token_count
         sequence.request = replace(sequence.request, position_seeds=position_seeds)
+
+    def extend_sequence(self, sequence_id: int, token_ids: Sequence[int]) -> None:
+        sequence = self._sequences[sequence_id]
+        sequence.input_ids += token_ids
+        sequence.max_length -= len(token_ids)
+        sequence.turn_ids, sequence.has_ended_turn = [], False
 
     def remove_sequence(self, sequence_id: int) -> None:
         self._sequences.pop(sequence_id).pages = None
@@ -109,7 +120,9 @@ class Int8Decoder:
         ):
             if generation := self._append_token(sequence, token_id, log_probability):
                 generations[sequence_id] = generation
-                self.remove_sequence(sequence_id)
+                sequence.has_ended_turn = True
+                if not sequence.request.is_episode:
+                    self.remove_sequence(sequence_id)
         if any(sequence.can_advance for sequence in self._sequences.values()):
             self._engine.check_hardware(
                 _FINAL_CHECK_TIME_SHARE if generations else _CHECK_TIME_SHARE
@@ -149,12 +162,13 @@ class Int8Decoder:
     def _append_token(
         self, sequence: _Sequence, token_id: int, log_probability: float
     ) -> Generation | None:
-        """Return the generation if this token ends it."""
+        """Return the generation if this token ends it, or ends a turn."""
         sequence.cached_count += sequence.processed_count
         sequence.input_ids, sequence.processed_count = [token_id], 0
         sequence.token_ids.append(token_id)
         sequence.log_probabilities.append(log_probability)
-        is_stopped = self._text.is_stopped(sequence.request, sequence.token_ids)
+        sequence.turn_ids.append(token_id)
+        is_stopped = self._text.is_stopped(sequence.request, sequence.turn_ids)
         if not is_stopped and len(sequence.token_ids) < sequence.max_length:
             return None
         return Generation(

@@ -25,9 +25,10 @@ from rollex.policies.int8.sampling import draw_token_noise
 from rollex.policies.int8.selection import start_engine
 from rollex.policies.int8.tensors import check_tensors
 from rollex.policies.int8.tokenizer import StoredTokenizer
+from rollex.policies.int8.turns import EpisodeTextPolicy
 from rollex.policies.interface import Comparison, EngineOptions, GenerationRequest
 from rollex.policies.stepwise import decode_requests
-from rollex.policies.text import TextPolicy, write_files
+from rollex.policies.text import write_files
 from rollex.protocol.devices import DeviceKind
 from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import Generation
@@ -38,7 +39,7 @@ _DECODED_PROBE_TOKEN_COUNT = 512
 _STEPS_PER_AUDIT_CALL = 4
 
 
-class Int8Policy(TextPolicy):
+class Int8Policy(EpisodeTextPolicy):
     """The learner reads `model`. Every other role gets the `policy_file` that it has stored."""
 
     batch_size = 16

@@ -24,8 +24,14 @@ class Int8Replay:
         self._claimed = claimed
         self.sampling = request.sampling
         prompt_ids, _ = text.encode_request(request)
-        self._prompt_length = len(prompt_ids)
-        self._input_ids = np.concatenate([prompt_ids, claimed.token_ids[:-1]])
+        token_ids, sampled_indexes = claimed.merge_observations()
+        self._input_ids = np.concatenate([prompt_ids, token_ids[:-1]])
+        # For each sampled token, the number of input rows up to the one that yields it.
+        self._row_counts = sampled_indexes + len(prompt_ids)
+        # A chunk's output rows are its last ones, so none goes on past the end of a turn.
+        self._turn_ends = [each.position for each in claimed.observations]
+        self._turn_ends.append(len(claimed.token_ids))
+        self._compared_count = 0
         self._request = request
         self._seeds = np.empty(0, np.uint64)
         self._pages: Pages | None = None
@@ -40,7 +46,7 @@ class Int8Replay:
     def pending_row_count(self) -> int:
         if self.comparison.agreement is not Agreement.MATCH or not self._token_count:
             return 0
-        return self._prompt_length + self._token_count - 1 - self._cached_count
+        return self._row_counts.item(self._token_count - 1) - self._cached_count
 
     def check_segment(self, weights: Weights, token_count: int) -> Comparison:
         self.add_segment(token_count)
@@ -63,10 +69,13 @@ class Int8Replay:
         self._engine.check_length(len(self._input_ids))
         if not (pages := self._pages or self._engine.allocate_pages(len(self._input_ids))):
             return None
-        start = self._cached_count
+        start, first_index = self._cached_count, self._compared_count
+        turn_end = next(each for each in self._turn_ends if each > first_index)
         stop = start + min(max_row_count, self.pending_row_count)
+        stop = min(stop, self._row_counts.item(turn_end - 1))
         self._pages, self._cached_count = pages, stop
-        indexes = range(max(0, start + 1 - self._prompt_length), stop + 1 - self._prompt_length)
+        self._compared_count = int(self._row_counts.searchsorted(stop, "right"))
+        indexes = range(first_index, self._compared_count)
         chunk = Chunk(self._input_ids[start:stop], start, pages[: count_pages(stop)], len(indexes))
         return chunk, indexes
 

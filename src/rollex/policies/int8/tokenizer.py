@@ -38,7 +38,7 @@ class StoredTokenizer:
     """A `ChatTokenizer`."""
 
     def __init__(self, spec: TokenizerSpec) -> None:
-        self._chat_template = spec.chat_template
+        self._chat_template, self._definition = spec.chat_template, spec.definition
         self.has_chat_template = bool(spec.chat_template)
         self.chat_template_kwargs = spec.template_variables
         self.stop_ids, self.control_ids = set(spec.stop_ids), set(spec.control_ids)
@@ -51,8 +51,21 @@ class StoredTokenizer:
         return list(self._tokenizer.encode(text).ids)
 
     def encode_messages(self, messages: list[Message]) -> list[int]:
-        text = self.render_messages(messages)
+        return self.encode_markup(self.render_messages(messages))
+
+    def encode_markup(self, text: str) -> list[int]:
+        """Encode a template's output, in which the text of a special token is that token."""
         return list(self._tokenizer.encode(text, add_special_tokens=False).ids)
+
+    def encode_untrusted_text(self, text: str) -> list[int]:
+        """Yield no added token, such as one that ends a message or delimits reasoning."""
+        tokenizer, added_ids = self._plain_tokenizer, self._tokenizer.get_added_tokens_decoder()
+        text = text.encode(errors="replace").decode()
+        token_ids: list[int] = tokenizer.encode(text, add_special_tokens=False).ids
+        if added_ids.keys().isdisjoint(token_ids):
+            return token_ids
+        # The vocabulary of a Unigram or WordLevel model has the added tokens too.
+        return [i for each in text for i in tokenizer.encode(each, add_special_tokens=False).ids]
 
     def render_messages(self, messages: list[Message]) -> str:
         variables = {"tools": None, "documents": None} | self.chat_template_kwargs
@@ -70,6 +83,11 @@ class StoredTokenizer:
 
     def decode_text(self, token_ids: Sequence[int], skips_special_tokens: bool = False) -> str:
         return str(self._tokenizer.decode(token_ids, skip_special_tokens=skips_special_tokens))
+
+    @cached_property
+    def _plain_tokenizer(self) -> tokenizers.Tokenizer:
+        changes: dict[str, Any] = {"added_tokens": [], "truncation": None, "padding": None}
+        return tokenizers.Tokenizer.from_str(json.dumps(json.loads(self._definition) | changes))
 
     @cached_property
     def _template(self) -> jinja2.Template:

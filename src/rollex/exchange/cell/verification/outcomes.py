@@ -7,6 +7,7 @@ from rollex.exchange.cell.enrollment_pacing import refund_working_key
 from rollex.exchange.cell.leases import discard_sample
 from rollex.exchange.cell.lifecycle import ACKNOWLEDGED, CLAIMED, EXPIRED, REJECTED
 from rollex.exchange.cell.state import CellState, increment_count
+from rollex.exchange.cell.throttling import record_loss
 from rollex.exchange.cell.verification.audits import (
     advance_worker,
     hold_for_spare_capacity,
@@ -16,6 +17,7 @@ from rollex.exchange.cell.verification.checks import get_check_sample, remove_ch
 from rollex.exchange.cell.verification.state import Check
 from rollex.exchange.cell.verification.trust import deduct_credit_at_stake
 from rollex.exchange.cell.verification.voters import record_disagreements
+from rollex.protocol.commands import Outcome
 from rollex.protocol.records import Ban, BanCause, UndecidedCause, UndecidedChecks
 from rollex.protocol.samples import Sample
 
@@ -90,6 +92,11 @@ def end_undecided_check(
     if (sample := find_unsealed_sample(state, sample_id)) is not None:
         is_fresh = state.is_fresh(sample)
         discard_sample(state, sample, REJECTED if is_fresh else EXPIRED, is_failure=is_fresh)
+        if not is_audit and any(vote.outcome is Outcome.DOUBTFUL for vote in check.votes):
+            # An irreproducible sample must cost more than a withheld one, though its reveal has
+            # counted as a delivery.
+            record_loss(state, worker)
+            record_loss(state, worker)
     if check.credit is not None:
         settings = state.settings.verification
         deduct_credit_at_stake(worker.trust, check.credit, checked.token_count, settings)

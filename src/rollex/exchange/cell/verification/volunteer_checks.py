@@ -10,6 +10,7 @@ from itertools import islice
 from rollex.exchange.cell.leases import cancel_volunteer_check, end_volunteer_check, hold_lease
 from rollex.exchange.cell.lifecycle import DUPLICATE, create_sample, set_sample_state
 from rollex.exchange.cell.state import CellState, Session, increment_count
+from rollex.exchange.cell.tasks import can_run_group
 from rollex.exchange.cell.verification.audits import start_audit
 from rollex.exchange.cell.verification.state import AuditKind
 from rollex.protocol.samples import Sample
@@ -34,6 +35,7 @@ def lease_volunteer_checks(
         for sample in state.samples.find_all(recent_ids)
         if sample.version == version
         and not sample.segments
+        and can_run_group(state, session, state.get_group(sample.task_id))
         and state.workers[sample.worker_id].account != checker.account
     ]
     candidates.sort(key=lambda sample: -state.verification.hold_risks[sample.sample_id])

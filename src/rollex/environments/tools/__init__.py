@@ -1,0 +1,49 @@
+"""The `Tool` plug-in interface, loaded from the `rollex.tools` entry-point group."""
+
+from collections.abc import Sequence
+from functools import lru_cache
+from typing import Protocol, runtime_checkable
+
+from msgspec import msgpack
+
+from rollex.plugins import load_plugin
+from rollex.protocol.run import PluginSpec
+
+
+class Tool(Protocol):
+    """Answers the model between its turns, on a worker and again in every rescore.
+
+    The constructor takes the options of `Problem.tool`, which are public. It must be fast and must
+    work on every machine.
+    """
+
+    # Whether `answer_turn` executes generated code. `--no-run-code` then forbids calling it.
+    runs_code: bool
+    # Strings that end a turn, in addition to the model's stop tokens and `sampling.stop`.
+    stop: Sequence[str]
+    # The role with which the chat template renders an answer. If empty, it is inserted as text.
+    role: str
+
+    def answer_turn(self, prompt: str, turns: Sequence[str]) -> str | None:
+        """Return the observation that follows `turns[-1]`, or None to end the episode.
+
+        `turns` are the model's untrusted texts so far. The result must depend only on the
+        arguments and the options. Raise an exception only for a fault of this machine.
+        """
+
+
+@runtime_checkable
+class MachineCheckingTool(Protocol):
+    def check_machine(self) -> None:
+        """Raise `RollexError` if `answer_turn` cannot work here, as without a sandbox."""
+
+
+def load_tool(spec: PluginSpec) -> Tool:
+    """Return the tool that `spec` names, or raise `PluginError`. Episodes share the instance."""
+    return _load_encoded_tool(msgpack.encode(spec))
+
+
+@lru_cache(maxsize=256)
+def _load_encoded_tool(encoded_spec: bytes) -> Tool:
+    tool: Tool = load_plugin("rollex.tools", msgpack.decode(encoded_spec, type=PluginSpec))
+    return tool

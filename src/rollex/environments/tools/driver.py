@@ -1,0 +1,72 @@
+"""The script that the `python` tool runs in the sandbox. Its standard input is the model's program.
+
+It fixes the usual sources of nondeterminism. A program can still reach others, and its episode is
+then dropped as irreproducible.
+"""
+
+import _ast
+import datetime
+import os
+import random
+import sys
+import time
+from types import ModuleType
+from typing import Any
+
+# 2025-01-01 00:00:00 UTC.
+_EPOCH_S = 1_735_689_600
+_FILE_NAME = "<tool>"
+
+
+class _FixedDateTime(datetime.datetime):
+    """The original `now` reads the system clock directly."""
+
+    @classmethod
+    def now(cls, tz: Any = None) -> Any:
+        return cls.fromtimestamp(time.time(), tz)
+
+    @classmethod
+    def utcnow(cls) -> Any:
+        return cls.now()
+
+
+def fix_clocks() -> None:
+    """Each reading advances every clock by 1 ms, so a loop that waits for a clock ends."""
+    readings_ms = iter(range(_EPOCH_S * 1000, sys.maxsize))
+    for name in ("time", "monotonic", "perf_counter", "process_time", "thread_time"):
+        vars(time)[name] = lambda: next(readings_ms) / 1000
+        vars(time)[f"{name}_ns"] = lambda: next(readings_ms) * 10**6
+    # `repr` of an instance has this name.
+    _FixedDateTime.__name__ = "datetime.datetime"
+    vars(datetime)["datetime"] = _FixedDateTime
+
+
+def fix_entropy() -> None:
+    """NumPy, `secrets` and `uuid` draw their seeds from these functions."""
+    entropy, seed_generator = random.Random(0), random.Random.seed
+
+    def set_seed(self: random.Random, a: Any = None, version: int = 2) -> None:
+        seed_generator(self, entropy.getrandbits(64) if a is None else a, version)
+
+    random.Random.seed = set_seed  # type: ignore[method-assign]
+    vars(random).update(_urandom=entropy.randbytes, seed=set_seed.__get__(vars(random)["_inst"]))
+    vars(os).update(urandom=entropy.randbytes, getpid=lambda: 2)
+    random.seed()
+
+
+def run_source(source: str) -> None:
+    """Print the value of a final expression, as a notebook does."""
+    tree: Any = compile(source, _FILE_NAME, "exec", _ast.PyCF_ONLY_AST)
+    last = tree.body.pop() if tree.body and isinstance(tree.body[-1], _ast.Expr) else None
+    module = sys.modules["__main__"] = ModuleType("__main__")
+    exec(compile(tree, _FILE_NAME, "exec"), vars(module))
+    if last is not None:
+        value = eval(compile(_ast.Expression(last.value), _FILE_NAME, "eval"), vars(module))
+        if value is not None:
+            print(value)
+
+
+if __name__ == "__main__":
+    fix_clocks()
+    fix_entropy()
+    run_source(sys.stdin.read())

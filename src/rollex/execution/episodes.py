@@ -1,0 +1,164 @@
+"""Episodes: the rule that gives each turn its observation, on a worker and in a rescore alike."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from rollex.environments.tools import MachineCheckingTool, load_tool
+from rollex.execution.interface import Failure, build_failure
+from rollex.policies.interface import EpisodePolicy, GenerationRequest, Policy
+from rollex.protocol.errors import ConfigError, RollexError
+from rollex.protocol.limits import MAX_OBSERVATION_COUNT
+from rollex.protocol.manifests import Weights
+from rollex.protocol.payloads import FinishReason, Generation, Observation
+from rollex.protocol.run import PluginSpec, Problem, SamplingParameters
+from rollex.protocol.seeds import PositionSeeds
+
+
+class Continuation(NamedTuple):
+    """What follows a turn: an observation's token IDs, or else the end of the episode."""
+
+    token_ids: list[int] | None
+    finish_reason: FinishReason = FinishReason.STOP
+
+
+def build_request(
+    problem: Problem,
+    seed: int,
+    sampling: SamplingParameters,
+    position_seeds: PositionSeeds | None = None,
+) -> GenerationRequest:
+    if problem.tool is None:
+        return GenerationRequest(problem.prompt, seed, sampling, position_seeds)
+    sampling = replace(sampling, stop=(*sampling.stop, *load_tool(problem.tool).stop))
+    return GenerationRequest(problem.prompt, seed, sampling, position_seeds, is_episode=True)
+
+
+class Episode:
+    """`request` is the result of `build_request` for a problem whose tool is `tool_spec`."""
+
+    def __init__(self, policy: Policy, tool_spec: PluginSpec, request: GenerationRequest) -> None:
+        self._policy = _require_episode_policy(policy)
+        self._tool = load_tool(tool_spec)
+        self._request = request
+        self._max_length = self._policy.compute_max_length(request)
+
+    def continue_generation(self, generation: Generation) -> Continuation:
+        """Call the tool for the turn with which `generation` ends."""
+        turns = [turn.tolist() for turn in generation.split_turns()]
+        return self._answer_turn(turns, generation.count_all_tokens(), generation.finish_reason)
+
+    def find_difference(self, claimed: Generation) -> str | None:
+        """Derive the turns and observations from the sampled tokens, and compare `claimed`'s."""
+        turns: list[list[int]] = []
+        token_ids, start, length = claimed.token_ids.tolist(), 0, 0
+        for observation in (*claimed.observations, None):
+            turn = token_ids[start : start + max(0, self._max_length - length)]
+            turn_length = self._policy.find_turn_end(self._request, turn)
+            turns.append(turn := turn[:turn_length])
+            start, length = start + len(turn), length + len(turn)
+            claimed_end = len(token_ids) if observation is None else observation.position
+            if start != claimed_end or not (turn_length or length == self._max_length):
+                return f"turn {len(turns)} does not end after {claimed_end} sampled tokens"
+            reason = FinishReason.STOP if turn_length else FinishReason.LENGTH
+            expected = self._answer_turn(turns, length, reason)
+            if expected.token_ids != (observation and observation.token_ids.tolist()):
+                return f"the tool gives another output after turn {len(turns)}"
+            length += len(expected.token_ids or ())
+        if claimed.finish_reason != expected.finish_reason:
+            return f"finish_reason is {claimed.finish_reason}; expected {expected.finish_reason}"
+        return None
+
+    def _answer_turn(
+        self, turns: list[list[int]], length: int, finish_reason: FinishReason
+    ) -> Continuation:
+        """`length` counts the tokens of `turns` and of the observations between them."""
+        if finish_reason is FinishReason.LENGTH:
+            return Continuation(None, FinishReason.LENGTH)
+        prompt, texts = self._request.prompt, list(map(self._policy.decode_turn, turns))
+        if (text := self._tool.answer_turn(prompt, texts)) is None:
+            return Continuation(None)
+        token_ids = self._policy.encode_observation(prompt, turns[-1], text, self._tool.role)
+        if length + len(token_ids) >= self._max_length or len(turns) > MAX_OBSERVATION_COUNT:
+            return Continuation(None, FinishReason.LENGTH)
+        return Continuation(token_ids)
+
+
+def generate_episodes(
+    policy: Policy,
+    weights: Weights,
+    problems: Sequence[Problem],
+    requests: Sequence[GenerationRequest],
+) -> list[Generation]:
+    """Like `Policy.generate_tokens`, for the results of `build_request`. Tools run one by one."""
+    if not any(problem.tool for problem in problems):
+        return policy.generate_tokens(weights, requests)
+    decoder = _require_episode_policy(policy).create_decoder()
+    decoder.load_weights(weights)
+    for index, request in enumerate(requests):
+        decoder.add_sequence(index, request)
+    observations: list[tuple[Observation, ...]] = [()] * len(requests)
+    generations: dict[int, Generation] = {}
+    while len(generations) < len(requests):
+        for index, result in decoder.decode_step().items():
+            generation = replace(result, observations=observations[index])
+            if (tool_spec := problems[index].tool) is None:
+                generations[index] = generation
+                continue
+            episode = Episode(policy, tool_spec, requests[index])
+            token_ids, finish_reason = episode.continue_generation(generation)
+            if token_ids is None:
+                decoder.remove_sequence(index)
+                generations[index] = replace(generation, finish_reason=finish_reason)
+            else:
+                decoder.extend_sequence(index, token_ids)
+                position = len(generation.token_ids)
+                observations[index] += (Observation(position, np.array(token_ids, np.uint32)),)
+    return [generations[index] for index in range(len(requests))]
+
+
+def _require_episode_policy(policy: object) -> EpisodePolicy:
+    if not isinstance(policy, EpisodePolicy):
+        raise ConfigError(
+            "the problems have a tool, which run.policy does not support; "
+            "of the built-in policies, only 'int8' and 'synthetic' do"
+        )
+    return policy
+
+
+def list_tools(policy: Policy, problems: Sequence[Problem]) -> tuple[PluginSpec, ...]:
+    """Return one spec for each tool's name. Raise `RollexError` if `policy` cannot use one."""
+    specs: dict[str, PluginSpec] = {}
+    checked_roles: set[str] = set()
+    for problem in problems:
+        if problem.tool is None:
+            continue
+        specs.setdefault(problem.tool.name, problem.tool)
+        if (role := load_tool(problem.tool).role) not in checked_roles:
+            checked_roles.add(role)
+            try:
+                _require_episode_policy(policy).encode_observation(problem.prompt, [0], "0", role)
+            except ValueError as error:
+                raise ConfigError(f"tool {problem.tool.name!r} cannot be used: {error}") from error
+    return tuple(specs.values())
+
+
+def check_consent(spec: PluginSpec, *, may_run_code: bool) -> None:
+    if load_tool(spec).runs_code and not may_run_code:
+        raise RollexError(f"tool {spec.name!r} runs generated code, which --no-run-code forbids")
+
+
+def check_tools(specs: Sequence[PluginSpec], *, may_run_code: bool) -> bool | Failure:
+    """Return whether any of `specs` runs code, or why this machine cannot use one."""
+    try:
+        for spec in specs:
+            check_consent(spec, may_run_code=may_run_code)
+            if isinstance(tool := load_tool(spec), MachineCheckingTool):
+                tool.check_machine()
+        return any(load_tool(spec).runs_code for spec in specs)
+    except RollexError as error:
+        return Failure(str(error))
+    except Exception as error:
+        return build_failure(error)
