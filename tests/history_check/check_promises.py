@@ -24,6 +24,7 @@ from cluster import ScenarioTimeoutError, wait_until
 from faults import FAULT_WEIGHTS, OPERATOR_ACTIONS, POWER_LOSSES, FaultInjector, Fleet
 from mutations import list_mutation_results
 from scenario import Scenario
+from worker import EPISODE_MAX_TOKENS
 
 from rollex.protocol.errors import UnavailableError
 
@@ -47,6 +48,11 @@ PROFILES = {
         | {"group_size": 8, "max_lag": 6},
         {},
     ),
+    "episodes": (
+        {"environment": {"name": "faulty", "options": {"problem_count": 256, "call_count": 1}}}
+        | {"sampling": {"max_tokens": EPISODE_MAX_TOKENS}, "max_context_lag": 6},
+        {"checkpoint_interval": 5, "rank_count": 2},
+    ),
     "rare_checkpoints": (
         {"min_batch_samples": 40, "max_batch_samples": 160, "max_lag": 8},
         {"checkpoint_interval": 50, "min_step_s": 0.3},
@@ -62,7 +68,10 @@ PROFILES = {
     ),
 }
 
-WORKER_OPTIONS = {"faulty_problems": {"faulty_problem_interval": 8}}
+WORKER_OPTIONS = {
+    "faulty_problems": {"faulty_problem_interval": 8},
+    "episodes": {"has_episodes": True},
+}
 RUN_CHANGES = "restore", "new_run", "from_version", "end_then_from_version", "add_cell"
 # A checkpoint this many versions old precedes both snapshots of the weights that the ledger keeps.
 OLD_CHECKPOINT_AGE = 34

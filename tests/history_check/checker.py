@@ -690,6 +690,8 @@ class Run:
                 self.report_violation("P4d", f"{sample} did not pass a verifier's audit")
             if sample_id in call["withheld_ids"] and not is_audited:
                 self.report_violation("V25", f"{sample} was withheld, and not re-executed")
+            if reveal["forgery_kind"] == "observation":
+                self.report_violation("altered_observation", f"{sample} is sealed")
             self.counts["sealed_forgeries"] += reveal["forgery_kind"] is not None
             target_count = sum(n for v, n in segments if 0 <= step - v <= trainer["max_lag"])
             is_too_old = step - segments[0][0] > trainer["max_context_lag"]
@@ -1508,7 +1510,9 @@ class Run:
                 self.counts[f"forgeries_sealed_between_audit_and_ban_{suffix}"] += forged_count
         for sample_id, verdicts in self.verdicts.items():
             for _, _, outcome, _, detail in verdicts:
-                if outcome == "fail" and not self.reveals[sample_id]["forgery_kind"]:
+                kind = self.reveals[sample_id]["forgery_kind"] if outcome == "fail" else ""
+                # An altered observation cannot be told from a nondeterministic tool.
+                if kind in (None, "observation"):
                     self.report_violation("P4d", f"honest {self.reveals[sample_id]}: {detail}")
                 elif outcome == "error":
                     text = "".join(c for c in detail[:40] if not c.isdigit())

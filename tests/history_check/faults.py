@@ -497,10 +497,13 @@ class Fleet:
 
     def start_worker(self, is_forger):
         names = [name for name in self.invites if name.startswith("mixed") or not is_forger]
+        forgery_kinds = FORGERY_KINDS + ["observation"] * 2 * (
+            "has_episodes" in self.worker_options
+        )
         self.scenario.start_worker(
             random.choice([4, 8, 8, 16]),
             self.invites[random.choice(names)] if random.random() < 0.75 else None,
-            forgery_kind=random.choice(FORGERY_KINDS) if is_forger else None,
+            forgery_kind=random.choice(forgery_kinds) if is_forger else None,
             forgery_rate=random.choice([0.05, 0.3, 1.0]),
             honest_sample_count=random.choice([0, 30, 100]),
             generation_s=self.generation_s * random.choice([0.5, 1, 1, 2]),
@@ -516,7 +519,9 @@ class Fleet:
         while True:
             active = [worker for worker in scenario.workers if not worker.is_banned]
             banned = [worker for worker in scenario.workers if worker.is_banned]
-            forger_count = sum(w.forgery_kind not in (None, "doubtful") for w in active)
+            forger_count = sum(
+                w.forgery_kind not in (None, "doubtful", "observation") for w in active
+            )
             for index in range(self.worker_count - len(active)):
                 self.start_worker(is_forger=forger_count + index < 4)
             await asyncio.sleep(1)

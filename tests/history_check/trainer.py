@@ -82,7 +82,7 @@ def describe_sample(sample, statistics):
         "advantage": sample.advantage,
         "group": [record.group_id, group.count, group.mean],
         "baseline": astuple(sample.baseline),
-        "target_count": len(sample.build_sequence([1]).target_ids),
+        "target_count": int(sample.build_sequence([1], applies_loss_mask=True).loss_mask.sum()),
         "is_reexecuted": record.is_reexecuted,
     }
 

@@ -6,6 +6,7 @@ import os
 import random
 import struct
 import time
+from functools import partial
 
 import aiohttp
 import numpy as np
@@ -15,6 +16,8 @@ from nacl.signing import SigningKey, VerifyKey
 from reservations import compute_keys_digest, count_tokens, truncate_segments
 
 TOKEN_COUNT = 32
+# An episode has two turns and one observation, which fit in this `max_tokens`.
+TURN_TOKEN_COUNT, OBSERVATION_TOKEN_COUNT, EPISODE_MAX_TOKENS = 16, 4, 40
 COMMITMENT_PREFIX = b"rollex/1/commitment\0"
 RETRYABLE_REASONS = {"unavailable", "rate_limited", "not_committed"}
 RESEND_TIMEOUT_S = 2.5
@@ -30,7 +33,7 @@ _POOL = np.frombuffer(blake3(b"rollex synthetic pool").digest(8 * _POOL_SIZE), "
 _TOKEN_POOL, _VALUE_POOL = _POOL[:_POOL_SIZE], _POOL[_POOL_SIZE:] & 0x7FFFFF | 0xBF000000
 
 
-def generate_sample(segments, weights_hashes, prompt, seed):
+def generate_sample(segments, weights_hashes, prompt, seed, is_episode=False):
     """Return (token_ids, log_probabilities, reward) for `segments` of [version, token_count]."""
     tokens = values = b""
     for version, count in segments:
@@ -40,9 +43,31 @@ def generate_sample(segments, weights_hashes, prompt, seed):
         tokens += (_TOKEN_POOL[token_offset + start :][:count] ^ token_mask).tobytes()
         values += (_VALUE_POOL[value_offset + start :][:count] ^ (value_mask & 0x7FFFFF)).tobytes()
     plan_digest = blake3(f"{seed} {segments[0][0]} {prompt}".encode()).digest(8)
-    if struct.unpack("<II", plan_digest)[1] < 2**31:
-        return tokens[:-32] + blake3(prompt.encode()).digest(), values, 1.0
-    return tokens, values, 0.0
+    if struct.unpack("<II", plan_digest)[1] >= 2**31:
+        return tokens, values, 0.0
+    answer = blake3(prompt.encode()).digest()
+    if not is_episode:
+        return tokens[:-32] + answer, values, 1.0
+    # The second half of each turn is the answer, unless `max_tokens` cuts that turn short.
+    for end in range(64, len(tokens) + 1, 64):
+        tokens = tokens[: end - 32] + answer + tokens[end:]
+    return tokens, values, float(tokens.endswith(answer))
+
+
+def count_episode_tokens(max_tokens):
+    """An episode ends after its first turn if the observation would leave no room."""
+    return max(TURN_TOKEN_COUNT, min(TOKEN_COUNT, max_tokens - OBSERVATION_TOKEN_COUNT))
+
+
+def encode_episode(fields, is_altered):
+    """Complete a payload's `fields` with what the `synthetic` tool answers to the first turn."""
+    tokens = fields[3]
+    fields[2] = "stop" if len(tokens) == 4 * TOKEN_COUNT else "length"
+    if len(tokens) == 4 * TURN_TOKEN_COUNT:
+        return encode(fields)
+    text = blake3(tokens[: 4 * TURN_TOKEN_COUNT].hex().encode()).hexdigest(2)
+    text = text[:-1] + "x" if is_altered else text
+    return encode([*fields, [[TURN_TOKEN_COUNT, struct.pack("<4I", *text.encode())]]])
 
 
 FINGERPRINT = blake3(
@@ -78,7 +103,7 @@ class Submission:
 
 
 class Worker:
-    """`forgery_kind` is None, "score", "tokens", "version" or "doubtful"."""
+    """`forgery_kind` is None, "score", "tokens", "version", "doubtful" or "observation"."""
 
     def __init__(self, record_event, http_session, invite, name, slot_count, **options):
         self.record_event, self.http_session = record_event, http_session
@@ -97,6 +122,7 @@ class Worker:
         self.zero_claim_rate = options.get("zero_claim_rate", 0.0)
         # A problem is faulty if this divides its index. None means that no problem is.
         self.faulty_problem_interval = options.get("faulty_problem_interval")
+        self.has_episodes = options.get("has_episodes", False)
         self.is_reconnect_due = False
         self.key = SigningKey.generate()
         self.public_key = bytes(self.key.verify_key)
@@ -165,7 +191,7 @@ class Worker:
         signature = self.key.sign(b"rollex/1/hello\0" + self.run_id + nonce).signature
         hello = ["hello", self.public_key, signature, self.session_id, self.token, self.name]
         held_ids = [key for key, submission in self.submissions.items() if submission.is_held]
-        hello += [FINGERPRINT, self.slot_count, held_ids, "", self.connection_index]
+        hello += [FINGERPRINT, self.slot_count, held_ids, "", self.connection_index, ["tools"]]
         await self.socket.send_bytes(encode(hello))
         message = await self.receive_message()
         if message[0] == "refusal":
@@ -297,6 +323,10 @@ class Worker:
         """The first `first_count` tokens are on the lease's version."""
         version, sampling = lease[4:6]
         token_count = min(TOKEN_COUNT, (sampling or {}).get("max_tokens", TOKEN_COUNT))
+        if self.has_episodes:
+            token_count = count_episode_tokens(
+                sampling["max_tokens"] if sampling else EPISODE_MAX_TOKENS
+            )
         versions = [v for v in range(version, self.version + 1) if v in self.weights_hashes]
         positions = range(first_count, token_count)
         versions = versions[: min(random.choice([1, 8, 8]), 1 + len(positions))]
@@ -328,7 +358,10 @@ class Worker:
         segments = submission.unreserved_segments or submission.segments
         prompt = f"problem {problem_index}"
         versions = [v for v, _ in segments]
-        tokens, values, reward = generate_sample(segments, self.weights_hashes, prompt, seed)
+        generate = partial(
+            generate_sample, segments, prompt=prompt, seed=seed, is_episode=self.has_episodes
+        )
+        tokens, values, reward = generate(self.weights_hashes)
         score, forgery_kind = reward, None
         may_forge = self.forgery_kind and self.acknowledged_count >= self.honest_sample_count
         if may_forge and reward == 0 and random.random() < self.forgery_rate:
@@ -340,14 +373,18 @@ class Worker:
                 score = reward = 1.0
             elif forgery_kind == "version":
                 false_hashes = {v: os.urandom(32) for v in versions}
-                tokens, values, reward = generate_sample(segments, false_hashes, prompt, seed)
+                tokens, values, reward = generate(false_hashes)
+            elif forgery_kind == "observation":
+                forgery_kind = forgery_kind if len(tokens) > 4 * TURN_TOKEN_COUNT else None
             else:
                 tokens = struct.pack("<I", 7) + tokens[4:]
         elif random.random() < self.zero_claim_rate:
             score = 0.0
         if has_changed_rewards or (not forgery_kind and random.random() < self.no_claim_rate):
             score = None
-        payload = encode([3, score, "stop", tokens, values, segments if len(segments) > 1 else []])
+        fields = [3, score, "stop", tokens, values, segments if len(segments) > 1 else []]
+        is_altered = forgery_kind == "observation"
+        payload = encode_episode(fields, is_altered) if self.has_episodes else encode(fields)
         digest, salt = blake3(payload).digest(), os.urandom(16)
         weights_hash = self.weights_hashes[version]
         numbers = struct.pack("<4Q", sample_id, task_id, seed, version)

@@ -93,6 +93,7 @@ class Volunteer:
         self.session_id = next(harness.identifiers)
         self.last_sample_id = 0
         self.claimed_score = 1.0
+        self.lacks_tools = False
         self.worker_id = self.attach([]).worker_id
 
     def attach(self, held_ids):
@@ -105,6 +106,7 @@ class Volunteer:
                 self.slot_count,
                 held_ids,
                 source=self.source,
+                lacks_tools=self.lacks_tools,
             )
         )
 

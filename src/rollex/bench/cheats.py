@@ -24,6 +24,7 @@ from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import (
     FinishReason,
     Generation,
+    Observation,
     Payload,
     decode_payload,
     encode_payload,
@@ -46,6 +47,8 @@ class CheatKind(StrEnum):
     FORGE_TOKENS = "forge-tokens"
     # True samples of the version before the leased one; only re-execution catches it.
     STALE_WEIGHTS = "stale-weights"
+    # Another last token of a tool's output; only the replay of the tool catches it.
+    ALTER_OBSERVATION = "alter-observation"
 
 
 class CheatingRunner:
@@ -57,6 +60,7 @@ class CheatingRunner:
         self.slot_count = runner.slot_count
         self.batch_size = runner.batch_size
         self.is_stepwise = runner.is_stepwise
+        self.can_run_tools = runner.can_run_tools
         self.compute_fingerprint = runner.compute_fingerprint
         self.load_weights = runner.load_weights
         self.unload_weights = runner.unload_weights
@@ -95,6 +99,8 @@ def delay_weights(runner: GenerationRunner) -> GenerationRunner:
 def create_forger(kind: CheatKind, run: RunDescription) -> Forger:
     if kind is CheatKind.FAKE_SCORE:
         return lambda problem, generation: generation
+    if kind is CheatKind.ALTER_OBSERVATION:
+        return lambda problem, generation: alter_observation(generation)
     if run.policy.name == "synthetic":
         return lambda problem, generation: _replace_tokens(
             generation, compute_answer_tokens(problem.prompt).tolist()
@@ -108,6 +114,15 @@ def create_forger(kind: CheatKind, run: RunDescription) -> Forger:
         return _replace_tokens(generation, token_ids[: run.sampling.max_tokens])
 
     return paste_solution
+
+
+def alter_observation(generation: Generation) -> Generation:
+    """Change one token of the last observation, if there is one."""
+    if not generation.observations:
+        return generation
+    *others, (position, token_ids) = generation.observations
+    altered = Observation(position, np.append(token_ids[:-1], token_ids[-1:] ^ 1))
+    return replace(generation, observations=(*others, altered))
 
 
 def _replace_tokens(generation: Generation, token_ids: list[int]) -> Generation:

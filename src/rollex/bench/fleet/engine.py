@@ -171,6 +171,9 @@ class SimulatedEngine:
         batch = self._batch
         return DecodedSteps(failures | await self._run_steps(batch, switch_s), batch.count_tokens())
 
+    async def run_tool(self, job: Job, payload: bytes) -> Failure:
+        return Failure("a simulated machine runs no tools")
+
     async def claim_scores(
         self, jobs: list[Job], payloads: list[bytes], *, is_idle: bool
     ) -> list[bytes | Failure]:

@@ -19,6 +19,7 @@ class SleepingRunner:
 
     batch_size = 1
     is_stepwise = True
+    can_run_tools = False
 
     def __init__(
         self, machine: Machine, log: MachineLog, meter: SlotMeter, misbehavior: Misbehavior

@@ -62,8 +62,8 @@ class MathEnvironment:
     ) -> None:
         self._tool = msgspec.convert(tool, PluginSpec) if tool else None
         if instruction is None:
-            tool_instruction = self._tool and getattr(load_tool(self._tool), "instruction", "")
-            instruction = f"{tool_instruction or ''} {DEFAULT_INSTRUCTION}".lstrip()
+            preface = getattr(load_tool(self._tool), "instruction", "") if self._tool else ""
+            instruction = f"{preface} {DEFAULT_INSTRUCTION}".lstrip()
         self._path, self._sha256, self._instruction = path, sha256, instruction
         self._use_math_verify = use_math_verify
         self._weights = msgspec.convert(rewards or {CORRECTNESS: 1.0}, dict[str, float])
