@@ -2,6 +2,7 @@
 
 from rollex.protocol.commands import ChangeTask, Outcome
 from rollex.protocol.messages import WaitReason
+from rollex.protocol.queries import GetStatus
 from rollex.protocol.run import PluginSpec, ProblemSet
 from rollex.protocol.samples import SampleState
 from rollex.protocol.task_changes import TaskChange
@@ -44,4 +45,4 @@ def test_worker_that_spoils_a_quarter_of_its_episodes_is_throttled_and_not_banne
         harness.report_verdicts(harness.take_checks().rescores, False, outcome)
         assert (harness.get_sample_state(lease) is SampleState.REJECTED) == is_spoiled
     assert grant.wait_reason is WaitReason.THROTTLED
-    assert not harness.state.workers[volunteer.worker_id].is_banned
+    assert not harness.exchange.query(GetStatus()).banned_worker_count

@@ -161,7 +161,9 @@ def _lease_waiting_tasks(
     state: CellState, session: Session, version: int, count: int, leases: list[Sample]
 ) -> int:
     """Lease the reopened tasks that no better session has taken, and return the missing count."""
-    for group_id in [*_select_group_ids(state, session, state.reopened_group_ids, count + _MAX_SKIPPED_GROUPS)]:
+    for group_id in [
+        *_select_group_ids(state, session, state.reopened_group_ids, count + _MAX_SKIPPED_GROUPS)
+    ]:
         group = state.groups[group_id]
         if count and _has_waited_for_match(state, group):
             count -= _lease_from(state, session, version, group, count, leases)
