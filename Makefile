@@ -7,7 +7,7 @@ LLM_STEPS ?= 40
 BIN := .venv/bin
 PIP_INSTALL := $(BIN)/pip install --quiet --disable-pip-version-check --constraint requirements.lock
 
-.PHONY: demo demo-llm test lint simulate install install-huggingface test-lowest lock
+.PHONY: demo demo-llm demo-tools test lint simulate install install-huggingface test-lowest lock
 
 # Flags for `rollex up` go in ARGS: make demo ARGS="--environment stack"
 demo: .venv/runtime-installed
@@ -20,6 +20,13 @@ demo-llm: .venv/huggingface-installed
 		--mix-backends --cheat stale-weights $(ARGS) --trainer "examples/train_huggingface.py \
 		--checkpoint-dir demo-llm/checkpoints --held-out demo-llm/held-out.jsonl \
 		--learning-rate 5e-6 --until-version $(LLM_STEPS)"
+
+# The same model, with a calculator. Delete demo-tools/ to start over.
+demo-tools: .venv/huggingface-installed
+	$(BIN)/python examples/calculator_problems.py demo-tools
+	$(BIN)/rollex up --data-dir demo-tools/cluster --config examples/calculator.toml $(ARGS) \
+		--trainer "examples/train_huggingface.py --checkpoint-dir demo-tools/checkpoints \
+		--held-out demo-tools/held-out.jsonl --learning-rate 5e-6 --until-version $(LLM_STEPS)"
 
 # Each process gets one test at a time, in the order that tests/conftest.py sets.
 test: .venv/dev-installed

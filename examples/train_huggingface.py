@@ -14,7 +14,6 @@ from transformers import AutoModelForCausalLM
 from rollex import (
     ExternalCheckpoint,
     FinishReason,
-    GenerationRequest,
     TrainerState,
     Weights,
     compute_digest,
@@ -23,6 +22,7 @@ from rollex import (
     create_screen,
 )
 from rollex.environments import load_environment
+from rollex.execution.episodes import build_request, generate_episodes
 from rollex.policies import load_policy
 
 EVALUATION_INTERVAL = 10
@@ -50,9 +50,10 @@ class Trainer:
 
     def compute_logits(self, sample):
         # Train on the sampled IDs: decoding and encoding again could change them.
-        sequence = sample.build_sequence(self.policy.encode_prompt(sample.problem.prompt))
+        prompt_ids = self.policy.encode_prompt(sample.problem.prompt)
+        sequence = sample.build_sequence(prompt_ids, applies_loss_mask=True)
         inputs = torch.tensor(sequence.input_ids)[None]
-        return self.model(inputs, logits_to_keep=sample.record.token_count).logits[0]
+        return self.model(inputs, logits_to_keep=sample.completion_length).logits[0]
 
     def compute_screen_logits(self, samples):
         self.screened_logits.clear()
@@ -72,14 +73,15 @@ class Trainer:
         # The screen skips replayed samples, and most that a verifier has re-executed.
         if (logits := self.screened_logits.pop(sample.record.sample_id, None)) is None:
             logits = self.compute_logits(sample)
-        sequence = sample.build_sequence([])
+        sequence = sample.build_sequence([], applies_loss_mask=True)
         completion = torch.tensor(sequence.target_ids)
         logits = logits[-len(completion) :] / sample.record.sampling.temperature
         current = logits.log_softmax(-1).gather(1, completion[:, None])[:, 0]
         # Workers are up to max_lag versions behind, and round differently. A step has one update,
         # so PPO's ratio is 1 and needs no clipping.
         weights = compute_importance_weights(current, sequence.log_probabilities)
-        return (weights * current).sum() * sample.advantage
+        # The mask leaves out the outputs of tools.
+        return (weights * current)[sequence.loss_mask].sum() * sample.advantage
 
     def finish_step(self, samples, total_loss):
         token_count = count_trained_tokens(samples)
@@ -116,16 +118,23 @@ class Trainer:
         environment = load_environment(replace(spec, options=options))
         problems = environment.load_problems()
         greedy = replace(self.settings.sampling, top_p=1e-9)
-        generations = self.policy.generate_tokens(
+        generations = generate_episodes(
+            self.policy,
             Weights(version, compute_digest(state.weights), state.weights),
-            [GenerationRequest(problem.prompt, 0, greedy) for problem in problems],
+            problems,
+            [build_request(problem, 0, greedy) for problem in problems],
         )
         score_sum = sum(
-            environment.score_completion(problem, self.policy.decode_tokens(generation)).value
+            environment.score_completion(problem, self.decode_last_turn(generation)).value
             for problem, generation in zip(problems, generations, strict=True)
             if generation.finish_reason is FinishReason.STOP
         )
         return replace(state, metrics={**state.metrics, "accuracy": score_sum / len(problems)})
+
+    def decode_last_turn(self, generation):
+        return self.policy.decode_tokens(
+            replace(generation, token_ids=generation.split_turns()[-1])
+        )
 
     def save_checkpoint(self, tensors):
         """The checkpoint must be durable before the ledger names it."""

@@ -37,9 +37,13 @@ TEMPLATES = {
 }
 
 
-def generate_problem(generator):
+def draw_small_operands(generator, operator):
+    return generator.randint(2, 12 if operator in "*/" else 40), generator.randint(2, 9)
+
+
+def generate_problem(generator, example, draw_operands):
     operator = generator.choice(list(TEMPLATES))
-    large, y = generator.randint(2, 12 if operator in "*/" else 40), generator.randint(2, 9)
+    large, y = draw_operands(generator, operator)
     x, answer = {
         "+": (large, large + y),
         "-": (large + y, large),
@@ -50,20 +54,20 @@ def generate_problem(generator):
     template = generator.choice(TEMPLATES[operator])
     z = generator.randint(2, 9)
     question = template.format(a=a, b=b, item=item, other=other, x=x, y=y, z=z)
-    return f"{EXAMPLE}Q: {question}", answer
+    return f"{example}Q: {question}", answer
 
 
-def generate_problems(problem_count):
+def generate_problems(problem_count, example=EXAMPLE, draw_operands=draw_small_operands):
     """Return rows whose questions all differ."""
     generator, answers = random.Random(0), {}
     while len(answers) < problem_count:
-        question, answer = generate_problem(generator)
+        question, answer = generate_problem(generator, example, draw_operands)
         answers[question] = answer
     return [{"question": question, "answer": answer} for question, answer in answers.items()]
 
 
-def write_problems(directory):
-    lines = [json.dumps(row) + "\n" for row in generate_problems(PROBLEM_COUNT)]
+def write_problems(directory, *options):
+    lines = [json.dumps(row) + "\n" for row in generate_problems(PROBLEM_COUNT, *options)]
     directory.mkdir(parents=True, exist_ok=True)
     (directory / "held-out.jsonl").write_text("".join(lines[:HELD_OUT_COUNT]))
     (directory / "train.jsonl").write_text("".join(lines[HELD_OUT_COUNT:]))
