@@ -48,9 +48,8 @@ def generate_sample(segments, weights_hashes, prompt, seed, is_episode=False):
     answer = blake3(prompt.encode()).digest()
     if not is_episode:
         return tokens[:-32] + answer, values, 1.0
-    # The second half of each turn is the answer, unless `max_tokens` cuts that turn short.
-    for end in range(64, len(tokens) + 1, 64):
-        tokens = tokens[: end - 32] + answer + tokens[end:]
+    # The second half of each turn is the answer. `max_tokens` may cut the last turn short.
+    tokens = (tokens[:32] + answer + tokens[64:96] + answer)[: len(tokens)]
     return tokens, values, float(tokens.endswith(answer))
 
 

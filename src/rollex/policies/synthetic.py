@@ -291,9 +291,8 @@ def build_generation(
     values = value_pool[value_offset : value_offset + plan.token_count]
     log_probabilities = (values ^ (value_mask & _MANTISSA_MASK)).view(np.float32)
     if plan.is_correct and request.is_episode:
-        turns = token_ids[: plan.token_count - plan.token_count % TOKENS_PER_TURN]
-        answer_ids = compute_answer_tokens(request.prompt)
-        turns.reshape(-1, TOKENS_PER_TURN)[:, -ANSWER_TOKEN_COUNT:] = answer_ids
+        for index, token_id in enumerate(compute_answer_tokens(request.prompt)):
+            token_ids[TOKENS_PER_TURN - ANSWER_TOKEN_COUNT + index :: TOKENS_PER_TURN] = token_id
     elif plan.is_correct:
         token_ids[-ANSWER_TOKEN_COUNT:] = compute_answer_tokens(request.prompt)
     return Generation(token_ids, log_probabilities, FinishReason.STOP)
