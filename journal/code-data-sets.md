@@ -27,7 +27,7 @@ Calls could have been asserts under the existing harness. That puts the expected
 | LeetCode's imports | Star imports; **import each name that the program reads and never binds** | The first replaces `pow`. Scripts and pytest modules get none, as in plain execution |
 | Float tolerance | Every number; **only in a problem with a fraction among its outputs, and never between integers** | A relative 1e-6 would accept 1000000001 for 1000000000, and `2.0` for `2` |
 | A prompt that allows an error above `float_tolerance` | Ignore it; **use it** | 35 of CodeContests' 206 rows with fractions state 10^-4 or more, and a judge accepts such programs |
-| Several correct outputs | Reward the listed one; **skip the row, by phrases of its prompt** | The first trains a model to guess the setter's tie-break. On one such row of APPS, 2 of the 9 published solutions that compile scored 0. 661 of CodeContests' 3,576 rows have a phrase. `keep_multiple_outputs` keeps them, for comparisons with published figures |
+| Several correct outputs | Reward the listed one; **skip the row, by phrases of its prompt** | The first trains a model to guess the setter's tie-break. 661 of CodeContests' 3,576 rows have a phrase. `keep_multiple_outputs` keeps them, for comparisons with published figures |
 | Cases that Codeforces truncated | Keep; **omit the case** | About 450 of the 6,128 rows of rllm's Codeforces file have one, which no correct program passes |
 | Comparing results | Decode both; **compare JSON tokens** | A wrong result of 60 MB grew the scorer by 1,233 MB, and now by 204 MB. Decoding output as Latin-1 where ASCII is expected took 573 MB to 204 MB |
 | APPS's result in a list | Accept both forms; **unwrap if all results of a plain function are wrapped** | The first rewards `[3]` for 3 |
@@ -39,7 +39,8 @@ Calls could have been asserts under the existing harness. That puts the expected
 
 - I expected APPS's call rows to be clean. In 166 rows each string argument includes its quotes, so a correct program gets other input than the statement shows. They are skipped.
 - One copy of LiveCodeBench in rllm's history has another problem's calls among each row's tests. A row that mixes kinds is now malformed, so that file is refused.
-- I took agreement on KodCode for agreement with pytest. Of 26 modules written to differ, the subset gave 1 to a wrong program in 16: nested classes, metaclasses, wrapped functions, conditions of marks, teardown functions, and tests that are named but never called. It now collects by pytest's rules.
+- I took agreement on KodCode for agreement with pytest. Of 26 modules written to differ, the subset gave 1 to a wrong program in 15: nested classes, metaclasses, wrapped functions, conditions of marks, teardown functions, and tests that are named but never called. It now collects by pytest's rules.
+- Three of the ten solutions of one APPS row scored 0, which I took for its several correct outputs. They have `return` outside a function, so the loader now tries other solutions.
 - A KodCode test used `__file__`, which was taken for a name of the program.
 
 ## Costs

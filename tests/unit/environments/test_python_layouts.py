@@ -115,6 +115,15 @@ def test_a_problem_with_one_correct_output_is_kept(tmp_path):
     assert len(create_environment(tmp_path, rows).load_problems()) == len(rows)
 
 
+def test_a_solution_that_returns_outside_a_function_is_not_tried(tmp_path):
+    solutions = [f"if False:\n    return\n{SCRIPT}"] * 3
+    assert create_environment(tmp_path, [ROW | {"solutions": [*solutions, SCRIPT]}]).load_problems()
+    with pytest.raises(ProblemFileError, match="own solution fails"):
+        create_environment(
+            tmp_path, [ROW | {"solutions": [*solutions, "print(3)"]}]
+        ).load_problems()
+
+
 def test_multiple_outputs_can_be_kept(tmp_path):
     rows = [ROW | {"problem": "Print any of them."}]
     assert create_environment(tmp_path, rows, keep_multiple_outputs=True).load_problems()

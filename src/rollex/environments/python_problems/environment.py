@@ -65,7 +65,7 @@ class PythonEnvironment:
         float_tolerance: float = 1e-6,
         max_test_count: int | None = None,
         check_solutions: bool = True,
-        # Keeps about a sixth more of Codeforces' rows, on which most correct programs score 0.
+        # Keeps 18% of CodeContests' rows, on which a correct program may score 0.
         # Turn it on only to compare with published figures: journal/code-data-sets.md.
         keep_multiple_outputs: bool = False,
     ) -> None:

@@ -22,7 +22,7 @@ from rollex.environments.python_problems.row_tests import Case, RowTests
 from rollex.environments.python_problems.rows import get_solution, parse_script_row
 from rollex.environments.python_problems.source_tests import find_entry_point, read_source_tests
 from rollex.environments.python_problems.statements import allows_any_case, find_allowed_errors
-from rollex.environments.python_problems.syntax import list_statements
+from rollex.environments.python_problems.syntax import has_bare_return, list_statements
 from rollex.protocol.run import Problem
 
 _PROMPT_FIELDS = ("query", "prompt", "question", "problem", "question_content", "description")
@@ -96,8 +96,12 @@ def list_solutions(row: Row) -> list[str]:
     solutions: list[str] = []
     for text in msgspec.convert(value, list[str]):
         source = extract_script(text) if "```" in text else normalize_line_breaks(text)
+        statements = list_statements(source)
+        # APPS has replaced `exit()` with `return`, which no script can run.
+        if any(has_bare_return(statement) for statement, _ in statements):
+            continue
         # HumanEval's solutions are a function's body.
-        if list_statements(source) or list_statements(f"def function():\n{source}"):
+        if statements or list_statements(f"def function():\n{source}"):
             solutions.append(source)
         if len(solutions) == _MAX_SOLUTION_COUNT:
             break

@@ -37,6 +37,13 @@ def list_statements(block: str) -> list[tuple[ast.stmt, str]]:
         return []
 
 
+def has_bare_return(node: ast.AST) -> bool:
+    """Whether `node` has a `return` outside a function, which parses but does not compile."""
+    if isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef | ast.expr):
+        return False
+    return isinstance(node, ast.Return) or any(map(has_bare_return, ast.iter_child_nodes(node)))
+
+
 def list_free_names(module: ast.Module) -> set[str]:
     """Return the names that `module` reads and never binds."""
     read: set[str] = set()
