@@ -60,6 +60,7 @@ reference for hardware faults after each change. A checksum now makes it upload 
 
 ## Open
 
+- Graphs, streams and pinned memory have never run, and `cuda_backend.py` has run only with CPU substitutes.
 - The rules of `tiling.py` are estimates. `benchmarks/cuda_tiles.py` compares them with about 100 other tilings for each matrix.
 - For sm_90, Triton 3.6 waits after each int8 `wgmma` group, so prefill overlaps only between programs. The gated product's 128-row tile
   takes 148 registers in each of 8 warps, which leaves one program per multiprocessor. Try 4 warps there first, and cuBLAS for the plain products.
