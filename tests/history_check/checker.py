@@ -1375,6 +1375,8 @@ class Run:
             optional_keys = ["content_digest"] if reveal["run_id"] != self.run_id else []
             if "retention.disk_limit_mb" in history.settings:
                 optional_keys = ["content_digest", "seed", "digest"]
+            # A row without tokens has no observations either.
+            optional_keys += ["observations"] * (not row["content_digest"])
             if any(v != expected[k] and (v or k not in optional_keys) for k, v in row.items()):
                 differences = {k: (v, expected[k]) for k, v in row.items() if v != expected[k]}
                 detail = f"sample {row['sample_id']} has (exported, expected) {differences}"

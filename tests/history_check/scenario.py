@@ -82,12 +82,18 @@ def describe_record(record):
 
 
 def summarize_export_row(row):
-    tokens = row["token_ids"] and struct.pack(f"<{len(row['token_ids'])}I", *row["token_ids"])
+    sampled_ids, observations = row["token_ids"] and list(row["token_ids"]), []
+    spans = zip(row["observation_starts"] or (), row["observation_token_counts"] or (), strict=True)
+    for start, count in reversed(list(spans)):
+        observations.insert(0, [start, sampled_ids[start : start + count]])
+        del sampled_ids[start : start + count]
+    tokens = sampled_ids and struct.pack(f"<{len(sampled_ids)}I", *sampled_ids)
     keys = ["sample_id", "task_id", "seed", "version", "step", "worker_id", "account", "reward"]
     return {key: row[key] for key in (*keys, "is_reexecuted", "is_worker_banned")} | {
         "digest": row["payload_digest"][:16],
         "target_count": row["token_count"] - row["context_token_count"],
         "content_digest": tokens and blake3(tokens).hexdigest(8),
+        "observations": observations,
     }
 
 

@@ -406,6 +406,9 @@ class Worker:
             "segments": segments,
             "digest": digest[:8].hex(),
             "content_digest": blake3(tokens).hexdigest(8),
+            "observations": [
+                [start, list(ids[::4])] for each in decode(payload)[6:] for start, ids in each
+            ],
             "reward": reward,
             "claim": score,
             "forgery_kind": forgery_kind,

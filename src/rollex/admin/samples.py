@@ -6,7 +6,6 @@ from collections.abc import Mapping, Sequence
 from functools import partial
 from typing import Self
 
-import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -182,9 +181,8 @@ class SampleReporter:
         generation = payload.generation
         report.claimed_score = payload.score
         report.finish_reason = generation.finish_reason.value
-        token_ids, sampled_indexes = generation.merge_observations()
-        log_probabilities = np.zeros(len(token_ids), np.float32)
-        log_probabilities[sampled_indexes] = generation.log_probabilities
+        token_ids, log_probabilities, _ = generation.build_transcript()
+        _, sampled_indexes = generation.merge_observations()
         report.token_ids, report.log_probabilities = token_ids.tolist(), log_probabilities.tolist()
         observations = generation.observations
         report.observation_starts = [sampled_indexes.item(p - 1) + 1 for p, _ in observations]

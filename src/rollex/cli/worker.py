@@ -103,7 +103,7 @@ def run_worker(
         bool | None, typer.Option(help="Download weights from other volunteers. Default: yes.")
     ] = None,
     run_code: Annotated[
-        bool | None, typer.Option(help="Score code problems here, in a sandbox. Default: yes.")
+        bool | None, typer.Option(help="Run generated code here, in a sandbox. Default: yes.")
     ] = None,
     reset_settings: Annotated[
         bool, typer.Option("--reset-settings", help="Discard the flags of earlier starts.")

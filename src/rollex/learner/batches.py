@@ -79,12 +79,9 @@ class TrainingSample(Struct, gc=False):
         """An episode needs `applies_loss_mask`, so that no trainer trains on a tool's output."""
         if not applies_loss_mask:
             self._check_no_observations()
-        token_ids, sampled_indexes = self._generation.merge_observations()
-        log_probabilities = np.zeros(len(token_ids), np.float32)
-        loss_mask = np.zeros(len(token_ids), np.bool_)
-        log_probabilities[sampled_indexes] = self._generation.log_probabilities
-        loss_mask[sampled_indexes] = True
-        start = sampled_indexes[self.record.context_token_count]
+        token_ids, log_probabilities, loss_mask = self._generation.build_transcript()
+        if start := self.record.context_token_count:
+            start = np.flatnonzero(loss_mask).item(start)
         return TrainingSequence(
             np.concatenate([np.array(prompt_ids, np.int64), token_ids]),
             log_probabilities[start:],

@@ -67,6 +67,17 @@ class Generation(msgspec.Struct, frozen=True, eq=False, gc=False):
             parts += (token_ids, turn)
         return np.concatenate(parts), indexes
 
+    def build_transcript(self) -> tuple[NDArray[np.uint32], NDArray[np.float32], NDArray[np.bool_]]:
+        """Return all tokens, their log-probabilities or else 0, and whether each was sampled."""
+        if not self.observations:
+            is_sampled = np.ones(len(self.token_ids), np.bool_)
+            return self.token_ids, self.log_probabilities.copy(), is_sampled
+        token_ids, indexes = self.merge_observations()
+        log_probabilities = np.zeros(len(token_ids), np.float32)
+        is_sampled = np.zeros(len(token_ids), np.bool_)
+        log_probabilities[indexes], is_sampled[indexes] = self.log_probabilities, True
+        return token_ids, log_probabilities, is_sampled
+
 
 class Payload(msgspec.Struct, frozen=True, eq=False):
     """A generation and the score that its worker claims, or None if it cannot score."""

@@ -12,6 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from rollex.execution.generation import ProcessGenerationRunner
+from rollex.execution.interface import Failure
 from rollex.execution.pool import PoolOptions, ProcessRunner
 from rollex.plugins import load_entry_point
 from rollex.protocol.errors import RollexError
@@ -25,7 +26,7 @@ from rollex.worker.disk import MemoryDisk
 from rollex.worker.handshake import connect_gateway
 from rollex.worker.identity import IDENTITY_FILE_NAME, read_identity, resolve_invite
 from rollex.worker.link import WebSocketLink
-from rollex.worker.settings import resolve_settings
+from rollex.worker.settings import Settings, resolve_settings
 from rollex.worker.slots import count_slots
 from rollex.worker.status import describe_engine
 from rollex.worker.trust import OperatorTrust
@@ -131,6 +132,7 @@ async def _check_plugins(directory: Path, run: RunDescription) -> AsyncIterator[
         try:
             if not has_sample:
                 await run_self_test(runner, run)
+            tool_findings = [await _check_tools(runner, run, settings)] if run.tools else []
         finally:
             await runner.close()
     except RollexError as error:
@@ -143,6 +145,17 @@ async def _check_plugins(directory: Path, run: RunDescription) -> AsyncIterator[
     sample_count = None if has_sample else options.slot_count * count_slots(runner)
     yield Finding("engine", True, describe_engine(runner.device_name, options, sample_count))
     yield await _check_scoring(run)
+    for finding in tool_findings:
+        yield finding
+
+
+async def _check_tools(
+    runner: ProcessGenerationRunner, run: RunDescription, settings: Settings
+) -> Finding:
+    result = await runner.enable_tools(run.tools, may_run_code=settings.run_code)
+    if isinstance(result, Failure):
+        return Finding("tools", True, f"gets no problem that needs one, because {result.detail}")
+    return Finding("tools", True, f"runs {', '.join(repr(spec.name) for spec in run.tools)}")
 
 
 async def _check_scoring(run: RunDescription) -> Finding:

@@ -78,6 +78,8 @@ async def test_worker_that_runs_no_code_gets_only_the_other_sets(tmp_path):
         assert not (await cluster.ledger.query(GetStatus())).worker_errors
         [log_path] = cluster.directory.rglob("cautious.log")
         assert "no problem that needs a tool, because tool 'python'" in log_path.read_text()
+        doctor = ["doctor", f"--invite={await cluster.create_invite()}", "--data-dir"]
+        assert "runs 'python'" in (await run_rollex(*doctor, tmp_path / "new")).stdout
 
         await start_worker(cluster, "worker", "bob")
         while not (episodes := [sample for sample in samples if sample.problem.tool]):
