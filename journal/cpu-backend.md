@@ -1,0 +1,90 @@
+# The int8 engine's CPU backend
+
+**Problem.** A prototype in Numba, with PyTorch's `_int_mm`, decoded 1.4 to 2.2 times as fast as llama.cpp. But it needed PyTorch, was silently
+wrong without VNNI, and its portable product audited more slowly than float32. The backend must also read the weights in place, because deltas overwrite them.
+
+**Method.** Four virtual cores of an Emerald Rapids Xeon, on a machine whose other 28 were overloaded. The same code varied by up to a half from
+minute to minute, so variants alternated step by step in one process. Compare figures only within a row. They are medians in milliseconds, on seeded weights.
+"Decode 32" is one step of 32 sequences at position 150, and "prefill" one of 256 rows. [docs/engine.md](../docs/engine.md#the-cpu-backend) has the end-to-end figures.
+
+## llvmlite without Numba
+
+Every hot loop needs explicit vectors, so Numba would only have supplied loops around intrinsics. A layer of 280 lines over llvmlite's builder supplies those too.
+Numba was not timed against it. What it gives:
+
+- All kernels compile in 1.0 to 1.6 s, once per process, because shapes are arguments. That is too little to keep executable code in a cache on disk.
+- The probe, on a small model, runs the same machine code as the real model.
+- The instruction set is an argument, so one process tests all that the machine has, and cross-compiles the others.
+- No threading layer is needed. A step is a table of about ten phases per layer, which native code walks. Python takes 0.4 ms per step in the backend, under a profiler.
+
+The price is that llvmlite has no wheel for Intel Macs since 0.46.
+
+## The matrix product on vectors
+
+The first version took dot products along rows of weights, and reduced each sum's lanes at the end. It is in the commit "Add the int8 engine's CPU backend".
+The second packs a panel of 32 weight rows in scratch memory, and broadcasts activations. The table has the products' time alone, for 135M.
+
+| Instruction set, rows | Dot products | Packed panels | Packing skipped, as with a tiled file |
+|---|---|---|---|
+| AVX-512 VNNI, 1 | 4.0 | 4.8 | 3.7 |
+| AVX-512 VNNI, 8 | 6.2 | 7.3 | 6.4 |
+| AVX-512 VNNI, 32 | 13.4 | 13.4 | 14.1 |
+| AVX-512 VNNI, 256 | 74 | 60 | 68 |
+| AVX-VNNI, 32 | 18.4 | 17.5 | |
+| AVX-VNNI, 256 | 120 | 101 | |
+| AVX2, 1 | 4.3 | 5.4 | 4.4 |
+| AVX2, 32 | 74 | 58 | 56 |
+| AVX2, 256 | 363 | 272 | 255 |
+
+Packed panels won, because workers and verifiers run batches and attention uses the same inner loop. **They lose 10 to 35% at up to 4 rows**, or 8 with VNNI, and 58% at
+one row of a 1.5B shape on AVX2 (51 against 80). A tiled file would recover that, but gained at most 11% at 32 rows or more in any run (AMX was not tried with one), so the file stays row-major.
+
+**AVX2 has no exact byte product.** `vpmaddubsw` saturates, and the usual remedy, `vpsignb`, makes four instructions per 32 products. With the weights plus 128 as the unsigned operand,
+a pair saturates only if its two activations sum to more than 128 in magnitude. After the Hadamard transform that should hold for about 1% of pairs. Moving them to a list per row leaves three
+instructions. The list took 4% of the kernel's time. Sign extension to 16 bits, and Winograd's inner product, also count four instructions, and were not built.
+
+**A wrong guess:** that LLVM would order the loads to fit the registers. AVX-VNNI first took 26.7 for 32 rows. Loading the smaller operand set first gave 17.5.
+
+## AMX
+
+Row-major weights can only be the first operand, so each thread packs the activations, and transposes the sums.
+
+| Change | Case | Before | After | Kept |
+|---|---|---|---|---|
+| Prefetch the next panel | 135M, decode 32, products | 10.8 | 7.3 | Yes |
+| Prefetch in 4 streams, not 1 | 1.5B, decode 32, products | 73 | 59 | Yes. 2 streams gave 69, and 8 gave 65. The vector product gained nothing at 32 rows |
+| Load activations past the L1 cache | 1.5B, prefill, products | 318 | 288 | Yes |
+| No prefetch beyond a task's last panel | 360M, decode 32 | 31.9 | 29.3 | Yes |
+| Attention on tiles | Prefill at position 1,700, attention: 135M; 1.5B | 66; 128 | 56; 88 | From 12 queries |
+| The same for 6 queries | 1.5B, decode 32 at 2,000, attention | 34 | 42 | No, probably because prefetches then come in bursts |
+| Prefetch the outputs for writing | 135M, prefill, products, three tries | 29.8; 34.5; 98 | 27.3; 33.6; 106 | No |
+| Prefetch every second line | 135M, decode 32 | 14.8 | 16.4 | No |
+| Prefetch while storing the sums | 360M, decode 32 | 30.3 | 31.4 | No |
+| Tasks of 128 KiB; 2 MiB, not 512 KiB | 1.5B, decode 32 | 93 | 100; 88 | No: large tasks would balance unequal cores badly |
+
+AMX stays far from its peak. For a 135M prefill the products took 34; with their outputs kept in the L1 cache, 26; without storing them, 23. Applying SwiGLU before the store would halve the largest output.
+It was not built, since it could save about a tenth, on small models and server processors only. In attention, the specification's unfused softmax takes more time than the tile products.
+
+## Threads
+
+A thread claims tasks from one counter, polls 1,000 times when there is none, and then blocks. Polling 20 times as long gained 0 to 9%, which a volunteer's other programs would pay for.
+
+| 135M, decode 32, AMX, on 4 cores | Tokens/s | CPU time per step, ms |
+|---|---|---|
+| 1 thread | 752 | 43 |
+| 2 threads | 1,303 | 48 |
+| 4 threads | 2,248 | 55 |
+| 16 threads | 1,896 | 66 |
+| 4 threads and 1 busy process | 1,600 | 57 |
+| 4 threads and 4 busy processes | 956 | 55 |
+
+An idle pool used at most 0.1 ms in half a second.
+
+## Batch size
+
+With the first version, 135M decoded 1,039, 1,554, 1,947 and 2,873 tokens/s on AMX at 8, 16, 32 and 64 sequences, and 1,237, 1,266, 1,516 and 1,525 on AVX-512 VNNI. AVX2 gained
+nothing beyond 8. The default is 32, since only AMX gains beyond it and a larger batch makes each sample older.
+
+## The baseline
+
+llama.cpp (llama-cpp-python 0.3.38) built by GCC 12 dies of an illegal instruction on a processor with AMX: the compiler drops the stores of the tile configuration. The figures use Clang 19.
