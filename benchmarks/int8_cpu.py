@@ -144,12 +144,12 @@ class PolicyRunner:
             self.weights = Weights(1, bytes(32), bytes(buffer))
             self.policy = HuggingFacePolicy(str(directory), use_chat_template=False)
             return
-        from rollex.policies.int8.cpu import devices
+        from rollex.policies.int8.cpu.devices import INSTRUCTION_SET_VARIABLE
         from rollex.policies.int8.policy import Int8Policy
         from rollex.policies.interface import EngineOptions
 
         if instruction_set:
-            devices.list_instruction_sets = lambda: (instruction_set,)
+            os.environ[INSTRUCTION_SET_VARIABLE] = instruction_set
         self.policy = Int8Policy(str(directory), use_chat_template=False)
         options = EngineOptions(device="cpu", thread_count=THREAD_COUNT, batch_size=64)
         self.policy.start_engine(options, self.sampling)
