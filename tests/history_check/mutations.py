@@ -440,6 +440,12 @@ class MutationBuilder:
         event = self.create_event("suspicion_returned", self.reveal["time"], **fields)
         return "suspicion_hold", [], [event]
 
+    def plant_sealed_altered_observation(self):
+        return "altered_observation", *self.replace_event(self.reveal, forgery_kind="observation")
+
+    def plant_wrong_exported_observation(self):
+        return "O36", *self.replace_event(self.reveal, observations=[[1, [1]]])
+
     def plant_unbanned_forger(self):
         fields = {"sample_id": self.sample_id, "is_audit": True}
         removed, added = self.replace_event(self.reveal, forgery_kind="tokens")
