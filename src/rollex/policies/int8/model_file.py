@@ -87,11 +87,13 @@ def create_model_file(
         sorted(files.stop_ids),
         sorted(files.control_ids),
     )
-    if difference := _find_difference(StoredTokenizer(spec), files):
+    stored = StoredTokenizer(spec)
+    if difference := _find_difference(stored, files):
         raise ConfigError(
             f"the policy 'int8' does not cover the tokenizer of {model!r}, which gives other "
             f"{difference} without `transformers`; use the policy 'huggingface'"
         )
+    spec = msgspec.structs.replace(spec, unicode_tables=stored.unicode_tables)
     digest = compute_reference_digest(architecture)
     return ModelFile(MODEL_FILE_FORMAT, architecture, digest, spec, files.contents)
 

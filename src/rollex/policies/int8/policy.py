@@ -82,6 +82,7 @@ class Int8Policy(EpisodeTextPolicy):
 
     def compute_fingerprint(self) -> bytes:
         """It covers the model's files and this machine's results, and no library release."""
+        self._tokenizer.check_unicode_tables()
         digest = self._file.probe_digest
         if self._engine is not None:
             digest = compute_probe_digest(self.architecture, self._engine.device.create_backend)

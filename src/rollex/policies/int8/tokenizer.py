@@ -11,15 +11,26 @@ from typing import Any, NoReturn
 import jinja2
 import jinja2.ext
 import tokenizers
+from blake3 import blake3
 from jinja2.sandbox import ImmutableSandboxedEnvironment
 from msgspec import Struct
 
+from rollex.protocol.errors import ConfigError
 from rollex.protocol.prompts import Message
 
 # Marks where the template's rendering of the final message ends.
 _END_TAG = "ROLLEX_END_OF_MESSAGE"
 # The keys under which a message may have its reasoning, in order of precedence.
 _REASONING_KEYS = ("reasoning_content", "thinking", "reasoning")
+# The planes to which every release of Unicode adds characters, without the surrogates.
+_PROBED_CODE_POINTS = range(0xD800), range(0xE000, 0x20000)
+
+
+class UnicodeTables(Struct, frozen=True):
+    """How a release of `tokenizers` normalizes and splits characters for one tokenizer."""
+
+    library_version: str
+    digest: bytes
 
 
 class TokenizerSpec(Struct, frozen=True):
@@ -32,6 +43,8 @@ class TokenizerSpec(Struct, frozen=True):
     template_variables: dict[str, Any]
     stop_ids: list[int]
     control_ids: list[int]
+    # The learner's. None for a tokenizer that no run uses.
+    unicode_tables: UnicodeTables | None = None
 
 
 class StoredTokenizer:
@@ -46,6 +59,24 @@ class StoredTokenizer:
         self._tokenizer.no_truncation()
         self._tokenizer.no_padding()
         self._tokenizer.encode_special_tokens = spec.splits_special_tokens
+        self._expected_tables = spec.unicode_tables
+
+    @cached_property
+    def unicode_tables(self) -> UnicodeTables:
+        """A character that changes class moves a boundary between its neighbors."""
+        normalizer, pre_tokenizer = self._tokenizer.normalizer, self._tokenizer.pre_tokenizer
+        text = "".join(chr(each) for points in _PROBED_CODE_POINTS for each in points)
+        text = normalizer.normalize_str(text) if normalizer else text
+        pieces = pre_tokenizer.pre_tokenize_str(text) if pre_tokenizer else text
+        return UnicodeTables(tokenizers.__version__, blake3(json.dumps(pieces).encode()).digest())
+
+    def check_unicode_tables(self) -> None:
+        """Raise `ConfigError` if this machine could get other tokens than the run's others."""
+        if (expected := self._expected_tables) and expected.digest != self.unicode_tables.digest:
+            raise ConfigError(
+                f"tokenizers {tokenizers.__version__} splits some characters differently from the "
+                f"run's release; run `pip install tokenizers=={expected.library_version}`"
+            )
 
     def encode_text(self, text: str) -> list[int]:
         return list(self._tokenizer.encode(text).ids)

@@ -1,11 +1,16 @@
 """The stored tokenizer gives what `AutoTokenizer` gives, or the model is refused."""
 
+import json
+
 import numpy as np
 import pytest
+import tokenizers
+from msgspec.structs import replace
 
 from rollex.plugins import PluginError
 from rollex.policies import load_policy
 from rollex.policies.int8 import Int8Policy
+from rollex.policies.int8.model_file import decode_model_file, encode_model_file
 from rollex.protocol.errors import ConfigError
 from rollex.protocol.payloads import FinishReason, Generation
 from rollex.protocol.prompts import encode_conversation
@@ -98,6 +103,23 @@ def test_fingerprint_is_that_of_the_files(tmp_path):
     changed = Int8Policy(prompts.write_model(tmp_path, {}, {}, **SHAPE, eos_token_id=3))
     assert stored.compute_fingerprint() == policy.compute_fingerprint()
     assert changed.compute_fingerprint() != policy.compute_fingerprint()
+
+
+@pytest.mark.parametrize("kind", ["pre_tokenizer", "normalizer"])
+def test_release_with_other_unicode_tables_is_refused(tmp_path, kind):
+    """tokenizers 0.22.0 does not know the digit U+11DE0. A changed definition stands for that."""
+    model = prompts.write_model(tmp_path, {}, {}, **SHAPE)
+    file = decode_model_file(Int8Policy(model).create_policy_file())
+    definition, pattern = json.loads(file.tokenizer.definition), {"String": "\U00011de0"}
+    split = {"type": "Split", "pattern": pattern, "behavior": "Isolated", "invert": False}
+    definition[kind] = {
+        "pre_tokenizer": {"type": "Sequence", "pretokenizers": [split, definition[kind]]},
+        "normalizer": {"type": "Replace", "pattern": pattern, "content": "0"},
+    }[kind]
+    changed = replace(file, tokenizer=replace(file.tokenizer, definition=json.dumps(definition)))
+    Int8Policy("absent", policy_file=encode_model_file(file)).compute_fingerprint()
+    with pytest.raises(ConfigError, match=f"pip install tokenizers=={tokenizers.__version__}"):
+        Int8Policy("absent", policy_file=encode_model_file(changed)).compute_fingerprint()
 
 
 def test_error_does_not_print_the_policy_file():
