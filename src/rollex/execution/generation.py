@@ -12,10 +12,15 @@ from rollex.execution.interface import DecodedSteps, Failure, Job, Output, Token
 from rollex.execution.pool import ChildPool, PoolOptions, choose_batch_size, run_call
 from rollex.execution.progress import DecodeProgress
 from rollex.execution.scoring import ScoringPool
+from rollex.protocol.errors import RollexError
 from rollex.protocol.manifests import Weights
 from rollex.protocol.run import PluginSpec, SamplingParameters
 
 _results_decoder = msgspec.msgpack.Decoder(calls.Reply[DecodedSteps])
+
+
+class EngineFaultError(RollexError):
+    """The weights in memory may be damaged or gone, so the worker must load them again."""
 
 
 class _ProcessEngine:
@@ -30,12 +35,15 @@ class _ProcessEngine:
         self, weights: Weights, kept_ids: list[int], added: list[Job], limits: dict[int, TokenLimit]
     ) -> DecodedSteps | Failure:
         async with self._pool.reserve_child() as child:
-            return await run_call(
+            result = await run_call(
                 child,
                 lambda: calls.DecodeSteps(child.refer_to_weights(weights), kept_ids, added, limits),
                 _results_decoder,
                 self._options.policy_timeout_s,
             )
+        if isinstance(result, Failure) and result.is_machine_fault:
+            raise EngineFaultError(result.detail)
+        return result
 
     async def claim_scores(
         self, jobs: list[Job], payloads: list[bytes], *, is_idle: bool

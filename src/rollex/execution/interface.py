@@ -10,6 +10,7 @@ from msgspec import Struct
 from rollex.environments.interface import Score
 from rollex.execution.progress import DecodeProgress
 from rollex.policies.interface import Comparison
+from rollex.protocol.errors import HardwareFaultError
 from rollex.protocol.manifests import Weights
 from rollex.protocol.run import Problem, SamplingParameters
 from rollex.protocol.seeds import PositionSeeds
@@ -151,4 +152,5 @@ def build_weights_failure(version: int) -> Failure:
 
 def build_failure(error: Exception) -> Failure:
     logger.debug("a job failed", exc_info=error)
-    return Failure(f"{type(error).__name__}: {error}"[:MAX_FAILURE_DETAIL_LENGTH])
+    detail = f"{type(error).__name__}: {error}"[:MAX_FAILURE_DETAIL_LENGTH]
+    return Failure(detail, is_machine_fault=isinstance(error, HardwareFaultError))

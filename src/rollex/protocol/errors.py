@@ -76,5 +76,9 @@ class UnavailableError(RollexError):
     """A call got no answer in time. It may or may not have taken effect."""
 
 
+class HardwareFaultError(RollexError):
+    """A computation gave two results, so recent results and the weights in memory may be wrong."""
+
+
 class CorruptDataError(RollexError):
     """Stored or downloaded bytes fail their checksum or do not parse."""

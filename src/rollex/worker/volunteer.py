@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from nacl.signing import SigningKey
 from rich.console import Console
 
-from rollex.execution.generation import ProcessGenerationRunner
+from rollex.execution.generation import EngineFaultError, ProcessGenerationRunner
 from rollex.execution.interface import Failure, GenerationRunner
 from rollex.plugins import PluginError, PolicyUnavailableError
 from rollex.protocol.errors import ConfigError
@@ -224,15 +224,15 @@ class _Volunteer:
             (self._worker.drain if should_drain else self._worker.stop)()
 
     async def _run_workers(self, link: WebSocketLink, pause_executor: ThreadPoolExecutor) -> None:
-        """Replace the `Worker` after a run change or a memory overrun, until a signal."""
+        """Replace the `Worker` after a run change, a fault or a memory overrun, until a signal."""
         backoff = Backoff(MIN_RESTART_DELAY_S, MAX_RESTART_DELAY_S)
         while not self._exit_requested.is_set():
             started_at, delay_s = time.monotonic(), 0.0
             try:
                 await self._run_worker(link, pause_executor)
                 return
-            except RunChangedError as error:
-                logger.info("%s", error)
+            except (RunChangedError, EngineFaultError) as error:
+                logger.info("restarting: %s", error)
                 if time.monotonic() - started_at >= STABLE_RUN_DURATION_S:
                     backoff.reset()
                 delay_s = backoff.draw_delay()

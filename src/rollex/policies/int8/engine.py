@@ -14,7 +14,7 @@ from rollex.policies.int8.backend import PAGE_SIZE, Backend, Chunk, Draws, creat
 from rollex.policies.int8.device import Device
 from rollex.policies.int8.pacing import StepTimes
 from rollex.policies.int8.sampling import compute_log_probabilities, create_draws
-from rollex.protocol.errors import RollexError
+from rollex.protocol.errors import HardwareFaultError
 from rollex.protocol.manifests import Weights
 from rollex.protocol.run import SamplingParameters
 
@@ -22,10 +22,6 @@ _CANARY_TOKEN_COUNT = 4
 _CANARY_PAGE = 0
 
 logger = logging.getLogger(__name__)
-
-
-class HardwareFaultError(RollexError):
-    """A computation gave two results on the same weights, so recent results may be wrong too."""
 
 
 def count_pages(position_count: int) -> int:
@@ -45,7 +41,7 @@ class Int8Engine:
         self.device = device
         self.page_count = page_count
         self.batch_size = batch_size
-        # None after a `HardwareFaultError`.
+        # None after a `HardwareFaultError`. A new engine would trust the same damaged weights.
         self._backend: Backend | None = device.create_backend(architecture, page_count + 1)
         # A heap. Reusing the lowest pages leaves the memory of the others uncommitted.
         self._free_pages = list(range(_CANARY_PAGE + 1, page_count + 1))
@@ -57,10 +53,6 @@ class Int8Engine:
         self.times = StepTimes()
         # The time of the steps since the last canary.
         self._unchecked_s = 0.0
-
-    @property
-    def has_failed(self) -> bool:
-        return self._backend is None
 
     def check_length(self, position_count: int) -> None:
         if count_pages(position_count) > self.page_count:
@@ -130,7 +122,7 @@ class Int8Engine:
 
     def _get_backend(self) -> Backend:
         if self._backend is None:
-            raise HardwareFaultError(f"{self.device.name} has failed since this work began")
+            raise HardwareFaultError(f"{self.device.name} has failed its hardware check")
         return self._backend
 
 

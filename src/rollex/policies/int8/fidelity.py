@@ -44,7 +44,8 @@ def check_fidelity(
     if not divergence <= max_divergence:
         raise ConfigError(
             f"in int8 this model differs from the trainer's by a KL divergence of {divergence:.3g} "
-            f"nats per token; max_divergence is {max_divergence}. Use the policy 'huggingface'"
+            f"nats per token; max_divergence is {max_divergence}. Create the run with the policy "
+            "'huggingface', or to resume one, pass export_weights a higher max_divergence"
         )
 
 

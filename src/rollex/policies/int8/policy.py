@@ -153,7 +153,7 @@ class Int8Policy(EpisodeTextPolicy):
         safetensors.numpy.save_file(parameters, directory / "model.safetensors", {"format": "pt"})
 
     def _get_engine(self) -> Int8Engine:
-        if self._engine is None or self._engine.has_failed:
+        if self._engine is None:
             digest = self._file.probe_digest
             self._engine = start_engine(self.architecture, digest, *self._engine_settings)
         return self._engine

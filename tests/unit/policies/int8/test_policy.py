@@ -10,13 +10,12 @@ from msgspec.structs import replace
 from rollex.policies.int8 import Int8Policy, selection
 from rollex.policies.int8.backend import count_page_bytes
 from rollex.policies.int8.device import Device
-from rollex.policies.int8.engine import HardwareFaultError
 from rollex.policies.int8.pacing import StepTimes
 from rollex.policies.int8.probe import create_seeded_weights
 from rollex.policies.int8.reference import ReferenceBackend
 from rollex.policies.interface import Agreement, EngineOptions, GenerationRequest
 from rollex.protocol.devices import DeviceKind
-from rollex.protocol.errors import ConfigError, RefusedError
+from rollex.protocol.errors import ConfigError, HardwareFaultError, RefusedError
 from rollex.protocol.manifests import Weights
 from rollex.protocol.payloads import FinishReason
 from rollex.protocol.run import SamplingParameters
@@ -202,7 +201,10 @@ def test_bit_that_flips_in_the_weights_gives_no_sample_and_no_mismatch(use_devic
     flip_bit()
     with pytest.raises(HardwareFaultError):
         policy.verify_tokens(weights, REQUESTS[:1], [honest])
+    with pytest.raises(HardwareFaultError):
+        policy.generate_tokens(weights, REQUESTS[:1])
     weights.buffer[:] = original.buffer
+    policy.start_engine(EngineOptions(), SAMPLING)
     assert list_agreements(policy, weights, REQUESTS[:1], [honest]) == [Agreement.MATCH]
     flip_bit()
     with pytest.raises(HardwareFaultError):
