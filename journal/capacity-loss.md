@@ -68,6 +68,13 @@ Without context, the weaker standby lets in slow machines whose samples go stale
 
 I considered excusing an age-out by the worker's speed or by the age of its weights. A withholder can choose both, and could then drop any number of failures.
 
+## Real processes
+
+One run with seed 2041 on three cores, void with a scheduling delay of 87 ms: efficiency 0.559, which is 79% of the ceiling and **misses** the target; step rate 0.970; longest reissue 44 s; 0.0006 throttled; no violation and no honest ban.
+Versions arrived after 6.7 s at the median. Runs of the other two seeds overloaded the machine and were stopped.
+
+The model puts the cost elsewhere at 0.006 in `slow-learner`, whose lag rises from 2.62 to 2.81 with the weaker standby, and at nothing in `collusion`. It has neither workload's events or forgers.
+
 ## What remains
 
 In the model, `max_audit_rate = 0.05` gives 0.619 instead of 0.589, and versions that arrive 4.5 s later give 0.562. With no audit time and no download it is 0.600, so most of the gap to the ceiling is admission itself:

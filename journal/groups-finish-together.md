@@ -33,6 +33,9 @@ With a window of 360 to 600 s, and without the later split:
 A timed step began to take expiring groups once its remaining capacity was a quarter of a step plus the live samples of the oldest versions. Most of those were still being generated, so
 `reasoning` split groups from about 60% of the step on. A trainer with time to spare now reserves only 1.25 times what the last step's final part took, and does not end the step until it has taken them all.
 
+**The gain is not confirmed on real processes.** The only run had a quarter of the fleet on two cores, and was void with a scheduling delay of 180 ms. It gave 0.198 whole groups and an efficiency of 0.787, and has no counterpart
+with the earlier rules. At that size, with versions as late as they arrived there, the model gives the same context loss (0.151 against 0.156), but 0.33 whole groups before the change and 0.38 after. The difference is unexplained.
+
 ## Not built
 
 - **Waiting** buys whole groups with stale tokens, at about 0.01 of efficiency for 0.06.
