@@ -77,7 +77,7 @@ class Machine(BlobSource):
     def restart(self):
         self.storage = DiskStorage(self._directory)
         self.store = WeightStore(self, self.storage, retained_download_count=32, **self._options)
-        self.store.updates_in_place = True
+        self.store.updates_in_place = self.store.defers_hashes = True
 
     async def catch_up(self):
         """Return whether the machine has reached the latest version before its credit ended."""

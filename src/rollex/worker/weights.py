@@ -61,6 +61,7 @@ class WeightFollower:
                 _RETAINED_FILE_COUNT if self.network.is_sharing or storage.log else 0
             ),
         )
+        self.store.defers_hashes = True
         self.store.keeps_merged_deltas = self.network.is_sharing
         self._saved = storage.saved
         self._manifest: Manifest | None = None

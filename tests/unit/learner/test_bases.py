@@ -185,3 +185,14 @@ async def test_files_stay_within_the_disk_limit(tmp_path, snapshot_count, has_me
         assert run.state.cell.blobs.pinned_bytes <= 0.9 * limit_bytes
     assert bool(merged) == has_merged_deltas
     assert await Machine(run, tmp_path).catch_up()
+
+
+async def test_damage_in_a_stale_version_is_found_before_any_usable_one(run, tmp_path):
+    machine = Machine(run, tmp_path)
+    assert await machine.catch_up()
+    await run.publish_versions(12)
+    machine.store.get_newest(0).buffer[-1] ^= 1
+    with pytest.raises(CorruptDataError, match=f"version {run.manifest.min_version} hashes to"):
+        await machine.catch_up()
+    assert machine.store.get_newest(12) is None
+    assert await machine.catch_up()

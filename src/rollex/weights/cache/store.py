@@ -46,6 +46,8 @@ class WeightStore:
     ) -> None:
         # Whether a delta may overwrite its base, if that is unpinned and would be evicted.
         self.updates_in_place = False
+        # Whether a stale version may stay unchecked. The hash of the next usable one covers it.
+        self.defers_hashes = False
         # Whether to keep the merged deltas that the manifest lists, for peers.
         self.keeps_merged_deltas = False
         # Awaited with the version that is about to overwrite the newest one, or with None if that
@@ -263,12 +265,17 @@ class WeightStore:
             if delta.is_reversed and not delta.keeps_layout(base.buffer):
                 self._irreversible_digests.add(download.index_digest)
                 return
-            weights = await self._apply_delta(artifact, base, delta)
+            # The first delta shows whether a saved version is from another run.
+            is_checked = not self.defers_hashes or base_version == self._restored_version
+            is_checked |= artifact.version >= manifest.min_context_version
+            weights = await self._apply_delta(artifact, base, delta, is_checked)
         self.add_version(weights)
         if saved is not None:
             saved.append_version(weights, base, download, self._downloads.count_free_bytes())
 
-    async def _apply_delta(self, artifact: Artifact, base: Weights, delta: Delta) -> Weights:
+    async def _apply_delta(
+        self, artifact: Artifact, base: Weights, delta: Delta, is_checked: bool
+    ) -> Weights:
         size = delta.target_size
         if not (
             self.updates_in_place
@@ -282,10 +289,14 @@ class WeightStore:
             )
         # However this call ends, the buffer is never handed out under its old version again.
         del self._versions[base.version]
-        patch = await run_by_size(size, partial(delta.prepare_patch, base.buffer))
-        check_hash(artifact, patch.weights_hash)
+        write_changes: Callable[[], None] = partial(delta.apply, base.buffer, base.buffer)
+        if is_checked:
+            weights_hash, write_changes = await run_by_size(
+                size, partial(delta.prepare_patch, base.buffer)
+            )
+            check_hash(artifact, weights_hash)
         await self._stop_readers(base.version, artifact.version)
-        await run_by_size(size, patch.write_changes)
+        await run_by_size(size, write_changes)
         return Weights(artifact.version, artifact.weights_hash, base.buffer)
 
     async def _stop_readers(self, version: int, next_version: int | None) -> None:
