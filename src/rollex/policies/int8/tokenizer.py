@@ -4,6 +4,8 @@
 """
 
 import json
+import re
+import unicodedata
 from collections.abc import Sequence
 from functools import cached_property
 from typing import Any, NoReturn
@@ -24,6 +26,9 @@ _END_TAG = "ROLLEX_END_OF_MESSAGE"
 _REASONING_KEYS = ("reasoning_content", "thinking", "reasoning")
 # The planes to which every release of Unicode adds characters, without the surrogates.
 _PROBED_CODE_POINTS = range(0xD800), range(0xE000, 0x20000)
+# What `ascii` writes for a backslash, or for a character by its number.
+_ESCAPE_PATTERN = re.compile(r"\\\\|\\(?:x\w{2}|u\w{4}|U\w{8})")
+_UNPRINTABLE_CATEGORIES = ("Cc", "Cf", "Co", "Cs", "Zl", "Zp", "Zs")
 
 
 class UnicodeTables(Struct, frozen=True):
@@ -99,8 +104,8 @@ class StoredTokenizer:
         return [i for each in text for i in tokenizer.encode(each, add_special_tokens=False).ids]
 
     def render_messages(self, messages: list[Message]) -> str:
-        variables = {"tools": None, "documents": None} | self.chat_template_kwargs
-        messages = list(map(_add_reasoning_aliases, messages))
+        variables = {"tools": None, "documents": None} | _wrap_strings(self.chat_template_kwargs)
+        messages = _wrap_strings(list(map(_add_reasoning_aliases, messages)))
         if not variables.pop("continue_final_message", False):
             return self._template.render(variables, messages=messages)
         if (content := messages[-1].get("content")) is None:
@@ -140,6 +145,28 @@ class _GenerationTag(jinja2.ext.Extension):
     def parse(self, parser: jinja2.parser.Parser) -> jinja2.nodes.Node:
         next(parser.stream)
         return jinja2.nodes.Scope(parser.parse_statements(("name:endgeneration",), True))
+
+
+class _PortableString(str):
+    """Some templates print a list or a dictionary, whose strings Python escapes by its own release
+    of Unicode. This class uses Unicode 3.2, which every release has, and prints later characters.
+    """
+
+    def __repr__(self) -> str:
+        def restore_printable(match: re.Match[str]) -> str:
+            character = chr(int(match[0][2:] or "0", 16))
+            category = unicodedata.ucd_3_2_0.category(character)
+            return match[0] if category in _UNPRINTABLE_CATEGORIES else character
+
+        return _ESCAPE_PATTERN.sub(restore_printable, ascii(str(self)))
+
+
+def _wrap_strings(value: Any) -> Any:
+    if isinstance(value, dict):
+        return {_wrap_strings(key): _wrap_strings(item) for key, item in value.items()}
+    if isinstance(value, list):
+        return list(map(_wrap_strings, value))
+    return _PortableString(value) if isinstance(value, str) else value
 
 
 def _add_reasoning_aliases(message: Message) -> Message:

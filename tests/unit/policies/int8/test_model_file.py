@@ -122,6 +122,19 @@ def test_release_with_other_unicode_tables_is_refused(tmp_path, kind):
         Int8Policy("absent", policy_file=encode_model_file(changed)).compute_fingerprint()
 
 
+def test_printed_list_is_the_same_on_every_python(tmp_path):
+    """U+1FAE8 is printable from Python 3.12 on, and U+0378 is unassigned."""
+    template = "{{ messages[0].tags }}"
+    policy = Int8Policy(prompts.write_model(tmp_path, {"chat_template": template}, {}, **SHAPE))
+    older_tags = ["it's \\u00e9 é\n\x7f\u200d\u3000🙂", {"\"'": "\\"}]
+    for tags, expected in (
+        (older_tags, repr(older_tags)),
+        ([{"\U0001fae8": "\u0378"}], "[{'\U0001fae8': '\u0378'}]"),
+    ):
+        message = {"role": "user", "content": "", "tags": tags}
+        assert policy._tokenizer.render_messages([message]) == expected
+
+
 def test_error_does_not_print_the_policy_file():
     with pytest.raises(PluginError, match=r"refuses the options \{\}"):
         load_policy(PluginSpec("int8").add_policy_file(b"data"))
