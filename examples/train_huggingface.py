@@ -141,9 +141,12 @@ class Trainer:
         data = safetensors.torch.save(tensors)
         # No name is used twice: a fenced trainer may still write and delete files here.
         pending = self.directory / f"{secrets.token_hex(16)}.pending"
-        pending.write_bytes(data)
-        sync_path(pending)
-        path = pending.replace(pending.with_suffix(".safetensors"))
+        try:
+            pending.write_bytes(data)
+            sync_path(pending)
+            path = pending.replace(pending.with_suffix(".safetensors"))
+        finally:
+            pending.unlink(missing_ok=True)
         sync_path(self.directory)
         return ExternalCheckpoint(str(path), compute_digest(data))
 

@@ -79,3 +79,14 @@ def test_fenced_trainer_cannot_delete_an_equal_checkpoint_of_its_successor(train
     assert fenced.digest == successor.digest
     Path(fenced.uri).unlink()
     assert trainers[1].read_checkpoint(successor)
+
+
+def test_full_disk_leaves_no_partial_checkpoint(trainers, monkeypatch):
+    def write_and_fail(path, data):
+        path.touch()
+        raise OSError("No space left on device")
+
+    monkeypatch.setattr(Path, "write_bytes", write_and_fail)
+    with pytest.raises(OSError, match="No space"):
+        trainers[0].export_state({})
+    assert not list(trainers[0].directory.iterdir())
