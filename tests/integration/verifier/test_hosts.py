@@ -184,6 +184,33 @@ async def test_three_hosts_mask_a_faulty_one_that_starts_first(tmp_path, monkeyp
         assert not any(voter.outvoted_count for voter in status.voters if voter.host != FAULTY_HOST)
 
 
+async def test_hosts_of_one_kind_outvote_a_faulty_one_in_each(tmp_path, monkeypatch):
+    async with open_cell(tmp_path, monkeypatch, 4, "flaky") as cell:
+        cluster = cell.cluster
+        await wait_until(cell.count_fault_uses, TIMEOUT_S)
+        flags = [], ["--audit-processes=0"], ["--rescore-processes=0"]
+        for index, arguments in enumerate(flags, 1):
+            process = cluster.processes[name := f"verifier-{index}"]
+            process.command = [*process.command, *arguments]
+            cluster.start_process(name)
+        await cell.check_only_cheats_get_banned()
+        status = await cell.wait_for_status(lambda s: all(v.is_online for v in s.voters[1:]))
+        assert not status.sample_counts["rejected"]
+        assert [voter.pools for voter in status.voters[2:]] == [(True, False), (False, True)]
+
+        values = {"data_directory": tmp_path / "extra", "verifier.voter": {"host": "verifier-2"}}
+        extra = cluster.add_role("extra", ["verifier", "--rescore-processes=0"], values)
+        cluster.start_process("extra")
+        await wait_until(lambda: extra.is_finished, TIMEOUT_S)
+        assert "runs other kinds of check" in cluster.read_log("extra")
+
+        await cell.run_command("verifier", "clear", "verifier-2")
+        await cell.run_command("verifier", "retire", FAULTY_HOST)
+        await cell.wait_for_training()
+        status = await cell.wait_for_status(bool)
+        assert (status.ban_count, status.sample_counts["rejected"]) == (2, 0)
+
+
 async def test_restarts_add_no_vote_and_an_outvoted_host_is_cleared(tmp_path, monkeypatch):
     async with open_cell(tmp_path, monkeypatch, 3, "strict policy") as cell:
         cluster = cell.cluster

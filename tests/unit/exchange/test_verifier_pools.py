@@ -4,12 +4,13 @@ import pytest
 
 from rollex.admin.voters import describe_missing_pool, describe_short_pools, describe_tolerance
 from rollex.exchange.cell.verification.probation import compute_probation_capacity
-from rollex.protocol.commands import ClearVoter, Outcome
+from rollex.protocol.commands import ClearVoter, Outcome, ReportVerdicts
+from rollex.protocol.errors import Reason, RefusedError
 from rollex.protocol.queries import GetStatus
 from rollex.protocol.samples import SampleState
 from rollex.protocol.settings import VerificationSettings
 from tests.support.exchange import Harness
-from tests.support.voters import ALL_AUDITS, FIRST, SECOND, THIRD, Scenario
+from tests.support.voters import ALL_AUDITS, FIRST, SECOND, THIRD, Scenario, get_verifier_id
 
 PASS, FAIL = Outcome.PASS, Outcome.FAIL
 RESCORES, AUDITS, BOTH = (True, False), (False, True), (True, True)
@@ -64,6 +65,7 @@ def test_host_leaves_a_quorum_only_after_the_operator_clears_it(is_audit):
     scenario = PoolScenario(is_audit, "ab", "")
     scenario.cast_vote(FIRST, FAIL)
     scenario.other_kind_hosts = SECOND
+    scenario.apply(ReportVerdicts(SECOND, get_verifier_id(SECOND), [], is_exiting=True))
     scenario.advance_while_polling(10, [FIRST, "b1"])
     assert not scenario.state.bans and scenario.status.blocked_check_count == 1
     scenario.apply(ClearVoter(SECOND))
@@ -74,6 +76,27 @@ def test_host_leaves_a_quorum_only_after_the_operator_clears_it(is_audit):
     assert not scenario.state.bans
     scenario.take_and_vote(FIRST, FAIL)
     assert scenario.state.bans
+
+
+@pytest.mark.parametrize("pools", [AUDITS, BOTH])
+def test_verifiers_of_one_of_several_hosts_run_the_same_kinds(pools):
+    harness = Harness()
+    harness.take_checks(0, 0, 1, host="b", peers=["a", "b"], pools=RESCORES)
+    with pytest.raises(RefusedError, match=f"{Reason.CONFLICT}: an online verifier of host 'b'"):
+        harness.take_checks(0, 0, 2, host="b", pools=pools)
+    harness.take_checks(0, 0, 3, host="b", pools=RESCORES)
+    assert list(harness.verification.verifiers) == [1, 3]
+    assert harness.verification.count_voters(True) == 1
+    harness.advance_time(60)
+    harness.take_checks(0, 0, 2, host="b", pools=pools)
+    assert harness.verification.count_voters(True) == 2
+
+
+def test_verifiers_of_a_sole_host_may_run_different_kinds():
+    harness = Harness()
+    for verifier_id, pools in enumerate([RESCORES, AUDITS, BOTH], 1):
+        harness.take_checks(0, 0, verifier_id, host="a", pools=pools)
+    assert len(harness.verification.verifiers) == 3
 
 
 def test_standby_takes_first_votes_of_a_kind_that_no_other_host_runs():

@@ -27,6 +27,8 @@ def register_voters(state: CellState, command: TakeChecks) -> bool:
     trusted. Later polls only add kinds, so that no host can keep changing a quorum.
     """
     check_not_retired(state, command.host)
+    if command.verifier_id not in state.verification.verifiers:
+        _check_same_pools(state, command)
     voters = state.verification.voters
     for host in (command.host, *command.peers):
         if host not in voters and host not in state.verification.retired_hosts:
@@ -36,6 +38,20 @@ def register_voters(state: CellState, command: TakeChecks) -> bool:
     voter.is_standby = command.is_standby
     voter.pools = earlier[False] or can_rescore, earlier[True] or can_audit
     return is_first_poll and not all(command.pools)
+
+
+def _check_same_pools(state: CellState, command: TakeChecks) -> None:
+    """Otherwise a quorum would lack the host until the last of its verifiers has polled."""
+    verification, host = state.verification, command.host
+    if {*verification.voters, *command.peers} <= {host, *verification.retired_hosts}:
+        return
+    for verifier in verification.verifiers.values():
+        if verifier.host == host and verifier.pools != command.pools:
+            raise RefusedError(
+                Reason.CONFLICT,
+                f"an online verifier of host {host!r} runs other kinds of check; give this one the "
+                "same kinds or its own host name, or start it once the other is offline",
+            )
 
 
 def record_disagreements(state: CellState, votes: Sequence[Vote], decision: Vote | None) -> None:
